@@ -1,0 +1,1 @@
+//! The Epochwall relay crate.
