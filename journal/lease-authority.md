@@ -1,0 +1,46 @@
+# Who renews a lease
+
+## Problem
+
+If only the Raft leader renews leases, a store outage longer than one lease (5 s) drops the traffic of every VM.
+Renewal must survive the store, and an expiry must still prove that the host has stopped.
+
+## Options
+
+1. **Leader only.** No extra state. A store outage drops the fleet. Kept as `--witnesses 0`.
+2. **Three witnesses per host group, renewed directly by each agent.** Three connections and three renewals per host
+   per second at all times. It needs a committed `BeginExpiry`, and it trades one outage for another: with the store
+   healthy and two of a group's relays dead, the group drops traffic.
+3. **The leader or a witness majority (chosen).** Either can renew; an expiry needs both to have stopped. Witnesses are
+   asked only when the leader does not answer, so they cost nothing in normal operation, and traffic survives the loss
+   of the whole store or of all dedicated relays.
+
+## The scheme
+
+- The log holds one fleet-wide **witness set** of three or five dedicated relays; its **generation** is the revision that
+  installed it. With fewer than three dedicated relays the set is empty and only the leader renews.
+- An agent sends one renewal to its relay, and counts the lease from sending. The relay batches renewals to the leader. If
+  the leader does not answer, it sends the batch to the witnesses of the newest set that it knows, and grants what a
+  majority approves. Every grant names a generation: the leader's current one, or that of the set that approved.
+- An agent accepts a grant only if its generation is at least that of the last accepted grant, and only if it extends the
+  deadline. Each renewal reports the generation of the last accepted grant. The leader records in the log which sessions have
+  moved to a generation, so that old sets can be dropped. A new session starts at the generation current when it opens.
+- A witness holds, in memory only, a **floor** per host (sessions with a lower id are refused) and the time of its last
+  approval per host, initially its process start. It approves nothing until it has a floor table, and nothing for a
+  generation newer than the table's.
+- The leader produces a floor table like a renewal: after a quorum round that began after the request, once the first entry of
+  its term is applied, from its applied state plus its in-memory bars. The table echoes the witness's process nonce and names the
+  term and generation. A table of a higher term replaces the floors, one of the same term is merged by maximum, and one of a lower
+  term is ignored.
+- To expire a session, the leader waits lease plus drift since its own last renewal or its election, and bars the session for
+  the rest of its term. It then sends a **fence** to the witnesses of every set whose generation is at least the one that the
+  session last reported. A witness whose table has the same term raises the floor, and confirms once lease plus drift has passed
+  since its last approval for that host. With a majority of each such set, the leader proposes the expiry, which is void unless
+  appended in the same term.
+- No `BeginExpiry` entry is needed. A restarted witness gets its table either from the same leader, which includes the bar, or
+  from a later one, for which the earlier expiry has either been applied or can never commit.
+- Assumption: one witness name never has two live processes.
+
+The cost: a host that goes silent together with a majority of its witnesses blocks changes to its VMs until one of them
+returns or an operator fences it. No scheme avoids this, because the store cannot tell that case from a partition in which
+those witnesses still renew the host.
