@@ -1,0 +1,297 @@
+//! Validation of a rule's public fields, shared by every input format.
+
+use std::{net::IpAddr, str::FromStr};
+
+use ipnet::IpNet;
+use smol_str::SmolStr;
+
+use crate::{Action, Direction, Id, PortRange, Rule, RuleError, error::quote, id::ID_SYNTAX, protocol};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Field {
+    Id,
+    Priority,
+    Direction,
+    Action,
+    Protocol,
+    Source,
+    Destination,
+    SourcePorts,
+    DestinationPorts,
+    IcmpType,
+    IcmpCode,
+}
+
+impl Field {
+    /// In declaration order.
+    pub const ALL: [(Self, &str); 11] = [
+        (Self::Id, "id"),
+        (Self::Priority, "priority"),
+        (Self::Direction, "direction"),
+        (Self::Action, "action"),
+        (Self::Protocol, "protocol"),
+        (Self::Source, "source"),
+        (Self::Destination, "destination"),
+        (Self::SourcePorts, "source_ports"),
+        (Self::DestinationPorts, "destination_ports"),
+        (Self::IcmpType, "icmp_type"),
+        (Self::IcmpCode, "icmp_code"),
+    ];
+
+    pub fn get_name(self) -> &'static str {
+        Self::ALL[self as usize].1
+    }
+
+    pub fn from_name(name: &str) -> Option<Self> {
+        Self::ALL.iter().find(|entry| entry.1 == name).map(|entry| entry.0)
+    }
+
+    pub fn join_names() -> String {
+        Self::ALL.map(|entry| entry.1).join(", ")
+    }
+}
+
+/// A field's value before validation.
+#[derive(Clone, Debug)]
+pub(crate) enum Value {
+    Text(SmolStr),
+    Integer(u64),
+    Null,
+    /// A value that no field accepts, rendered for the error message.
+    Other(SmolStr),
+}
+
+impl Value {
+    pub fn render(&self) -> String {
+        match self {
+            Self::Text(text) => quote(text),
+            Self::Integer(number) => number.to_string(),
+            Self::Null => "null".to_owned(),
+            Self::Other(description) => description.to_string(),
+        }
+    }
+
+    fn as_text(&self) -> Option<&str> {
+        if let Self::Text(text) = self { Some(text) } else { None }
+    }
+
+    pub fn to_integer<T: TryFrom<u64> + FromStr>(&self) -> Option<T> {
+        match self {
+            Self::Integer(number) => T::try_from(*number).ok(),
+            Self::Text(text) => parse_decimal(text),
+            Self::Null | Self::Other(_) => None,
+        }
+    }
+}
+
+/// The fields of one rule as submitted. Errors are deferred so that they can name the rule's id,
+/// which may be the last field.
+#[derive(Default)]
+pub(crate) struct RuleFields {
+    values: [Option<Value>; Field::ALL.len()],
+    key_error: Option<Box<RuleError>>,
+}
+
+impl RuleFields {
+    pub fn insert(&mut self, field: Field, value: Value) {
+        if self.values[field as usize].is_some() {
+            self.reject_key(field.get_name(), &value, || "repeated field; give it once".to_owned());
+        } else {
+            self.values[field as usize] = Some(value);
+        }
+    }
+
+    pub fn insert_unknown(&mut self, quoted_name: &str, value: &Value) {
+        self.reject_key(quoted_name, value, || format!("unknown field; the fields are {}", Field::join_names()));
+    }
+
+    fn reject_key(&mut self, name: &str, value: &Value, format_reason: impl FnOnce() -> String) {
+        self.key_error
+            .get_or_insert_with(|| Box::new(RuleError::invalid_field(name, Some(value.render()), format_reason())));
+    }
+
+    pub fn validate(&self) -> Result<Rule, RuleError> {
+        self.build_rule().map_err(|error| error.with_rule(self.parse_required(Field::Id, parse_id).ok()))
+    }
+
+    fn build_rule(&self) -> Result<Rule, RuleError> {
+        if let Some(error) = &self.key_error {
+            return Err(RuleError::clone(error));
+        }
+        let mut rule = Rule::new(
+            self.parse_required(Field::Id, parse_id)?,
+            self.parse_required(Field::Priority, parse_priority)?,
+            self.parse_required(Field::Direction, parse_direction)?,
+            self.parse_required(Field::Action, parse_action)?,
+        );
+        rule.protocol = self.parse_optional(Field::Protocol, parse_protocol)?.flatten();
+        rule.source = self.parse_optional(Field::Source, parse_prefix_value)?;
+        rule.destination = self.parse_optional(Field::Destination, parse_prefix_value)?;
+        rule.source_ports = self.parse_transport(rule.protocol, Field::SourcePorts, Field::IcmpType)?;
+        rule.destination_ports = self.parse_transport(rule.protocol, Field::DestinationPorts, Field::IcmpCode)?;
+        check_structure(&rule)?;
+        let is_protocol_named = self.get_value(Field::Protocol).is_some_and(|value| value.to_integer::<u8>().is_none());
+        if rule.has_icmp_family_mismatch() && is_protocol_named {
+            let reason = "mixed address families; use icmp with IPv4 addresses and icmpv6 with IPv6 addresses";
+            return Err(self.create_error(Field::Protocol, reason));
+        }
+        Ok(rule)
+    }
+
+    /// Parses the port field or the ICMP field that shares its range in [`Rule`].
+    fn parse_transport(
+        &self,
+        number: Option<u8>,
+        port_field: Field,
+        icmp_field: Field,
+    ) -> Result<PortRange, RuleError> {
+        let ports = self.parse_optional(port_field, parse_ports)?;
+        let icmp_value = self.parse_optional(icmp_field, parse_icmp_value)?;
+        let format_protocol = || self.get_value(Field::Protocol).map_or("any (omitted)".to_owned(), Value::render);
+        if ports.is_some() && !number.is_some_and(protocol::has_ports) {
+            let fix = if number.is_some_and(protocol::is_icmp) {
+                "use icmp_type and icmp_code"
+            } else {
+                "set protocol to tcp, udp or sctp, or omit the ports"
+            };
+            return Err(self.create_error(port_field, format!("protocol {} has no ports; {fix}", format_protocol())));
+        }
+        if icmp_value.is_some() && !number.is_some_and(protocol::is_icmp) {
+            let reason = format!(
+                "protocol {} is not ICMP; set protocol to icmp or icmpv6, or omit this field",
+                format_protocol()
+            );
+            return Err(self.create_error(icmp_field, reason));
+        }
+        Ok(ports.or(icmp_value).unwrap_or(PortRange::ANY))
+    }
+
+    fn get_value(&self, field: Field) -> Option<&Value> {
+        self.values[field as usize].as_ref()
+    }
+
+    fn create_error(&self, field: Field, reason: impl Into<String>) -> RuleError {
+        RuleError::invalid_field(field.get_name(), self.get_value(field).map(Value::render), reason)
+    }
+
+    fn parse_required<T>(&self, field: Field, parse: impl Fn(&Value) -> Result<T, String>) -> Result<T, RuleError> {
+        let value = self.get_value(field).ok_or_else(|| {
+            self.create_error(field, "missing field; every rule needs id, priority, direction and action")
+        })?;
+        parse(value).map_err(|reason| self.create_error(field, reason))
+    }
+
+    fn parse_optional<T>(
+        &self,
+        field: Field,
+        parse: impl Fn(&Value) -> Result<T, String>,
+    ) -> Result<Option<T>, RuleError> {
+        match self.get_value(field) {
+            None => Ok(None),
+            // An unset template variable yields null, which must not widen the rule.
+            Some(Value::Null) => Err(self.create_error(field, "give a value, or omit the field to match anything")),
+            Some(_) => self.parse_required(field, parse).map(Some),
+        }
+    }
+}
+
+/// Checks what every rule in a `RuleSet` satisfies: ordered ranges and one address family.
+pub(crate) fn check_structure(rule: &Rule) -> Result<(), RuleError> {
+    let create_error = |field: Field, value: String, reason: String| {
+        Err(RuleError::invalid_field(field.get_name(), Some(quote(&value)), reason).with_rule(Some(rule.id.clone())))
+    };
+    for (field, range) in [(Field::SourcePorts, rule.source_ports), (Field::DestinationPorts, rule.destination_ports)] {
+        if range.first > range.last {
+            return create_error(
+                field,
+                range.to_string(),
+                format!("reversed range; use {}-{}", range.last, range.first),
+            );
+        }
+    }
+    match (rule.source, rule.destination) {
+        (Some(source), Some(destination)) if source.addr().is_ipv6() != destination.addr().is_ipv6() => {
+            let reason = format!("mixed address families with source {source}; write one rule per family");
+            create_error(Field::Destination, destination.to_string(), reason)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Parses ASCII digits only; `str::parse` would also accept a sign.
+pub(crate) fn parse_decimal<T: FromStr>(text: &str) -> Option<T> {
+    text.bytes().all(|byte| byte.is_ascii_digit()).then(|| text.parse().ok())?
+}
+
+fn parse_id(value: &Value) -> Result<Id, String> {
+    let text = value.as_text().ok_or("an id is a string; put it in quotes")?;
+    Id::new(text).map_err(|_| ID_SYNTAX.to_owned())
+}
+
+fn parse_priority(value: &Value) -> Result<u32, String> {
+    value.to_integer().ok_or_else(|| format!("use an integer from 0 to {}", u32::MAX))
+}
+
+fn parse_direction(value: &Value) -> Result<Direction, String> {
+    let direction = Direction::ALL.into_iter().find(|direction| value.as_text() == Some(direction.as_str()));
+    direction.ok_or_else(|| "use ingress or egress".to_owned())
+}
+
+fn parse_action(value: &Value) -> Result<Action, String> {
+    let action = Action::ALL.into_iter().find(|action| value.as_text() == Some(action.as_str()));
+    action.ok_or_else(|| "use allow, allow-stateless or deny".to_owned())
+}
+
+fn parse_protocol(value: &Value) -> Result<Option<u8>, String> {
+    if value.as_text() == Some("any") {
+        return Ok(None);
+    }
+    let number = value.as_text().and_then(protocol::get_number).or_else(|| value.to_integer());
+    number.map(Some).ok_or_else(|| "use tcp, udp, sctp, icmp, icmpv6, any or a number from 0 to 255".to_owned())
+}
+
+fn parse_ports(value: &Value) -> Result<PortRange, String> {
+    let range = match value.as_text().and_then(|text| text.split_once('-')) {
+        Some((first, last)) => {
+            parse_decimal(first).zip(parse_decimal(last)).map(|(first, last)| PortRange { first, last })
+        }
+        None => value.to_integer().map(PortRange::single),
+    };
+    range.ok_or_else(|| "use one port from 0 to 65535 or one range, such as 22 or 1024-65535".to_owned())
+}
+
+fn parse_icmp_value(value: &Value) -> Result<PortRange, String> {
+    let number: u8 = value.to_integer().ok_or("use an integer from 0 to 255")?;
+    Ok(PortRange::single(number.into()))
+}
+
+const PREFIX_SYNTAX: &str = "use one address or one prefix, such as 10.0.0.5, 10.0.0.0/24 or 2001:db8::/32";
+
+fn parse_prefix_value(value: &Value) -> Result<IpNet, String> {
+    parse_prefix(value.as_text().ok_or(PREFIX_SYNTAX)?)
+}
+
+/// Parses a prefix, or an address as a full-length prefix. The error gives the cause and the fix.
+///
+/// # Errors
+/// Malformed text, or host bits set.
+pub fn parse_prefix(text: &str) -> Result<IpNet, String> {
+    let prefix = parse_prefix_with_host_bits(text)?;
+    if prefix.trunc() != prefix {
+        let (network, host) = (prefix.trunc(), IpNet::from(prefix.addr()));
+        return Err(format!("host bits are set; use {network} for the network or {host} for the single address"));
+    }
+    Ok(prefix)
+}
+
+/// The standard library parses the address because it refuses octets with leading zeros, which
+/// other software reads as octal.
+pub(crate) fn parse_prefix_with_host_bits(text: &str) -> Result<IpNet, String> {
+    let (address, length) = text.split_once('/').map_or((text, None), |(address, length)| (address, Some(length)));
+    let address: IpAddr = address.parse().map_err(|_| PREFIX_SYNTAX)?;
+    let host = IpNet::from(address);
+    let Some(length) = length else { return Ok(host) };
+    parse_decimal(length)
+        .and_then(|length| IpNet::new(address, length).ok())
+        .ok_or_else(|| format!("use a prefix length from 0 to {}", host.max_prefix_len()))
+}

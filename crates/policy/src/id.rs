@@ -1,0 +1,110 @@
+//! Validated identifiers of rules, policies, VMs, tenants and nodes.
+
+use std::{borrow::Borrow, fmt, str::FromStr};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smol_str::SmolStr;
+
+use crate::error::quote;
+
+pub(crate) const ID_SYNTAX: &str =
+    "use 1 to 63 characters from a-z, 0-9, '.', '_' and '-', starting with a letter or digit";
+
+/// An identifier matching `[a-z0-9][a-z0-9._-]{0,62}`. Cloning is O(1).
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Id(SmolStr);
+
+/// The text is not a valid [`Id`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid id {0}: {ID_SYNTAX}")]
+pub struct IdError(String);
+
+const IS_ID_BYTE: [bool; 256] = {
+    let mut table = [false; 256];
+    let mut byte = 0;
+    while byte < table.len() {
+        table[byte] = matches!(byte as u8, b'a'..=b'z' | b'0'..=b'9' | b'.' | b'_' | b'-');
+        byte += 1;
+    }
+    table
+};
+
+impl Id {
+    /// The maximum length in bytes.
+    pub const MAX_LENGTH: usize = 63;
+
+    pub fn new(text: &str) -> Result<Self, IdError> {
+        if Self::is_valid(text.as_bytes()) { Ok(Self(SmolStr::new(text))) } else { Err(IdError(quote(text))) }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    pub(crate) fn is_valid(bytes: &[u8]) -> bool {
+        bytes.len() <= Self::MAX_LENGTH
+            && bytes.first().is_some_and(u8::is_ascii_alphanumeric)
+            && bytes.iter().all(|&byte| IS_ID_BYTE[usize::from(byte)])
+    }
+
+    /// `text` must already have passed [`Self::is_valid`].
+    pub(crate) fn from_validated(text: &str) -> Self {
+        Self(SmolStr::new(text))
+    }
+}
+
+impl FromStr for Id {
+    type Err = IdError;
+
+    fn from_str(text: &str) -> Result<Self, IdError> {
+        Self::new(text)
+    }
+}
+
+impl Borrow<str> for Id {
+    fn borrow(&self) -> &str {
+        self.as_str()
+    }
+}
+
+impl AsRef<str> for Id {
+    fn as_ref(&self) -> &str {
+        self.as_str()
+    }
+}
+
+impl fmt::Display for Id {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+impl fmt::Debug for Id {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self.as_str(), formatter)
+    }
+}
+
+impl Serialize for Id {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.as_str())
+    }
+}
+
+impl<'de> Deserialize<'de> for Id {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct IdVisitor;
+        impl de::Visitor<'_> for IdVisitor {
+            type Value = Id;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str("an id string")
+            }
+
+            fn visit_str<E: de::Error>(self, text: &str) -> Result<Id, E> {
+                Id::new(text).map_err(E::custom)
+            }
+        }
+        deserializer.deserialize_str(IdVisitor)
+    }
+}

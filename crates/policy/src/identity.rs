@@ -1,0 +1,74 @@
+//! The addresses from which a VM may send.
+
+use std::{fmt, str::FromStr};
+
+use ipnet::IpNet;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::error::quote;
+
+/// The inputs of the egress source check.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VmIdentity {
+    pub mac: Option<MacAddress>,
+    pub addresses: Vec<IpNet>,
+    pub source_check: bool,
+}
+
+impl Default for VmIdentity {
+    fn default() -> Self {
+        Self { mac: None, addresses: Vec::new(), source_check: true }
+    }
+}
+
+/// An Ethernet address: `52:54:00:12:34:56` in text formats, six bytes in binary formats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MacAddress(pub [u8; 6]);
+
+/// The text is not a unicast [`MacAddress`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MacAddressError {
+    #[error("invalid mac {0}: use six hexadecimal pairs, such as 52:54:00:12:34:56")]
+    Malformed(String),
+    #[error("invalid mac {0}: a multicast address cannot be a source; the first byte must be even")]
+    Multicast(String),
+}
+
+impl FromStr for MacAddress {
+    type Err = MacAddressError;
+
+    fn from_str(text: &str) -> Result<Self, MacAddressError> {
+        let parse_pair = |pair: &str| {
+            let is_hexadecimal = pair.len() == 2 && pair.bytes().all(|byte| byte.is_ascii_hexdigit());
+            u8::from_str_radix(pair, 16).ok().filter(|_| is_hexadecimal)
+        };
+        let octets: Option<Vec<u8>> = text.splitn(7, ':').map(parse_pair).collect();
+        match octets.and_then(|octets| <[u8; 6]>::try_from(octets).ok()) {
+            None => Err(MacAddressError::Malformed(quote(text))),
+            Some(octets) if octets[0] & 1 == 1 => Err(MacAddressError::Multicast(quote(text))),
+            Some(octets) => Ok(Self(octets)),
+        }
+    }
+}
+
+impl fmt::Display for MacAddress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&self.0.map(|octet| format!("{octet:02x}")).join(":"))
+    }
+}
+
+impl Serialize for MacAddress {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() { serializer.collect_str(self) } else { self.0.serialize(serializer) }
+    }
+}
+
+impl<'de> Deserialize<'de> for MacAddress {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+        } else {
+            <[u8; 6]>::deserialize(deserializer).map(Self)
+        }
+    }
+}

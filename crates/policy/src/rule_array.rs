@@ -1,0 +1,38 @@
+//! A [`RuleSet`] as an array of public rule objects: `#[serde(with = "epochwall_policy::rule_array")]`.
+
+use std::fmt;
+
+use serde::{
+    Deserializer, Serializer,
+    de::{Error, SeqAccess, Visitor},
+};
+
+use crate::{RuleSet, fields::RuleFields, rule_set::RuleCollector};
+
+/// Writes the rules in evaluation order: by priority, then action, then id.
+pub fn serialize<S: Serializer>(rules: &RuleSet, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(rules.iter_by_precedence())
+}
+
+/// Validates and packs each rule as it is read, and stops at the first error or at the rule limit.
+pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<RuleSet, D::Error> {
+    deserializer.deserialize_seq(ArrayVisitor)
+}
+
+struct ArrayVisitor;
+
+impl<'de> Visitor<'de> for ArrayVisitor {
+    type Value = RuleSet;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an array of rules")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<RuleSet, A::Error> {
+        let mut collector = RuleCollector::default();
+        while let Some(fields) = sequence.next_element::<RuleFields>()? {
+            collector.push_fields(&fields).map_err(A::Error::custom)?;
+        }
+        collector.finish().map_err(A::Error::custom)
+    }
+}

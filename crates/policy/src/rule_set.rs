@@ -1,0 +1,150 @@
+//! An immutable set of rules, packed into chunks that versions share.
+
+mod binary;
+mod builder;
+mod change;
+
+use std::{fmt, sync::Arc};
+
+pub(crate) use builder::RuleCollector;
+pub use change::{RuleDelta, RulePatch};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Direction, Id, PacketHeader, Rule, RuleError,
+    record::{Record, Records},
+};
+
+/// One or more consecutive valid records.
+type Chunk = Arc<[u8]>;
+
+/// The rules of one policy, sorted by id. Cloning is O(1).
+///
+/// Every rule in a set has ordered port ranges, one address family and no host bits.
+/// The serde form is binary; see [`crate::rule_array`] for JSON.
+#[derive(Clone, Default)]
+pub struct RuleSet {
+    chunks: Arc<[Chunk]>,
+    rule_count: u32,
+    byte_count: u32,
+}
+
+impl RuleSet {
+    /// Packs `rules`, clearing any host bits.
+    ///
+    /// # Errors
+    /// A duplicate id, a reversed range, mixed address families, or too many rules.
+    pub fn from_rules(rules: Vec<Rule>) -> Result<Self, RuleError> {
+        let mut collector = RuleCollector::default();
+        rules.iter().try_for_each(|rule| collector.push_rule(rule))?;
+        collector.finish()
+    }
+
+    pub fn len(&self) -> usize {
+        self.rule_count as usize
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rule_count == 0
+    }
+
+    /// Returns the size of the packed records. The memory and wire sizes are within 2% and 100 bytes of it.
+    pub fn get_encoded_size(&self) -> usize {
+        self.byte_count as usize
+    }
+
+    /// Decodes the rules in id order.
+    pub fn iter(&self) -> impl Iterator<Item = Rule> + Clone + '_ {
+        self.iter_records().map(Record::decode)
+    }
+
+    /// Decodes the rules in evaluation order: by priority, then action, then id.
+    pub fn iter_by_precedence(&self) -> impl ExactSizeIterator<Item = Rule> + '_ {
+        let mut records: Vec<Record> = self.iter_records().collect();
+        records.sort_by_cached_key(|record| record.get_precedence());
+        records.into_iter().map(Record::decode)
+    }
+
+    /// Returns the ids in order, without decoding the rules.
+    pub fn iter_ids(&self) -> impl Iterator<Item = &str> + Clone {
+        self.iter_records().map(Record::get_id)
+    }
+
+    pub fn get(&self, id: &str) -> Option<Rule> {
+        let chunk = self.chunks.get(find_chunk_index(&self.chunks, id.as_bytes()))?;
+        Records(chunk).find(|record| record.get_id_bytes() == id.as_bytes()).map(Record::decode)
+    }
+
+    /// The linear reference matcher: returns the matching rule with the lowest (priority, action, id).
+    pub fn find_match(&self, direction: Direction, header: &PacketHeader) -> Option<Rule> {
+        // `min_by_key` keeps the first minimum, which has the lowest id.
+        self.iter().filter(|rule| rule.matches(direction, header)).min_by_key(|rule| (rule.priority, rule.action))
+    }
+
+    /// Hashes the records. Equal sets have equal digests, whatever changes produced them.
+    pub fn compute_digest(&self) -> Digest {
+        let mut context = ring::digest::Context::new(&ring::digest::SHA256);
+        self.chunks.iter().for_each(|chunk| context.update(chunk));
+        Digest(context.finish().as_ref().try_into().expect("SHA-256 yields 32 bytes"))
+    }
+
+    /// Whether both are clones of one set, in O(1). `false` does not imply different rules.
+    pub fn ptr_eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.chunks, &other.chunks)
+    }
+
+    fn iter_records(&self) -> impl Iterator<Item = Record<'_>> + Clone {
+        self.chunks.iter().flat_map(|chunk| Records(chunk))
+    }
+}
+
+/// Returns the index of the chunk that holds `id` or would receive it; 0 if there are no chunks.
+fn find_chunk_index(chunks: &[Chunk], id: &[u8]) -> usize {
+    chunks.partition_point(|chunk| Record::read_first(chunk).get_id_bytes() <= id).saturating_sub(1)
+}
+
+impl PartialEq for RuleSet {
+    fn eq(&self, other: &Self) -> bool {
+        self.ptr_eq(other) || (self.byte_count == other.byte_count && self.iter_records().eq(other.iter_records()))
+    }
+}
+
+impl Eq for RuleSet {}
+
+impl fmt::Debug for RuleSet {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const MAX_RULES_SHOWN: usize = 16;
+        write!(formatter, "RuleSet({} rules) ", self.len())?;
+        let mut list = formatter.debug_list();
+        list.entries(self.iter().take(MAX_RULES_SHOWN));
+        if self.len() > MAX_RULES_SHOWN { list.finish_non_exhaustive() } else { list.finish() }
+    }
+}
+
+/// The SHA-256 hash of a set's records. Displays as hexadecimal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 32]);
+
+impl fmt::Display for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))
+    }
+}
+
+/// The policy and rule that decide a packet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PolicyMatch {
+    pub policy: Id,
+    pub rule: Rule,
+}
+
+/// Evaluates `policies` in order; the first with a matching rule decides. `None` means drop.
+pub fn find_policy_match<'a>(
+    policies: impl IntoIterator<Item = (&'a Id, &'a RuleSet)>,
+    direction: Direction,
+    header: &PacketHeader,
+) -> Option<PolicyMatch> {
+    policies.into_iter().find_map(|(policy, rules)| {
+        rules.find_match(direction, header).map(|rule| PolicyMatch { policy: policy.clone(), rule })
+    })
+}

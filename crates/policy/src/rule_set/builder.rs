@@ -1,0 +1,129 @@
+//! Construction of sets: sorting rules and cutting their records into chunks.
+
+use super::{Chunk, RuleSet};
+use crate::{
+    Id, MAX_RULES_PER_POLICY, Rule, RuleError,
+    fields::{RuleFields, check_structure},
+    record::{Record, Records, encode_rule},
+};
+
+/// Every chunk but the last is at least this large, which bounds the overhead per rule.
+pub(super) const MIN_CHUNK_BYTES: usize = 2048;
+const TARGET_CHUNK_BYTES: usize = 4096;
+/// Bounds the bytes that a change of one rule scans and copies.
+pub(super) const MAX_CHUNK_BYTES: usize = TARGET_CHUNK_BYTES + MIN_CHUNK_BYTES;
+
+/// Builds a set from valid records given in id order.
+#[derive(Default)]
+pub(super) struct ChunkBuilder {
+    chunks: Vec<Chunk>,
+    pending: Vec<u8>,
+    rule_count: usize,
+}
+
+impl ChunkBuilder {
+    /// Prepares to rebuild `set` with small changes.
+    pub fn with_capacity_for(set: &RuleSet) -> Self {
+        Self {
+            chunks: Vec::with_capacity(set.chunks.len() + 1),
+            pending: Vec::with_capacity(2 * MAX_CHUNK_BYTES),
+            rule_count: 0,
+        }
+    }
+
+    pub fn push_record(&mut self, record: Record<'_>) {
+        self.rule_count += 1;
+        self.push_bytes(record.as_bytes());
+    }
+
+    /// Appends whole records without counting them.
+    pub fn push_bytes(&mut self, records: &[u8]) {
+        self.pending.extend_from_slice(records);
+        let mut start = 0;
+        while self.pending.len() - start > MAX_CHUNK_BYTES {
+            let mut length = 0;
+            for record in Records(&self.pending[start..]) {
+                if length + record.as_bytes().len() > TARGET_CHUNK_BYTES {
+                    break;
+                }
+                length += record.as_bytes().len();
+            }
+            self.chunks.push(self.pending[start..start + length].into());
+            start += length;
+        }
+        if start > 0 {
+            self.pending.drain(..start);
+        }
+    }
+
+    /// Appends `chunk` without counting its records, sharing it unless it must merge with a neighbor.
+    pub fn push_chunk(&mut self, chunk: &Chunk) {
+        let has_small_predecessor = (1..MIN_CHUNK_BYTES).contains(&self.pending.len());
+        if has_small_predecessor {
+            self.push_bytes(chunk);
+        } else {
+            self.flush_pending();
+            self.chunks.push(chunk.clone());
+        }
+    }
+
+    fn flush_pending(&mut self) {
+        if !self.pending.is_empty() {
+            self.chunks.push(self.pending.as_slice().into());
+            self.pending.clear();
+        }
+    }
+
+    /// Finishes a set built with [`Self::push_record`] alone.
+    pub fn finish(self) -> RuleSet {
+        let rule_count = self.rule_count;
+        self.finish_with_count(rule_count)
+    }
+
+    pub fn finish_with_count(mut self, rule_count: usize) -> RuleSet {
+        self.flush_pending();
+        if self.chunks.is_empty() {
+            return RuleSet::default();
+        }
+        let byte_count: usize = self.chunks.iter().map(|chunk| chunk.len()).sum();
+        RuleSet { chunks: self.chunks.into(), rule_count: rule_count as u32, byte_count: byte_count as u32 }
+    }
+}
+
+/// Builds a set from rules in any order, holding only their records.
+#[derive(Default)]
+pub(crate) struct RuleCollector {
+    records: Vec<u8>,
+    rule_count: usize,
+}
+
+impl RuleCollector {
+    pub fn push_fields(&mut self, fields: &RuleFields) -> Result<(), RuleError> {
+        self.push_rule(&fields.validate().map_err(|error| error.with_index(self.rule_count))?)
+    }
+
+    pub fn push_rule(&mut self, rule: &Rule) -> Result<(), RuleError> {
+        if self.rule_count == MAX_RULES_PER_POLICY {
+            return Err(RuleError::too_many_rules());
+        }
+        check_structure(rule).map_err(|error| error.with_index(self.rule_count))?;
+        encode_rule(rule, &mut self.records);
+        self.rule_count += 1;
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<RuleSet, RuleError> {
+        let mut records: Vec<(usize, Record)> = Records(&self.records).enumerate().collect();
+        records.sort_by_key(|(_, record)| record.get_id_bytes());
+        let mut builder = ChunkBuilder::default();
+        let mut previous_id: &[u8] = &[];
+        for (index, record) in records {
+            if record.get_id_bytes() == previous_id {
+                return Err(RuleError::duplicate_id(Id::from_validated(record.get_id())).with_index(index));
+            }
+            previous_id = record.get_id_bytes();
+            builder.push_record(record);
+        }
+        Ok(builder.finish())
+    }
+}

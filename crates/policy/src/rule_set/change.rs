@@ -1,0 +1,214 @@
+//! Patches and deltas. Both work on record bytes and share the chunks that they do not touch.
+
+use std::{cmp::Ordering, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Chunk, RuleSet, builder::ChunkBuilder, find_chunk_index};
+use crate::{Id, MAX_RULES_PER_POLICY, RuleError, record::Record};
+
+/// A change as a user submits it. Removals apply first, so one patch can replace a rule.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RulePatch {
+    pub add: RuleSet,
+    pub remove: Vec<Id>,
+}
+
+/// The difference between two sets. An edited rule is in both fields.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleDelta {
+    pub removed: RuleSet,
+    pub added: RuleSet,
+}
+
+impl RuleDelta {
+    pub fn is_empty(&self) -> bool {
+        self.removed.is_empty() && self.added.is_empty()
+    }
+
+    /// Returns the delta that undoes this one.
+    pub fn invert(&self) -> Self {
+        Self { removed: self.added.clone(), added: self.removed.clone() }
+    }
+
+    /// Returns the id of each removed, added or edited rule once, in order, without decoding rules.
+    pub fn iter_ids(&self) -> impl Iterator<Item = &str> {
+        let (mut removed, mut added) = (self.removed.iter_ids().peekable(), self.added.iter_ids().peekable());
+        std::iter::from_fn(move || {
+            let id = *removed.peek().into_iter().chain(added.peek()).min()?;
+            removed.next_if_eq(&id);
+            added.next_if_eq(&id);
+            Some(id)
+        })
+    }
+
+    pub fn get_encoded_size(&self) -> usize {
+        self.removed.get_encoded_size() + self.added.get_encoded_size()
+    }
+}
+
+struct Removal<'a> {
+    id: &'a str,
+    /// For a delta, the record that the set must hold.
+    expected: Option<Record<'a>>,
+}
+
+impl RuleSet {
+    /// Returns this set with `patch` applied. An id listed twice in `remove` is removed once.
+    ///
+    /// # Errors
+    /// An id to remove is absent, an id to add remains present, or the result has too many rules.
+    pub fn apply_patch(&self, patch: &RulePatch) -> Result<RuleSet, RuleError> {
+        let mut ids: Vec<&str> = patch.remove.iter().map(Id::as_str).collect();
+        ids.sort_unstable();
+        ids.dedup();
+        self.apply_edits(ids.into_iter().map(|id| Removal { id, expected: None }), &patch.add)
+    }
+
+    /// Returns this set with `delta` applied.
+    ///
+    /// # Errors
+    /// As [`Self::apply_patch`], and when a removed rule differs from the rule in this set.
+    pub fn apply_delta(&self, delta: &RuleDelta) -> Result<RuleSet, RuleError> {
+        let removals =
+            delta.removed.iter_records().map(|record| Removal { id: record.get_id(), expected: Some(record) });
+        self.apply_edits(removals, &delta.added)
+    }
+
+    /// Returns the smallest delta that turns this set into `newer`.
+    pub fn compute_delta(&self, newer: &RuleSet) -> RuleDelta {
+        if self.is_empty() || newer.is_empty() {
+            return RuleDelta { removed: self.clone(), added: newer.clone() };
+        }
+        let (mut old, mut new) = (Cursor::new(self), Cursor::new(newer));
+        let (mut removed, mut added) = (ChunkBuilder::default(), ChunkBuilder::default());
+        loop {
+            old.skip_shared_chunks(&mut new);
+            let (old_record, new_record) = (old.peek_record(), new.peek_record());
+            let order = match (old_record, new_record) {
+                (None, None) => return RuleDelta { removed: removed.finish(), added: added.finish() },
+                (Some(_), None) => Ordering::Less,
+                (None, Some(_)) => Ordering::Greater,
+                (Some(old_record), Some(new_record)) if old_record == new_record => {
+                    old.skip_record();
+                    new.skip_record();
+                    continue;
+                }
+                (Some(old_record), Some(new_record)) => old_record.get_id_bytes().cmp(new_record.get_id_bytes()),
+            };
+            if let Some(record) = old_record.filter(|_| order.is_le()) {
+                removed.push_record(record);
+                old.skip_record();
+            }
+            if let Some(record) = new_record.filter(|_| order.is_ge()) {
+                added.push_record(record);
+                new.skip_record();
+            }
+        }
+    }
+
+    /// Merges sorted, distinct `removals` and `additions` into a copy of this set.
+    fn apply_edits<'a>(
+        &self,
+        removals: impl Iterator<Item = Removal<'a>>,
+        additions: &RuleSet,
+    ) -> Result<RuleSet, RuleError> {
+        let mut removals = removals.peekable();
+        if removals.peek().is_none() && (self.is_empty() || additions.is_empty()) {
+            return Ok(if self.is_empty() { additions } else { self }.clone());
+        }
+        let mut rule_count = self.len() + additions.len();
+        let mut additions = additions.iter_records().peekable();
+        let mut cursor = Cursor::new(self);
+        let mut builder = ChunkBuilder::with_capacity_for(self);
+        loop {
+            let next_addition = additions.peek().map(|record| record.get_id());
+            let Some(id) = removals.peek().map(|removal| removal.id).into_iter().chain(next_addition).min() else {
+                break;
+            };
+            let mut existing = cursor.copy_until(id.as_bytes(), &mut builder);
+            if let Some(removal) = removals.next_if(|removal| removal.id == id) {
+                let record = existing.take().ok_or_else(|| RuleError::unknown_id(Id::from_validated(id)))?;
+                if removal.expected.is_some_and(|expected| expected != record) {
+                    return Err(RuleError::delta_mismatch(Id::from_validated(id)));
+                }
+                cursor.skip_record();
+                rule_count -= 1;
+            }
+            if let Some(record) = additions.next_if(|record| record.get_id_bytes() == id.as_bytes()) {
+                if existing.is_some() {
+                    return Err(RuleError::duplicate_id(Id::from_validated(id)));
+                }
+                builder.push_bytes(record.as_bytes());
+            }
+        }
+        if rule_count > MAX_RULES_PER_POLICY {
+            return Err(RuleError::too_many_rules());
+        }
+        cursor.copy_chunks(cursor.unopened.len(), &mut builder);
+        Ok(builder.finish_with_count(rule_count))
+    }
+}
+
+/// A position in a set: the unread part of the open chunk, and the chunks after it.
+struct Cursor<'a> {
+    unread: &'a [u8],
+    unopened: &'a [Chunk],
+}
+
+impl<'a> Cursor<'a> {
+    fn new(set: &'a RuleSet) -> Self {
+        Self { unread: &[], unopened: &set.chunks }
+    }
+
+    /// Returns the next record without opening its chunk, which can therefore still be shared.
+    fn peek_record(&self) -> Option<Record<'a>> {
+        let bytes = if self.unread.is_empty() { self.unopened.first()? } else { self.unread };
+        Some(Record::read_first(bytes))
+    }
+
+    fn open_chunk_if_exhausted(&mut self) {
+        if self.unread.is_empty()
+            && let Some(chunk) = self.unopened.split_off_first()
+        {
+            self.unread = chunk;
+        }
+    }
+
+    /// Requires that [`Self::peek_record`] returned a record.
+    fn skip_record(&mut self) {
+        self.open_chunk_if_exhausted();
+        self.unread = &self.unread[Record::read_first(self.unread).as_bytes().len()..];
+    }
+
+    fn skip_shared_chunks(&mut self, other: &mut Self) {
+        if self.unread.is_empty() && other.unread.is_empty() {
+            let pairs = self.unopened.iter().zip(other.unopened);
+            let shared_count = pairs.take_while(|(left, right)| Arc::ptr_eq(left, right)).count();
+            self.unopened = &self.unopened[shared_count..];
+            other.unopened = &other.unopened[shared_count..];
+        }
+    }
+
+    /// Copies the rest of the open chunk and shares the next `chunk_count` chunks.
+    fn copy_chunks(&mut self, chunk_count: usize, builder: &mut ChunkBuilder) {
+        builder.push_bytes(std::mem::take(&mut self.unread));
+        let (copied, unopened) = self.unopened.split_at(chunk_count);
+        copied.iter().for_each(|chunk| builder.push_chunk(chunk));
+        self.unopened = unopened;
+    }
+
+    /// Copies every record below `id`, and returns the next record if it has that id.
+    fn copy_until(&mut self, id: &[u8], builder: &mut ChunkBuilder) -> Option<Record<'a>> {
+        if self.unopened.first().is_some_and(|chunk| Record::read_first(chunk).get_id_bytes() <= id) {
+            self.copy_chunks(find_chunk_index(self.unopened, id), builder);
+            self.open_chunk_if_exhausted();
+        }
+        let start = self.unread;
+        while !self.unread.is_empty() && Record::read_first(self.unread).get_id_bytes() < id {
+            self.skip_record();
+        }
+        builder.push_bytes(&start[..start.len() - self.unread.len()]);
+        self.peek_record().filter(|record| record.get_id_bytes() == id)
+    }
+}
