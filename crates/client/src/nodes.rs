@@ -1,0 +1,154 @@
+//! The store nodes that a client knows: their connections, their liveness, and which one to try first.
+
+use std::error::Error;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::Uri;
+use http_body_util::{BodyExt, Full};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::ClientError;
+
+/// Shorter than the server's idle timeout, so that the client closes an idle connection first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a node may be quiet while a request is outstanding before it is probed.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a failed node is passed over, even if another node names it as the leader.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
+
+/// A pool of HTTP/1.1 connections over TLS.
+pub type HttpClient = hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
+
+/// Returns a TLS configuration that trusts only the certificates in `ca_file`.
+pub fn load_tls_config(ca_file: &Path) -> Result<rustls::ClientConfig, ClientError> {
+    let load = || -> Result<_, Box<dyn Error>> {
+        let mut roots = rustls::RootCertStore::empty();
+        for certificate in CertificateDer::pem_file_iter(ca_file)? {
+            roots.add(certificate?)?;
+        }
+        if roots.is_empty() {
+            return Err("it holds no PEM certificate".into());
+        }
+        let builder = rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
+        Ok(builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth())
+    };
+    load().map_err(|error| ClientError::Configuration(format!("cannot load CA file {}: {error}", ca_file.display())))
+}
+
+pub fn create_http_client(tls_config: rustls::ClientConfig) -> HttpClient {
+    let mut tcp = HttpConnector::new();
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    let https = HttpsConnectorBuilder::new().with_tls_config(tls_config).https_only().enable_http1();
+    hyper_util::client::legacy::Client::builder(TokioExecutor::new())
+        .pool_timer(TokioTimer::new())
+        .pool_idle_timeout(IDLE_TIMEOUT)
+        .build(https.wrap_connector(tcp))
+}
+
+pub(crate) struct Node {
+    /// Has no trailing slash.
+    pub url: String,
+    health_uri: Uri,
+    last_response: Mutex<Option<Instant>>,
+    last_failure: Mutex<Option<Instant>>,
+    /// Lets all requests that are outstanding on this node share one probe.
+    probe_lock: tokio::sync::Mutex<()>,
+}
+
+impl Node {
+    fn new(url: &str) -> Result<Self, ClientError> {
+        let url = url.trim_end_matches('/');
+        let health_uri = format!("{url}/healthz").parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("https"));
+        let health_uri = health_uri
+            .ok_or_else(|| ClientError::Configuration(format!("API URL {url:?} is not of the form https://HOST:PORT")))?;
+        Ok(Self {
+            url: url.to_owned(),
+            health_uri,
+            last_response: Mutex::default(),
+            last_failure: Mutex::default(),
+            probe_lock: tokio::sync::Mutex::default(),
+        })
+    }
+
+    pub fn record_response(&self) {
+        *self.last_response.lock() = Some(Instant::now());
+    }
+
+    fn is_avoided(&self) -> bool {
+        self.last_failure.lock().is_some_and(|time| time.elapsed() < AVOIDANCE_PERIOD)
+    }
+
+    /// Returns once the node has left a health probe unanswered for `probe_timeout`. A write may rightly wait for many
+    /// seconds, so its own duration says nothing about the node.
+    pub async fn wait_until_silent(&self, http: &HttpClient, probe_timeout: Duration) {
+        let probe = || async {
+            let _guard = self.probe_lock.lock().await;
+            while self.last_response.lock().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL) {
+                match http.get(self.health_uri.clone()).await {
+                    Ok(response) => {
+                        self.record_response();
+                        // Reading the body returns the connection to the pool.
+                        let _ = response.into_body().collect().await;
+                    }
+                    Err(_) => sleep(PROBE_INTERVAL).await,
+                }
+            }
+        };
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            if timeout(probe_timeout, probe()).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+pub(crate) struct Nodes {
+    pub http: HttpClient,
+    pub nodes: Vec<Node>,
+    preferred_index: AtomicUsize,
+}
+
+impl Nodes {
+    pub fn new(urls: &[impl AsRef<str>], ca_file: &Path) -> Result<Self, ClientError> {
+        if urls.is_empty() {
+            return Err(ClientError::Configuration("at least one API URL is required".into()));
+        }
+        let nodes = urls.iter().map(|url| Node::new(url.as_ref())).collect::<Result<_, _>>()?;
+        Ok(Self { http: create_http_client(load_tls_config(ca_file)?), nodes, preferred_index: AtomicUsize::new(0) })
+    }
+
+    pub fn get_preferred_index(&self) -> usize {
+        self.preferred_index.load(Ordering::Relaxed)
+    }
+
+    /// Prefers the leader if it is one of the configured nodes. Its advertised URL may be unreachable otherwise.
+    pub fn record_leader(&self, url: &str) {
+        let url = url.trim_end_matches('/');
+        if let Some(index) = self.nodes.iter().position(|node| node.url == url && !node.is_avoided()) {
+            self.preferred_index.store(index, Ordering::Relaxed);
+        }
+    }
+
+    pub fn record_failure(&self, index: usize) {
+        *self.nodes[index].last_failure.lock() = Some(Instant::now());
+        let count = self.nodes.len();
+        let mut successors = (1..count).map(|offset| (index + offset) % count);
+        let next_index = successors.find(|&other| !self.nodes[other].is_avoided()).unwrap_or((index + 1) % count);
+        // A concurrent request may already have moved on to a better node.
+        let _ = self.preferred_index.compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,273 @@
+//! Sends one call, and repeats it on other nodes until one answers.
+
+use std::error::Error;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::{AUTHORIZATION, CONTENT_TYPE, IF_MATCH};
+use http::{HeaderMap, HeaderValue, Method, Response, StatusCode};
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::nodes::{Node, Nodes};
+use crate::types::{ChangeState, Problem};
+use crate::{ClientError, DEFAULT_TIMEOUT_MS, IDEMPOTENCY_KEY_HEADER, LEADER_HEADER};
+
+/// How long after its timeout a call still waits for the server's 504, which says whether the write was committed.
+const TIMEOUT_GRACE: Duration = Duration::from_secs(2);
+/// Doubles each time that all nodes have failed, so that a slow network is not mistaken for silent nodes forever.
+const INITIAL_PROBE_TIMEOUT: Duration = Duration::from_millis(750);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// How a write is applied and awaited.
+#[derive(Clone, Debug)]
+pub struct WriteOptions {
+    /// If false, the call returns once the write is committed.
+    pub wait: bool,
+    /// Covers all attempts. Defaults to the client's timeout.
+    pub timeout: Option<Duration>,
+    /// The write is refused unless the policy or VM has this version. 0 means that it must not exist.
+    pub if_match: Option<u64>,
+    /// Defaults to a random key. Repeating a `wait: false` call with its key and `wait: true` awaits its completion.
+    pub idempotency_key: Option<String>,
+}
+
+impl Default for WriteOptions {
+    fn default() -> Self {
+        Self { wait: true, timeout: None, if_match: None, idempotency_key: None }
+    }
+}
+
+impl WriteOptions {
+    pub fn without_waiting() -> Self {
+        Self { wait: false, ..Self::default() }
+    }
+
+    pub fn with_timeout(timeout: Duration) -> Self {
+        Self { timeout: Some(timeout), ..Self::default() }
+    }
+}
+
+/// A client of one cluster. Clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    nodes: Arc<Nodes>,
+    authorization: HeaderValue,
+    timeout: Duration,
+}
+
+struct Call {
+    method: Method,
+    /// The path and query, ending in `?` or `&`.
+    target: String,
+    headers: HeaderMap,
+    body: Bytes,
+    timeout: Duration,
+}
+
+impl Client {
+    /// Opens no connection yet. `urls` are the API URLs of any store nodes.
+    pub fn new(urls: &[impl AsRef<str>], ca_file: &Path, token: &str) -> Result<Self, ClientError> {
+        let nodes = Arc::new(Nodes::new(urls, ca_file)?);
+        Ok(Self { nodes, authorization: encode_token(token)?, timeout: Duration::from_millis(DEFAULT_TIMEOUT_MS) })
+    }
+
+    /// Returns a client that shares this one's connections and sends `token`.
+    pub fn with_token(&self, token: &str) -> Result<Self, ClientError> {
+        Ok(Self { authorization: encode_token(token)?, ..self.clone() })
+    }
+
+    /// Returns a client that shares this one's connections and whose calls time out after `timeout` by default.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Opens about `count` connections to the leader, so that later concurrent calls need no TLS handshake.
+    pub async fn open_connections(&self, count: usize) -> Result<(), ClientError> {
+        self.get_identity().await?;
+        let mut calls = tokio::task::JoinSet::new();
+        for client in std::iter::repeat_n(self.clone(), count) {
+            calls.spawn(async move { client.get_identity().await.map(drop) });
+        }
+        calls.join_all().await.into_iter().collect()
+    }
+
+    pub(crate) async fn read<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T, ClientError> {
+        decode_json(self.read_stream(path, query).await?).await
+    }
+
+    pub(crate) async fn read_stream(
+        &self,
+        path: &str,
+        query: &impl Serialize,
+    ) -> Result<Response<Incoming>, ClientError> {
+        let query = serde_urlencoded::to_string(query).map_err(describe_configuration_error)?;
+        let target = if query.is_empty() { format!("{path}?") } else { format!("{path}?{query}&") };
+        let (headers, body) = (HeaderMap::new(), Bytes::new());
+        self.send(Call { method: Method::GET, target, headers, body, timeout: self.timeout }).await
+    }
+
+    pub(crate) async fn write<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<&impl Serialize>,
+        options: &WriteOptions,
+    ) -> Result<T, ClientError> {
+        let mut headers = HeaderMap::new();
+        if method != Method::GET {
+            let key = options.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+            headers.insert(IDEMPOTENCY_KEY_HEADER, key.try_into().map_err(describe_configuration_error)?);
+        }
+        if let Some(version) = options.if_match {
+            headers.insert(IF_MATCH, format!("\"{version}\"").try_into().map_err(describe_configuration_error)?);
+        }
+        if body.is_some() {
+            headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        }
+        let body = body.map(serde_json::to_vec).transpose().map_err(describe_configuration_error)?;
+        let call = Call {
+            method,
+            target: format!("{path}?{}", if options.wait { "" } else { "wait=false&" }),
+            headers,
+            body: body.unwrap_or_default().into(),
+            timeout: options.timeout.unwrap_or(self.timeout),
+        };
+        decode_json(self.send(call).await?).await
+    }
+
+    async fn send(&self, call: Call) -> Result<Response<Incoming>, ClientError> {
+        let deadline = Instant::now() + call.timeout;
+        let node_count = self.nodes.nodes.len();
+        let mut probe_timeout = INITIAL_PROBE_TIMEOUT;
+        // Set once an attempt has ended without saying whether it took effect.
+        let mut is_uncertain = false;
+        let mut attempt_count = 0;
+        loop {
+            let index = self.nodes.get_preferred_index();
+            let node = &self.nodes.nodes[index];
+            let result = tokio::select! {
+                biased;
+                result = timeout_at(deadline + TIMEOUT_GRACE, self.attempt(node, &call, deadline)) => {
+                    result.unwrap_or_else(|_| Err(Failure::from_message(node, "the request timed out")))
+                }
+                () = node.wait_until_silent(&self.nodes.http, probe_timeout), if node_count > 1 => {
+                    Err(Failure::from_message(node, "the node stopped responding"))
+                }
+            };
+            let Failure { mut error, is_retryable, was_sent } = match result {
+                Ok(response) => return Ok(response),
+                Err(failure) => failure,
+            };
+            if is_uncertain && let ClientError::Problem(problem) = &mut error {
+                // Only the log knows whether the earlier attempt took effect, and these answers did not consult it.
+                if problem.status >= 500 || matches!(problem.status, 401 | 429) {
+                    problem.state.get_or_insert(ChangeState::Unknown);
+                }
+            }
+            if !is_retryable {
+                return Err(error);
+            }
+            is_uncertain |= call.method != Method::GET && was_sent && !error.is_definite_refusal();
+            self.nodes.record_failure(index);
+            attempt_count += 1;
+            if attempt_count % node_count == 0 {
+                probe_timeout = (probe_timeout * 2).min(call.timeout.max(INITIAL_PROBE_TIMEOUT));
+                sleep(RETRY_DELAY).await;
+            }
+            if Instant::now() >= deadline {
+                return Err(error);
+            }
+        }
+    }
+
+    async fn attempt(&self, node: &Node, call: &Call, deadline: Instant) -> Result<Response<Incoming>, Failure> {
+        let timeout_ms = deadline.saturating_duration_since(Instant::now()).as_micros().div_ceil(1000);
+        let uri = format!("{}{}timeout_ms={timeout_ms}", node.url, call.target);
+        let request = http::Request::builder().method(&call.method).uri(uri).body(Full::new(call.body.clone()));
+        let mut request = request.map_err(|error| Failure::from_final_error(describe_configuration_error(error)))?;
+        *request.headers_mut() = call.headers.clone();
+        request.headers_mut().insert(AUTHORIZATION, self.authorization.clone());
+        let response = self.nodes.http.request(request).await.map_err(|error| Failure::from_http_error(node, &error))?;
+        node.record_response();
+        if let Some(leader) = response.headers().get(LEADER_HEADER).and_then(|value| value.to_str().ok()) {
+            self.nodes.record_leader(leader);
+        }
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let error = decode_json::<Problem>(response).await.map_or_else(|error| error, |p| ClientError::Problem(p.into()));
+        let is_retryable = status == StatusCode::SERVICE_UNAVAILABLE || matches!(error, ClientError::Unreachable(_));
+        Err(Failure { error, is_retryable, was_sent: true })
+    }
+}
+
+/// A failed attempt.
+struct Failure {
+    error: ClientError,
+    is_retryable: bool,
+    was_sent: bool,
+}
+
+impl Failure {
+    fn from_message(node: &Node, message: &str) -> Self {
+        Self { error: ClientError::Unreachable(format!("{}: {message}", node.url)), is_retryable: true, was_sent: true }
+    }
+
+    fn from_final_error(error: ClientError) -> Self {
+        Self { error, is_retryable: false, was_sent: false }
+    }
+
+    fn from_http_error(node: &Node, error: &hyper_util::client::legacy::Error) -> Self {
+        let causes = std::iter::successors(Some(error as &(dyn Error + 'static)), |&cause| {
+            // `io::Error::source` skips the error that it wraps.
+            match cause.downcast_ref::<std::io::Error>() {
+                Some(io_error) => io_error.get_ref().map(|inner| inner as _),
+                None => cause.source(),
+            }
+        });
+        let root_cause = causes.last().expect("the chain starts with the error itself");
+        if let Some(rustls::Error::InvalidCertificate(_)) = root_cause.downcast_ref() {
+            let message = format!("{} is not trusted by the CA file: {root_cause}", node.url);
+            return Self::from_final_error(ClientError::Configuration(message));
+        }
+        Self { was_sent: !error.is_connect(), ..Self::from_message(node, &root_cause.to_string()) }
+    }
+}
+
+async fn decode_json<T: DeserializeOwned>(response: Response<Incoming>) -> Result<T, ClientError> {
+    let status = response.status();
+    let mut body = response.into_body();
+    let mut bytes = Vec::new();
+    while let Some(chunk) = read_chunk(&mut body).await? {
+        bytes.extend_from_slice(&chunk);
+    }
+    serde_json::from_slice(&bytes).map_err(|error| ClientError::InvalidResponse(format!("HTTP {status}: {error}")))
+}
+
+/// Returns the next part of a response body, or `None` at its end.
+pub(crate) async fn read_chunk(body: &mut Incoming) -> Result<Option<Bytes>, ClientError> {
+    match tokio::time::timeout(Duration::from_millis(DEFAULT_TIMEOUT_MS), body.frame()).await {
+        Ok(Some(Ok(frame))) => Ok(Some(frame.into_data().unwrap_or_default())),
+        Ok(None) => Ok(None),
+        Ok(Some(Err(error))) => Err(ClientError::Unreachable(format!("the response was cut short: {error}"))),
+        Err(_) => Err(ClientError::Unreachable("the response body stalled".into())),
+    }
+}
+
+fn encode_token(token: &str) -> Result<HeaderValue, ClientError> {
+    let mut value = HeaderValue::try_from(format!("Bearer {}", token.trim()))
+        .map_err(|_| ClientError::Configuration("the token contains control characters".into()))?;
+    value.set_sensitive(true);
+    Ok(value)
+}
+
+fn describe_configuration_error(error: impl Error) -> ClientError {
+    ClientError::Configuration(error.to_string())
+}

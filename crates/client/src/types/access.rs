@@ -1,0 +1,78 @@
+//! Tokens, revoked certificates and quotas.
+
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::schemas::IdSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// May do everything.
+    Operator,
+    /// Reads VMs, hosts and the cluster, and migrates VMs. Cannot read or change rules.
+    Orchestrator,
+    /// Reaches its own VMs and the policies named `<tenant>.*`.
+    Tenant,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewToken {
+    /// Recorded as the author of the token's changes.
+    #[schema(value_type = IdSchema)]
+    pub id: Id,
+    pub role: Role,
+    /// Required for the role `tenant`, and refused for the others.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<IdSchema>)]
+    pub tenant: Option<Id>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CreatedToken {
+    #[schema(value_type = IdSchema)]
+    pub id: Id,
+    /// The bearer token. The store keeps only its digest.
+    pub secret: String,
+    pub revision: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Token {
+    #[schema(value_type = IdSchema)]
+    pub id: Id,
+    pub role: Role,
+    #[schema(value_type = Option<IdSchema>)]
+    pub tenant: Option<Id>,
+    pub created_unix_time_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RevokedCertificate {
+    /// The serial number in hexadecimal.
+    #[schema(pattern = "^[0-9a-fA-F:]{1,60}$")]
+    pub serial: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Quota {
+    pub max_policies: u64,
+    /// Summed over the tenant's policies.
+    pub max_rules: u64,
+    /// The sustained rate of writes.
+    #[schema(minimum = 1)]
+    pub changes_per_second: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TenantQuota {
+    #[schema(value_type = IdSchema)]
+    pub tenant: Id,
+    pub quota: Quota,
+    pub policy_count: u64,
+    pub rule_count: u64,
+}

@@ -1,0 +1,73 @@
+//! The results of writes, and errors.
+
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::schemas::IdSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeState {
+    /// Every affected host has applied the change or lost its lease.
+    Enforced,
+    /// The change is stored on a majority, and will be enforced.
+    Committed,
+    /// The change may yet be committed. Repeat the request with the same `Idempotency-Key`.
+    Unknown,
+}
+
+/// The state of a committed write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Change {
+    pub revision: u64,
+    pub state: ChangeState,
+    /// The epoch that a placement or migration call staged or opened.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<u64>,
+    /// Set by `/v1/changes` while the change is not enforced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host_count: Option<usize>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited_host_count: Option<usize>,
+    /// The first 100 hosts that have not confirmed the change.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<IdSchema>)]
+    pub awaited_hosts: Vec<Id>,
+}
+
+/// RFC 9457 problem details.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// `urn:epochwall:problem:` followed by a stable code, such as `policy-attached`.
+    #[serde(rename = "type")]
+    pub kind: String,
+    pub title: String,
+    pub status: u16,
+    pub detail: String,
+    /// Set if the write took effect or may yet take effect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state: Option<ChangeState>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited_host_count: Option<usize>,
+    /// The first 100 hosts that have not confirmed the change.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<IdSchema>)]
+    pub awaited_hosts: Vec<Id>,
+    /// How long to wait before repeating a request that was refused with 429.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
+}
+
+impl Problem {
+    pub const KIND_PREFIX: &str = "urn:epochwall:problem:";
+
+    /// Returns the stable code in `type`.
+    pub fn get_code(&self) -> &str {
+        self.kind.strip_prefix(Self::KIND_PREFIX).unwrap_or(&self.kind)
+    }
+}

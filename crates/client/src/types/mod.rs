@@ -1,0 +1,35 @@
+//! The JSON bodies and query strings of the API. Requests refuse unknown fields; responses may gain fields.
+
+mod access;
+mod changes;
+mod cluster;
+mod policies;
+pub mod schemas;
+mod vms;
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+pub use self::access::*;
+pub use self::changes::*;
+pub use self::cluster::*;
+pub use self::policies::*;
+pub use self::vms::*;
+
+/// One page of a list.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    /// Pass this as `after` to get the next page. Null on the last page.
+    pub next: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PageQuery {
+    /// The `next` value of the previous page.
+    pub after: Option<String>,
+    /// The greatest number of items. Defaults to 1,000.
+    #[param(minimum = 1, maximum = 10000)]
+    pub limit: Option<usize>,
+}

@@ -1,0 +1,150 @@
+//! Policies, their history, and bulk loads.
+
+use epochwall_policy::{Id, MacAddress, Rule};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::VmSpec;
+use super::schemas::{IdSchema, RuleSchema};
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PolicyRules {
+    #[schema(value_type = Vec<RuleSchema>, max_items = 100000)]
+    pub rules: Vec<Rule>,
+}
+
+/// An atomic edit. Removals apply first, so a rule is replaced by naming it in both lists.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PolicyPatch {
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<RuleSchema>)]
+    pub add: Vec<Rule>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<IdSchema>)]
+    pub remove: Vec<Id>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Policy {
+    #[schema(value_type = IdSchema)]
+    pub id: Id,
+    /// The revision that wrote these rules. It is also the `ETag`.
+    pub version: u64,
+    /// The number of VMs that the policy is attached to.
+    pub vm_count: usize,
+    pub host_count: usize,
+    /// In id order.
+    #[schema(value_type = Vec<RuleSchema>)]
+    pub rules: Vec<Rule>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PolicyQuery {
+    /// A version from the policy's history. Defaults to the current one.
+    pub version: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PolicySummary {
+    #[schema(value_type = IdSchema)]
+    pub id: Id,
+    pub version: u64,
+    pub rule_count: usize,
+    pub vm_count: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PolicyFilter {
+    /// Only the policies named `<tenant>.*`.
+    #[param(value_type = Option<IdSchema>)]
+    pub tenant: Option<Id>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PolicyHistory {
+    /// The retained versions, newest first.
+    pub versions: Vec<PolicyVersion>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PolicyVersion {
+    pub version: u64,
+    /// The id of the token that made the change.
+    #[schema(value_type = Option<IdSchema>)]
+    pub author: Option<Id>,
+    pub unix_time_ms: Option<u64>,
+    pub rule_count: usize,
+    /// An edited rule counts as both added and removed.
+    pub added_rule_count: usize,
+    pub removed_rule_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Rollback {
+    /// The version whose rules become the new version.
+    pub version: u64,
+}
+
+/// Puts all policies, then all VMs, or nothing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BulkLoad {
+    #[serde(default)]
+    pub policies: Vec<BulkPolicy>,
+    #[serde(default)]
+    pub vms: Vec<BulkVm>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BulkPolicy {
+    #[schema(value_type = IdSchema)]
+    pub id: Id,
+    #[schema(value_type = Vec<RuleSchema>, max_items = 100000)]
+    pub rules: Vec<Rule>,
+}
+
+/// The fields of `PUT /v1/vms/{id}`, with the id and an optional first placement.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BulkVm {
+    #[schema(value_type = IdSchema)]
+    pub id: Id,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<IdSchema>)]
+    pub host: Option<Id>,
+    #[schema(value_type = IdSchema)]
+    pub tenant: Id,
+    #[schema(value_type = Vec<IdSchema>, max_items = 16)]
+    pub policies: Vec<Id>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<IdSchema>>, max_items = 16)]
+    pub operator_policies: Option<Vec<Id>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub mac: Option<MacAddress>,
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "super::vms::deserialize_addresses")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub addresses: Option<Vec<IpNet>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_check: Option<bool>,
+}
+
+impl BulkVm {
+    pub fn new(id: Id, host: Option<Id>, spec: VmSpec) -> Self {
+        let VmSpec { tenant, policies, operator_policies, mac, addresses, source_check } = spec;
+        Self { id, host, tenant, policies, operator_policies, mac, addresses, source_check }
+    }
+
+    /// Returns the id, the host and the specification.
+    pub fn into_parts(self) -> (Id, Option<Id>, VmSpec) {
+        let Self { id, host, tenant, policies, operator_policies, mac, addresses, source_check } = self;
+        (id, host, VmSpec { tenant, policies, operator_policies, mac, addresses, source_check })
+    }
+}

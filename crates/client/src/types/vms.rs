@@ -1,0 +1,219 @@
+//! VMs, their placement and migration, and packet explanations.
+
+use std::net::IpAddr;
+
+use epochwall_policy::{Direction, Id, MacAddress, Rule};
+use ipnet::IpNet;
+use serde::{Deserialize, Deserializer, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::schemas::{DirectionSchema, IdSchema, RuleSchema};
+
+/// With an operator token this replaces the whole specification. With a tenant token it changes only `policies`, and
+/// each optional field must be omitted or keep its value.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VmSpec {
+    #[schema(value_type = IdSchema)]
+    pub tenant: Id,
+    /// In evaluation order.
+    #[schema(value_type = Vec<IdSchema>, max_items = 16)]
+    pub policies: Vec<Id>,
+    /// Evaluated before `policies`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<IdSchema>>, max_items = 16)]
+    pub operator_policies: Option<Vec<Id>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, examples("52:54:00:12:34:56"))]
+    pub mac: Option<MacAddress>,
+    /// The addresses or prefixes that the VM may send from.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_addresses")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub addresses: Option<Vec<IpNet>>,
+    /// False lets a router VM send from any address. Defaults to true.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_check: Option<bool>,
+}
+
+impl VmSpec {
+    pub fn new(tenant: Id, policies: Vec<Id>) -> Self {
+        Self { tenant, policies, operator_policies: None, mac: None, addresses: None, source_check: None }
+    }
+}
+
+/// Parses an address or a prefix without host bits.
+pub fn parse_vm_address(text: &str) -> Result<IpNet, String> {
+    let prefix = text.parse::<IpNet>().or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
+    match prefix.map_err(|_| format!("addresses: {text:?} is not an IP address or prefix"))? {
+        prefix if prefix == prefix.trunc() => Ok(prefix),
+        prefix => Err(format!(
+            "addresses: {text:?} has host bits set; use {} for one address or {} for the network",
+            prefix.addr(),
+            prefix.trunc()
+        )),
+    }
+}
+
+pub(super) fn deserialize_addresses<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Vec<IpNet>>, D::Error> {
+    let texts = Option::<Vec<String>>::deserialize(input)?;
+    let addresses = texts.map(|texts| texts.iter().map(|text| parse_vm_address(text)).collect::<Result<_, _>>());
+    addresses.transpose().map_err(serde::de::Error::custom)
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Vm {
+    #[schema(value_type = IdSchema)]
+    pub id: Id,
+    #[schema(value_type = IdSchema)]
+    pub tenant: Id,
+    #[schema(value_type = Vec<IdSchema>)]
+    pub policies: Vec<Id>,
+    #[schema(value_type = Vec<IdSchema>)]
+    pub operator_policies: Vec<Id>,
+    #[schema(value_type = Option<String>)]
+    pub mac: Option<MacAddress>,
+    #[schema(value_type = Vec<String>)]
+    pub addresses: Vec<IpNet>,
+    pub source_check: bool,
+    /// Null before the first placement, and while a migration has lost its source.
+    #[schema(value_type = Option<IdSchema>)]
+    pub host: Option<Id>,
+    /// The epoch that `host` holds, or 0.
+    pub epoch: u64,
+    /// The newest epoch issued, which is the staged one during a migration. 0 before the first placement.
+    pub latest_epoch: u64,
+    /// The revision of the last change to the specification or to an attached policy. It is also the `ETag`.
+    pub version: u64,
+    /// The migration that awaits its cutover or abort.
+    pub migration: Option<Migration>,
+    /// Set shortly after a cutover.
+    pub last_cutover: Option<Cutover>,
+}
+
+impl Vm {
+    pub fn to_spec(&self) -> VmSpec {
+        VmSpec {
+            tenant: self.tenant.clone(),
+            policies: self.policies.clone(),
+            operator_policies: Some(self.operator_policies.clone()),
+            mac: self.mac,
+            addresses: Some(self.addresses.clone()),
+            source_check: Some(self.source_check),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Migration {
+    #[schema(value_type = IdSchema)]
+    pub source: Id,
+    #[schema(value_type = IdSchema)]
+    pub target: Id,
+    pub epoch: u64,
+    pub state: MigrationState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MigrationState {
+    Staged,
+    /// The source's session ended. No host forwards for the VM until a cutover or an abort.
+    SourceLost,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Cutover {
+    pub epoch: u64,
+    /// An upper bound of the time during which neither gate was open. Null if the handoff was not confirmed.
+    pub gap_us: Option<u32>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct VmFilter {
+    #[param(value_type = Option<IdSchema>)]
+    pub tenant: Option<Id>,
+    /// Only the VMs that are placed on this host.
+    #[param(value_type = Option<IdSchema>)]
+    pub host: Option<Id>,
+    /// Only the VMs that this policy is attached to.
+    #[param(value_type = Option<IdSchema>)]
+    pub policy: Option<Id>,
+    /// Only the VMs with (true) or without (false) an open migration.
+    pub migrating: Option<bool>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Placement {
+    #[schema(value_type = IdSchema)]
+    pub host: Id,
+    /// The VM's `latest_epoch`. Required unless this is the first placement.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expected_epoch: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MigrationTarget {
+    #[schema(value_type = IdSchema)]
+    pub target: Id,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StagedEpoch {
+    /// The epoch that preparing the migration returned.
+    pub epoch: u64,
+}
+
+/// The first packet of a connection.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PacketQuery {
+    #[param(value_type = DirectionSchema)]
+    pub direction: Direction,
+    /// `tcp`, `udp`, `sctp`, `icmp`, `icmpv6` or 0-255.
+    #[param(example = "tcp")]
+    pub protocol: String,
+    #[param(value_type = String, example = "203.0.113.9")]
+    pub source: IpAddr,
+    #[param(value_type = String, example = "10.0.0.5")]
+    pub destination: IpAddr,
+    /// Defaults to 49152, an ephemeral port.
+    #[param(maximum = 65535)]
+    pub source_port: Option<u16>,
+    /// Required for a protocol with ports.
+    #[param(maximum = 65535)]
+    pub destination_port: Option<u16>,
+    /// Required for ICMP.
+    #[param(maximum = 255)]
+    pub icmp_type: Option<u8>,
+    /// Defaults to 0.
+    #[param(maximum = 255)]
+    pub icmp_code: Option<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Forward,
+    Drop,
+}
+
+/// What the VM's committed rules decide for a packet.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Explanation {
+    pub verdict: Verdict,
+    pub reason: String,
+    /// Null if no rule matches.
+    #[schema(value_type = Option<IdSchema>)]
+    pub policy: Option<Id>,
+    /// Null if no rule matches, or if the caller cannot read the policy.
+    #[schema(value_type = Option<RuleSchema>)]
+    pub rule: Option<Rule>,
+    pub version: u64,
+    pub epoch: u64,
+    #[schema(value_type = Option<IdSchema>)]
+    pub host: Option<Id>,
+}
