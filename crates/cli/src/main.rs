@@ -1,1 +1,39 @@
-fn main() {}
+//! The `epochwall` binary. Nothing here starts a runtime or a thread: each command starts only what it needs, because
+//! one machine may run thousands of agents.
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+/// A distributed per-VM firewall with confirmed rule changes and fenced live migration.
+#[derive(Parser)]
+#[command(name = "epochwall", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Print a shell completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Completions { shell } => {
+            clap_complete::generate(shell, &mut Cli::command(), "epochwall", &mut std::io::stdout());
+            Ok(())
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    match run_command(Cli::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

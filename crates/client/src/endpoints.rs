@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use epochwall_policy::{Id, Rule};
+use epochwall_policy::{Id, RuleSet};
 use http::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -25,12 +25,9 @@ fn format_path(collection: &str, id: impl Display) -> Result<String> {
 
 /// Policies.
 impl Client {
-    pub async fn put_policy(&self, id: impl Display, rules: &[Rule], options: &WriteOptions) -> Result<Change> {
-        #[derive(Serialize)]
-        struct Body<'a> {
-            rules: &'a [Rule],
-        }
-        self.write(Method::PUT, &format_path("policies", id)?, Some(&Body { rules }), options).await
+    pub async fn put_policy(&self, id: impl Display, rules: &RuleSet, options: &WriteOptions) -> Result<Change> {
+        self.write(Method::PUT, &format_path("policies", id)?, Some(&PolicyRules { rules: rules.clone() }), options)
+            .await
     }
 
     pub async fn patch_policy(&self, id: impl Display, patch: &PolicyPatch, options: &WriteOptions) -> Result<Change> {

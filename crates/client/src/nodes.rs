@@ -40,7 +40,9 @@ pub fn load_tls_config(ca_file: &Path) -> Result<rustls::ClientConfig, ClientErr
         if roots.is_empty() {
             return Err("it holds no PEM certificate".into());
         }
-        let builder = rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
+        #[allow(deprecated, reason = "the provider lacks only post-quantum key exchange, and builds without CMake")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let builder = rustls::ClientConfig::builder_with_provider(provider);
         Ok(builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth())
     };
     load().map_err(|error| ClientError::Configuration(format!("cannot load CA file {}: {error}", ca_file.display())))
@@ -72,8 +74,9 @@ impl Node {
     fn new(url: &str) -> Result<Self, ClientError> {
         let url = url.trim_end_matches('/');
         let health_uri = format!("{url}/healthz").parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("https"));
-        let health_uri = health_uri
-            .ok_or_else(|| ClientError::Configuration(format!("API URL {url:?} is not of the form https://HOST:PORT")))?;
+        let health_uri = health_uri.ok_or_else(|| {
+            ClientError::Configuration(format!("API URL {url:?} is not of the form https://HOST:PORT"))
+        })?;
         Ok(Self {
             url: url.to_owned(),
             health_uri,

@@ -193,7 +193,8 @@ impl Client {
         let mut request = request.map_err(|error| Failure::from_final_error(describe_configuration_error(error)))?;
         *request.headers_mut() = call.headers.clone();
         request.headers_mut().insert(AUTHORIZATION, self.authorization.clone());
-        let response = self.nodes.http.request(request).await.map_err(|error| Failure::from_http_error(node, &error))?;
+        let response =
+            self.nodes.http.request(request).await.map_err(|error| Failure::from_http_error(node, &error))?;
         node.record_response();
         if let Some(leader) = response.headers().get(LEADER_HEADER).and_then(|value| value.to_str().ok()) {
             self.nodes.record_leader(leader);
@@ -202,7 +203,8 @@ impl Client {
         if status.is_success() {
             return Ok(response);
         }
-        let error = decode_json::<Problem>(response).await.map_or_else(|error| error, |p| ClientError::Problem(p.into()));
+        let error =
+            decode_json::<Problem>(response).await.map_or_else(|error| error, |p| ClientError::Problem(p.into()));
         let is_retryable = status == StatusCode::SERVICE_UNAVAILABLE || matches!(error, ClientError::Unreachable(_));
         Err(Failure { error, is_retryable, was_sent: true })
     }

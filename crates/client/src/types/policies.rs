@@ -1,6 +1,6 @@
 //! Policies, their history, and bulk loads.
 
-use epochwall_policy::{Id, MacAddress, Rule};
+use epochwall_policy::{Id, MacAddress, RuleSet, rule_array};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -12,16 +12,17 @@ use super::schemas::{IdSchema, RuleSchema};
 #[serde(deny_unknown_fields)]
 pub struct PolicyRules {
     #[schema(value_type = Vec<RuleSchema>, max_items = 100000)]
-    pub rules: Vec<Rule>,
+    #[serde(with = "rule_array")]
+    pub rules: RuleSet,
 }
 
 /// An atomic edit. Removals apply first, so a rule is replaced by naming it in both lists.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PolicyPatch {
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default, skip_serializing_if = "RuleSet::is_empty", with = "rule_array")]
     #[schema(value_type = Vec<RuleSchema>)]
-    pub add: Vec<Rule>,
+    pub add: RuleSet,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<IdSchema>)]
     pub remove: Vec<Id>,
@@ -36,9 +37,10 @@ pub struct Policy {
     /// The number of VMs that the policy is attached to.
     pub vm_count: usize,
     pub host_count: usize,
-    /// In id order.
+    /// In evaluation order.
     #[schema(value_type = Vec<RuleSchema>)]
-    pub rules: Vec<Rule>,
+    #[serde(with = "rule_array")]
+    pub rules: RuleSet,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -107,7 +109,8 @@ pub struct BulkPolicy {
     #[schema(value_type = IdSchema)]
     pub id: Id,
     #[schema(value_type = Vec<RuleSchema>, max_items = 100000)]
-    pub rules: Vec<Rule>,
+    #[serde(with = "rule_array")]
+    pub rules: RuleSet,
 }
 
 /// The fields of `PUT /v1/vms/{id}`, with the id and an optional first placement.

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use epochwall_policy::{Direction, Id, MacAddress, Rule};
+use epochwall_policy::{Direction, Id, MacAddress, Rule, parse_prefix};
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -41,22 +41,10 @@ impl VmSpec {
     }
 }
 
-/// Parses an address or a prefix without host bits.
-pub fn parse_vm_address(text: &str) -> Result<IpNet, String> {
-    let prefix = text.parse::<IpNet>().or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
-    match prefix.map_err(|_| format!("addresses: {text:?} is not an IP address or prefix"))? {
-        prefix if prefix == prefix.trunc() => Ok(prefix),
-        prefix => Err(format!(
-            "addresses: {text:?} has host bits set; use {} for one address or {} for the network",
-            prefix.addr(),
-            prefix.trunc()
-        )),
-    }
-}
-
 pub(super) fn deserialize_addresses<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Vec<IpNet>>, D::Error> {
     let texts = Option::<Vec<String>>::deserialize(input)?;
-    let addresses = texts.map(|texts| texts.iter().map(|text| parse_vm_address(text)).collect::<Result<_, _>>());
+    let parse_address = |text: &String| parse_prefix(text).map_err(|reason| format!("address {text:.80?}: {reason}"));
+    let addresses = texts.map(|texts| texts.iter().map(parse_address).collect::<Result<_, _>>());
     addresses.transpose().map_err(serde::de::Error::custom)
 }
 
