@@ -1,1 +1,27 @@
-//! The Epochwall transport crate.
+//! Mutually authenticated TLS 1.3 links that carry postcard messages between nodes.
+//!
+//! An [`Endpoint`] holds a node's credentials and creates [`Link`]s. A peer's [`Role`] and id come from its
+//! certificate, never from its address or its messages. [`Sender::send`] encrypts and writes on the calling thread;
+//! an idle link owns no task, timer or I/O buffer.
+
+mod backoff;
+pub mod certificates;
+mod connection;
+mod credentials;
+mod endpoint;
+mod error;
+mod framing;
+mod handshake;
+mod identity;
+mod link;
+mod listener;
+mod revocation;
+mod session;
+mod socket;
+
+pub use backoff::Backoff;
+pub use endpoint::{Endpoint, Service, TransportConfig};
+pub use error::TransportError;
+pub use identity::{ExpectedPeer, Identity, Role, normalize_serial};
+pub use link::{Link, Receiver, Sender, decode, encode};
+pub use listener::Listener;

@@ -1,0 +1,192 @@
+//! A certificate authority stored in a directory.
+
+use std::fs;
+use std::io::Write;
+use std::net::IpAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use epochwall_policy::Id;
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SanType,
+};
+use rustls::pki_types::DnsName;
+use tempfile::NamedTempFile;
+use time::{Duration, OffsetDateTime};
+
+use super::{AUTHORITY_NAME, get_certificate_path, get_key_path};
+use crate::credentials::read_certificates;
+use crate::identity::{format_identity_uri, parse_certificate};
+use crate::{Role, TransportConfig};
+
+pub(super) const DEFAULT_AUTHORITY_VALIDITY_DAYS: u16 = 3650;
+pub(super) const DEFAULT_NODE_VALIDITY_DAYS: u16 = 365;
+/// Validity starts this long before issuance, so that a node whose wall clock steps back still accepts it.
+const BACKDATING: Duration = Duration::days(30);
+const KEY_FILE_MODE: u32 = 0o600;
+const CERTIFICATE_FILE_MODE: u32 = 0o644;
+
+/// The contents of a node certificate.
+#[derive(Clone, Debug)]
+pub struct CertificateRequest {
+    pub role: Role,
+    pub id: Id,
+    /// DNS names and IP addresses at which HTTPS clients reach a store. Other roles must have none.
+    pub names: Vec<String>,
+    /// Shortened if the authority expires earlier.
+    pub validity_days: u16,
+}
+
+impl CertificateRequest {
+    pub fn new(role: Role, id: Id) -> Self {
+        Self { role, id, names: Vec::new(), validity_days: DEFAULT_NODE_VALIDITY_DAYS }
+    }
+
+    pub fn with_names(self, names: impl IntoIterator<Item = impl ToString>) -> Self {
+        Self { names: names.into_iter().map(|name| name.to_string()).collect(), ..self }
+    }
+
+    pub(super) fn create_parameters(&self) -> Result<CertificateParams> {
+        let Self { role, id, names, validity_days } = self;
+        ensure!(id.as_str() != AUTHORITY_NAME, "id \"{id}\" is reserved for the authority's files");
+        ensure!(
+            *role == Role::Store || names.is_empty(),
+            "names {names:?} are not allowed for role {role}: only a store serves HTTPS"
+        );
+        // OpenSSL treats the common name as a host name if no DNS name is present. With a space it matches no host.
+        let mut parameters = create_base_parameters(&format!("Epochwall {role}"), *validity_days);
+        parameters.distinguished_name.push(DnType::OrganizationalUnitName, id.as_str());
+        parameters.subject_alt_names = vec![SanType::URI(format_identity_uri(*role, id).try_into()?)];
+        for name in names {
+            parameters.subject_alt_names.push(parse_host_name(name)?);
+        }
+        parameters.is_ca = IsCa::ExplicitNoCa;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        parameters.use_authority_key_identifier_extension = true;
+        Ok(parameters)
+    }
+}
+
+/// Signs node certificates. It can be shared between threads.
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    not_after: OffsetDateTime,
+    /// The contents of `ca.pem`, which may hold other authorities too.
+    bundle: Vec<u8>,
+}
+
+impl Authority {
+    /// Writes a new `ca.pem` and `ca.key`, valid for ten years, to `directory`. Fails if either exists.
+    pub fn create(directory: &Path) -> Result<Self> {
+        Self::create_with_validity(directory, DEFAULT_AUTHORITY_VALIDITY_DAYS)
+    }
+
+    pub fn create_with_validity(directory: &Path, validity_days: u16) -> Result<Self> {
+        let certificate_path = get_certificate_path(directory, AUTHORITY_NAME);
+        let key_path = get_key_path(directory, AUTHORITY_NAME);
+        for path in [&certificate_path, &key_path] {
+            ensure!(!path.exists(), "{} already exists; an authority is never overwritten", path.display());
+        }
+        // Distinct subjects let a verifier select the issuer from a bundle without trying every signature.
+        let common_name = format!("Epochwall authority {:08x}", rand::random::<u32>());
+        let mut parameters = create_base_parameters(&common_name, validity_days);
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
+        let certificate = parameters.self_signed(&key)?;
+        create_directory(directory)?;
+        write_file(&key_path, key.serialize_pem().as_bytes(), KEY_FILE_MODE, WriteMode::CreateDurably)?;
+        write_file(&certificate_path, certificate.pem().as_bytes(), CERTIFICATE_FILE_MODE, WriteMode::CreateDurably)?;
+        fs::File::open(directory)?.sync_all()?;
+        Self::load(directory)
+    }
+
+    /// Reads `ca.key` and the certificate of `ca.pem` that belongs to it.
+    pub fn load(directory: &Path) -> Result<Self> {
+        let certificate_path = get_certificate_path(directory, AUTHORITY_NAME);
+        let key_path = get_key_path(directory, AUTHORITY_NAME);
+        let read_key = || anyhow::Ok(KeyPair::from_pem(&fs::read_to_string(&key_path)?)?);
+        let key = read_key().with_context(|| format!("cannot read the authority's key {}", key_path.display()))?;
+        for der in read_certificates(&certificate_path)? {
+            let certificate = parse_certificate(&der)?;
+            if certificate.public_key().subject_public_key.data == key.public_key_raw() {
+                return Ok(Self {
+                    issuer: Issuer::from_ca_cert_der(&der, key)?,
+                    not_after: certificate.validity().not_after.to_datetime(),
+                    bundle: fs::read(&certificate_path)?,
+                });
+            }
+        }
+        anyhow::bail!("{} has no certificate for the key in {}", certificate_path.display(), key_path.display())
+    }
+
+    /// Writes `<id>.pem` and `<id>.key`, replacing earlier ones, and `ca.pem` if `output_directory` has none.
+    pub fn issue_files(&self, request: &CertificateRequest, output_directory: &Path) -> Result<TransportConfig> {
+        ensure!(self.not_after > OffsetDateTime::now_utc(), "the authority expired at {}", self.not_after);
+        let mut parameters = request.create_parameters()?;
+        parameters.not_after = parameters.not_after.min(self.not_after);
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
+        let certificate = parameters.signed_by(&key, &self.issuer)?;
+        let config = TransportConfig::from_directory(output_directory, request.id.as_str());
+        if !config.ca_file.exists() {
+            create_directory(output_directory)?;
+            write_file(&config.ca_file, &self.bundle, CERTIFICATE_FILE_MODE, WriteMode::Replace)?;
+        }
+        write_file(&config.key_file, key.serialize_pem().as_bytes(), KEY_FILE_MODE, WriteMode::Replace)?;
+        write_file(&config.certificate_file, certificate.pem().as_bytes(), CERTIFICATE_FILE_MODE, WriteMode::Replace)?;
+        Ok(config)
+    }
+}
+
+fn create_base_parameters(common_name: &str, validity_days: u16) -> CertificateParams {
+    let now = OffsetDateTime::now_utc();
+    // The leading bits 01 make the number positive and always 32 hexadecimal digits long.
+    let serial = rand::random::<u128>() >> 2 | 1 << 126;
+    let mut parameters = CertificateParams::default();
+    parameters.serial_number = Some(serial.to_be_bytes().to_vec().into());
+    parameters.not_before = now - BACKDATING;
+    parameters.not_after = now + Duration::days(validity_days.into());
+    parameters.distinguished_name = DistinguishedName::new();
+    parameters.distinguished_name.push(DnType::CommonName, common_name);
+    parameters
+}
+
+fn parse_host_name(name: &str) -> Result<SanType> {
+    if let Ok(address) = name.parse::<IpAddr>() {
+        return Ok(SanType::IpAddress(address));
+    }
+    ensure!(DnsName::try_from(name).is_ok(), "name {name:?} is neither a DNS name nor an IP address");
+    Ok(SanType::DnsName(name.try_into()?))
+}
+
+fn create_directory(directory: &Path) -> Result<()> {
+    fs::create_dir_all(directory).with_context(|| format!("cannot create the directory {}", directory.display()))
+}
+
+enum WriteMode {
+    /// Synced, and refused if the file exists: an authority cannot be recreated.
+    CreateDurably,
+    /// Not synced: a node certificate can be issued again.
+    Replace,
+}
+
+/// Writes a temporary file and renames it, so that a running node never reads a partial file.
+fn write_file(path: &Path, contents: &[u8], permissions: u32, mode: WriteMode) -> Result<()> {
+    let write_and_rename = || {
+        let mut file = NamedTempFile::new_in(path.parent().unwrap_or(Path::new(".")))?;
+        file.as_file().set_permissions(fs::Permissions::from_mode(permissions))?;
+        file.write_all(contents)?;
+        match mode {
+            WriteMode::CreateDurably => {
+                file.as_file().sync_all()?;
+                file.persist_noclobber(path)?
+            }
+            WriteMode::Replace => file.persist(path)?,
+        };
+        anyhow::Ok(())
+    };
+    write_and_rename().with_context(|| format!("cannot write {}", path.display()))
+}

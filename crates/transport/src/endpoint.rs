@@ -1,0 +1,118 @@
+//! A node's entry point to the network.
+
+use std::collections::HashSet;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::certificates::{AUTHORITY_NAME, get_certificate_path, get_key_path};
+use crate::credentials::CredentialStore;
+use crate::handshake::run_client_handshake;
+use crate::revocation::LinkRegistry;
+use crate::socket::connect_stream;
+use crate::{ExpectedPeer, Identity, Link, Listener, Role, TransportError};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct TransportConfig {
+    /// PEM file with the trusted certificate authorities
+    #[arg(long, env = "EPOCHWALL_CA_FILE", value_name = "FILE")]
+    pub ca_file: PathBuf,
+    /// PEM file with this node's certificate, which states its role and id
+    #[arg(long, env = "EPOCHWALL_CERTIFICATE_FILE", value_name = "FILE")]
+    pub certificate_file: PathBuf,
+    /// PEM file with this node's private key
+    #[arg(long, env = "EPOCHWALL_KEY_FILE", value_name = "FILE")]
+    pub key_file: PathBuf,
+    /// Local IP address of outbound connections [default: chosen by the kernel]
+    #[arg(long, env = "EPOCHWALL_SOURCE_ADDRESS", value_name = "IP")]
+    pub source_address: Option<IpAddr>,
+}
+
+impl TransportConfig {
+    /// Names `ca.pem`, `<id>.pem` and `<id>.key` in `directory`.
+    pub fn from_directory(directory: &Path, id: &str) -> Self {
+        Self {
+            ca_file: get_certificate_path(directory, AUTHORITY_NAME),
+            certificate_file: get_certificate_path(directory, id),
+            key_file: get_key_path(directory, id),
+            source_address: None,
+        }
+    }
+}
+
+/// A protocol spoken over links.
+#[derive(Clone, Copy, Debug)]
+pub struct Service {
+    /// The ALPN name, which ends with the wire version: `epochwall/raft/1`.
+    pub name: &'static str,
+    /// The roles that may connect.
+    pub client_roles: &'static [Role],
+    pub max_client_message_bytes: usize,
+    pub max_server_message_bytes: usize,
+}
+
+/// Creates links with one node's credentials. Clones share the credentials and the revoked serial numbers.
+#[derive(Clone)]
+pub struct Endpoint {
+    pub(crate) credentials: Arc<CredentialStore>,
+    pub(crate) registry: LinkRegistry,
+    source_address: Option<IpAddr>,
+}
+
+impl Endpoint {
+    /// Loads and verifies the credentials. Files replaced later take effect for new connections.
+    pub fn new(config: &TransportConfig) -> Result<Self, TransportError> {
+        Ok(Self {
+            credentials: Arc::new(CredentialStore::load(config)?),
+            registry: LinkRegistry::default(),
+            source_address: config.source_address,
+        })
+    }
+
+    /// The role and id never change; the serial number is that of the most recently loaded certificate.
+    pub fn get_identity(&self) -> Identity {
+        self.credentials.get_loaded().identity.clone()
+    }
+
+    /// Connects to `host:port` and returns once each side has accepted the other, or fails within 5 s.
+    pub async fn connect(
+        &self,
+        address: &str,
+        service: Service,
+        expected: ExpectedPeer,
+    ) -> Result<Link, TransportError> {
+        // Boxed so that the handshake's state does not stay in the caller's future for the life of the link.
+        Box::pin(apply_handshake_timeout(async {
+            let stream = connect_stream(address, self.source_address).await?;
+            run_client_handshake(self, stream, service, &expected).await
+        }))
+        .await
+    }
+
+    pub async fn listen(&self, address: SocketAddr, services: &[Service]) -> io::Result<Listener> {
+        Listener::bind(self.clone(), address, services)
+    }
+
+    /// Replaces the set of revoked hexadecimal serial numbers, closes their links and refuses their handshakes.
+    ///
+    /// An entry that [`normalize_serial`](crate::normalize_serial) rejects matches no certificate.
+    pub fn set_revoked_serials(&self, serials: HashSet<String>) {
+        self.registry.set_revoked_serials(serials);
+    }
+
+    /// A configuration that presents this node's current certificate, requests none, and has no ALPN names.
+    pub fn create_https_server_config(&self) -> Arc<rustls::ServerConfig> {
+        Arc::new(self.credentials.create_https_server_config())
+    }
+}
+
+pub(crate) async fn apply_handshake_timeout(
+    handshake: impl Future<Output = Result<Link, TransportError>>,
+) -> Result<Link, TransportError> {
+    let outcome = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
+    outcome.unwrap_or(Err(TransportError::HandshakeTimeout(HANDSHAKE_TIMEOUT)))
+}

@@ -1,0 +1,152 @@
+//! Establishment of a link: the TLS handshake, authorization of the peer, and the server's verdict.
+//!
+//! A TLS 1.3 client finishes before the server has seen its certificate. The server's first plaintext byte is
+//! therefore a verdict, which lets `connect` fail with the reason instead of returning a link that closes at once.
+
+use std::sync::Arc;
+
+use rustls::client::UnbufferedClientConnection;
+use rustls::pki_types::ServerName;
+use rustls::server::UnbufferedServerConnection;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+
+use crate::connection::{Connection, read_stream};
+use crate::framing::Inbox;
+use crate::session::{Session, Side};
+use crate::{Endpoint, ExpectedPeer, Identity, Link, Receiver, Sender, Service, TransportError};
+
+const VERDICT_ACCEPTED: u8 = 0;
+const VERDICT_ROLE_REFUSED: u8 = 1;
+const VERDICT_REVOKED: u8 = 2;
+
+pub(crate) async fn run_client_handshake(
+    endpoint: &Endpoint,
+    stream: TcpStream,
+    service: Service,
+    expected: &ExpectedPeer,
+) -> Result<Link, TransportError> {
+    let config = Arc::clone(&endpoint.credentials.get_current().client_config);
+    // The verifier ignores the name; an IP address keeps it out of the ClientHello.
+    let server_name = ServerName::from(stream.peer_addr()?.ip());
+    let side = Side::Client(UnbufferedClientConnection::new_with_alpn(config, server_name, vec![service.name.into()])?);
+    let mut handshake = Handshake::new(stream, side);
+    handshake.start_client().await?;
+    while handshake.session.is_handshaking() {
+        handshake.process_input().await?;
+    }
+    handshake.find_service(&[service])?;
+    let peer = handshake.session.get_peer_identity()?;
+    expected.check_identity(&peer)?;
+    while handshake.plaintext.is_empty() {
+        handshake.process_input().await?;
+    }
+    match handshake.plaintext.remove(0) {
+        VERDICT_ACCEPTED => {}
+        VERDICT_ROLE_REFUSED => return Err(TransportError::RoleRefused(service.name)),
+        VERDICT_REVOKED => return Err(TransportError::CertificateRevoked),
+        verdict => return Err(TransportError::Malformed(format!("unknown handshake verdict {verdict}"))),
+    }
+    let inbox = Inbox::new(service.max_server_message_bytes);
+    handshake.into_link(endpoint, peer, service.name, inbox, service.max_client_message_bytes)
+}
+
+/// Each public-key step holds one of `compute_permits`, which bounds the threads that handshakes occupy.
+pub(crate) async fn run_server_handshake(
+    endpoint: &Endpoint,
+    stream: TcpStream,
+    services: &[Service],
+    compute_permits: &Semaphore,
+) -> Result<Link, TransportError> {
+    let mut config = endpoint.credentials.get_current().server_config.clone();
+    config.alpn_protocols = services.iter().map(|service| service.name.into()).collect();
+    let mut handshake = Handshake::new(stream, Side::Server(UnbufferedServerConnection::new(Arc::new(config))?));
+    while handshake.session.is_handshaking() {
+        // Peeking rules out spurious readiness, so the permit is not held while a stalled client is awaited.
+        handshake.stream.peek(&mut [0]).await?;
+        let permit = compute_permits.acquire().await;
+        // The runtime polls its sockets and runs established links' tasks before it resumes this one.
+        tokio::task::yield_now().await;
+        let outcome = handshake.decrypt_input().await;
+        drop(permit);
+        handshake.write_output(outcome).await?;
+    }
+    let service = handshake.find_service(services)?;
+    let peer = handshake.session.get_peer_identity()?;
+    let authorization = ExpectedPeer::with_roles(service.client_roles)
+        .check_identity(&peer)
+        .and_then(|()| endpoint.registry.check_peer(&peer));
+    let verdict = match authorization {
+        Ok(()) => VERDICT_ACCEPTED,
+        Err(TransportError::PeerRevoked(_)) => VERDICT_REVOKED,
+        Err(_) => VERDICT_ROLE_REFUSED,
+    };
+    handshake.session.encrypt_output(&[verdict], &mut handshake.output)?;
+    handshake.write_output(authorization).await?;
+    let inbox = Inbox::new(service.max_client_message_bytes);
+    handshake.into_link(endpoint, peer, service.name, inbox, service.max_server_message_bytes)
+}
+
+struct Handshake {
+    stream: TcpStream,
+    session: Session,
+    /// Records not yet written.
+    output: Vec<u8>,
+    /// Application data of the last read.
+    plaintext: Vec<u8>,
+}
+
+impl Handshake {
+    fn new(stream: TcpStream, side: Side) -> Self {
+        Self { stream, session: Session::new(side), output: Vec::new(), plaintext: Vec::new() }
+    }
+
+    async fn start_client(&mut self) -> Result<(), TransportError> {
+        let outcome = self.session.decrypt_input(&mut [], &mut self.output, &mut |_| Ok(()));
+        self.write_output(outcome).await
+    }
+
+    async fn process_input(&mut self) -> Result<(), TransportError> {
+        let outcome = self.decrypt_input().await;
+        self.write_output(outcome).await
+    }
+
+    async fn decrypt_input(&mut self) -> Result<(), TransportError> {
+        read_stream(&self.stream, |input| {
+            self.session.decrypt_input(input, &mut self.output, &mut |plaintext| {
+                self.plaintext.extend_from_slice(plaintext);
+                Ok(())
+            })
+        })
+        .await
+    }
+
+    /// Writes pending records even if `outcome` is an error, because they tell the peer the reason.
+    async fn write_output(&mut self, outcome: Result<(), TransportError>) -> Result<(), TransportError> {
+        let written = self.stream.write_all(&self.output).await;
+        self.output.clear();
+        outcome.and(written.map_err(Into::into))
+    }
+
+    fn find_service(&self, services: &[Service]) -> Result<Service, TransportError> {
+        let name = self.session.get_service_name();
+        let service = services.iter().find(|service| Some(service.name.as_bytes()) == name);
+        service.copied().ok_or(TransportError::UnknownService)
+    }
+
+    fn into_link(
+        self,
+        endpoint: &Endpoint,
+        peer: Identity,
+        service: &'static str,
+        mut inbox: Inbox,
+        outgoing_message_limit: usize,
+    ) -> Result<Link, TransportError> {
+        inbox.push_bytes(&self.plaintext)?;
+        let connection = Arc::new(Connection::new(self.stream, self.session, outgoing_message_limit));
+        let registration = endpoint.registry.register_link(&peer, &connection)?;
+        let receiver = Receiver::new(Arc::clone(&connection), inbox, registration);
+        Ok(Link { peer, service, sender: Sender(connection), receiver })
+    }
+}

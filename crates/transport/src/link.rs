@@ -1,0 +1,176 @@
+//! The typed halves of an established link.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::connection::Connection;
+use crate::framing::{Inbox, Lane};
+use crate::revocation::Registration;
+use crate::{Identity, TransportError};
+
+/// An authenticated connection to one peer for one service.
+#[derive(Debug)]
+pub struct Link {
+    pub peer: Identity,
+    /// The name of the negotiated [`Service`](crate::Service).
+    pub service: &'static str,
+    pub sender: Sender,
+    pub receiver: Receiver,
+}
+
+/// Serializes a message once, for [`Sender::send_encoded`] on many links.
+///
+/// # Panics
+/// If postcard cannot represent `M`, as with `#[serde(flatten)]`, which is a defect of the message type.
+pub fn encode<M: Serialize + ?Sized>(message: &M) -> Bytes {
+    postcard::to_extend(message, Vec::with_capacity(128)).expect("message type must be postcard-compatible").into()
+}
+
+/// Deserializes a message that occupies all of `encoded`.
+pub fn decode<M: DeserializeOwned>(encoded: &[u8]) -> Result<M, TransportError> {
+    let reason = match postcard::take_from_bytes(encoded) {
+        Ok((message, [])) => return Ok(message),
+        Ok((_, remainder)) => format!("{} trailing bytes", remainder.len()),
+        Err(error) => error.to_string(),
+    };
+    Err(TransportError::Malformed(format!("{} bytes as {}: {reason}", encoded.len(), std::any::type_name::<M>())))
+}
+
+/// The sending half of a link. Its synchronous methods never wait for the network and work on any thread.
+///
+/// Messages of one lane arrive in order. A priority message overtakes earlier bulk messages; a bulk message never
+/// overtakes an earlier priority message. Sending on a closed link does nothing. A message over the service's limit,
+/// or one that would exceed the queue limit, closes the link, and the [`Receiver`] returns the reason.
+#[derive(Clone)]
+pub struct Sender(pub(crate) Arc<Connection>);
+
+impl Sender {
+    /// Sends on the priority lane. A background task takes over only from a full socket or after the first 64 KiB.
+    pub fn send<M: Serialize + ?Sized>(&self, message: &M) {
+        self.send_encoded(encode(message));
+    }
+
+    pub fn send_encoded(&self, message: Bytes) {
+        self.0.send_message(Lane::Priority, message);
+    }
+
+    /// Sends on the bulk lane, which transmits only while the priority lane is empty.
+    pub fn send_bulk<M: Serialize + ?Sized>(&self, message: &M) {
+        self.send_bulk_encoded(encode(message));
+    }
+
+    pub fn send_bulk_encoded(&self, message: Bytes) {
+        self.0.send_message(Lane::Bulk, message);
+    }
+
+    /// Bytes of both lanes that the kernel has not accepted yet.
+    pub fn get_queued_bytes(&self) -> usize {
+        self.0.get_queued_bytes()
+    }
+
+    /// Replaces the queue limit. The default is 64 MiB plus twice the service's limit for this side's messages.
+    pub fn set_queue_limit(&self, limit_bytes: usize) {
+        self.0.set_queue_limit(limit_bytes);
+    }
+
+    /// Waits until the kernel has accepted every queued message. Fails if the link is closed.
+    pub async fn wait_until_drained(&self) -> Result<(), TransportError> {
+        self.0.wait_until_drained().await
+    }
+
+    /// Closes both directions and discards queued messages. To keep them, call [`Self::wait_until_drained`] first.
+    pub fn close(&self) {
+        self.0.close(TransportError::Closed);
+    }
+
+    /// Whether this side has closed the link or noticed its failure.
+    pub fn is_closed(&self) -> bool {
+        self.0.get_close_reason().is_some()
+    }
+
+    /// Whether both senders belong to the same link.
+    pub fn is_same_link(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl fmt::Debug for Sender {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Sender").field("close_reason", &self.0.get_close_reason()).finish_non_exhaustive()
+    }
+}
+
+/// The receiving half of a link. Dropping it closes the link.
+pub struct Receiver {
+    connection: Arc<Connection>,
+    inbox: Inbox,
+    /// Set once a read has failed; returned after the messages that preceded the failure.
+    read_error: Option<TransportError>,
+    _registration: Registration,
+}
+
+impl Receiver {
+    pub(crate) fn new(connection: Arc<Connection>, inbox: Inbox, registration: Registration) -> Self {
+        Self { connection, inbox, read_error: None, _registration: registration }
+    }
+
+    /// Waits for the next message of either lane. Cancel-safe. A message that is not a valid `M` closes the link.
+    pub async fn receive<M: DeserializeOwned>(&mut self) -> Result<M, TransportError> {
+        let encoded = self.receive_encoded().await?;
+        self.decode_message(&encoded)
+    }
+
+    /// Like [`Self::receive`], for a message that is forwarded, or passed to [`decode`] on another thread.
+    pub async fn receive_encoded(&mut self) -> Result<Bytes, TransportError> {
+        loop {
+            if let Some(encoded) = self.pop_message()? {
+                return Ok(encoded.into());
+            }
+            if let Err(error) = self.connection.read_batch(&mut self.inbox).await {
+                self.read_error = Some(self.connection.close(error));
+            }
+        }
+    }
+
+    /// Returns a message that an earlier read has already buffered. It makes no system call.
+    pub fn try_receive<M: DeserializeOwned>(&mut self) -> Result<Option<M>, TransportError> {
+        self.pop_message()?.map(|encoded| self.decode_message(&encoded)).transpose()
+    }
+
+    fn pop_message(&mut self) -> Result<Option<Vec<u8>>, TransportError> {
+        match self.connection.get_close_reason() {
+            // What the peer sent before it disconnected is still delivered, even if a write noticed that first.
+            None | Some(TransportError::PeerClosed | TransportError::Io(_)) => {}
+            Some(reason) => return Err(reason.clone()),
+        }
+        match (self.inbox.pop_message(), &self.read_error) {
+            (None, Some(error)) => Err(error.clone()),
+            (message, _) => Ok(message),
+        }
+    }
+
+    fn decode_message<M: DeserializeOwned>(&mut self, encoded: &[u8]) -> Result<M, TransportError> {
+        decode(encoded).inspect_err(|error| {
+            // No later message may be delivered, whatever closed the link first.
+            self.inbox = Inbox::new(0);
+            self.read_error = Some(error.clone());
+            self.connection.close(error.clone());
+        })
+    }
+}
+
+impl Drop for Receiver {
+    fn drop(&mut self) {
+        self.connection.close(TransportError::Closed);
+    }
+}
+
+impl fmt::Debug for Receiver {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Receiver").field("read_error", &self.read_error).finish_non_exhaustive()
+    }
+}
