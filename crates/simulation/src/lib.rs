@@ -1,0 +1,3 @@
+//! Model checks and a deterministic simulation of the control plane.
+
+pub mod lease_model;
