@@ -3,6 +3,7 @@
 //! [`Rule`] serializes as the public JSON form. [`RuleSet`] serializes as the compact binary form;
 //! use [`rule_array`] where a set appears in JSON.
 
+pub mod classbench;
 mod error;
 mod fields;
 mod id;
@@ -12,6 +13,10 @@ mod rule;
 pub mod rule_array;
 mod rule_serde;
 mod rule_set;
+#[cfg(feature = "utoipa")]
+mod schema;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use error::{RuleError, RuleErrorKind};
 pub use fields::parse_prefix;

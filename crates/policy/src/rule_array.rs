@@ -36,3 +36,14 @@ impl<'de> Visitor<'de> for ArrayVisitor {
         collector.finish().map_err(A::Error::custom)
     }
 }
+
+/// Parses a JSON array of rules.
+///
+/// # Errors
+/// Malformed JSON or an invalid rule; the message ends with the line and column.
+pub fn parse_json(json: &[u8]) -> Result<RuleSet, serde_json::Error> {
+    let mut deserializer = serde_json::Deserializer::from_slice(json);
+    let rules = deserialize(&mut deserializer)?;
+    deserializer.end()?;
+    Ok(rules)
+}
