@@ -59,6 +59,7 @@ pub struct Client {
     nodes: Arc<Nodes>,
     authorization: HeaderValue,
     timeout: Duration,
+    connect_timeout: Duration,
 }
 
 struct Call {
@@ -74,7 +75,8 @@ impl Client {
     /// Opens no connection yet. `urls` are the API URLs of any store nodes.
     pub fn new(urls: &[impl AsRef<str>], ca_file: &Path, token: &str) -> Result<Self, ClientError> {
         let nodes = Arc::new(Nodes::new(urls, ca_file)?);
-        Ok(Self { nodes, authorization: encode_token(token)?, timeout: Duration::from_millis(DEFAULT_TIMEOUT_MS) })
+        let timeout = Duration::from_millis(DEFAULT_TIMEOUT_MS);
+        Ok(Self { nodes, authorization: encode_token(token)?, timeout, connect_timeout: Duration::MAX })
     }
 
     /// Returns a client that shares this one's connections and sends `token`.
@@ -85,6 +87,11 @@ impl Client {
     /// Returns a client that shares this one's connections and whose calls time out after `timeout` by default.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a client whose calls fail before their timeout if no node accepts a connection for `connect_timeout`.
+    pub fn with_connect_timeout(&self, connect_timeout: Duration) -> Self {
+        Self { connect_timeout, ..self.clone() }
     }
 
     /// Opens about `count` connections to the leader, so that later concurrent calls need no TLS handshake.
@@ -142,7 +149,8 @@ impl Client {
     }
 
     async fn send(&self, call: Call) -> Result<Response<Incoming>, ClientError> {
-        let deadline = Instant::now() + call.timeout;
+        let mut last_contact = Instant::now();
+        let deadline = last_contact + call.timeout;
         let node_count = self.nodes.nodes.len();
         let mut probe_timeout = INITIAL_PROBE_TIMEOUT;
         // Set once an attempt has ended without saying whether it took effect.
@@ -180,7 +188,10 @@ impl Client {
                 probe_timeout = (probe_timeout * 2).min(call.timeout.max(INITIAL_PROBE_TIMEOUT));
                 sleep(RETRY_DELAY).await;
             }
-            if Instant::now() >= deadline {
+            if was_sent {
+                last_contact = Instant::now();
+            }
+            if Instant::now() >= deadline || last_contact.elapsed() >= self.connect_timeout {
                 return Err(error);
             }
         }

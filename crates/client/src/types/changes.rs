@@ -25,7 +25,7 @@ pub struct Change {
     /// The epoch that a placement or migration call staged or opened.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub epoch: Option<u64>,
-    /// Set by `/v1/changes` while the change is not enforced.
+    /// The number of hosts that must confirm the change. Set by `/v1/changes` until they have.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub host_count: Option<usize>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -52,6 +52,8 @@ pub struct Problem {
     pub revision: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub epoch: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host_count: Option<usize>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub awaited_host_count: Option<usize>,
     /// The first 100 hosts that have not confirmed the change.
