@@ -1,1 +1,30 @@
-//! The Epochwall protocol crate.
+//! The Epochwall control protocol as state machines with no I/O and no clock: events and time in, actions out.
+//!
+//! A rule change flows through the modules in this order: a [`command`] is committed and applied to the replicated
+//! [`state`]; the leader streams it to each relay; the relay sends each affected agent an update; the agent enforces
+//! it and reports back; the leader acknowledges it.
+
+pub mod command;
+pub mod state;
+
+/// A position in the replicated log.
+pub type Revision = u64;
+/// The fencing token of a grant: the revision that created the grant.
+pub type Epoch = u64;
+/// One incarnation of a host's agent: the revision that opened the session.
+pub type SessionId = u64;
+/// A Raft term.
+pub type Term = u64;
+/// Identifies one lineage of the log. A restore starts a history with a greater id.
+pub type HistoryId = u64;
+/// A host's position in the state's host table. It never changes within a history.
+pub type HostIndex = u32;
+/// A reading of the local monotonic clock. Readings of different nodes are never compared.
+pub type Time = std::time::Duration;
+
+/// Returns the SHA-256 digest of `bytes`.
+pub fn compute_digest(bytes: &[u8]) -> [u8; 32] {
+    let mut digest = [0; 32];
+    digest.copy_from_slice(ring::digest::digest(&ring::digest::SHA256, bytes).as_ref());
+    digest
+}

@@ -1,0 +1,250 @@
+//! Log entries and their results. The encoding is part of the disk format: only append variants.
+
+use bytes::Bytes;
+use epochwall_policy::{Id, RuleError, RulePatch, RuleSet};
+use serde::{Deserialize, Serialize};
+
+use crate::state::{Decision, Quota, Token, VmSpec, Witness};
+use crate::{Epoch, HostIndex, Revision, SessionId, Term};
+
+/// The payload of one log entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub command: Command,
+    /// `None` for the leader's own entries.
+    pub author: Option<Author>,
+    pub idempotency: Option<Idempotency>,
+    /// The request is refused unless the policy or VM that it names has this version.
+    pub expected_version: Option<Revision>,
+}
+
+impl Request {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a request has no unserializable field").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, postcard::Error> {
+        postcard::from_bytes(bytes)
+    }
+}
+
+impl From<Command> for Request {
+    fn from(command: Command) -> Self {
+        Self { command, author: None, idempotency: None, expected_version: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author {
+    /// The id of the token that made the request.
+    pub name: Id,
+    /// Whether tenant quotas apply.
+    pub is_tenant: bool,
+    pub unix_time_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Idempotency {
+    /// A digest of the caller's identity and its idempotency key.
+    pub key: u128,
+    /// A digest of the request, which detects a key that is reused for a different request.
+    pub fingerprint: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    PutPolicy {
+        id: Id,
+        rules: RuleSet,
+    },
+    PatchPolicy {
+        id: Id,
+        patch: RulePatch,
+    },
+    /// Restores the rules of an earlier `version` as a new version.
+    RollbackPolicy {
+        id: Id,
+        version: Revision,
+    },
+    DeletePolicy {
+        id: Id,
+    },
+    /// Creates a VM or replaces its specification.
+    PutVm {
+        id: Id,
+        spec: VmSpec,
+    },
+    /// A tenant's edit of its own VM. It may attach only its own policies.
+    SetVmPolicies {
+        id: Id,
+        tenant: Id,
+        policies: Vec<Id>,
+    },
+    DeleteVm {
+        id: Id,
+    },
+    /// A first placement (`expected_epoch` 0), a cold move or a recovery.
+    PlaceVm {
+        id: Id,
+        host: Id,
+        expected_epoch: Epoch,
+    },
+    PrepareMigration {
+        id: Id,
+        target: Id,
+    },
+    FinishMigration {
+        id: Id,
+        epoch: Epoch,
+        decision: Decision,
+    },
+    /// Puts all policies, then all VMs, or nothing.
+    BulkLoad {
+        policies: Vec<(Id, RuleSet)>,
+        vms: Vec<BulkVm>,
+    },
+    OpenSession {
+        host: Id,
+        request: SessionRequest,
+    },
+    /// The agent has closed its gates and drained its workers.
+    EndSession {
+        host: HostIndex,
+        session: SessionId,
+    },
+    /// Void unless appended in `term`, the term that measured the wait.
+    ExpireSessions {
+        term: Term,
+        sessions: Vec<(HostIndex, SessionId)>,
+    },
+    /// Removes a revoked grant whose holder reported the revocation applied.
+    RetireGrant {
+        vm: Id,
+        epoch: Epoch,
+        handoff: Option<HandoffResult>,
+    },
+    /// Every change up to `through` is acknowledged, apart from those in the sorted list `except`.
+    Acknowledge {
+        through: Revision,
+        except: Vec<Revision>,
+    },
+    InstallWitnesses {
+        members: Vec<Witness>,
+    },
+    /// No live session accepts a lease from a generation below `generation` any more.
+    RetireWitnesses {
+        generation: Revision,
+    },
+    CreateToken {
+        digest: [u8; 32],
+        token: Token,
+    },
+    RevokeToken {
+        id: Id,
+    },
+    RevokeCertificate {
+        serial: String,
+    },
+    /// `None` restores the default quota.
+    SetQuota {
+        tenant: Id,
+        quota: Option<Quota>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BulkVm {
+    pub id: Id,
+    pub spec: VmSpec,
+    /// The first placement. A VM that is already placed must be on this host.
+    pub host: Option<Id>,
+}
+
+/// Known only to the agent process that opened a session, and to its successors in the same boot.
+pub type SessionSecret = [u8; 16];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionRequest {
+    /// The digest of a fresh secret.
+    pub nonce: [u8; 32],
+    /// Secrets of sessions that can no longer forward. A live session among them ends at once.
+    pub abandoned_secrets: Vec<SessionSecret>,
+    pub failure_domain: String,
+    pub handoff_address: String,
+}
+
+/// How a source's handoff to the holder of `epoch` ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HandoffResult {
+    pub epoch: Epoch,
+    /// From closing the gate until the target confirmed its gate open, on the source's clock. `None` after a timeout.
+    pub gap_us: Option<u32>,
+}
+
+/// The result of an accepted request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// The revision to wait for. For a repeat or a no-op, it is the earlier revision that the request depends on.
+    pub revision: Revision,
+    /// The epoch that a placement or migration call staged or is opening.
+    pub epoch: Option<Epoch>,
+}
+
+/// Why a request changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("policy {0} does not exist")]
+    PolicyNotFound(Id),
+    #[error("VM {0} does not exist")]
+    VmNotFound(Id),
+    #[error("token {0} does not exist")]
+    TokenNotFound(Id),
+    #[error("host {0} is unknown; a host exists once its agent has connected")]
+    UnknownHost(Id),
+    #[error("VM {vm} names policy {policy}, which does not exist")]
+    UnknownPolicy { vm: Id, policy: Id },
+    #[error("VM {vm} names policy {policy} more than once")]
+    RepeatedPolicy { vm: Id, policy: Id },
+    #[error("VM {vm} has {count} policies in one list; the limit is {limit}")]
+    TooManyPolicies { vm: Id, count: usize, limit: usize },
+    #[error("tenant {tenant} cannot attach policy {policy}, which is not named {tenant}.*")]
+    ForeignPolicy { tenant: Id, policy: Id },
+    #[error("the request lists {0} more than once")]
+    RepeatedId(Id),
+    #[error(transparent)]
+    InvalidRules(#[from] RuleError),
+    #[error("version {version} of policy {policy} is not in its retained history")]
+    UnknownVersion { policy: Id, version: Revision },
+    #[error("expected version {expected}, but the current version is {actual} (0 means that it does not exist)")]
+    VersionMismatch { expected: Revision, actual: Revision },
+    #[error("policy {policy} is attached to {vm_count} VMs; detach it first")]
+    PolicyAttached { policy: Id, vm_count: usize },
+    #[error("a deleted VM with id {0} is not yet fenced on its host; retry shortly")]
+    VmBeingDeleted(Id),
+    #[error("VM {vm} has latest_epoch {actual}, but expected_epoch is {expected}")]
+    EpochMismatch { vm: Id, expected: Epoch, actual: Epoch },
+    #[error("VM {0} is not placed on a host")]
+    NotPlaced(Id),
+    #[error("VM {vm} is already placed on host {host}")]
+    AlreadyPlaced { vm: Id, host: Id },
+    #[error("VM {vm} already has a migration staged at epoch {epoch}; cut it over or abort it")]
+    MigrationInProgress { vm: Id, epoch: Epoch },
+    #[error("the previous host of VM {0} is not yet fenced; retry shortly")]
+    Settling(Id),
+    #[error("epoch {epoch} of VM {vm} is not staged")]
+    NotStaged { vm: Id, epoch: Epoch },
+    #[error("the migration of VM {vm} at epoch {epoch} already ended with {decision}")]
+    AlreadyDecided { vm: Id, epoch: Epoch, decision: Decision },
+    #[error("tenant {tenant} would have {count} {resource}; its quota is {limit}")]
+    QuotaExceeded { tenant: Id, resource: &'static str, count: u64, limit: u64 },
+    #[error("the idempotency key was already used for a different request")]
+    IdempotencyKeyReused,
+    #[error("token {0} already exists")]
+    TokenExists(Id),
+    #[error("token {0} is the last operator token; create another one first")]
+    LastOperatorToken(Id),
+    #[error("host {0} already has a live session")]
+    SessionLive(Id),
+    #[error("the entry is stale or repeated")]
+    Void,
+}

@@ -1,0 +1,158 @@
+//! Reverse lookups, derived from the tables and kept in step with them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use epochwall_policy::Id;
+
+use super::{GrantState, Policy, State, Tables, Usage, Vm, get_policy_owner};
+use crate::command::Outcome;
+use crate::{HostIndex, Revision, SessionId};
+
+/// Hash maps are only probed, never iterated, so that every replica computes the same results.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Indexes {
+    pub host_by_id: BTreeMap<Id, HostIndex>,
+    /// The live session of each host.
+    pub sessions: Vec<Option<SessionId>>,
+    /// The VMs on which each host holds a grant.
+    pub host_vms: Vec<BTreeSet<Id>>,
+    pub attachments: HashMap<Id, Attachments>,
+    pub revoked_grants: BTreeSet<(HostIndex, Id)>,
+    /// The unacknowledged changes that detached each policy.
+    pub detachments: HashMap<Id, Vec<Revision>>,
+    pub usage: HashMap<String, Usage>,
+    /// A tree, because growing a hash map of this size would stall the apply path.
+    pub outcomes: BTreeMap<u128, (u64, Outcome)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Attachments {
+    pub vm_count: usize,
+    /// The number of grants that each host holds on those VMs.
+    pub grant_counts: BTreeMap<HostIndex, u32>,
+}
+
+impl Indexes {
+    pub fn build(tables: &Tables) -> Self {
+        let mut indexes = Self::default();
+        for host in &tables.hosts {
+            indexes.add_host(host.id.clone(), host.session.as_ref().map(|session| session.id));
+        }
+        tables.policies.iter().for_each(|(id, policy)| indexes.replace_policy(id, None, Some(policy)));
+        tables.vms.iter().for_each(|(id, vm)| indexes.add_vm(id, vm));
+        for (&revision, change) in &tables.unacknowledged {
+            indexes.add_detachments(revision, &change.detached_policies);
+        }
+        let outcomes = tables.recent_requests.iter();
+        indexes.outcomes = outcomes.map(|&(request, outcome)| (request.key, (request.fingerprint, outcome))).collect();
+        indexes
+    }
+
+    pub fn add_host(&mut self, id: Id, session: Option<SessionId>) -> HostIndex {
+        let host = self.sessions.len() as HostIndex;
+        self.host_by_id.insert(id, host);
+        self.sessions.push(session);
+        self.host_vms.push(BTreeSet::new());
+        host
+    }
+
+    pub fn replace_policy(&mut self, id: &Id, old: Option<&Policy>, new: Option<&Policy>) {
+        let Some(tenant) = get_policy_owner(id) else { return };
+        let count_rules = |policy: Option<&Policy>| policy.map_or(0, |policy| policy.rules.len() as u64);
+        let usage = self.usage.entry(tenant.to_owned()).or_default();
+        usage.policy_count = usage.policy_count + u64::from(new.is_some()) - u64::from(old.is_some());
+        usage.rule_count = usage.rule_count + count_rules(new) - count_rules(old);
+        if usage.policy_count == 0 {
+            self.usage.remove(tenant);
+        }
+    }
+
+    pub fn add_vm(&mut self, id: &Id, vm: &Vm) {
+        for policy in vm.spec.list_policies() {
+            let attachments = self.attachments.entry(policy.clone()).or_default();
+            attachments.vm_count += 1;
+            vm.grants.iter().for_each(|grant| *attachments.grant_counts.entry(grant.host).or_default() += 1);
+        }
+        for grant in &vm.grants {
+            self.host_vms[grant.host as usize].insert(id.clone());
+            if grant.state == GrantState::Revoked {
+                self.revoked_grants.insert((grant.host, id.clone()));
+            }
+        }
+    }
+
+    pub fn remove_vm(&mut self, id: &Id, vm: &Vm) {
+        for policy in vm.spec.list_policies() {
+            let attachments = self.attachments.get_mut(policy).expect("add_vm indexed every attached policy");
+            attachments.vm_count -= 1;
+            for grant in &vm.grants {
+                let count = attachments.grant_counts.get_mut(&grant.host).expect("add_vm indexed every grant");
+                *count -= 1;
+                if *count == 0 {
+                    attachments.grant_counts.remove(&grant.host);
+                }
+            }
+            if attachments.vm_count == 0 {
+                self.attachments.remove(policy);
+            }
+        }
+        for grant in &vm.grants {
+            self.host_vms[grant.host as usize].remove(id);
+            self.revoked_grants.remove(&(grant.host, id.clone()));
+        }
+    }
+
+    pub fn add_detachments(&mut self, revision: Revision, policies: &[Id]) {
+        policies.iter().for_each(|policy| self.detachments.entry(policy.clone()).or_default().push(revision));
+    }
+
+    pub fn remove_detachments(&mut self, revision: Revision, policies: &[Id]) {
+        for policy in policies {
+            let revisions = self.detachments.get_mut(policy).expect("add_detachments indexed every detachment");
+            revisions.retain(|&other| other != revision);
+            if revisions.is_empty() {
+                self.detachments.remove(policy);
+            }
+        }
+    }
+}
+
+impl State {
+    pub fn find_host(&self, id: &str) -> Option<HostIndex> {
+        self.indexes.host_by_id.get(id).copied()
+    }
+
+    /// Returns every host in id order.
+    pub fn get_hosts_by_id(&self) -> &BTreeMap<Id, HostIndex> {
+        &self.indexes.host_by_id
+    }
+
+    /// Returns the id of the host's live session.
+    pub fn get_session_id(&self, host: HostIndex) -> Option<SessionId> {
+        *self.indexes.sessions.get(host as usize)?
+    }
+
+    /// Returns the VMs on which the host holds a grant in any state.
+    pub fn get_host_vms(&self, host: HostIndex) -> &BTreeSet<Id> {
+        &self.indexes.host_vms[host as usize]
+    }
+
+    /// Returns the number of VMs that the policy is attached to.
+    pub fn count_policy_vms(&self, policy: &str) -> usize {
+        self.indexes.attachments.get(policy).map_or(0, |attachments| attachments.vm_count)
+    }
+
+    /// Returns the hosts that hold a grant on a VM that the policy is attached to.
+    pub fn list_policy_hosts(&self, policy: &str) -> impl Iterator<Item = HostIndex> + use<'_> {
+        self.indexes.attachments.get(policy).into_iter().flat_map(|entry| entry.grant_counts.keys().copied())
+    }
+
+    /// Returns each host and VM with a revoked grant.
+    pub fn get_revoked_grants(&self) -> &BTreeSet<(HostIndex, Id)> {
+        &self.indexes.revoked_grants
+    }
+
+    pub fn get_usage(&self, tenant: &str) -> Usage {
+        self.indexes.usage.get(tenant).copied().unwrap_or_default()
+    }
+}

@@ -1,0 +1,227 @@
+//! The replicated state. Store nodes and relays apply the same entries to it, with the same results.
+
+mod access;
+mod changes;
+mod indexes;
+mod placement;
+mod policies;
+mod records;
+mod sessions;
+mod snapshot;
+mod vms;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_policy::Id;
+use imbl::{OrdMap, OrdSet, Vector};
+use serde::{Deserialize, Serialize};
+
+pub use self::records::*;
+pub use self::snapshot::SnapshotError;
+pub use self::vms::MAX_POLICIES_PER_VM;
+use crate::command::{Command, Idempotency, Outcome, Refusal, Request};
+use crate::{HistoryId, HostIndex, Revision, Term};
+
+/// The number of recent idempotency keys whose outcome is kept: 27 minutes at 300 changes per second.
+pub const IDEMPOTENCY_KEY_LIMIT: usize = 500_000;
+
+/// Everything that a snapshot holds. Cloning takes constant time, so long reads work on a clone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tables {
+    pub history: HistoryId,
+    pub revision: Revision,
+    /// The lease duration of new sessions.
+    pub lease: Duration,
+    #[serde(skip)]
+    pub policies: OrdMap<Id, Arc<Policy>>,
+    /// Includes deleted VMs that still have grants.
+    #[serde(skip)]
+    pub vms: OrdMap<Id, Arc<Vm>>,
+    pub hosts: Vector<Arc<Host>>,
+    pub unacknowledged: OrdMap<Revision, Arc<Change>>,
+    /// In generation order and never empty. The last set is the current one.
+    pub witness_sets: Vec<WitnessSet>,
+    /// Keyed by the SHA-256 digest of the token's secret.
+    pub tokens: OrdMap<[u8; 32], Token>,
+    pub revoked_serials: OrdSet<String>,
+    pub quotas: OrdMap<Id, Quota>,
+    /// Oldest first.
+    #[serde(skip)]
+    recent_requests: Vector<(Idempotency, Outcome)>,
+}
+
+impl Tables {
+    pub fn new(history: HistoryId, lease: Duration) -> Self {
+        Self {
+            history,
+            revision: 0,
+            lease,
+            policies: OrdMap::new(),
+            vms: OrdMap::new(),
+            hosts: Vector::new(),
+            unacknowledged: OrdMap::new(),
+            witness_sets: vec![WitnessSet { generation: 0, members: Vec::new() }],
+            tokens: OrdMap::new(),
+            revoked_serials: OrdSet::new(),
+            quotas: OrdMap::new(),
+            recent_requests: Vector::new(),
+        }
+    }
+
+    /// Returns the VM unless it is deleted.
+    pub fn get_vm(&self, id: &str) -> Option<&Arc<Vm>> {
+        self.vms.get(id).filter(|vm| !vm.is_deleted)
+    }
+
+    pub fn get_host(&self, host: HostIndex) -> &Host {
+        &self.hosts[host as usize]
+    }
+
+    /// Returns the revision of the last change to the VM's specification or to any policy in it.
+    pub fn get_vm_version(&self, vm: &Vm) -> Revision {
+        vm.spec.list_policies().map(|id| self.get_policy_version(id)).fold(vm.spec_version, Revision::max)
+    }
+
+    /// Returns 0 for a policy that does not exist.
+    pub fn get_policy_version(&self, id: &Id) -> Revision {
+        self.policies.get(id).map_or(0, |policy| policy.get_version())
+    }
+
+    pub fn get_witness_set(&self) -> &WitnessSet {
+        self.witness_sets.last().expect("witness_sets is never empty")
+    }
+
+    pub fn get_quota(&self, tenant: &str) -> Quota {
+        self.quotas.get(tenant).copied().unwrap_or_default()
+    }
+}
+
+/// What one entry changed.
+#[derive(Clone, Debug, Default)]
+pub struct Effects {
+    pub policies: Vec<Id>,
+    /// Each changed VM with each host that held a grant on it before or after the entry.
+    pub vms: Vec<(HostIndex, Id)>,
+    /// Hosts whose session opened or ended.
+    pub sessions: Vec<HostIndex>,
+    /// Set if the entry must be acknowledged.
+    pub change: Option<Arc<Change>>,
+    detached_policies: Vec<Id>,
+    /// Earlier changes that the entry repeats.
+    dependencies: Vec<Revision>,
+}
+
+/// The tables, and the indexes that are derived from them.
+#[derive(Clone, Debug)]
+pub struct State {
+    tables: Tables,
+    indexes: indexes::Indexes,
+    /// Accumulates while an entry is applied.
+    effects: Effects,
+}
+
+impl std::ops::Deref for State {
+    type Target = Tables;
+
+    fn deref(&self) -> &Tables {
+        &self.tables
+    }
+}
+
+impl From<Tables> for State {
+    fn from(tables: Tables) -> Self {
+        Self { indexes: indexes::Indexes::build(&tables), tables, effects: Effects::default() }
+    }
+}
+
+impl State {
+    /// Applies the next entry, which was appended in `term`. Raft's own entries have no `request`.
+    pub fn apply(&mut self, term: Term, request: Option<Request>) -> (Result<Outcome, Refusal>, Effects) {
+        self.tables.revision += 1;
+        let result = request.map_or(Err(Refusal::Void), |request| self.apply_once(term, request));
+        (result, std::mem::take(&mut self.effects))
+    }
+
+    fn apply_once(&mut self, term: Term, request: Request) -> Result<Outcome, Refusal> {
+        let Some(idempotency) = request.idempotency else { return self.execute(term, request) };
+        if let Some(&(fingerprint, outcome)) = self.indexes.outcomes.get(&idempotency.key) {
+            return (fingerprint == idempotency.fingerprint).then_some(outcome).ok_or(Refusal::IdempotencyKeyReused);
+        }
+        let outcome = self.execute(term, request)?;
+        self.indexes.outcomes.insert(idempotency.key, (idempotency.fingerprint, outcome));
+        self.tables.recent_requests.push_back((idempotency, outcome));
+        if self.tables.recent_requests.len() > IDEMPOTENCY_KEY_LIMIT
+            && let Some((oldest, _)) = self.tables.recent_requests.pop_front()
+        {
+            self.indexes.outcomes.remove(&oldest.key);
+        }
+        Ok(outcome)
+    }
+
+    /// Each command validates before it mutates, so that a refusal changes nothing.
+    fn execute(&mut self, term: Term, request: Request) -> Result<Outcome, Refusal> {
+        if let Some(expected) = request.expected_version
+            && let Some(actual) = self.get_subject_version(&request.command)
+            && actual != expected
+        {
+            return Err(Refusal::VersionMismatch { expected, actual });
+        }
+        let author = request.author.as_ref();
+        let outcome = match request.command {
+            Command::PutPolicy { id, rules } => self.put_policy(id, rules, author),
+            Command::PatchPolicy { id, patch } => self.patch_policy(id, &patch, author),
+            Command::RollbackPolicy { id, version } => self.roll_back_policy(id, version, author),
+            Command::DeletePolicy { id } => self.delete_policy(id),
+            Command::PutVm { id, spec } => self.put_vm(id, spec),
+            Command::SetVmPolicies { id, tenant, policies } => self.set_vm_policies(id, tenant, policies),
+            Command::DeleteVm { id } => self.delete_vm(id),
+            Command::PlaceVm { id, host, expected_epoch } => self.place_vm(id, &host, expected_epoch),
+            Command::PrepareMigration { id, target } => self.prepare_migration(id, &target),
+            Command::FinishMigration { id, epoch, decision } => self.finish_migration(id, epoch, decision),
+            Command::BulkLoad { policies, vms } => self.load_bulk(policies, vms, author),
+            // The remaining commands change no rule and revoke no grant, so they need no acknowledgement.
+            Command::OpenSession { host, request } => return self.open_session(host, request),
+            Command::EndSession { host, session } => return self.end_sessions(&[(host, session)]),
+            Command::ExpireSessions { term: measured, .. } if measured != term => return Err(Refusal::Void),
+            Command::ExpireSessions { sessions, .. } => return self.end_sessions(&sessions),
+            Command::RetireGrant { vm, epoch, handoff } => return self.retire_grant(vm, epoch, handoff),
+            Command::Acknowledge { through, except } => return self.acknowledge_changes(through, &except),
+            Command::InstallWitnesses { members } => return self.install_witnesses(members),
+            Command::RetireWitnesses { generation } => return self.retire_witnesses(generation),
+            Command::CreateToken { digest, token } => return self.create_token(digest, token),
+            Command::RevokeToken { id } => return self.revoke_token(id),
+            Command::RevokeCertificate { serial } => return self.revoke_certificate(serial),
+            Command::SetQuota { tenant, quota } => return self.set_quota(tenant, quota),
+        }?;
+        self.record_change();
+        Ok(outcome)
+    }
+
+    /// Returns the version that `expected_version` is compared with.
+    fn get_subject_version(&self, command: &Command) -> Option<Revision> {
+        match command {
+            Command::PutPolicy { id, .. }
+            | Command::PatchPolicy { id, .. }
+            | Command::RollbackPolicy { id, .. }
+            | Command::DeletePolicy { id } => Some(self.get_policy_version(id)),
+            // A tenant must not learn the version of another tenant's VM.
+            Command::SetVmPolicies { id, tenant, .. } => {
+                self.get_vm(id.as_str()).filter(|vm| vm.spec.tenant == *tenant).map(|vm| self.get_vm_version(vm))
+            }
+            Command::PutVm { id, .. }
+            | Command::DeleteVm { id }
+            | Command::PlaceVm { id, .. }
+            | Command::PrepareMigration { id, .. }
+            | Command::FinishMigration { id, .. } => {
+                Some(self.get_vm(id.as_str()).map_or(0, |vm| self.get_vm_version(vm)))
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the outcome of a request that took effect in the current entry.
+    fn accept(&self) -> Result<Outcome, Refusal> {
+        Ok(Outcome { revision: self.revision, epoch: None })
+    }
+}

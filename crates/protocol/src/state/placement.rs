@@ -1,0 +1,132 @@
+//! Grants: placement, migration and fencing.
+
+use epochwall_policy::Id;
+
+use super::GrantState::{Active, Pending, Revoked, Staged};
+use super::{Decision, Grant, Migration, State, Vm};
+use crate::command::{HandoffResult, Outcome, Refusal};
+use crate::{Epoch, HostIndex, Revision};
+
+impl Grant {
+    pub(super) fn revoke(&mut self, revision: Revision) {
+        if self.state != Revoked {
+            (self.state, self.since) = (Revoked, revision);
+        }
+    }
+}
+
+impl State {
+    pub(super) fn place_vm(&mut self, id: Id, host: &Id, expected_epoch: Epoch) -> Result<Outcome, Refusal> {
+        let vm = self.copy_vm(&id)?;
+        let host = self.require_host(host)?;
+        if expected_epoch != vm.latest_epoch {
+            return Err(Refusal::EpochMismatch { vm: id, expected: expected_epoch, actual: vm.latest_epoch });
+        }
+        Ok(self.move_vm(id, vm, host))
+    }
+
+    pub(super) fn prepare_migration(&mut self, id: Id, target: &Id) -> Result<Outcome, Refusal> {
+        let mut vm = self.copy_vm(&id)?;
+        let host = self.require_host(target)?;
+        if let Some(staged) = vm.find_grant(Staged) {
+            return Err(Refusal::MigrationInProgress { vm: id, epoch: staged.epoch });
+        }
+        let source = match vm.grants[..] {
+            [] => return Err(Refusal::NotPlaced(id)),
+            [Grant { state: Active, host: source, .. }] => source,
+            _ => return Err(Refusal::Settling(id)),
+        };
+        if source == host {
+            return Err(Refusal::AlreadyPlaced { vm: id, host: target.clone() });
+        }
+        let epoch = self.revision;
+        vm.latest_epoch = epoch;
+        vm.grants.push(Grant { host, epoch, state: Staged, since: epoch });
+        vm.migration = Some(Box::new(Migration { source, target: host, epoch, result: None, handoff: None }));
+        self.store_vm(id, vm);
+        Ok(Outcome { revision: epoch, epoch: Some(epoch) })
+    }
+
+    pub(super) fn finish_migration(&mut self, id: Id, epoch: Epoch, decision: Decision) -> Result<Outcome, Refusal> {
+        let vm = self.copy_vm(&id)?;
+        let Some(migration) = vm.migration.as_deref().filter(|migration| migration.epoch == epoch) else {
+            return Err(Refusal::NotStaged { vm: id, epoch });
+        };
+        let (host, get_opened_epoch): (_, fn(Epoch, Revision) -> Epoch) = match decision {
+            Decision::Cutover => (migration.target, |staged_epoch, _| staged_epoch),
+            Decision::Abort => (migration.source, |_, revision| revision),
+        };
+        match migration.result {
+            None => Ok(self.move_vm(id, vm, host)),
+            Some((first, revision)) if first == decision => {
+                Ok(Outcome { revision, epoch: Some(get_opened_epoch(epoch, revision)) })
+            }
+            Some((decision, _)) => Err(Refusal::AlreadyDecided { vm: id, epoch, decision }),
+        }
+    }
+
+    /// A cutover if `host` is the staged target. Otherwise `host` gets a new epoch, even if it is the source: the
+    /// source may already have handed its epoch off.
+    fn move_vm(&mut self, id: Id, mut vm: Vm, host: HostIndex) -> Outcome {
+        let revision = self.revision;
+        let is_staged_here = |grant: &Grant| grant.host == host && grant.state == Staged;
+        let staged_epoch = vm.grants.iter().find(|grant| is_staged_here(grant)).map(|grant| grant.epoch);
+        if let Some(migration) = vm.migration.as_mut().filter(|migration| migration.result.is_none()) {
+            let decision = if staged_epoch.is_some() { Decision::Cutover } else { Decision::Abort };
+            migration.result = Some((decision, revision));
+        }
+        vm.latest_epoch = staged_epoch.unwrap_or(revision);
+        vm.grants.retain(|grant| !is_staged_here(grant));
+        vm.grants.iter_mut().for_each(|grant| grant.revoke(revision));
+        vm.grants.push(Grant { host, epoch: vm.latest_epoch, state: Pending, since: revision });
+        let outcome = Outcome { revision, epoch: Some(vm.latest_epoch) };
+        self.store_vm(id, vm);
+        outcome
+    }
+
+    pub(super) fn retire_grant(
+        &mut self,
+        id: Id,
+        epoch: Epoch,
+        handoff: Option<HandoffResult>,
+    ) -> Result<Outcome, Refusal> {
+        let mut vm = Vm::clone(self.vms.get(&id).ok_or(Refusal::Void)?);
+        let position = vm.grants.iter().position(|grant| grant.epoch == epoch && grant.state == Revoked);
+        vm.grants.remove(position.ok_or(Refusal::Void)?);
+        if let (Some(migration), Some(handoff)) = (&mut vm.migration, handoff)
+            && handoff.epoch == migration.epoch
+        {
+            migration.handoff = Some(handoff);
+        }
+        self.store_vm(id, vm);
+        self.accept()
+    }
+
+    /// Updates the VMs of a host whose session has just ended.
+    pub(super) fn fence_host(&mut self, host: HostIndex) {
+        for id in self.list_unsettled_vms(host) {
+            let mut vm = Vm::clone(&self.vms[&id]);
+            // The session may have handed an active epoch off before it died, so its successor must not open it.
+            vm.grants.retain(|grant| grant.host != host || grant.state != Active);
+            self.store_vm(id, vm);
+        }
+    }
+
+    /// Returns the host's VMs that have any grant other than a single active one.
+    pub(super) fn list_unsettled_vms(&self, host: HostIndex) -> Vec<Id> {
+        let is_unsettled = |id: &&Id| !matches!(self.vms[*id].grants[..], [Grant { state: Active, .. }]);
+        self.get_host_vms(host).iter().filter(is_unsettled).cloned().collect()
+    }
+
+    /// Removes revoked grants that no session holds, and activates a pending grant that stands alone.
+    pub(super) fn settle_grants(&self, vm: &mut Vm) {
+        vm.grants.retain(|grant| grant.state != Revoked || self.get_session_id(grant.host).is_some());
+        if let [grant @ Grant { state: Pending, .. }] = &mut vm.grants[..] {
+            (grant.state, grant.since) = (Active, self.revision);
+        }
+    }
+
+    pub(super) fn require_host(&self, id: &Id) -> Result<HostIndex, Refusal> {
+        self.find_host(id.as_str()).ok_or_else(|| Refusal::UnknownHost(id.clone()))
+    }
+}

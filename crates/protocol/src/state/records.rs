@@ -1,0 +1,243 @@
+//! The records of the replicated state. Their encoding is the snapshot format.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_policy::{Id, RuleDelta, RuleSet, VmIdentity};
+use serde::{Deserialize, Serialize};
+
+use crate::command::{Author, HandoffResult};
+use crate::{Epoch, HostIndex, Revision, SessionId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Policy {
+    pub rules: RuleSet,
+    /// The retained versions, oldest first. The last one is the current version.
+    pub history: Vec<Arc<PolicyVersion>>,
+}
+
+impl Policy {
+    pub fn get_version(&self) -> Revision {
+        self.history.last().map_or(0, |entry| entry.version)
+    }
+
+    /// Returns the edits that lead from `version` to the current version, if they are all retained.
+    pub fn get_edits_since(&self, version: Revision) -> Option<impl DoubleEndedIterator<Item = &Arc<PolicyEdit>>> {
+        let is_successor = |entry: &Arc<PolicyVersion>| entry.edit.as_ref().is_some_and(|edit| edit.base == version);
+        let start = match version == self.get_version() {
+            true => self.history.len(),
+            false => self.history.iter().rposition(is_successor)?,
+        };
+        Some(self.history[start..].iter().filter_map(|entry| entry.edit.as_ref()))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PolicyVersion {
+    pub version: Revision,
+    pub author: Option<Author>,
+    /// `None` for the version that created the policy.
+    pub edit: Option<Arc<PolicyEdit>>,
+}
+
+/// The difference between two consecutive versions of a policy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PolicyEdit {
+    pub base: Revision,
+    pub version: Revision,
+    pub delta: RuleDelta,
+}
+
+impl PolicyEdit {
+    pub fn get_size_bytes(&self) -> usize {
+        self.delta.added.get_encoded_size() + self.delta.removed.get_encoded_size()
+    }
+}
+
+/// Returns the tenant that owns `policy`: the part of its id before the first dot.
+pub fn get_policy_owner(policy: &Id) -> Option<&str> {
+    policy.as_str().split_once('.').map(|(tenant, _)| tenant)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VmSpec {
+    pub tenant: Id,
+    pub operator_policies: Vec<Id>,
+    pub policies: Vec<Id>,
+    pub identity: VmIdentity,
+}
+
+impl VmSpec {
+    /// Returns the attached policies in evaluation order.
+    pub fn list_policies(&self) -> impl Iterator<Item = &Id> {
+        self.operator_policies.iter().chain(&self.policies)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vm {
+    pub spec: VmSpec,
+    /// The revision of the last change to `spec`.
+    pub spec_version: Revision,
+    /// The revision of the last change to any field.
+    pub modified: Revision,
+    /// A deleted VM has no policies, and stays only until its grants are removed.
+    pub is_deleted: bool,
+    /// In epoch order. At most one is `Staged` or `Pending`, and at most one is `Active`.
+    pub grants: Vec<Grant>,
+    /// 0 until the first placement.
+    pub latest_epoch: Epoch,
+    /// The latest migration, open or finished.
+    pub migration: Option<Box<Migration>>,
+}
+
+impl Vm {
+    pub fn find_grant(&self, state: GrantState) -> Option<&Grant> {
+        self.grants.iter().find(|grant| grant.state == state)
+    }
+
+    /// Returns the grant of the host that the VM is placed on. A migration that lost its source has none.
+    pub fn get_placement(&self) -> Option<&Grant> {
+        self.find_grant(GrantState::Active).or_else(|| self.find_grant(GrantState::Pending))
+    }
+
+    /// Returns the migration that awaits its cutover or abort.
+    pub fn get_open_migration(&self) -> Option<&Migration> {
+        self.migration.as_deref().filter(|_| self.find_grant(GrantState::Staged).is_some())
+    }
+
+    /// Returns whether no grant awaits a fence.
+    pub fn is_settled(&self) -> bool {
+        self.grants.iter().all(|grant| matches!(grant.state, GrantState::Active | GrantState::Staged))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub host: HostIndex,
+    pub epoch: Epoch,
+    pub state: GrantState,
+    /// The revision at which the grant entered `state`.
+    pub since: Revision,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum GrantState {
+    /// The host loads the rules and awaits the cutover.
+    Staged,
+    /// The host awaits a handoff, or the fence of every other grant.
+    Pending,
+    Active,
+    Revoked,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Migration {
+    pub source: HostIndex,
+    pub target: HostIndex,
+    /// The epoch that was staged.
+    pub epoch: Epoch,
+    /// The decision and its revision.
+    pub result: Option<(Decision, Revision)>,
+    /// Set when the source's grant is retired after a handoff to the target.
+    pub handoff: Option<HandoffResult>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Decision {
+    Cutover,
+    Abort,
+}
+
+impl fmt::Display for Decision {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Cutover => "a cutover",
+            Self::Abort => "an abort",
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Host {
+    pub id: Id,
+    pub failure_domain: String,
+    pub handoff_address: String,
+    pub session: Option<Session>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Session {
+    pub id: SessionId,
+    pub nonce: [u8; 32],
+    pub lease: Duration,
+    /// The witness generation when the session opened. The agent accepts no lease from an older one.
+    pub witness_generation: Revision,
+}
+
+/// A committed change that the log does not yet record as acknowledged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Change {
+    /// The hosts whose session, live at the change's revision, held a grant on an affected VM. Sorted.
+    pub holders: Vec<HostIndex>,
+    /// Earlier changes that detached an affected policy, or that this change repeats.
+    pub prerequisites: Vec<Revision>,
+    pub detached_policies: Vec<Id>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    pub id: Id,
+    pub address: String,
+    pub failure_domain: String,
+}
+
+/// The relays whose majority can renew a lease when the leader does not answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessSet {
+    /// The revision that installed the set.
+    pub generation: Revision,
+    pub members: Vec<Witness>,
+}
+
+impl WitnessSet {
+    pub fn is_majority(&self, member_count: usize) -> bool {
+        member_count > self.members.len() / 2
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    pub id: Id,
+    pub role: TokenRole,
+    pub created_unix_time_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TokenRole {
+    Operator,
+    Orchestrator,
+    Tenant(Id),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    pub max_policies: u64,
+    pub max_rules: u64,
+    /// Enforced by the API before a request reaches the log.
+    pub changes_per_second: u32,
+}
+
+impl Default for Quota {
+    fn default() -> Self {
+        Self { max_policies: 10_000, max_rules: 2_000_000, changes_per_second: 200 }
+    }
+}
+
+/// What a tenant's policies count against its quota.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub policy_count: u64,
+    pub rule_count: u64,
+}

@@ -1,0 +1,145 @@
+//! Commands that create, edit and delete VMs.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use epochwall_policy::{Id, RuleSet};
+
+use super::{State, Vm, VmSpec, get_policy_owner};
+use crate::command::{Author, BulkVm, Outcome, Refusal};
+
+/// Applies to the operator's list and to the tenant's list separately, so that neither can crowd out the other.
+pub const MAX_POLICIES_PER_VM: usize = 16;
+
+impl State {
+    pub(super) fn put_vm(&mut self, id: Id, spec: VmSpec) -> Result<Outcome, Refusal> {
+        self.check_spec(&id, &spec, |policy| self.policies.contains_key(policy))?;
+        let revision = self.revision;
+        let vm = match self.vms.get(&id) {
+            Some(old) if old.spec == spec => return Ok(Outcome { revision: old.spec_version, epoch: None }),
+            Some(old) => Vm { spec, spec_version: revision, ..Vm::clone(old) },
+            None => Vm {
+                spec,
+                spec_version: revision,
+                modified: revision,
+                is_deleted: false,
+                grants: Vec::new(),
+                latest_epoch: 0,
+                migration: None,
+            },
+        };
+        self.store_vm(id, vm);
+        self.accept()
+    }
+
+    pub(super) fn set_vm_policies(&mut self, id: Id, tenant: Id, policies: Vec<Id>) -> Result<Outcome, Refusal> {
+        let vm = self.get_vm(id.as_str()).filter(|vm| vm.spec.tenant == tenant);
+        let old = &vm.ok_or_else(|| Refusal::VmNotFound(id.clone()))?.spec;
+        let is_foreign = |policy: &&Id| get_policy_owner(policy) != Some(tenant.as_str());
+        if let Some(policy) = policies.iter().filter(is_foreign).find(|policy| !old.policies.contains(policy)) {
+            return Err(Refusal::ForeignPolicy { policy: policy.clone(), tenant });
+        }
+        let spec = VmSpec { policies, ..old.clone() };
+        self.put_vm(id, spec)
+    }
+
+    pub(super) fn delete_vm(&mut self, id: Id) -> Result<Outcome, Refusal> {
+        let mut vm = self.copy_vm(&id)?;
+        vm.is_deleted = true;
+        vm.spec.operator_policies.clear();
+        vm.spec.policies.clear();
+        vm.spec_version = self.revision;
+        vm.grants.iter_mut().for_each(|grant| grant.revoke(self.tables.revision));
+        self.store_vm(id, vm);
+        self.accept()
+    }
+
+    pub(super) fn load_bulk(
+        &mut self,
+        policies: Vec<(Id, RuleSet)>,
+        vms: Vec<BulkVm>,
+        author: Option<&Author>,
+    ) -> Result<Outcome, Refusal> {
+        let policy_ids = collect_distinct_ids(policies.iter().map(|(id, _)| id))?;
+        collect_distinct_ids(vms.iter().map(|vm| &vm.id))?;
+        for vm in &vms {
+            self.check_spec(&vm.id, &vm.spec, |id| policy_ids.contains(id) || self.policies.contains_key(id))?;
+            let Some(host) = &vm.host else { continue };
+            let host = self.require_host(host)?;
+            if let Some(old) = self.vms.get(&vm.id)
+                && let Some(grant) = old.get_placement().or(old.grants.first())
+                && grant.host != host
+            {
+                return Err(Refusal::AlreadyPlaced { vm: vm.id.clone(), host: self.get_host(grant.host).id.clone() });
+            }
+        }
+        // The items that turn out to be no-ops depend on earlier changes.
+        let mut dependencies = Vec::new();
+        let author = author.map(|author| Author { is_tenant: false, ..author.clone() });
+        for (id, rules) in policies {
+            dependencies.push(self.put_policy(id, rules, author.as_ref())?.revision);
+        }
+        for BulkVm { id, spec, host } in vms {
+            dependencies.push(self.put_vm(id.clone(), spec)?.revision);
+            if let Some(host) = host.filter(|_| self.vms[&id].latest_epoch == 0) {
+                self.place_vm(id, &host, 0)?;
+            }
+        }
+        dependencies.retain(|revision| self.unacknowledged.contains_key(revision));
+        self.effects.dependencies = dependencies;
+        self.accept()
+    }
+
+    fn check_spec(&self, id: &Id, spec: &VmSpec, is_known: impl Fn(&Id) -> bool) -> Result<(), Refusal> {
+        if self.vms.get(id).is_some_and(|vm| vm.is_deleted) {
+            return Err(Refusal::VmBeingDeleted(id.clone()));
+        }
+        let count = spec.policies.len().max(spec.operator_policies.len());
+        if count > MAX_POLICIES_PER_VM {
+            return Err(Refusal::TooManyPolicies { vm: id.clone(), count, limit: MAX_POLICIES_PER_VM });
+        }
+        for (position, policy) in spec.list_policies().enumerate() {
+            if !is_known(policy) {
+                return Err(Refusal::UnknownPolicy { vm: id.clone(), policy: policy.clone() });
+            }
+            if spec.list_policies().take(position).any(|earlier| earlier == policy) {
+                return Err(Refusal::RepeatedPolicy { vm: id.clone(), policy: policy.clone() });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn copy_vm(&self, id: &Id) -> Result<Vm, Refusal> {
+        self.get_vm(id.as_str()).map(|vm| Vm::clone(vm)).ok_or_else(|| Refusal::VmNotFound(id.clone()))
+    }
+
+    /// The only writer of the VM table: settles the grants, and updates the indexes and effects.
+    pub(super) fn store_vm(&mut self, id: Id, mut vm: Vm) {
+        self.settle_grants(&mut vm);
+        vm.modified = self.revision;
+        let mut hosts: BTreeSet<_> = vm.grants.iter().map(|grant| grant.host).collect();
+        if let Some(old) = self.tables.vms.get(&id) {
+            self.indexes.remove_vm(&id, old);
+            hosts.extend(old.grants.iter().map(|grant| grant.host));
+            let is_detached = |policy: &&Id| !vm.spec.list_policies().any(|other| other == *policy);
+            self.effects.detached_policies.extend(old.spec.list_policies().filter(is_detached).cloned());
+        }
+        self.effects.vms.extend(hosts.into_iter().map(|host| (host, id.clone())));
+        if vm.is_deleted && vm.grants.is_empty() {
+            self.tables.vms.remove(&id);
+        } else {
+            self.indexes.add_vm(&id, &vm);
+            self.tables.vms.insert(id, Arc::new(vm));
+        }
+    }
+}
+
+fn collect_distinct_ids<'a>(ids: impl Iterator<Item = &'a Id>) -> Result<BTreeSet<&'a Id>, Refusal> {
+    let mut distinct_ids = BTreeSet::new();
+    for id in ids {
+        if !distinct_ids.insert(id) {
+            return Err(Refusal::RepeatedId(id.clone()));
+        }
+    }
+    Ok(distinct_ids)
+}
