@@ -1,11 +1,17 @@
 //! The Epochwall control protocol as state machines with no I/O and no clock: events and time in, actions out.
 //!
 //! A rule change flows through the modules in this order: a [`command`] is committed and applied to the replicated
-//! [`state`]; the leader streams it to each relay; the relay sends each affected agent an update; the agent enforces
+//! [`state`]; the [`leader`] streams it to each [`relay`]; the relay sends each affected [`agent`] an update; the agent enforces
 //! it and reports back; the leader acknowledges it.
 
+//pub mod agent;
 pub mod command;
+pub mod leader;
+pub mod messages;
+//pub mod relay;
+pub mod replica;
 pub mod state;
+pub mod witness;
 
 /// A position in the replicated log.
 pub type Revision = u64;
@@ -21,6 +27,13 @@ pub type HistoryId = u64;
 pub type HostIndex = u32;
 /// A reading of the local monotonic clock. Readings of different nodes are never compared.
 pub type Time = std::time::Duration;
+/// Names one connection of a node. A link delivers in order until it closes, and its id is never reused.
+pub type LinkId = u64;
+
+/// Returns how long another node must wait to outlast a lease. Clock rates differ by less than 1%; the margin is 2%.
+pub fn add_drift_margin(lease: std::time::Duration) -> std::time::Duration {
+    lease + lease / 50
+}
 
 /// Returns the SHA-256 digest of `bytes`.
 pub fn compute_digest(bytes: &[u8]) -> [u8; 32] {

@@ -17,7 +17,7 @@ pub(super) struct Indexes {
     /// The VMs on which each host holds a grant.
     pub host_vms: Vec<BTreeSet<Id>>,
     pub attachments: HashMap<Id, Attachments>,
-    pub revoked_grants: BTreeSet<(HostIndex, Id)>,
+    pub revoked_grants: BTreeMap<HostIndex, BTreeSet<Id>>,
     /// The unacknowledged changes that detached each policy.
     pub detachments: HashMap<Id, Vec<Revision>>,
     pub usage: HashMap<String, Usage>,
@@ -76,7 +76,7 @@ impl Indexes {
         for grant in &vm.grants {
             self.host_vms[grant.host as usize].insert(id.clone());
             if grant.state == GrantState::Revoked {
-                self.revoked_grants.insert((grant.host, id.clone()));
+                self.revoked_grants.entry(grant.host).or_default().insert(id.clone());
             }
         }
     }
@@ -98,7 +98,12 @@ impl Indexes {
         }
         for grant in &vm.grants {
             self.host_vms[grant.host as usize].remove(id);
-            self.revoked_grants.remove(&(grant.host, id.clone()));
+            if let Some(vms) = self.revoked_grants.get_mut(&grant.host)
+                && vms.remove(id)
+                && vms.is_empty()
+            {
+                self.revoked_grants.remove(&grant.host);
+            }
         }
     }
 
@@ -147,8 +152,8 @@ impl State {
         self.indexes.attachments.get(policy).into_iter().flat_map(|entry| entry.grant_counts.keys().copied())
     }
 
-    /// Returns each host and VM with a revoked grant.
-    pub fn get_revoked_grants(&self) -> &BTreeSet<(HostIndex, Id)> {
+    /// Returns the VMs on which each host holds a revoked grant.
+    pub fn get_revoked_grants(&self) -> &BTreeMap<HostIndex, BTreeSet<Id>> {
         &self.indexes.revoked_grants
     }
 

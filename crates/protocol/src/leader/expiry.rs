@@ -1,0 +1,143 @@
+//! Expires silent sessions that something waits on: wait out the lease, bar, fence at the witnesses, propose.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochwall_policy::Id;
+
+use super::{Leader, claim_proposal};
+use crate::command::Command;
+use crate::messages::{FencedSession, FloorTable, LeaderToRelay};
+use crate::state::{State, WitnessSet};
+use crate::{HostIndex, SessionId, Time, add_drift_margin};
+
+/// A new agent repeats its request for a session more often than this.
+const OPEN_REQUEST_LIFETIME: Duration = Duration::from_secs(2);
+
+/// The bar on a host's live session. It lasts until the session or the term ends.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Expiry {
+    /// The witnesses that have confirmed the fence.
+    confirmations: BTreeSet<Id>,
+    /// The operator has asserted that no witness renews this session.
+    is_forced: bool,
+    proposed_at: Option<Time>,
+}
+
+impl Leader {
+    pub(super) fn expire_sessions(&mut self, state: &State, now: Time) {
+        if let Some(contact_start) = self.rounds.get_contact_start(now) {
+            // Every session has the cluster's lease duration. Barring early would be safe in any case.
+            let wait = add_drift_margin(state.lease);
+            for (host, tracker) in (0..).zip(&self.hosts) {
+                if now >= tracker.renewed_at.max(contact_start) + wait
+                    && state.get_session_id(host).is_some()
+                    && self.is_expiry_needed(state, host, now)
+                {
+                    self.expiries.entry(host).or_default();
+                }
+            }
+        }
+        self.send_fences(state);
+        self.propose_expiries(state, now);
+    }
+
+    fn is_expiry_needed(&self, state: &State, host: HostIndex, now: Time) -> bool {
+        let tracker = &self.hosts[host as usize];
+        !tracker.awaited_revisions.is_empty()
+            || tracker.open_requested_at.is_some_and(|time| now < time + OPEN_REQUEST_LIFETIME)
+            || state.get_revoked_grants().contains_key(&host)
+            // An old witness set can be retired only once no session may depend on it.
+            || state.witness_sets.len() > 1 && self.list_witness_sets(state, host).count() > 1
+    }
+
+    /// Expires the host's session after one lease, without the witnesses' confirmation.
+    ///
+    /// This is safe only if the host is stopped, or a majority of its witnesses has been stopped for a lease.
+    pub fn force_expiry(&mut self, state: &State, host: HostIndex) {
+        if state.get_session_id(host).is_some() {
+            self.expiries.entry(host).or_default().is_forced = true;
+        }
+    }
+
+    /// Returns the witness sets from which the host's live session may hold or accept a lease.
+    pub(super) fn list_witness_sets<'a>(
+        &self,
+        state: &'a State,
+        host: HostIndex,
+    ) -> impl Iterator<Item = &'a WitnessSet> + use<'a> {
+        let initial = state.get_host(host).session.as_ref().map_or(0, |session| session.witness_generation);
+        let generation = self.hosts[host as usize].generation.max(initial);
+        state.witness_sets.iter().filter(move |set| set.generation >= generation)
+    }
+
+    /// Returns the witnesses that have not confirmed the host's fence, in the sets that lack a majority.
+    pub(super) fn list_blocking_witnesses(&self, state: &State, host: HostIndex) -> BTreeSet<Id> {
+        let Some(expiry) = self.expiries.get(&host) else { return BTreeSet::new() };
+        let mut blocking = BTreeSet::new();
+        for set in self.list_witness_sets(state, host) {
+            let ids = set.members.iter().map(|member| &member.id);
+            let missing: Vec<_> = ids.filter(|id| !expiry.confirmations.contains(*id)).cloned().collect();
+            if !set.is_majority(set.members.len() - missing.len()) {
+                blocking.extend(missing);
+            }
+        }
+        blocking
+    }
+
+    fn send_fences(&mut self, state: &State) {
+        let mut fences: BTreeMap<Id, Vec<FencedSession>> = BTreeMap::new();
+        for &host in self.expiries.keys() {
+            let Some(session) = &state.get_host(host).session else { continue };
+            for witness in self.list_blocking_witnesses(state, host) {
+                let fence = FencedSession { host, session: session.id, lease: session.lease };
+                fences.entry(witness).or_default().push(fence);
+            }
+        }
+        for (witness, sessions) in fences {
+            if let Some((&link, _)) = self.relays.iter().rfind(|(_, relay)| relay.id == witness) {
+                self.send(link, LeaderToRelay::Fence { history: state.history, term: self.term, sessions });
+            }
+        }
+    }
+
+    pub(super) fn handle_fenced(&mut self, state: &State, witness: &Id, sessions: &[(HostIndex, SessionId)], now: Time) {
+        for (host, _) in sessions.iter().filter(|&&(host, session)| state.get_session_id(host) == Some(session)) {
+            if let Some(expiry) = self.expiries.get_mut(host) {
+                expiry.confirmations.insert(witness.clone());
+            }
+        }
+        self.propose_expiries(state, now);
+    }
+
+    fn propose_expiries(&mut self, state: &State, now: Time) {
+        let mut sessions = Vec::new();
+        for host in self.expiries.keys().copied().collect::<Vec<_>>() {
+            let Some(session) = &state.get_host(host).session else { continue };
+            let is_fenced = self.expiries[&host].is_forced || self.list_blocking_witnesses(state, host).is_empty();
+            if is_fenced
+                && now >= self.hosts[host as usize].renewed_at + add_drift_margin(session.lease)
+                && self.expiries.get_mut(&host).is_some_and(|expiry| claim_proposal(&mut expiry.proposed_at, now))
+            {
+                sessions.push((host, session.id));
+            }
+        }
+        if !sessions.is_empty() {
+            self.propose(Command::ExpireSessions { term: self.term, sessions });
+        }
+    }
+
+    pub(super) fn build_floor_table(&self, state: &State, nonce: u64) -> FloorTable {
+        let get_floor = |host| match state.get_session_id(host) {
+            Some(session) => session + u64::from(self.expiries.contains_key(&host)),
+            None => state.revision + 1,
+        };
+        FloorTable {
+            nonce,
+            history: state.history,
+            term: self.term,
+            generation: state.get_witness_set().generation,
+            floors: (0..state.hosts.len() as HostIndex).map(get_floor).collect(),
+        }
+    }
+}
