@@ -23,12 +23,24 @@ pub enum AgentToRelay {
     Open(SessionRequest),
     Subscribe(Subscription),
     /// Ends any subscription on this link. The relay tells the agent at once if the relay at `primary` fails.
-    Standby { primary: String },
-    Renew { sent_at: Time, generation: Revision, cursor: Cursor, report: Report },
+    Standby {
+        primary: String,
+    },
+    Renew {
+        sent_at: Time,
+        generation: Revision,
+        cursor: Cursor,
+        report: Report,
+    },
     /// Also acknowledges the update at `cursor`.
-    Report { cursor: Cursor, report: Report },
+    Report {
+        cursor: Cursor,
+        report: Report,
+    },
     /// Requests the whole of a policy that an update announced.
-    Fetch { policy: Id },
+    Fetch {
+        policy: Id,
+    },
     End(SessionKey),
 }
 
@@ -88,14 +100,28 @@ pub struct VmStatus {
 pub enum RelayToAgent {
     /// The first message on every link, and repeated after a change.
     Directory(Arc<Directory>),
-    Opened { nonce: [u8; 32], session: SessionKey, lease: Duration, generation: Revision },
+    Opened {
+        nonce: [u8; 32],
+        session: SessionKey,
+        lease: Duration,
+        generation: Revision,
+    },
     /// The session has ended, or will never be renewed again.
     Ended(SessionKey),
     Update(Update),
     /// `progress` says that the state at that cursor also holds at that revision.
-    Lease { session: SessionKey, sent_at: Time, generation: Revision, progress: Option<(Cursor, Revision)> },
+    Lease {
+        session: SessionKey,
+        sent_at: Time,
+        generation: Revision,
+        progress: Option<(Cursor, Revision)>,
+    },
     /// A whole policy. It travels apart from the ordered stream. `rules` is `None` if the host no longer needs it.
-    Policy { history: HistoryId, id: Id, rules: Option<(Revision, RuleSet)> },
+    Policy {
+        history: HistoryId,
+        id: Id,
+        rules: Option<(Revision, RuleSet)>,
+    },
 }
 
 /// The host's state through `revision`, as a difference from the previous update. A policy is dropped implicitly
@@ -174,12 +200,26 @@ pub struct DirectoryEntry {
 pub enum RelayToLeader {
     /// Answers `Leading`, and is repeated when the relay has loaded a replica.
     Hello(Hello),
-    Heartbeat { batch: u64, revision: Option<Revision>, subscriber_count: u32, renewals: Arc<Vec<Renewal>> },
+    Heartbeat {
+        batch: u64,
+        revision: Option<Revision>,
+        subscriber_count: u32,
+        renewals: Arc<Vec<Renewal>>,
+    },
     Reports(Vec<(HostIndex, Report)>),
-    Open { host: Id, request: SessionRequest },
-    End { host: HostIndex, session: SessionKey },
+    Open {
+        host: Id,
+        request: SessionRequest,
+    },
+    End {
+        host: HostIndex,
+        session: SessionKey,
+    },
     /// The witness has not approved these sessions for a whole lease, and never will while its table is of `term`.
-    Fenced { term: Term, sessions: Vec<(HostIndex, SessionId)> },
+    Fenced {
+        term: Term,
+        sessions: Vec<(HostIndex, SessionId)>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -203,16 +243,35 @@ pub struct Renewal {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LeaderToRelay {
-    Leading { history: HistoryId, term: Term },
+    Leading {
+        history: HistoryId,
+        term: Term,
+    },
     /// Committed entries. They travel apart from the other messages, in order.
-    Entries { history: HistoryId, first_revision: Revision, entries: Vec<Entry> },
+    Entries {
+        history: HistoryId,
+        first_revision: Revision,
+        entries: Vec<Entry>,
+    },
     /// The entries after `revision`, which the relay asked for, are no longer kept.
-    SnapshotRequired { history: HistoryId, revision: Revision },
+    SnapshotRequired {
+        history: HistoryId,
+        revision: Revision,
+    },
     /// Renews each lease of the batch, apart from those at the listed positions. A barred session must end.
-    Renewed { batch: u64, generation: Revision, refused: Vec<u32>, barred: Vec<u32> },
+    Renewed {
+        batch: u64,
+        generation: Revision,
+        refused: Vec<u32>,
+        barred: Vec<u32>,
+    },
     Directory(Arc<Directory>),
     Floors(FloorTable),
-    Fence { history: HistoryId, term: Term, sessions: Vec<FencedSession> },
+    Fence {
+        history: HistoryId,
+        term: Term,
+        sessions: Vec<FencedSession>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -101,7 +101,13 @@ impl Leader {
         }
     }
 
-    pub(super) fn handle_fenced(&mut self, state: &State, witness: &Id, sessions: &[(HostIndex, SessionId)], now: Time) {
+    pub(super) fn handle_fenced(
+        &mut self,
+        state: &State,
+        witness: &Id,
+        sessions: &[(HostIndex, SessionId)],
+        now: Time,
+    ) {
         for (host, _) in sessions.iter().filter(|&&(host, session)| state.get_session_id(host) == Some(session)) {
             if let Some(expiry) = self.expiries.get_mut(host) {
                 expiry.confirmations.insert(witness.clone());

@@ -29,7 +29,8 @@ impl Leader {
     pub(super) fn mark_urgent_relays(&mut self, effects: &Effects) {
         let holders = effects.change.iter().flat_map(|change| &change.holders);
         let is_widespread = holders.clone().nth(8 * self.relays.len()).is_some();
-        if is_widespread || !holders.chain(effects.vms.iter().map(|(host, _)| host)).all(|&host| self.mark_relay(host)) {
+        if is_widespread || !holders.chain(effects.vms.iter().map(|(host, _)| host)).all(|&host| self.mark_relay(host))
+        {
             self.relays.values_mut().flat_map(|relay| &mut relay.feed).for_each(|feed| feed.is_urgent = true);
         }
     }

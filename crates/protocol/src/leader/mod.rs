@@ -45,7 +45,10 @@ pub enum LeaderAction {
     /// Start a quorum round now, and call [`Leader::handle_quorum_round`] if it confirms this leader's term.
     StartQuorumRound(u64),
     /// The watched condition holds, or never will.
-    Resolve { watch: WatchId, is_met: bool },
+    Resolve {
+        watch: WatchId,
+        is_met: bool,
+    },
 }
 
 #[derive(Clone, Debug)]

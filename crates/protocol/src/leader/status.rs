@@ -122,9 +122,8 @@ impl Leader {
         let (mut hosts, mut visited, mut revisions) = (BTreeSet::new(), BTreeSet::new(), vec![revision]);
         while let Some(revision) = revisions.pop() {
             let Some(pending) = self.acknowledgements.pending.get(&revision) else { continue };
-            let is_awaited = |host: &&HostIndex| {
-                self.hosts[**host as usize].awaited_revisions.binary_search(&revision).is_ok()
-            };
+            let is_awaited =
+                |host: &&HostIndex| self.hosts[**host as usize].awaited_revisions.binary_search(&revision).is_ok();
             hosts.extend(pending.change.holders.iter().filter(is_awaited));
             revisions.extend(pending.change.prerequisites.iter().filter(|&&earlier| visited.insert(earlier)));
         }

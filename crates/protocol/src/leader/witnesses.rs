@@ -65,7 +65,8 @@ impl Leader {
         *missing_since = (current.members.iter().filter(is_missing))
             .map(|member| (member.id.clone(), missing_since.get(&member.id).copied().unwrap_or(now)))
             .collect();
-        let is_retained = |member: &&Witness| missing_since.get(&member.id).is_none_or(|&t| now < t + REPLACEMENT_DELAY);
+        let is_retained =
+            |member: &&Witness| missing_since.get(&member.id).is_none_or(|&t| now < t + REPLACEMENT_DELAY);
         let retained: Vec<_> = current.members.iter().filter(is_retained).cloned().collect();
         let members = choose_members(candidates.into_values().collect(), &retained, self.config.witness_limit);
         let is_unusable = !current.members.is_empty() && !current.is_majority(retained.len());
@@ -90,7 +91,8 @@ fn choose_members(mut candidates: Vec<Witness>, retained: &[Witness], limit: usi
     let mut members: Vec<Witness> = Vec::new();
     while members.len() < size {
         candidates.sort_by_key(|candidate| {
-            let neighbor_count = members.iter().filter(|other| other.failure_domain == candidate.failure_domain).count();
+            let neighbor_count =
+                members.iter().filter(|other| other.failure_domain == candidate.failure_domain).count();
             (neighbor_count, !retained.contains(candidate))
         });
         members.push(candidates.remove(0));
