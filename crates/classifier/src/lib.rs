@@ -1,1 +1,26 @@
-//! The Epochwall classifier crate.
+//! Finds the best matching rule of a policy for batches of packets.
+//!
+//! A [`PolicyIndex`] has one part per direction and address family. A part keeps most rules in hash tables and the
+//! others in a bitmap index, the remainder. `docs/classifier.md` describes both and bounds the cost of a lookup.
+
+mod block;
+mod build;
+mod cells;
+mod entry;
+mod index;
+mod instruction_set;
+mod key;
+mod lookup;
+mod outcome;
+mod part;
+mod patch;
+mod remainder;
+mod shape;
+mod shape_search;
+mod tables;
+
+pub use index::{PolicyIndex, iter_fingerprints};
+pub use instruction_set::InstructionSet;
+pub use key::{Ipv4Key, Ipv6Key, Key, PacketKey};
+pub use lookup::{Lookup, classify_batch};
+pub use outcome::Outcome;

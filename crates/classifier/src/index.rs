@@ -1,0 +1,164 @@
+//! The index of one version of one policy.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use epochwall_policy::{Direction, PacketHeader, Rule, RuleDelta, RuleSet};
+
+use crate::build::build_part;
+use crate::entry::Entry;
+use crate::key::{Ipv4Key, Ipv6Key, Key};
+use crate::lookup::{Lookup, classify_batch};
+use crate::outcome::{Outcome, TOKEN_EGRESS, TOKEN_IPV6};
+use crate::part::Part;
+
+/// Larger deltas are left to a full build, which need not run on the caller's thread.
+const MAX_DELTA_RULES: usize = 256;
+
+/// The parts of one address family, indexed by [`Direction`]. A part without rules is absent.
+pub(crate) type PartPair<const W: usize> = [Option<Arc<Part<W>>>; 2];
+
+/// An immutable index of a policy's rules, for both directions and address families. The default has no rules.
+#[derive(Clone, Default)]
+pub struct PolicyIndex {
+    pub(crate) ipv4: PartPair<2>,
+    pub(crate) ipv6: PartPair<8>,
+}
+
+/// The entries of a rule set, indexed by [`Direction`]. A rule without addresses is in both families.
+#[derive(Default)]
+struct SplitRules {
+    ipv4: [Vec<Entry<2>>; 2],
+    ipv6: [Vec<Entry<8>>; 2],
+}
+
+impl SplitRules {
+    fn new(rules: &RuleSet) -> Self {
+        let mut split = Self::default();
+        for rule in rules.iter() {
+            split.ipv4[rule.direction as usize].extend(Entry::from_rule(&rule));
+            split.ipv6[rule.direction as usize].extend(Entry::from_rule(&rule));
+        }
+        split
+    }
+}
+
+impl PolicyIndex {
+    pub fn build(rules: &RuleSet) -> Self {
+        let split = SplitRules::new(rules);
+        Self {
+            ipv4: split.ipv4.map(|entries| build_part(entries).map(Arc::new)),
+            ipv6: split.ipv6.map(|entries| build_part(entries).map(Arc::new)),
+        }
+    }
+
+    /// Returns the index of the rules after `delta`. It shares most of its memory with `self`.
+    ///
+    /// Returns `None` if the caller must use [`Self::build`]: `delta` is large, it removes a rule that `self` lacks,
+    /// or many rules were added after [`Self::needs_rebuild`] became true.
+    pub fn apply_delta(&self, delta: &RuleDelta) -> Option<Self> {
+        if delta.removed.len() + delta.added.len() > MAX_DELTA_RULES {
+            return None;
+        }
+        let (removed, added) = (SplitRules::new(&delta.removed), SplitRules::new(&delta.added));
+        Some(Self {
+            ipv4: patch_parts(&self.ipv4, &removed.ipv4, &added.ipv4)?,
+            ipv6: patch_parts(&self.ipv6, &removed.ipv6, &added.ipv6)?,
+        })
+    }
+
+    /// Whether a full build would be notably faster or smaller. The index is correct either way.
+    pub fn needs_rebuild(&self) -> bool {
+        self.ipv4.iter().flatten().any(|part| part.needs_rebuild)
+            || self.ipv6.iter().flatten().any(|part| part.needs_rebuild)
+    }
+
+    /// Includes the memory that is shared with other versions.
+    pub fn get_size_bytes(&self) -> usize {
+        size_of::<Self>()
+            + self.ipv4.iter().flatten().map(|part| part.get_size_bytes()).sum::<usize>()
+            + self.ipv6.iter().flatten().map(|part| part.get_size_bytes()).sum::<usize>()
+    }
+
+    /// Estimates the nanoseconds of the slowest possible lookup in a full batch. Returns 0 if no rule can match.
+    #[inline]
+    pub fn get_lookup_cost(&self, direction: Direction, is_ipv6: bool) -> u32 {
+        let cost = if is_ipv6 {
+            self.ipv6[direction as usize].as_ref().map(|part| part.lookup_cost)
+        } else {
+            self.ipv4[direction as usize].as_ref().map(|part| part.lookup_cost)
+        };
+        cost.unwrap_or(0)
+    }
+
+    /// Classifies one packet; [`classify_batch`] is several times faster per packet. A header whose addresses are of
+    /// different families matches nothing.
+    pub fn classify(&self, direction: Direction, header: &PacketHeader) -> Outcome {
+        let PacketHeader { protocol, source_port, destination_port, .. } = *header;
+        match (header.source, header.destination) {
+            (IpAddr::V4(source), IpAddr::V4(destination)) => self.classify_key(
+                direction,
+                Ipv4Key::new(source.into(), destination.into(), protocol, source_port, destination_port),
+            ),
+            (IpAddr::V6(source), IpAddr::V6(destination)) => self.classify_key(
+                direction,
+                Ipv6Key::new(source.into(), destination.into(), protocol, source_port, destination_port),
+            ),
+            _ => Outcome::NO_MATCH,
+        }
+    }
+
+    fn classify_key<K: Key>(&self, direction: Direction, key: K) -> Outcome {
+        let mut outcomes = [Outcome::NO_MATCH];
+        classify_batch(&[Lookup { index: self, direction, key }], &mut outcomes);
+        outcomes[0]
+    }
+
+    /// Returns the fingerprint of the rule behind a token from a lookup in `self`, in a few nanoseconds.
+    ///
+    /// When several matching rules have the best priority and action, a token may name any of them.
+    pub fn get_fingerprint(&self, token: u32) -> Option<u64> {
+        let direction = if token & TOKEN_EGRESS == 0 { Direction::Ingress } else { Direction::Egress };
+        Some(if token & TOKEN_IPV6 == 0 {
+            self.ipv4[direction as usize].as_ref()?.get_entry(token)?.compute_fingerprint(direction)
+        } else {
+            self.ipv6[direction as usize].as_ref()?.get_entry(token)?.compute_fingerprint(direction)
+        })
+    }
+
+    /// Returns the rule behind a token from a lookup in `self`, by scanning `rules`, the set that `self` indexes.
+    pub fn find_rule(&self, rules: &RuleSet, token: u32) -> Option<Rule> {
+        let fingerprint = self.get_fingerprint(token)?;
+        rules.iter().find(|rule| iter_fingerprints(rule).any(|other| other == fingerprint))
+    }
+}
+
+/// Returns one fingerprint for each address family that `rule` can match.
+///
+/// A fingerprint is a hash of everything in the rule but its id, so it is the same in every index that has the rule.
+pub fn iter_fingerprints(rule: &Rule) -> impl Iterator<Item = u64> + use<> {
+    let ipv4 = Entry::<2>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction));
+    let ipv6 = Entry::<8>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction));
+    ipv4.into_iter().chain(ipv6)
+}
+
+fn patch_parts<const W: usize>(
+    parts: &PartPair<W>,
+    removed: &[Vec<Entry<W>>; 2],
+    added: &[Vec<Entry<W>>; 2],
+) -> Option<PartPair<W>> {
+    let mut patched = PartPair::default();
+    for (direction, (removed, added)) in removed.iter().zip(added).enumerate() {
+        patched[direction] = match &parts[direction] {
+            part if removed.is_empty() && added.is_empty() => part.clone(),
+            Some(part) => {
+                let mut part = Part::clone(part);
+                part.patch(removed, added)?;
+                (part.rule_count > 0).then(|| Arc::new(part))
+            }
+            None if removed.is_empty() => build_part(added.clone()).map(Arc::new),
+            None => return None,
+        };
+    }
+    Some(patched)
+}

@@ -1,0 +1,91 @@
+//! The index of one direction and one address family.
+
+use std::sync::Arc;
+
+use crate::block::{BLOCK_LANES, Block};
+use crate::entry::Entry;
+use crate::outcome::{TOKEN_POSITION_MASK, TOKEN_REMAINDER};
+use crate::remainder::Remainder;
+use crate::shape::Shape;
+use crate::tables::{Directory, MAX_TABLES};
+
+/// Estimates for one core, in nanoseconds.
+const HASH_COST: usize = 6;
+pub(crate) const BLOCK_COST: usize = 2;
+
+/// Each rule is either in the chain of exactly one slot or in the remainder.
+///
+/// A chain is a run of consecutive blocks that lists its slot's rules in order of precedence. Its last block may
+/// also hold rules of other slots **of the same table**. No packet that reaches this slot can match those, so a patch
+/// may redirect one slot to new blocks and leave the old ones unchanged.
+#[derive(Clone)]
+#[repr(C)]
+pub(crate) struct Part<const W: usize> {
+    pub slots: Vec<u32>,
+    /// The blocks of the last full build, shared by all versions patched from it.
+    pub built_blocks: Arc<[Block<W>]>,
+    /// Blocks written by patches. Their numbers follow those of `built_blocks`.
+    pub patched_blocks: Vec<Block<W>>,
+    pub directory: Directory<W>,
+    pub table_count: usize,
+    pub remainder: Option<Remainder<W>>,
+    /// For each table, an upper bound of the blocks in one chain.
+    pub longest_chains: [u8; MAX_TABLES],
+    /// The cached result of `estimate_lookup_cost`.
+    pub lookup_cost: u32,
+    pub built_rule_count: usize,
+    pub rule_count: usize,
+    /// Whether patches have made lookups slower or the part larger than a rebuild would.
+    pub needs_rebuild: bool,
+}
+
+impl<const W: usize> Part<W> {
+    #[inline(always)]
+    pub fn get_block(&self, block_number: usize) -> &Block<W> {
+        match self.built_blocks.get(block_number) {
+            Some(block) => block,
+            None => &self.patched_blocks[block_number - self.built_blocks.len()],
+        }
+    }
+
+    pub fn count_blocks(&self) -> usize {
+        self.built_blocks.len() + self.patched_blocks.len()
+    }
+
+    /// Appends a table with `slot_count` empty slots.
+    pub fn add_table(&mut self, shape: Shape, slot_count: usize) {
+        self.directory.set_table(self.table_count, shape, self.slots.len(), slot_count);
+        self.slots.reserve_exact(slot_count);
+        self.slots.resize(self.slots.len() + slot_count, 0);
+        self.table_count += 1;
+    }
+
+    /// Returns the tables that may hold a rule of `shape`.
+    pub fn iter_fitting_tables(&self, shape: Shape) -> impl Iterator<Item = usize> {
+        (0..self.table_count).filter(move |&table| shape.fits(self.directory.get_shape(table)))
+    }
+
+    /// Returns `None` if `token` points outside this part.
+    pub fn get_entry(&self, token: u32) -> Option<Entry<W>> {
+        let position = (token & TOKEN_POSITION_MASK) as usize;
+        if token & TOKEN_REMAINDER != 0 {
+            return self.remainder.as_ref()?.get_entry(position);
+        }
+        let block_number = position / BLOCK_LANES;
+        (block_number < self.count_blocks()).then(|| self.get_block(block_number).get_entry(position % BLOCK_LANES))
+    }
+
+    /// Estimates the nanoseconds of the slowest possible lookup.
+    pub fn estimate_lookup_cost(&self) -> u32 {
+        let block_count: usize = self.longest_chains.iter().copied().map(usize::from).sum();
+        let remainder_cost = self.remainder.as_ref().map_or(0, Remainder::estimate_lookup_cost);
+        (HASH_COST + block_count * BLOCK_COST + remainder_cost) as u32
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        size_of::<Self>()
+            + self.slots.capacity() * size_of::<u32>()
+            + (self.built_blocks.len() + self.patched_blocks.capacity()) * size_of::<Block<W>>()
+            + self.remainder.as_ref().map_or(0, Remainder::get_size_bytes)
+    }
+}

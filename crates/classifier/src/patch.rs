@@ -1,0 +1,136 @@
+//! Adds and removes single rules on a private copy of a part. The blocks of the last build are never written.
+
+use crate::block::{BLOCK_LANES, Block};
+use crate::build::MAX_BUILT_CHAIN_BLOCKS;
+use crate::entry::Entry;
+use crate::part::Part;
+use crate::shape::Shape;
+use crate::tables::{MAX_BLOCKS, SLOT_BLOCK_SHIFT};
+
+/// Patches go on past the rebuild threshold while the rebuild runs, up to chains of this length.
+pub(crate) const MAX_PATCHED_CHAIN_BLOCKS: usize = 16;
+/// The overlay is the table with an empty shape. Every lookup reads it, so it asks for a rebuild earlier.
+const OVERLAY_REBUILD_BLOCKS: usize = 2;
+/// The patched blocks or removed rules that a part of any size tolerates.
+const MIN_REBUILD_THRESHOLD: usize = 16;
+
+/// The rules of one slot.
+struct Chain<const W: usize> {
+    table: usize,
+    slot_index: usize,
+    /// The blocks that the slot points to now.
+    block_count: usize,
+    /// In order of precedence.
+    entries: Vec<Entry<W>>,
+}
+
+impl<const W: usize> Part<W> {
+    /// Returns `None`, leaving `self` unusable, if a removed rule is absent or an added rule finds no room.
+    pub fn patch(&mut self, removed: &[Entry<W>], added: &[Entry<W>]) -> Option<()> {
+        removed.iter().try_for_each(|entry| self.remove_entry(entry))?;
+        added.iter().try_for_each(|entry| self.add_entry(entry))?;
+        self.rule_count = self.rule_count + added.len() - removed.len();
+        self.lookup_cost = self.estimate_lookup_cost();
+        self.needs_rebuild |= self.patched_blocks.len() > MIN_REBUILD_THRESHOLD + self.built_blocks.len() / 8
+            || self.rule_count + MIN_REBUILD_THRESHOLD < self.built_rule_count * 3 / 4;
+        Some(())
+    }
+
+    fn remove_entry(&mut self, entry: &Entry<W>) -> Option<()> {
+        let found = self.iter_fitting_chains(entry).find_map(|mut chain| {
+            chain.entries.remove(chain.entries.iter().position(|other| other == entry)?);
+            Some(chain)
+        });
+        match found {
+            Some(chain) => self.write_chain(&chain),
+            None => self.remainder.as_mut()?.remove_entry(entry),
+        }
+    }
+
+    fn add_entry(&mut self, entry: &Entry<W>) -> Option<()> {
+        // A build leaves one lane of the directory free unless a table with the empty shape exists.
+        let has_overlay = self.iter_fitting_tables(Shape::default()).next().is_some();
+        let mut shortest = self.find_shortest_chain(entry);
+        if !has_overlay
+            && shortest.as_ref().is_none_or(|chain| chain.entries.len() >= MAX_BUILT_CHAIN_BLOCKS * BLOCK_LANES)
+        {
+            self.add_table(Shape::default(), 2);
+            shortest = self.find_shortest_chain(entry);
+        }
+        let mut chain = shortest?;
+        let position = chain.entries.partition_point(|other| other.get_precedence() <= entry.get_precedence());
+        chain.entries.insert(position, *entry);
+
+        let block_count = chain.entries.len().div_ceil(BLOCK_LANES);
+        let is_overlay = self.directory.get_shape(chain.table) == Shape::default();
+        self.needs_rebuild |= block_count > if is_overlay { OVERLAY_REBUILD_BLOCKS } else { MAX_BUILT_CHAIN_BLOCKS };
+        (block_count <= MAX_PATCHED_CHAIN_BLOCKS).then_some(())?;
+        self.write_chain(&chain)
+    }
+
+    /// Prefers the earliest table among chains that would have equally many blocks.
+    fn find_shortest_chain(&self, entry: &Entry<W>) -> Option<Chain<W>> {
+        let mut shortest: Option<Chain<W>> = None;
+        for chain in self.iter_fitting_chains(entry) {
+            let full_block_count = chain.entries.len() / BLOCK_LANES;
+            if full_block_count == 0 {
+                return Some(chain);
+            }
+            if shortest.as_ref().is_none_or(|other| full_block_count < other.entries.len() / BLOCK_LANES) {
+                shortest = Some(chain);
+            }
+        }
+        shortest
+    }
+
+    fn iter_fitting_chains(&self, entry: &Entry<W>) -> impl Iterator<Item = Chain<W>> {
+        let addresses = self.directory.list_addresses(&entry.get_first_key());
+        (self.iter_fitting_tables(entry.get_shape()))
+            .map(move |table| self.read_chain(table, addresses[table].slot_index))
+    }
+
+    fn read_chain(&self, table: usize, slot_index: u32) -> Chain<W> {
+        let mut chain = Chain { table, slot_index: slot_index as usize, block_count: 0, entries: Vec::new() };
+        let slot = self.slots[chain.slot_index];
+        let mut has_block = slot != 0;
+        while has_block {
+            let block = self.get_block((slot >> SLOT_BLOCK_SHIFT) as usize + chain.block_count);
+            chain.entries.extend((0..BLOCK_LANES).map(|lane| block.get_entry(lane)).filter(|entry| {
+                *entry != Entry::VACANT
+                    && self.directory.list_addresses(&entry.get_first_key())[table].slot_index == slot_index
+            }));
+            chain.block_count += 1;
+            has_block = block.has_successor();
+        }
+        chain
+    }
+
+    /// Points the slot to patched blocks, which no other slot shares. Returns `None` if block numbers run out.
+    fn write_chain(&mut self, chain: &Chain<W>) -> Option<()> {
+        if chain.entries.is_empty() {
+            self.slots[chain.slot_index] = 0;
+            return Some(());
+        }
+        let blocks = Block::create_chain(&chain.entries);
+        let longest_chain = &mut self.longest_chains[chain.table];
+        *longest_chain = (*longest_chain).max(blocks.len() as u8);
+
+        let mut first_block = (self.slots[chain.slot_index] >> SLOT_BLOCK_SHIFT) as usize;
+        match first_block.checked_sub(self.built_blocks.len()) {
+            Some(start) if blocks.len() <= chain.block_count => {
+                self.patched_blocks[start..].iter_mut().zip(blocks).for_each(|(old, new)| *old = new);
+            }
+            _ => {
+                first_block = self.count_blocks();
+                (first_block + blocks.len() <= MAX_BLOCKS).then_some(())?;
+                self.patched_blocks.reserve_exact(blocks.len());
+                self.patched_blocks.extend(blocks);
+            }
+        }
+        let filter = chain.entries.iter().fold(0, |filter, entry| {
+            filter | self.directory.list_addresses(&entry.get_first_key())[chain.table].filter_bits
+        });
+        self.slots[chain.slot_index] = (first_block as u32) << SLOT_BLOCK_SHIFT | filter;
+        Some(())
+    }
+}

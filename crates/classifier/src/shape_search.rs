@@ -1,0 +1,164 @@
+//! Chooses the shape of the next hash table: the one that holds the most rules in short chains.
+
+use std::cmp::Reverse;
+
+use fearless_simd::{Level, dispatch, prelude::*};
+
+use crate::block::BLOCK_LANES;
+use crate::entry::Entry;
+use crate::shape::{FIELD_COUNT, GUARD_BITS, Shape};
+use crate::tables::{KeyLanes, Lanes};
+
+const LANE_COUNT: usize = 16;
+
+/// For each field, the percentiles of the rules' nonzero lengths that the coarse grid tries beside zero.
+const GRID_PERCENTILES: [&[usize]; FIELD_COUNT] = [&[3, 20, 50, 85], &[3, 20, 50, 85], &[20, 80], &[20, 80], &[]];
+const MAX_ASCENT_ROUNDS: usize = 3;
+
+/// The rules that have no table yet, in columns.
+pub(crate) struct ShapeSearch<const W: usize> {
+    keys: Vec<KeyLanes<W>>,
+    shapes: Vec<Shape>,
+    /// `shapes` with their guard bits set, in groups like `keys`.
+    guarded_shapes: Vec<Lanes>,
+    hashes: Vec<u32>,
+    bucket_sizes: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Choice {
+    pub shape: Shape,
+    /// The rules that fit the table and the first block of their bucket.
+    pub held_count: usize,
+}
+
+impl<const W: usize> ShapeSearch<W> {
+    pub fn new<'a>(entries: impl ExactSizeIterator<Item = &'a Entry<W>>) -> Self {
+        let group_count = entries.len().div_ceil(LANE_COUNT);
+        let mut search = Self {
+            keys: vec![KeyLanes::ZERO; group_count],
+            shapes: Vec::with_capacity(entries.len()),
+            guarded_shapes: vec![Lanes::default(); group_count],
+            hashes: vec![0; (group_count + 1) * LANE_COUNT],
+            bucket_sizes: Vec::new(),
+        };
+        for (index, entry) in entries.enumerate() {
+            let shape = entry.get_shape();
+            search.keys[index / LANE_COUNT].set_key(index % LANE_COUNT, &entry.get_first_key());
+            search.guarded_shapes[index / LANE_COUNT].0[index % LANE_COUNT] = shape.0 | GUARD_BITS;
+            search.shapes.push(shape);
+        }
+        search
+    }
+
+    /// Searches a coarse grid, then improves one field at a time. A tie goes to the longer mask, which fewer
+    /// packets hit.
+    pub fn choose_shape(&mut self) -> Choice {
+        let mut length_counts = [[0usize; 129]; FIELD_COUNT];
+        for shape in &self.shapes {
+            for (field, counts) in length_counts.iter_mut().enumerate() {
+                counts[shape.get_length(field) as usize] += 1;
+            }
+        }
+        let mut best = Choice { shape: Shape::default(), held_count: 0 };
+        let mut tried = Vec::new();
+        self.try_shapes(list_grid(&length_counts), &mut tried, &mut best);
+
+        let lengths = length_counts
+            .map(|counts| (0..).zip(counts).filter(|&(length, count)| length == 0 || count > 0).map(|(l, _)| l))
+            .map(Vec::from_iter);
+        for _ in 0..MAX_ASCENT_ROUNDS {
+            let start = best.shape;
+            for (field, lengths) in lengths.iter().enumerate() {
+                let position = lengths.partition_point(|&length| length < best.shape.get_length(field));
+                let neighbors = [1, 2, 4, 8, 16, 64]
+                    .into_iter()
+                    .flat_map(|step| [position.saturating_sub(step), (position + step).min(lengths.len() - 1)])
+                    .map(|position| best.shape.with_length(field, lengths[position]));
+                self.try_shapes(neighbors.collect(), &mut tried, &mut best);
+            }
+            if best.shape == start {
+                break;
+            }
+        }
+        best
+    }
+
+    /// Updates `best`. The count of fitting rules bounds a shape's score, so most shapes are never hashed.
+    fn try_shapes(&mut self, mut shapes: Vec<Shape>, tried: &mut Vec<Shape>, best: &mut Choice) {
+        shapes.sort_unstable();
+        shapes.dedup();
+        shapes.retain(|shape| !tried.contains(shape));
+        tried.extend(&shapes);
+        let mut bounded: Vec<_> =
+            shapes.into_iter().map(|shape| (self.count_fitting(shape), shape.sum_lengths(), shape)).collect();
+        bounded.sort_unstable_by_key(|&candidate| Reverse(candidate));
+        for (fitting_count, length_sum, shape) in bounded {
+            let best_score = (best.held_count, best.shape.sum_lengths());
+            if (fitting_count, length_sum) <= best_score {
+                break;
+            }
+            let held_count = self.count_held(shape, fitting_count);
+            if (held_count, length_sum) > best_score {
+                *best = Choice { shape, held_count };
+            }
+        }
+    }
+
+    fn count_fitting(&self, table: Shape) -> usize {
+        dispatch!(Level::new(), _ => self.shapes.iter().map(|shape| u32::from(shape.fits(table))).sum::<u32>()) as usize
+    }
+
+    fn count_held(&mut self, table: Shape, fitting_count: usize) -> usize {
+        dispatch!(Level::new(), simd => self.hash_fitting(simd, table));
+        let bucket_count = (2 * fitting_count).next_power_of_two().max(2);
+        let hash_shift = 32 - bucket_count.ilog2();
+        self.bucket_sizes.clear();
+        self.bucket_sizes.resize(bucket_count, 0);
+        let mut held_count = 0;
+        for hash in &self.hashes[..fitting_count] {
+            let size = &mut self.bucket_sizes[(hash >> hash_shift) as usize];
+            let is_held = usize::from(*size) < BLOCK_LANES;
+            *size += u8::from(is_held);
+            held_count += usize::from(is_held);
+        }
+        held_count
+    }
+
+    /// Writes the hashes of the rules that fit `table` to the start of `self.hashes`.
+    #[inline(always)]
+    fn hash_fitting<S: Simd>(&mut self, simd: S, table: Shape) {
+        let mask = table.to_mask();
+        let mut count = 0;
+        for (keys, shapes) in self.keys.iter().zip(&self.guarded_shapes) {
+            let fits = ((shapes.load(simd) - table.0) & GUARD_BITS).simd_eq(GUARD_BITS);
+            keys.hash_masked(simd, &mask).compress(fits).store_slice(&mut self.hashes[count..count + LANE_COUNT]);
+            count += fits.to_bitmask().count_ones() as usize;
+        }
+    }
+}
+
+fn list_grid(length_counts: &[[usize; 129]; FIELD_COUNT]) -> Vec<Shape> {
+    let mut grid = vec![Shape::default()];
+    for (field, counts) in length_counts.iter().enumerate() {
+        let nonzero_count: usize = counts[1..].iter().sum();
+        let mut lengths: Vec<u32> = GRID_PERCENTILES[field]
+            .iter()
+            .filter_map(|percentile| {
+                let mut cumulative_count = 0;
+                (1..counts.len() as u32).find(|&length| {
+                    cumulative_count += counts[length as usize];
+                    cumulative_count > nonzero_count * percentile / 100
+                })
+            })
+            .collect();
+        lengths.dedup();
+        let shape_count = grid.len();
+        for length in lengths {
+            for index in 0..shape_count {
+                grid.push(grid[index].with_length(field, length));
+            }
+        }
+    }
+    grid
+}

@@ -1,0 +1,5 @@
+//! Compares the index with the linear reference matcher on every instruction set of this CPU.
+
+mod builds;
+mod deltas;
+mod reference;
