@@ -1,0 +1,81 @@
+"""Starts copies of the guest."""
+
+import json
+import socket
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .guest_image import GuestImage
+from .namespaces import Namespace, check_condition, wait_until
+
+
+@dataclass(frozen=True)
+class Qemu:
+    process: subprocess.Popen[bytes]
+    # The path that the copy's files share, apart from their suffixes.
+    stem: Path
+
+    @property
+    def driver_socket(self) -> Path:
+        return self.stem.with_suffix(".qmp")
+
+    @property
+    def observer_socket(self) -> Path:
+        """A second monitor, because each serves one client at a time."""
+        return self.stem.with_suffix(".observer")
+
+    @property
+    def capture_file(self) -> Path:
+        """Every frame that the guest's NIC sent or received."""
+        return self.stem.with_suffix(".pcap")
+
+    def execute_command(self, name: str, arguments: dict[str, Any] | None = None) -> Any:
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.settimeout(30)
+            connection.connect(str(self.observer_socket))
+            for command in ({"execute": "qmp_capabilities"}, {"execute": name, "arguments": arguments or {}, "id": 1}):
+                connection.sendall(json.dumps(command).encode())
+            for reply in map(json.loads, connection.makefile()):
+                if "id" in reply:
+                    check_condition("return" in reply, f"QMP command {name} failed: {reply}")
+                    return reply["return"]
+        raise ConnectionResetError(f"QEMU exited during {name}")
+
+    def get_run_state(self) -> str:
+        try:
+            return str(self.execute_command("query-status")["status"])
+        except (ConnectionError, FileNotFoundError):
+            return "absent"
+
+    def wait_for_boot(self) -> None:
+        log = self.stem.with_suffix(".log")
+        wait_until(lambda: b"guest is ready" in log.read_bytes(), "the guest has booted", timeout_s=120)
+
+
+@dataclass(frozen=True)
+class Guest:
+    image: GuestImage
+    mac: str
+    # The variables of guest_init.sh.
+    variables: dict[str, str | int]
+
+    def start_copy(self, host: Namespace, tap: str, name: str, is_incoming: bool) -> Qemu:
+        stem = host.directory / name
+        variables = " ".join(f"{key}={value}" for key, value in self.variables.items())
+        process = host.start_process(
+            name,
+            *self.image.get_qemu_command(),
+            *("-nodefaults", "-display", "none", "-accel", "tcg", "-m", "128", "-serial", "stdio", "-no-reboot"),
+            *("-kernel", self.image.kernel, "-initrd", self.image.initramfs),
+            *("-append", f"console=ttyS0 quiet panic=-1 no_timer_check {variables}"),
+            *("-netdev", f"tap,id=net,ifname={tap},script=no,downscript=no"),
+            *("-device", f"virtio-net-pci,netdev=net,mac={self.mac},romfile="),
+            *("-object", f"filter-dump,id=capture,netdev=net,maxlen=128,file={stem}.pcap"),
+            *("-qmp", f"unix:{stem}.qmp,server=on,wait=off", "-qmp", f"unix:{stem}.observer,server=on,wait=off"),
+            *(("-incoming", "defer") if is_incoming else ()),
+        )
+        qemu = Qemu(process, stem)
+        wait_until(lambda: qemu.get_run_state() != "absent", f"QEMU {name} answers")
+        return qemu
