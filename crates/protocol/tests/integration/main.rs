@@ -1,0 +1,8 @@
+//! Tests of the replicated state through its commands. The other state machines are tested in `epochwall-simulation`.
+
+mod changes;
+mod fixture;
+mod formats;
+mod placement;
+mod properties;
+mod requests;

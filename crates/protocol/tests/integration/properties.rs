@@ -1,0 +1,92 @@
+//! Invariants over seeded random command sequences.
+
+use epochwall_protocol::command::{BulkVm, Command, Idempotency, Request};
+use epochwall_protocol::state::{Decision, GrantState, State, Tables};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::fixture::*;
+
+const POLICIES: [&str; 4] = ["acme.web", "acme.db", "other.web", "shared"];
+const VMS: [&str; 3] = ["vm", "vm-1", "vm-2"];
+
+fn generate_request(state: &State, random: &mut StdRng) -> Request {
+    let (policy, vm, host) =
+        (*POLICIES.choose(random).unwrap(), *VMS.choose(random).unwrap(), random.random_range(0..3));
+    let policy_count = random.random_range(0..3);
+    let policies: Vec<_> = POLICIES.choose_multiple(random, policy_count).copied().collect();
+    let grants = state.vms.get(vm).into_iter().flat_map(|vm| &vm.grants);
+    let epoch = grants.choose(random).map_or(0, |grant| grant.epoch);
+    let recent_revision = state.revision.saturating_sub(random.random_range(0..20));
+    let command = match random.random_range(0..20) {
+        0..3 => put_policy(policy, 0..random.random_range(0..4)),
+        3 => Command::DeletePolicy { id: parse_id(policy) },
+        4 => Command::RollbackPolicy { id: parse_id(policy), version: recent_revision },
+        5 | 6 => put_vm(vm, &policies),
+        7 => delete_vm(vm),
+        8 | 9 => place_vm(vm, host, epoch),
+        10 | 11 => prepare_migration(vm, host),
+        12 => finish_migration(vm, epoch, *[Decision::Cutover, Decision::Abort].choose(random).unwrap()),
+        13 | 14 => retire_grant(vm, epoch),
+        15 | 16 => open_session(host, random.random_range(0..3), &[random.random_range(0..3)]),
+        17 => Command::EndSession { host: host as u32, session: state.get_session_id(host as u32).unwrap_or(0) },
+        18 => Command::Acknowledge { through: state.revision, except: vec![recent_revision] },
+        _ => Command::BulkLoad {
+            policies: vec![(parse_id(policy), build_rules(0..random.random_range(0..4)))],
+            vms: vec![BulkVm { id: parse_id(vm), spec: build_spec(&policies), host: Some(parse_id(HOSTS[host])) }],
+        },
+    };
+    let idempotency = Idempotency { key: random.random_range(0..50), fingerprint: random.random_range(0..2) };
+    Request { idempotency: random.random_bool(0.1).then_some(idempotency), ..command.into() }
+}
+
+fn describe_indexes(state: &State) -> String {
+    let hosts = [0, 1, 2].map(|host| (state.get_session_id(host), state.get_host_vms(host)));
+    let policies = POLICIES.map(|id| (state.count_policy_vms(id), state.list_policy_hosts(id).collect::<Vec<_>>()));
+    let usage = ["acme", "other"].map(|tenant| state.get_usage(tenant));
+    format!("{:?}", (hosts, policies, usage, state.get_hosts_by_id(), state.get_revoked_grants()))
+}
+
+fn assert_valid_grants(state: &State) {
+    for vm in state.vms.values() {
+        let count = |states: &[GrantState]| vm.grants.iter().filter(|grant| states.contains(&grant.state)).count();
+        assert!(vm.grants.is_sorted_by(|first, second| first.epoch < second.epoch), "{vm:?}");
+        assert!(count(&[GrantState::Staged, GrantState::Pending]) <= 1, "{vm:?}");
+        assert!(count(&[GrantState::Active, GrantState::Pending]) <= 1, "{vm:?}");
+        assert!(count(&[GrantState::Active]) == 0 || count(&[GrantState::Revoked]) == 0, "{vm:?}");
+        assert!(count(&[GrantState::Pending]) == 0 || vm.grants.len() > 1, "{vm:?}");
+        assert!(vm.spec.list_policies().all(|id| state.policies.contains_key(id)), "{vm:?}");
+    }
+    assert!(state.get_revoked_grants().keys().all(|&host| state.get_session_id(host).is_some()));
+}
+
+/// A replica that loads a snapshot before any entry must stay identical to one that applied every entry.
+#[test]
+fn restored_replica_matches_and_a_refusal_changes_nothing() {
+    let (mut accepted_count, mut refused_count) = (0, 0);
+    for seed in 0..100 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut state = Fixture::new().state;
+        for _ in 0..200 {
+            let before = Tables::read_snapshot(&mut &encode_snapshot(&state)[..]).unwrap();
+            let mut restored = State::from(before.clone());
+            assert_eq!(describe_indexes(&restored), describe_indexes(&state), "seed {seed}");
+            let request = generate_request(&state, &mut random);
+            let (result, effects) = state.apply(TERM, Some(request.clone()));
+            let restored_result = restored.apply(TERM, Some(Request::decode(&request.encode()).unwrap()));
+            assert_eq!(format!("{restored_result:?}"), format!("{:?}", (&result, &effects)), "seed {seed}");
+            assert!(encode_snapshot(&restored) == encode_snapshot(&state), "seed {seed}: {request:?}");
+            assert_valid_grants(&state);
+            if result.is_ok() {
+                accepted_count += 1;
+            } else {
+                refused_count += 1;
+                assert_unchanged(&before, &state);
+                assert!(effects.vms.is_empty() && effects.policies.is_empty() && effects.change.is_none());
+            }
+        }
+        assert_valid_grants(&State::from(state.start_history(1 << 40)));
+    }
+    assert!(accepted_count > 5_000 && refused_count > 5_000, "{accepted_count} accepted, {refused_count} refused");
+}

@@ -1,0 +1,119 @@
+//! Validation, conditions, idempotency, history, quotas and tokens.
+
+use epochwall_policy::RulePatch;
+use epochwall_protocol::command::{Author, BulkVm, Command, Idempotency, Refusal, Request};
+use epochwall_protocol::state::{MAX_POLICIES_PER_VM, Quota, Token, TokenRole};
+
+use crate::fixture::*;
+
+#[test]
+fn invalid_policy_and_vm_commands_are_refused() {
+    let mut fixture = Fixture::new();
+    let web = parse_id("acme.web");
+    let patch = RulePatch { add: build_rules([5]), remove: vec![parse_id("rule-9")] };
+    assert!(matches!(fixture.refuse(Command::PatchPolicy { id: web.clone(), patch }), Refusal::InvalidRules(_)));
+    assert!(matches!(fixture.refuse(Command::DeletePolicy { id: web }), Refusal::PolicyAttached { vm_count: 1, .. }));
+    assert!(matches!(fixture.refuse(Command::DeletePolicy { id: parse_id("x") }), Refusal::PolicyNotFound(_)));
+    assert!(matches!(fixture.refuse(put_vm("vm", &["x"])), Refusal::UnknownPolicy { .. }));
+    assert!(matches!(fixture.refuse(put_vm("vm", &["acme.db"; 2])), Refusal::RepeatedPolicy { .. }));
+    let too_many = put_vm("vm", &["acme.db"; MAX_POLICIES_PER_VM + 1]);
+    assert!(matches!(fixture.refuse(too_many), Refusal::TooManyPolicies { .. }));
+}
+
+#[test]
+fn tenant_edits_only_its_own_vm_with_its_own_policies() {
+    let mut fixture = Fixture::new();
+    fixture.accept(put_policy("other.web", [1]));
+    let attach = |tenant, policy| Command::SetVmPolicies {
+        id: parse_id("vm"),
+        tenant: parse_id(tenant),
+        policies: vec![parse_id(policy)],
+    };
+    assert!(matches!(fixture.refuse(attach("other", "other.web")), Refusal::VmNotFound(_)));
+    let version_probe = Request { expected_version: Some(1), ..attach("other", "other.web").into() };
+    assert!(matches!(fixture.refuse(version_probe), Refusal::VmNotFound(_)));
+    assert!(matches!(fixture.refuse(attach("acme", "other.web")), Refusal::ForeignPolicy { .. }));
+    fixture.accept(attach("acme", "acme.db"));
+    assert_eq!(fixture.state.vms["vm"].spec, build_spec(&["acme.db"]));
+}
+
+#[test]
+fn bulk_load_applies_everything_or_nothing() {
+    let mut fixture = Fixture::new();
+    let load = |vms: &[(&str, &str, usize)]| Command::BulkLoad {
+        policies: vec![(parse_id("acme.new"), build_rules([1]))],
+        vms: (vms.iter())
+            .map(|&(id, policy, host)| (parse_id(id), build_spec(&[policy]), Some(parse_id(HOSTS[host]))))
+            .map(|(id, spec, host)| BulkVm { id, spec, host })
+            .collect(),
+    };
+    let valid = ("a", "acme.new", 1);
+    assert!(matches!(fixture.refuse(load(&[valid, ("b", "x", 1)])), Refusal::UnknownPolicy { .. }));
+    assert!(matches!(fixture.refuse(load(&[valid, ("vm", "acme.new", 1)])), Refusal::AlreadyPlaced { .. }));
+    assert!(matches!(fixture.refuse(load(&[valid, valid])), Refusal::RepeatedId(_)));
+    fixture.accept(load(&[valid, ("vm", "acme.new", 0)]));
+    assert_eq!(fixture.state.list_policy_hosts("acme.new").collect::<Vec<_>>(), [0, 1]);
+}
+
+#[test]
+fn conditional_write_needs_the_current_version() {
+    let mut fixture = Fixture::new();
+    let actual = fixture.state.get_policy_version(&parse_id("acme.web"));
+    let put = |id, expected| Request { expected_version: Some(expected), ..put_policy(id, [10]).into() };
+    assert_eq!(fixture.refuse(put("acme.web", 0)), Refusal::VersionMismatch { expected: 0, actual });
+    fixture.accept(put("acme.web", actual));
+    fixture.accept(put("acme.new", 0));
+}
+
+#[test]
+fn idempotency_key_replays_the_first_outcome() {
+    let mut fixture = Fixture::new();
+    let put = |fingerprint| Request {
+        idempotency: Some(Idempotency { key: 1, fingerprint }),
+        ..put_policy("acme.web", [10]).into()
+    };
+    let first = fixture.accept(put(1));
+    fixture.accept(put_policy("acme.web", [11]));
+    assert_eq!(fixture.accept(put(1)), first);
+    assert_eq!(fixture.state.policies["acme.web"].rules, build_rules([11]));
+    assert_eq!(fixture.refuse(put(2)), Refusal::IdempotencyKeyReused);
+}
+
+#[test]
+fn rollback_restores_a_retained_version_as_a_new_one() {
+    let mut fixture = Fixture::new();
+    let versions: Vec<_> = (10..60).map(|n| fixture.accept(put_policy("acme.web", [n, n + 1])).revision).collect();
+    let roll_back = |version| Command::RollbackPolicy { id: parse_id("acme.web"), version };
+    assert!(matches!(fixture.refuse(roll_back(versions[0])), Refusal::UnknownVersion { .. }));
+    assert_eq!(fixture.accept(roll_back(versions[30])).revision, fixture.state.revision);
+    assert_eq!(fixture.state.policies["acme.web"].rules, build_rules([40, 41]));
+}
+
+#[test]
+fn quota_refuses_growth_and_allows_shrinking() {
+    let mut fixture = Fixture::new();
+    fixture.accept(put_policy("acme.web", 0..5));
+    let quota = Some(Quota { max_policies: 2, max_rules: 3, ..Quota::default() });
+    fixture.accept(Command::SetQuota { tenant: parse_id("acme"), quota });
+    let author = Some(Author { name: parse_id("token"), is_tenant: true, unix_time_ms: 0 });
+    let put = |id, rule_count| Request { author: author.clone(), ..put_policy(id, 0..rule_count).into() };
+    assert!(matches!(fixture.refuse(put("acme.web", 6)), Refusal::QuotaExceeded { resource: "rules", count: 7, .. }));
+    assert!(matches!(fixture.refuse(put("acme.new", 0)), Refusal::QuotaExceeded { resource: "policies", .. }));
+    fixture.accept(put("acme.web", 4));
+}
+
+#[test]
+fn last_operator_token_cannot_be_revoked() {
+    let mut fixture = Fixture::new();
+    let create = |id, byte| Command::CreateToken {
+        digest: [byte; 32],
+        token: Token { id: parse_id(id), role: TokenRole::Operator, created_unix_time_ms: 0 },
+    };
+    let revoke = |id| Command::RevokeToken { id: parse_id(id) };
+    fixture.accept(create("first", 1));
+    assert!(matches!(fixture.refuse(create("first", 2)), Refusal::TokenExists(_)));
+    assert!(matches!(fixture.refuse(revoke("first")), Refusal::LastOperatorToken(_)));
+    fixture.accept(create("second", 2));
+    fixture.accept(revoke("first"));
+    assert!(matches!(fixture.refuse(revoke("first")), Refusal::TokenNotFound(_)));
+}
