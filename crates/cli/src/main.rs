@@ -1,6 +1,8 @@
 //! The `epochwall` binary. Nothing here starts a runtime or a thread: each command starts only what it needs, because
 //! one machine may run thousands of agents.
 
+mod bench;
+
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -15,12 +17,16 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a benchmark
+    #[command(subcommand)]
+    Bench(bench::BenchCommand),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Bench(command) => bench::run_command(command),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "epochwall", &mut std::io::stdout());
             Ok(())
