@@ -52,7 +52,7 @@ impl Field {
 }
 
 /// A field's value before validation.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Value {
     Text(SmolStr),
     Integer(u64),
@@ -101,6 +101,22 @@ impl RuleFields {
         }
     }
 
+    #[cfg(feature = "files")]
+    pub fn insert_named(&mut self, name: &str, value: Value) {
+        match Field::from_name(name) {
+            Some(field) => self.insert(field, value),
+            None => self.insert_unknown(&quote(name), &value),
+        }
+    }
+
+    /// Copies each field of `base` that this rule omits.
+    #[cfg(feature = "files")]
+    pub fn inherit(&mut self, base: &Self) {
+        for (value, base_value) in self.values.iter_mut().zip(&base.values) {
+            *value = value.take().or_else(|| base_value.clone());
+        }
+    }
+
     pub fn insert_unknown(&mut self, quoted_name: &str, value: &Value) {
         self.reject_key(quoted_name, value, || format!("unknown field; the fields are {}", Field::join_names()));
     }
@@ -111,7 +127,18 @@ impl RuleFields {
     }
 
     pub fn validate(&self) -> Result<Rule, RuleError> {
-        self.build_rule().map_err(|error| error.with_rule(self.parse_required(Field::Id, parse_id).ok()))
+        self.build_rule().map_err(|error| error.with_rule(self.get_id()))
+    }
+
+    /// Returns the id, if it is valid.
+    pub fn get_id(&self) -> Option<Id> {
+        parse_id(self.get_value(Field::Id)?).ok()
+    }
+
+    /// Returns the protocol number, if it is valid and not `any`.
+    #[cfg(feature = "files")]
+    pub fn get_protocol(&self) -> Option<u8> {
+        parse_protocol(self.get_value(Field::Protocol)?).ok()?
     }
 
     fn build_rule(&self) -> Result<Rule, RuleError> {

@@ -4,8 +4,12 @@
 //! use [`rule_array`] where a set appears in JSON.
 
 pub mod classbench;
+#[cfg(feature = "files")]
+pub mod convert;
 mod error;
 mod fields;
+#[cfg(feature = "files")]
+pub mod files;
 mod id;
 mod identity;
 mod record;

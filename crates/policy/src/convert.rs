@@ -1,0 +1,140 @@
+//! `epochwall policy convert`: rules from other firewalls' exports.
+//!
+//! A conversion never widens access silently. It refuses the file, or reports each difference as a warning.
+
+mod aws;
+mod classbench;
+mod group;
+mod neutron;
+mod openstack_cli;
+
+use std::{
+    collections::BTreeMap,
+    io::{self, BufWriter, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+pub use group::Members;
+use serde::Serialize;
+
+use crate::{Id, RuleSet, files};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Source {
+    /// The output of `aws ec2 describe-security-groups`
+    Aws,
+    /// A Neutron API response, or `openstack security group rule list` as JSON or CSV
+    Neutron,
+    /// A ClassBench filter file
+    Classbench,
+    /// A spreadsheet with Epochwall's field names as its header
+    Csv,
+}
+
+/// The meaning of an ICMP type or code that the OpenStack CLI does not print.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum AmbiguousIcmp {
+    /// Any value; may allow more than the original rule
+    Any,
+    /// The value 0; may allow less than the original rule
+    Zero,
+}
+
+#[derive(Args, Debug)]
+#[command(after_help = "Example:\n  epochwall policy convert --from aws --tenant acme groups.json > policies.json")]
+pub struct ConvertArgs {
+    /// The format of FILE
+    #[arg(long, value_name = "FORMAT")]
+    from: Source,
+    /// The export, or - for standard input
+    file: PathBuf,
+    /// The policy id where the file has none [default: the file's name]
+    #[arg(long)]
+    id: Option<Id>,
+    /// Name each policy TENANT.ID
+    #[arg(long)]
+    tenant: Option<Id>,
+    /// A JSON file with the addresses of each group or prefix list that rules refer to: {"sg-1": ["10.0.0.5"]}
+    #[arg(long, value_name = "FILE")]
+    members: Option<PathBuf>,
+    /// Neutron: treat groups as stateless where the export does not say
+    #[arg(long)]
+    stateless: bool,
+    /// OpenStack CLI: how to read an ICMP type or code that is not printed
+    #[arg(long, value_name = "READING")]
+    ambiguous_icmp: Option<AmbiguousIcmp>,
+}
+
+/// What an export does not contain.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The id of a policy that the export does not name.
+    pub default_id: Id,
+    pub members: Members,
+    pub is_stateless: bool,
+    pub ambiguous_icmp: Option<AmbiguousIcmp>,
+}
+
+impl Options {
+    pub fn new(default_id: Id) -> Self {
+        Self { default_id, members: Members::default(), is_stateless: false, ambiguous_icmp: None }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Conversion {
+    pub policies: BTreeMap<Id, RuleSet>,
+    /// Each way in which the policies may differ from the export.
+    pub warnings: Vec<String>,
+}
+
+pub fn convert_text(source: Source, text: &str, options: &Options) -> Result<Conversion> {
+    let (rules, warnings) = match source {
+        Source::Aws => return aws::convert_export(text, options),
+        Source::Neutron => return neutron::convert_export(text, options),
+        Source::Classbench => classbench::convert_filters(text)?,
+        Source::Csv => (files::parse_policy(text, files::Format::Csv)?, Vec::new()),
+    };
+    Ok(Conversion { policies: [(options.default_id.clone(), rules)].into(), warnings })
+}
+
+/// Prints the policies to standard output and the warnings to standard error.
+pub fn run(arguments: ConvertArgs) -> Result<()> {
+    #[derive(Serialize)]
+    struct Policy {
+        id: Id,
+        #[serde(with = "crate::rule_array")]
+        rules: RuleSet,
+    }
+    let ConvertArgs { from, file, id, tenant, members, stateless, ambiguous_icmp } = arguments;
+    let read_members =
+        |path: PathBuf| Members::parse(&files::read_text(&path)?).with_context(|| files::format_path(&path));
+    let options = Options {
+        default_id: id.unwrap_or_else(|| derive_id(&file)),
+        members: members.map(read_members).transpose()?.unwrap_or_default(),
+        is_stateless: stateless,
+        ambiguous_icmp,
+    };
+    let conversion =
+        convert_text(from, &files::read_text(&file)?, &options).with_context(|| files::format_path(&file))?;
+    let mut policies = Vec::new();
+    for (id, rules) in conversion.policies {
+        let id = tenant.as_ref().map_or(Ok(id.clone()), |tenant| Id::new(&format!("{tenant}.{id}")))?;
+        policies.push(Policy { id, rules });
+    }
+    let warnings: String = conversion.warnings.iter().map(|warning| format!("warning: {warning}\n")).collect();
+    io::stderr().write_all(warnings.as_bytes())?;
+    let mut output = BufWriter::new(io::stdout().lock());
+    serde_json::to_writer_pretty(&mut output, &BTreeMap::from([("policies", policies)])).map_err(io::Error::from)?;
+    writeln!(output)?;
+    Ok(output.flush()?)
+}
+
+/// Returns the file's name without its extension, reduced to the characters of an id.
+fn derive_id(path: &Path) -> Id {
+    let stem = path.file_stem().unwrap_or_default().to_string_lossy().to_ascii_lowercase();
+    let name = stem.replace(|character: char| !character.is_ascii_alphanumeric() && !"._".contains(character), "-");
+    Id::new(name.trim_matches(['-', '.', '_'])).unwrap_or_else(|_| Id::from_validated("imported"))
+}

@@ -1,0 +1,210 @@
+//! Neutron security groups, as the networking API returns them.
+
+use std::collections::{HashMap, hash_map::Entry};
+
+use anyhow::{Context, Result, bail, ensure};
+use ipnet::{IpNet, Ipv4Net, Ipv6Net};
+use serde::Deserialize;
+
+use super::{
+    Conversion, Options,
+    group::{GroupConverter, Template, convert_icmp_value, convert_port, create_rule},
+    openstack_cli,
+};
+use crate::{
+    Action, Direction, Id, PortRange,
+    error::quote,
+    fields::{Value, parse_decimal},
+    protocol,
+};
+
+/// The API's protocol names that rules write as numbers.
+const PROTOCOL_NAMES: [(&str, u8); 19] = [
+    ("ah", 51),
+    ("dccp", 33),
+    ("egp", 8),
+    ("esp", 50),
+    ("gre", 47),
+    ("igmp", 2),
+    ("ip", 0),
+    ("ipip", 4),
+    ("ipv6-encap", 41),
+    ("ipv6-frag", 44),
+    ("ipv6-icmp", 58),
+    ("ipv6-nonxt", 59),
+    ("ipv6-opts", 60),
+    ("ipv6-route", 43),
+    ("ospf", 89),
+    ("pgm", 113),
+    ("rsvp", 46),
+    ("udplite", 136),
+    ("vrrp", 112),
+];
+
+#[derive(Deserialize)]
+struct Export {
+    security_group: Option<Group>,
+    security_groups: Option<Vec<Group>>,
+    security_group_rules: Option<Vec<NeutronRule>>,
+    #[serde(default)]
+    security_groups_links: Vec<PageLink>,
+    #[serde(default)]
+    security_group_rules_links: Vec<PageLink>,
+}
+
+#[derive(Deserialize)]
+struct PageLink {
+    rel: String,
+}
+
+#[derive(Deserialize)]
+struct Group {
+    id: Id,
+    /// Absent where Neutron has only stateful groups.
+    stateful: Option<bool>,
+    security_group_rules: Option<Vec<NeutronRule>>,
+}
+
+/// Null means any, so a match field must be present: `deserialize_with` makes an `Option` required.
+#[derive(Deserialize, PartialEq)]
+pub(super) struct NeutronRule {
+    pub id: Id,
+    pub security_group_id: Option<Id>,
+    pub direction: Direction,
+    pub ethertype: String,
+    pub protocol: Value,
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub port_range_min: Option<i64>,
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub port_range_max: Option<i64>,
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub remote_ip_prefix: Option<String>,
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub remote_group_id: Option<String>,
+    /// Absent where Neutron has no address groups.
+    pub remote_address_group_id: Option<String>,
+}
+
+pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion> {
+    let mut converter = GroupConverter::new(&options.members);
+    let mut is_group_stateful = HashMap::new();
+    let rules = if text.trim_start().starts_with('{') {
+        read_api_response(text, &mut is_group_stateful)?
+    } else {
+        openstack_cli::read_rules(text, options.ambiguous_icmp, &mut converter.warnings)?
+    };
+    is_group_stateful.keys().for_each(|group| converter.add_policy(group));
+    let mut converted_rules = HashMap::new();
+    for rule in &rules {
+        // A response may list a rule both inside its group and on its own.
+        if converted_rules.insert(&rule.id, rule) == Some(rule) {
+            continue;
+        }
+        let policy = rule.security_group_id.as_ref().unwrap_or(&options.default_id);
+        let is_stateful = match is_group_stateful.entry(policy.clone()) {
+            Entry::Occupied(entry) => *entry.get(),
+            Entry::Vacant(entry) if options.is_stateless => *entry.insert(false),
+            Entry::Vacant(entry) => {
+                converter.warnings.push(format!(
+                    "group {policy}: the export does not say whether it is stateful; converted as stateful, which \
+                     allows replies; otherwise use --stateless"
+                ));
+                *entry.insert(true)
+            }
+        };
+        let action = if is_stateful { Action::Allow } else { Action::AllowStateless };
+        let entry = format!("group {policy}: rule {}", rule.id);
+        rule.add_rules(&mut converter, policy, &entry, action).context(entry)?;
+    }
+    converter.finish()
+}
+
+fn read_api_response(text: &str, is_group_stateful: &mut HashMap<Id, bool>) -> Result<Vec<NeutronRule>> {
+    let export: Export = serde_json::from_str(text).context("expected a Neutron API response with all fields")?;
+    for (field, links) in [
+        ("security_groups_links", &export.security_groups_links),
+        ("security_group_rules_links", &export.security_group_rules_links),
+    ] {
+        ensure!(links.iter().all(|link| link.rel != "next"), "{field}: the export is truncated; export all pages");
+    }
+    let has_rule_list = export.security_group_rules.is_some();
+    ensure!(
+        has_rule_list || export.security_group.is_some() || export.security_groups.is_some(),
+        "expected security_groups or security_group_rules at the top level"
+    );
+    let mut rules = export.security_group_rules.unwrap_or_default();
+    for group in export.security_groups.into_iter().flatten().chain(export.security_group) {
+        ensure!(
+            has_rule_list || group.security_group_rules.is_some(),
+            "group {}: security_group_rules: missing field",
+            group.id
+        );
+        let group_rules = group.security_group_rules.into_iter().flatten();
+        rules.extend(group_rules.map(|rule| NeutronRule { security_group_id: Some(group.id.clone()), ..rule }));
+        is_group_stateful.insert(group.id, group.stateful.unwrap_or(true));
+    }
+    Ok(rules)
+}
+
+/// Returns `None` for any protocol, which Neutron also writes as 0.
+pub(super) fn convert_protocol(value: &Value) -> Result<Option<u8>> {
+    let number = match value {
+        Value::Null => Some(0),
+        Value::Text(text) => match &*text.to_ascii_lowercase() {
+            "any" => Some(0),
+            name => protocol::get_number(name)
+                .or_else(|| parse_decimal(name))
+                .or_else(|| PROTOCOL_NAMES.iter().find(|entry| entry.0 == name).map(|entry| entry.1)),
+        },
+        value => value.to_integer(),
+    };
+    let format_error = || format!("protocol {}: unknown protocol; use its number from 0 to 255", value.render());
+    Ok(Some(number.with_context(format_error)?).filter(|&number| number != 0))
+}
+
+impl NeutronRule {
+    fn add_rules(&self, converter: &mut GroupConverter, policy: &Id, entry: &str, action: Action) -> Result<()> {
+        let whole_family = match &*self.ethertype.to_ascii_lowercase() {
+            "ipv4" => IpNet::from(Ipv4Net::default()),
+            "ipv6" => IpNet::from(Ipv6Net::default()),
+            _ => bail!("ethertype {}: expected IPv4 or IPv6", quote(&self.ethertype)),
+        };
+        let is_ipv6 = whole_family.addr().is_ipv6();
+        let mut rule = create_rule(self.id.clone(), self.direction, action);
+        // Neutron reads icmp in an IPv6 rule as ICMPv6.
+        rule.protocol = convert_protocol(&self.protocol)?
+            .map(|number| if is_ipv6 && number == protocol::ICMP { protocol::ICMPV6 } else { number });
+        (rule.source_ports, rule.destination_ports) = self.convert_ports(rule.protocol)?;
+        let template = Template { policy, entry, rule, is_ipv6: Some(is_ipv6) };
+        let prefix = match &self.remote_ip_prefix {
+            Some(text) => converter.parse_remote_prefix(&template, "remote_ip_prefix", text)?,
+            None => whole_family,
+        };
+        // The OpenStack CLI prints the whole family beside a remote group; the group applies.
+        match (&self.remote_group_id, &self.remote_address_group_id, prefix == whole_family) {
+            (None, None, _) => converter.add_rule(&template, prefix),
+            (Some(group), None, true) => converter.add_member_rules(&template, "remote_group_id", group),
+            (None, Some(group), true) => converter.add_member_rules(&template, "remote_address_group_id", group),
+            _ => bail!("give only one of remote_ip_prefix, remote_group_id and remote_address_group_id"),
+        }
+    }
+
+    fn convert_ports(&self, number: Option<u8>) -> Result<(PortRange, PortRange)> {
+        match (self.port_range_min, self.port_range_max) {
+            (None, None) => Ok((PortRange::ANY, PortRange::ANY)),
+            (icmp_type, icmp_code) if number.is_some_and(protocol::is_icmp) => {
+                Ok((convert_icmp_value("port_range_min", icmp_type)?, convert_icmp_value("port_range_max", icmp_code)?))
+            }
+            _ if !number.is_some_and(protocol::has_ports) => bail!(
+                "port_range_min and port_range_max: rules cannot match ports of protocol {}; remove the ports or the rule",
+                self.protocol.render()
+            ),
+            (Some(first), Some(last)) => {
+                ensure!(first <= last, "port_range_min {first} is above port_range_max {last}");
+                let (first, last) = (convert_port("port_range_min", first)?, convert_port("port_range_max", last)?);
+                Ok((PortRange::ANY, PortRange { first, last }))
+            }
+            _ => bail!("port_range_min and port_range_max: give both or neither"),
+        }
+    }
+}

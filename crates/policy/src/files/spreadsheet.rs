@@ -1,0 +1,76 @@
+//! CSV rule files: one rule per row, with the field names as the header.
+
+use smol_str::{SmolStr, StrExt};
+
+use super::{FileCollector, ParseError, table::Table};
+use crate::{
+    RuleError, RuleSet,
+    error::quote,
+    fields::{Field, RuleFields, Value},
+    protocol,
+};
+
+/// Columns of free text, which are not part of a rule.
+const NOTE_COLUMNS: [&str; 3] = ["description", "comment", "notes"];
+/// Characters that editors substitute for the hyphen in a range.
+const DASHES: [char; 7] = ['-', '\u{2010}', '\u{2011}', '\u{2012}', '\u{2013}', '\u{2014}', '\u{2212}'];
+
+pub(super) fn open_table(text: &str) -> Result<Table<'_>, ParseError> {
+    Table::open(text, &Field::ALL.map(|entry| entry.1))
+}
+
+pub(super) fn parse_policy(text: &str) -> Result<RuleSet, ParseError> {
+    let mut table = open_table(text)?;
+    let mut columns = Vec::new();
+    for (index, name) in table.columns.iter().enumerate() {
+        if let Some(field) = Field::from_name(name) {
+            columns.push((index, field));
+        } else if !name.is_empty() && !NOTE_COLUMNS.contains(&name.as_str()) {
+            let (fields, notes) = (Field::join_names(), NOTE_COLUMNS.join(", "));
+            return Err(
+                table.create_error(format!("unknown column {}; the columns are {fields}, {notes}", quote(name)))
+            );
+        }
+    }
+    let mut collector = FileCollector::default();
+    while table.read_row()? {
+        let fields = read_fields(&table, &columns).map_err(|error| table.create_error(error))?;
+        collector.push_rule::<&str>(&fields, table.line, Vec::new)?;
+    }
+    collector.finish()
+}
+
+fn read_fields(table: &Table, columns: &[(usize, Field)]) -> Result<RuleFields, RuleError> {
+    let get_cell = |index| table.get_cell(index).unwrap_or_default();
+    let mut fields = RuleFields::default();
+    for &(index, field) in columns {
+        let is_required = matches!(field, Field::Id | Field::Priority | Field::Direction | Field::Action);
+        let cell = get_cell(index);
+        if !cell.is_empty() && (is_required || !cell.eq_ignore_ascii_case("any")) {
+            fields.insert(field, Value::Text(normalize_cell(field, cell)));
+        }
+    }
+    // A blank cell may be a forgotten value, so it is valid only where the protocol has no such field.
+    let is_blank_refused = |field| match field {
+        Field::Protocol | Field::Source | Field::Destination => true,
+        Field::SourcePorts | Field::DestinationPorts => fields.get_protocol().is_some_and(protocol::has_ports),
+        Field::IcmpType | Field::IcmpCode => fields.get_protocol().is_some_and(protocol::is_icmp),
+        Field::Id | Field::Priority | Field::Direction | Field::Action => false,
+    };
+    match columns.iter().find(|&&(index, field)| get_cell(index).is_empty() && is_blank_refused(field)) {
+        Some((_, field)) => {
+            let reason = "the cell is blank; give a value, or write any to match anything";
+            Err(RuleError::invalid_field(field.get_name(), None, reason).with_rule(fields.get_id()))
+        }
+        None => Ok(fields),
+    }
+}
+
+fn normalize_cell(field: Field, cell: &str) -> SmolStr {
+    match cell.split_once(DASHES) {
+        Some((first, last)) if matches!(field, Field::SourcePorts | Field::DestinationPorts) => {
+            [first.trim(), "-", last.trim()].into_iter().collect()
+        }
+        _ => cell.to_ascii_lowercase_smolstr(),
+    }
+}
