@@ -4,11 +4,11 @@
 //! [`state`]; the [`leader`] streams it to each [`relay`]; the relay sends each affected [`agent`] an update; the agent enforces
 //! it and reports back; the leader acknowledges it.
 
-//pub mod agent;
+pub mod agent;
 pub mod command;
 pub mod leader;
 pub mod messages;
-//pub mod relay;
+pub mod relay;
 pub mod replica;
 pub mod state;
 pub mod witness;

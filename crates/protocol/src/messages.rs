@@ -116,11 +116,12 @@ pub enum RelayToAgent {
         generation: Revision,
         progress: Option<(Cursor, Revision)>,
     },
-    /// A whole policy. It travels apart from the ordered stream. `rules` is `None` if the host no longer needs it.
+    /// A whole policy. It travels apart from the ordered stream, at a version that an update announces.
     Policy {
         history: HistoryId,
         id: Id,
-        rules: Option<(Revision, RuleSet)>,
+        version: Revision,
+        rules: RuleSet,
     },
 }
 

@@ -1,0 +1,94 @@
+//! Derives each VM's gate from its grants and its rule versions, and tracks its connection table.
+
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
+
+use super::{Agent, AgentAction, RuleIndex};
+use crate::{Epoch, Time};
+
+/// A VM that has a connection table on this host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Resident {
+    /// The epoch that the table belongs to.
+    pub epoch: Epoch,
+    /// The VM has forwarded here, and has not been released since.
+    pub is_running: bool,
+}
+
+impl<I: RuleIndex> Agent<I> {
+    pub(super) fn update_gates(&mut self, now: Time) {
+        let (rule_timeout, has_lease) = (self.get_lease_duration() / 2, self.has_lease(now));
+        self.vm_deadline = None;
+        let mut open_count = 0;
+        for (id, vm) in &mut self.vms {
+            let permitted_epoch = vm.grants.permitted_epoch;
+            let mut rule_deadline = None;
+            if let Some((_, superseded_at)) = vm.versions.get_lag() {
+                // Holding an old version delays the host's report. A closed gate does so only if it would starve otherwise.
+                let may_lag = vm.open_epoch.and(permitted_epoch).is_some()
+                    || vm.view.policies.iter().any(|policy| self.policies.is_contended(policy));
+                rule_deadline = Some(superseded_at + rule_timeout).filter(|&deadline| may_lag && now < deadline);
+                if rule_deadline.is_none() {
+                    vm.versions.skip_to_current();
+                }
+            }
+            if vm.versions.take_has_changed() || vm.open_epoch != permitted_epoch {
+                let gate = permitted_epoch.and_then(|epoch| vm.versions.build_gate(epoch, vm.grants.version_floor));
+                gate.iter().for_each(|gate| vm.grants.version_floor = gate.version);
+                let previous_epoch = std::mem::replace(&mut vm.open_epoch, gate.as_ref().map(|gate| gate.epoch));
+                if previous_epoch.is_some() || gate.is_some() {
+                    self.gate_changes.push((id.clone(), gate));
+                }
+            }
+            if vm.open_epoch.is_some() {
+                open_count += 1;
+                if has_lease && !std::mem::replace(&mut vm.grants.has_forwarded, true) {
+                    self.residents.entry(id.clone()).and_modify(|resident| resident.is_running = true);
+                }
+                if has_lease {
+                    self.deferred_actions.extend(vm.grants.handoff_link.take().map(AgentAction::ConfirmHandoff));
+                }
+            }
+            let handoff_deadline = vm.grants.expire_handoff(now);
+            self.vm_deadline = [self.vm_deadline, rule_deadline, handoff_deadline].into_iter().flatten().min();
+        }
+        self.outage.count_gates(self.residents.values().filter(|resident| resident.is_running).count(), open_count);
+        if !self.gate_changes.is_empty() {
+            let (lease_deadline, gates) = (self.get_lease_deadline(), std::mem::take(&mut self.gate_changes));
+            self.actions.push_back(AgentAction::SetGates { lease_deadline, gates });
+        }
+        self.actions.extend(self.deferred_actions.drain(..));
+    }
+
+    /// A table passes to a newer epoch only if one view shows both, which a reused VM id cannot.
+    pub(super) fn update_residents(&mut self) {
+        for (id, _) in self.residents.extract_if(.., |id, _| !self.vms.contains_key(id)) {
+            self.deferred_actions.push(AgentAction::DropTable(id));
+        }
+        for (id, vm) in &self.vms {
+            let Some(epoch) = vm.view.get_newest_own_grant().map(|grant| grant.epoch) else { continue };
+            match self.residents.get_mut(id) {
+                Some(resident) if vm.view.find_own_grant(resident.epoch).is_some() => resident.epoch = epoch,
+                _ => {
+                    self.residents.insert(id.clone(), Resident { epoch, is_running: false });
+                    self.actions.push_back(AgentAction::CreateTable(id.clone()));
+                }
+            }
+        }
+    }
+
+    /// Closes every gate and forgets every grant, without a handoff.
+    pub(super) fn discard_vms(&mut self) {
+        while let Some(id) = self.vms.keys().next().cloned() {
+            self.discard_vm(&id);
+        }
+    }
+
+    pub(super) fn discard_vm(&mut self, id: &Id) {
+        let Some(vm) = self.vms.remove(id) else { return };
+        self.gate_changes.extend(vm.open_epoch.map(|_| (id.clone(), None)));
+        if vm.grants.is_staging() {
+            self.actions.push_back(AgentAction::CancelTransfer(id.clone()));
+        }
+    }
+}

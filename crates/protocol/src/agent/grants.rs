@@ -1,0 +1,226 @@
+//! The right to forward a VM's traffic: gained from the log or a handoff, and released exactly once for each epoch.
+
+use std::time::Duration;
+
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
+
+use super::{Agent, AgentAction, RuleIndex};
+use crate::command::HandoffResult;
+use crate::messages::{GrantView, Handoff, Peer, VmView};
+use crate::state::GrantState::{Active, Pending, Revoked, Staged};
+use crate::{Epoch, HistoryId, LinkId, Revision, Time};
+
+/// After this long without a confirmation, the source lets the log activate the target.
+const HANDOFF_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Whether a peer may send the connection table or the handoff for an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    Accepted,
+    /// The view is older than the epoch. Ask again after the next update.
+    Early,
+    Refused,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReleaseError {
+    #[error("VM {0} is not active on this host")]
+    NotActive(Id),
+    #[error("this host does not see epoch {epoch} of VM {vm} as staged")]
+    NotStaged { vm: Id, epoch: Epoch },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct GrantTracker {
+    /// The epoch at which this host alone may forward.
+    pub permitted_epoch: Option<Epoch>,
+    /// The newest epoch that this session has released.
+    released_epoch: Epoch,
+    /// The gate opens only at this version or later, so that the VM's rules never step back.
+    pub version_floor: Revision,
+    /// The gate has been open under a lease since the last release.
+    pub has_forwarded: bool,
+    /// This host's newest epoch, with the hosts that were seen holding an older one.
+    predecessors: (Epoch, Vec<Id>),
+    pub transfer: Option<Transfer>,
+    /// The link whose handoff is confirmed once the gate is open.
+    #[serde(skip)]
+    pub handoff_link: Option<LinkId>,
+}
+
+/// The move of a VM from this host to the holder of `epoch`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Transfer {
+    pub epoch: Epoch,
+    peer: Peer,
+    pub is_contacted: bool,
+    pub released_at: Option<Time>,
+    pub result: Option<HandoffResult>,
+}
+
+impl VmView {
+    pub(super) fn find_own_grant(&self, epoch: Epoch) -> Option<&GrantView> {
+        self.grants.iter().find(|grant| grant.epoch == epoch && grant.peer.is_none())
+    }
+
+    pub(super) fn get_newest_own_grant(&self) -> Option<&GrantView> {
+        self.grants.iter().rfind(|grant| grant.peer.is_none())
+    }
+
+    fn find_successor(&self) -> Option<&GrantView> {
+        self.grants.iter().find(|grant| matches!(grant.state, Staged | Pending))
+    }
+}
+
+impl GrantTracker {
+    pub fn is_staging(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.released_at.is_none())
+    }
+
+    /// Returns the deadline of a handoff that is still unconfirmed.
+    pub fn expire_handoff(&mut self, now: Time) -> Option<Time> {
+        let transfer = self.transfer.as_mut().filter(|transfer| transfer.result.is_none())?;
+        let deadline = transfer.released_at? + HANDOFF_TIMEOUT;
+        if now >= deadline {
+            transfer.result = Some(HandoffResult { epoch: transfer.epoch, gap_us: None });
+        }
+        (now < deadline).then_some(deadline)
+    }
+}
+
+impl<I: RuleIndex> Agent<I> {
+    /// The hypervisor has paused the VM for the cutover to `epoch`. This needs no store. A repeat succeeds.
+    pub fn release_for_cutover(&mut self, id: &Id, epoch: Epoch, now: Time) -> Result<(), ReleaseError> {
+        let vm = self.vms.get(id).ok_or_else(|| ReleaseError::NotActive(id.clone()))?;
+        if vm.grants.transfer.as_ref().is_some_and(|transfer| transfer.epoch == epoch && transfer.released_at.is_some())
+        {
+            return Ok(());
+        }
+        let own_grant = vm.grants.permitted_epoch.and_then(|epoch| vm.view.find_own_grant(epoch));
+        if own_grant.is_none_or(|grant| grant.state != Active) {
+            return Err(ReleaseError::NotActive(id.clone()));
+        }
+        if !matches!(&vm.view.grants[..], [_, staged] if staged.state == Staged && staged.epoch == epoch) {
+            return Err(ReleaseError::NotStaged { vm: id.clone(), epoch });
+        }
+        self.measure_outage(now);
+        self.release_epoch(id, now);
+        self.reconcile(now);
+        Ok(())
+    }
+
+    /// `sender` is the id in the certificate of the link's peer.
+    pub fn admit_sender(&self, sender: &Id, history: HistoryId, vm: &Id, epoch: Epoch) -> Admission {
+        match &self.session {
+            Some(session) if session.key.history != history => Admission::Refused,
+            Some(session) if session.received >= epoch => match self.vms.get(vm).map(|vm| &vm.grants.predecessors) {
+                Some((own_epoch, hosts)) if *own_epoch == epoch && hosts.contains(sender) => Admission::Accepted,
+                _ => Admission::Refused,
+            },
+            _ => Admission::Early,
+        }
+    }
+
+    pub fn handle_handoff(&mut self, link: LinkId, sender: &Id, handoff: &Handoff, now: Time) -> Admission {
+        let admission = self.admit_sender(sender, handoff.history, &handoff.vm, handoff.epoch);
+        let Some(vm) = self.vms.get_mut(&handoff.vm).filter(|_| admission == Admission::Accepted) else {
+            return admission;
+        };
+        let is_revoked = vm.view.find_own_grant(handoff.epoch).is_none_or(|grant| grant.state == Revoked);
+        if is_revoked || handoff.epoch <= vm.grants.released_epoch {
+            return Admission::Refused;
+        }
+        if vm.grants.permitted_epoch.replace(handoff.epoch) != Some(handoff.epoch) {
+            vm.grants.version_floor = vm.grants.version_floor.max(handoff.version);
+        }
+        vm.grants.handoff_link = Some(link);
+        self.reconcile(now);
+        Admission::Accepted
+    }
+
+    pub fn handle_peer_contacted(&mut self, vm: &Id, epoch: Epoch, now: Time) {
+        self.find_transfer(vm, epoch).into_iter().for_each(|transfer| transfer.is_contacted = true);
+        self.reconcile(now);
+    }
+
+    pub fn handle_handoff_confirmed(&mut self, vm: &Id, epoch: Epoch, now: Time) {
+        if let Some(transfer) = self.find_transfer(vm, epoch)
+            && let Some(released_at) = transfer.released_at
+        {
+            let gap_us = u32::try_from(now.saturating_sub(released_at).as_micros()).ok();
+            transfer.result.get_or_insert(HandoffResult { epoch, gap_us });
+        }
+        self.reconcile(now);
+    }
+
+    fn find_transfer(&mut self, vm: &Id, epoch: Epoch) -> Option<&mut Transfer> {
+        self.vms.get_mut(vm)?.grants.transfer.as_mut().filter(|transfer| transfer.epoch == epoch)
+    }
+
+    /// Call this when the VM's view has changed.
+    pub(super) fn follow_grants(&mut self, id: &Id, now: Time) {
+        let vm = &self.vms[id];
+        let is_revoked = |epoch| vm.view.find_own_grant(epoch).is_none_or(|grant| grant.state == Revoked);
+        if vm.grants.permitted_epoch.is_some_and(is_revoked) {
+            self.release_epoch(id, now);
+        }
+        let vm = self.vms.get_mut(id).expect("the caller names a hosted VM");
+        let (view, grants) = (&vm.view, &mut vm.grants);
+        let Some(own) = view.get_newest_own_grant() else { return };
+        if own.state == Active && own.epoch > grants.released_epoch && grants.permitted_epoch.is_none() {
+            // Without a handoff the previous host's version is unknown, but it cannot be later than this view's.
+            (grants.permitted_epoch, grants.version_floor) = (Some(own.epoch), vm.versions.get_current_version());
+        }
+        if grants.predecessors.0 != own.epoch {
+            grants.predecessors = (own.epoch, Vec::new());
+        }
+        for peer in view.grants.iter().filter(|grant| grant.epoch < own.epoch).flat_map(|grant| &grant.peer) {
+            if !grants.predecessors.1.contains(&peer.host) {
+                grants.predecessors.1.push(peer.host.clone());
+            }
+        }
+        let successor = view.find_successor().filter(|_| grants.permitted_epoch.is_some());
+        let target = successor.and_then(|grant| Some((grant.epoch, grant.peer.as_ref()?)));
+        match (target, &grants.transfer) {
+            (Some(target), Some(transfer)) if target == (transfer.epoch, &transfer.peer) => {}
+            (Some((epoch, peer)), _) => {
+                grants.transfer = Some(Transfer::new(epoch, peer));
+                self.actions.push_back(AgentAction::StartTransfer { vm: id.clone(), epoch, peer: peer.clone() });
+            }
+            (None, _) if grants.is_staging() => {
+                grants.transfer = None;
+                self.actions.push_back(AgentAction::CancelTransfer(id.clone()));
+            }
+            (None, _) => {}
+        }
+    }
+
+    /// Gives up the permitted epoch, and passes the right to forward to the staged or pending grant in the view.
+    fn release_epoch(&mut self, id: &Id, now: Time) {
+        let (Some(session), Some(vm)) = (&self.session, self.vms.get_mut(id)) else { return };
+        let grants = &mut vm.grants;
+        let Some(released_epoch) = grants.permitted_epoch.take() else { return };
+        (grants.released_epoch, grants.has_forwarded, grants.handoff_link) = (released_epoch, false, None);
+        self.residents.entry(id.clone()).and_modify(|resident| resident.is_running = false);
+        // A grant that has left the view was fenced, and the right to forward has passed on without this host.
+        let successor = vm.view.find_own_grant(released_epoch).and(vm.view.find_successor());
+        match successor {
+            None => {}
+            Some(GrantView { epoch, peer: None, .. }) => grants.permitted_epoch = Some(*epoch),
+            Some(GrantView { epoch, peer: Some(peer), .. }) => {
+                grants.transfer =
+                    Some(Transfer { is_contacted: true, released_at: Some(now), ..Transfer::new(*epoch, peer) });
+                let (history, version) = (session.key.history, grants.version_floor);
+                let handoff = Handoff { history, vm: id.clone(), epoch: *epoch, version };
+                self.deferred_actions.push(AgentAction::SendHandoff { peer: peer.clone(), handoff });
+            }
+        }
+    }
+}
+
+impl Transfer {
+    fn new(epoch: Epoch, peer: &Peer) -> Self {
+        Self { epoch, peer: peer.clone(), is_contacted: false, released_at: None, result: None }
+    }
+}

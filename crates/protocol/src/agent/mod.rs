@@ -1,0 +1,233 @@
+//! A host's agent: it holds a session and its lease, applies updates, decides which gates are open, hands VMs off and
+//! reports what it enforces.
+//!
+//! Each `handle_*` method records an event and then calls `reconcile`, which derives every action from the resulting state.
+
+mod gates;
+mod grants;
+mod policies;
+mod report;
+mod restart;
+mod rule_versions;
+mod session;
+mod updates;
+mod uplinks;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use epochwall_policy::{Id, RuleDelta, RuleSet, VmIdentity};
+
+pub use self::grants::{Admission, ReleaseError};
+pub use self::restart::SavedAgent;
+use crate::command::SessionSecret;
+use crate::messages::{AgentToRelay, Handoff, Peer, RelayToAgent, VmView};
+use crate::{Epoch, LinkId, Revision, Time};
+
+/// The searchable form of one version of a policy.
+pub trait RuleIndex: Sized {
+    /// Returns `None` if the result needs a full build.
+    fn apply_delta(&self, delta: &RuleDelta) -> Option<Self>;
+    /// Whether a full build would search faster. The index is correct either way.
+    fn needs_rebuild(&self) -> bool;
+}
+
+#[derive(Clone, Debug)]
+pub struct AgentConfig {
+    pub host: Id,
+    pub failure_domain: String,
+    pub handoff_address: String,
+    /// Relays or store nodes from which the agent learns the directory.
+    pub seed_addresses: Vec<String>,
+    /// Secret and random for each process.
+    pub random_seed: [u8; 32],
+}
+
+#[derive(Debug)]
+pub struct Gate<I> {
+    pub epoch: Epoch,
+    pub version: Revision,
+    pub identity: Arc<VmIdentity>,
+    /// In evaluation order.
+    pub policies: Vec<(Id, Arc<I>)>,
+}
+
+impl<I> Clone for Gate<I> {
+    fn clone(&self) -> Self {
+        Self { identity: self.identity.clone(), policies: self.policies.clone(), ..*self }
+    }
+}
+
+/// Each action must be complete before the next one begins.
+#[derive(Clone, Debug)]
+pub enum AgentAction<I> {
+    /// Pass the link's messages to [`Agent::handle_relay_message`], and its failure to [`Agent::handle_link_closed`].
+    Connect {
+        link: LinkId,
+        address: String,
+    },
+    Disconnect(LinkId),
+    Send(LinkId, AgentToRelay),
+    /// Keep these where only a successor that holds this process's lock, in this boot, reads them.
+    StoreSecrets(Vec<SessionSecret>),
+    SetRevokedSerials(Vec<String>),
+    /// Index the rules off the packet path, and pass the result to [`Agent::handle_index_built`].
+    BuildIndex {
+        build: u64,
+        rules: RuleSet,
+    },
+    /// Give the VM an empty connection table.
+    CreateTable(Id),
+    DropTable(Id),
+    /// Opens, changes or closes (`None`) the listed gates. Complete once every worker has left the older state.
+    SetGates {
+        lease_deadline: Time,
+        gates: Vec<(Id, Option<Gate<I>>)>,
+    },
+    ExtendLease(Time),
+    /// Start copying the VM's connection table to the holder of `epoch`, in place of any earlier transfer of this VM.
+    /// Call [`Agent::handle_peer_contacted`] after the first attempt to connect, whether or not it succeeds.
+    StartTransfer {
+        vm: Id,
+        epoch: Epoch,
+        peer: Peer,
+    },
+    CancelTransfer(Id),
+    /// Send the rest of the connection table, then the handoff. Pass the answer to [`Agent::handle_handoff_confirmed`].
+    SendHandoff {
+        peer: Peer,
+        handoff: Handoff,
+    },
+    /// Tell the source on this link that the gate is open.
+    ConfirmHandoff(LinkId),
+}
+
+#[derive(Clone, Debug)]
+pub struct Agent<I> {
+    config: AgentConfig,
+    uplinks: uplinks::Uplinks,
+    secrets: session::Secrets,
+    session: Option<session::Session>,
+    schedule: session::Schedule,
+    is_stopping: bool,
+    /// Empty until the session's first update.
+    vms: BTreeMap<Id, HostedVm<I>>,
+    policies: policies::PolicyCache<I>,
+    /// The VMs that have a connection table. Tables outlive a session.
+    residents: BTreeMap<Id, gates::Resident>,
+    outage: report::OutageMeter,
+    /// The earliest time at which a handoff or a wait for rules times out.
+    vm_deadline: Option<Time>,
+    /// Gate changes that are not yet in an action.
+    gate_changes: Vec<(Id, Option<Gate<I>>)>,
+    /// Actions that must follow those gate changes.
+    deferred_actions: Vec<AgentAction<I>>,
+    actions: VecDeque<AgentAction<I>>,
+}
+
+#[derive(Clone, Debug)]
+struct HostedVm<I> {
+    view: VmView,
+    grants: grants::GrantTracker,
+    versions: rule_versions::RuleVersions<I>,
+    /// The epoch of the gate that the datapath has.
+    open_epoch: Option<Epoch>,
+}
+
+impl<I: RuleIndex> Agent<I> {
+    /// `inherited_secrets` are those that an earlier process, now provably gone, stored last.
+    pub fn new(config: AgentConfig, inherited_secrets: Vec<SessionSecret>, now: Time) -> Self {
+        let mut agent = Self::create(config, inherited_secrets, now);
+        agent.rotate_secret();
+        agent.reconcile(now);
+        agent
+    }
+
+    fn create(config: AgentConfig, secrets: Vec<SessionSecret>, now: Time) -> Self {
+        Self {
+            uplinks: uplinks::Uplinks::new(&config),
+            config,
+            secrets: session::Secrets::new(secrets),
+            session: None,
+            schedule: session::Schedule::default(),
+            is_stopping: false,
+            vms: BTreeMap::new(),
+            policies: policies::PolicyCache::default(),
+            residents: BTreeMap::new(),
+            outage: report::OutageMeter::new(now),
+            vm_deadline: None,
+            gate_changes: Vec::new(),
+            deferred_actions: Vec::new(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<AgentAction<I>> {
+        self.actions.pop_front()
+    }
+
+    /// Returns when [`Self::handle_timeout`] is next due. Any other call can change it.
+    pub fn get_next_deadline(&self) -> Option<Time> {
+        let request_at = self.uplinks.primary.map(|_| self.schedule.request_at);
+        [self.uplinks.deadline, request_at, self.vm_deadline].into_iter().flatten().min()
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.reconcile(now);
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId, now: Time) {
+        self.uplinks.fail_link(link, now);
+        self.reconcile(now);
+    }
+
+    pub fn handle_relay_message(&mut self, link: LinkId, message: RelayToAgent, now: Time) {
+        self.measure_outage(now);
+        match message {
+            RelayToAgent::Directory(directory) => {
+                let revoked_serials = self.uplinks.handle_directory(link, directory);
+                self.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));
+            }
+            RelayToAgent::Opened { nonce, session, lease, generation } => {
+                self.uplinks.handle_answer(link);
+                self.handle_opened(nonce, session, lease, generation);
+            }
+            RelayToAgent::Ended(key) if self.session.as_ref().is_some_and(|session| session.key == key) => {
+                self.abandon_session();
+            }
+            RelayToAgent::Ended(_) => {}
+            RelayToAgent::Update(update) => self.apply_update(update, now),
+            RelayToAgent::Lease { session, sent_at, generation, progress } => {
+                self.uplinks.handle_answer(link);
+                self.handle_lease(session, sent_at, generation, progress);
+            }
+            RelayToAgent::Policy { history, id, version, rules } => {
+                self.policies.handle_fetched(history, &id, version, rules);
+            }
+        }
+        self.reconcile(now);
+    }
+
+    pub fn handle_index_built(&mut self, build: u64, index: I, now: Time) {
+        for (policy, version, index) in self.policies.handle_built(build, index) {
+            self.vms.values_mut().for_each(|vm| vm.versions.supply_index(&policy, version, &index));
+        }
+        self.reconcile(now);
+    }
+
+    /// Returns the rules of `policy` as last received.
+    pub fn get_policy_rules(&self, policy: &Id) -> Option<&RuleSet> {
+        self.policies.get_rules(policy)
+    }
+
+    fn reconcile(&mut self, now: Time) {
+        self.measure_outage(now);
+        self.update_gates(now);
+        if self.uplinks.select_links(self.get_lease_duration(), now, &mut self.actions) {
+            self.handle_new_primary();
+        }
+        self.send_requests(now);
+        self.send_report(now);
+        self.request_rules();
+    }
+}

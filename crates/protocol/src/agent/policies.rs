@@ -1,0 +1,210 @@
+//! The host's policies: one copy of the rules and one index for each, however many VMs use it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use epochwall_policy::{Id, RuleDelta, RuleSet};
+
+use super::RuleIndex;
+use crate::messages::PolicyUpdate;
+use crate::state::PolicyEdit;
+use crate::{HistoryId, Revision};
+
+/// The numbers of fetches and builds that closed gates may have in flight. An open gate may start one more of each.
+const FETCH_LIMIT: usize = 8;
+const BUILD_LIMIT: usize = 1;
+/// Beyond this many edits that lack their base, the policy is fetched again instead.
+const BUFFERED_EDIT_LIMIT: usize = 1024;
+
+#[derive(Clone, Debug)]
+struct CachedPolicy<I> {
+    /// The version in the agent's view.
+    announced: Revision,
+    rules: Option<(Revision, RuleSet)>,
+    /// Announced edits that wait for the rules of their base version.
+    edits: VecDeque<Arc<PolicyEdit>>,
+    index: Option<(Revision, Arc<I>)>,
+    /// Edits have degraded the index since it was built.
+    needs_rebuild: bool,
+    /// The policy is replaced faster than it can be fetched and indexed.
+    is_contended: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct PolicyCache<I> {
+    history: HistoryId,
+    policies: BTreeMap<Id, CachedPolicy<I>>,
+    fetches: BTreeSet<Id>,
+    /// The input of each build in flight.
+    builds: BTreeMap<u64, (HistoryId, Id, Revision, RuleSet)>,
+    next_build: u64,
+    /// A fetch or a build may have become necessary or possible.
+    has_work: bool,
+}
+
+impl<I> Default for PolicyCache<I> {
+    fn default() -> Self {
+        let (policies, fetches, builds) = Default::default();
+        Self { history: 0, policies, fetches, builds, next_build: 0, has_work: false }
+    }
+}
+
+impl<I: RuleIndex> PolicyCache<I> {
+    /// A version identifies rules only within one history.
+    pub fn enter_history(&mut self, history: HistoryId) {
+        if std::mem::replace(&mut self.history, history) != history {
+            self.policies.clear();
+        }
+    }
+
+    pub fn list_announced_versions(&self) -> Vec<(Id, Revision)> {
+        self.policies.iter().map(|(id, policy)| (id.clone(), policy.announced)).collect()
+    }
+
+    pub fn list_rules(&self) -> Vec<(Id, Revision, RuleSet)> {
+        let copy_rules = |(id, policy): (&Id, &CachedPolicy<I>)| {
+            policy.rules.clone().map(|(version, rules)| (id.clone(), version, rules))
+        };
+        self.policies.iter().filter_map(copy_rules).collect()
+    }
+
+    pub fn get_rules(&self, id: &Id) -> Option<&RuleSet> {
+        self.policies.get(id)?.rules.as_ref().map(|(_, rules)| rules)
+    }
+
+    /// Returns the announced version, and its index if that exists.
+    pub fn get_current(&self, id: &Id) -> (Revision, Option<Arc<I>>) {
+        let Some(policy) = self.policies.get(id) else { return (0, None) };
+        let index = policy.index.as_ref().filter(|(version, _)| *version == policy.announced);
+        (policy.announced, index.map(|(_, index)| index.clone()))
+    }
+
+    pub fn is_contended(&self, id: &Id) -> bool {
+        self.policies.get(id).is_some_and(|policy| policy.is_contended)
+    }
+
+    pub fn retain_policies(&mut self, ids: &BTreeSet<&Id>) {
+        self.policies.retain(|id, _| ids.contains(id));
+        self.fetches.retain(|id| ids.contains(id));
+        self.has_work = true;
+    }
+
+    /// A new subscription does not answer the fetches of the previous one.
+    pub fn forget_fetches(&mut self) {
+        self.fetches.clear();
+    }
+
+    pub fn announce(&mut self, update: PolicyUpdate) {
+        let policy = self.policies.entry(update.id).or_insert_with(|| CachedPolicy {
+            announced: 0,
+            rules: None,
+            edits: VecDeque::new(),
+            index: None,
+            needs_rebuild: false,
+            is_contended: false,
+        });
+        policy.announced = update.version;
+        if update.edits.is_empty() || policy.edits.len() > BUFFERED_EDIT_LIMIT {
+            policy.edits.clear();
+        }
+        policy.edits.extend(update.edits);
+        policy.apply_edits();
+        self.has_work |= !policy.is_current() || policy.needs_rebuild;
+    }
+
+    pub fn handle_fetched(&mut self, history: HistoryId, id: &Id, version: Revision, rules: RuleSet) {
+        let Some(policy) = self.policies.get_mut(id).filter(|_| history == self.history) else { return };
+        self.fetches.remove(id);
+        self.has_work = true;
+        if policy.get_rules_version() < version {
+            policy.rules = Some((version, rules));
+            policy.apply_edits();
+            policy.is_contended |= policy.get_rules_version() < policy.announced;
+        }
+    }
+
+    /// Returns each version whose index has become available.
+    pub fn handle_built(&mut self, build: u64, index: I) -> Vec<(Id, Revision, Arc<I>)> {
+        self.has_work = true;
+        let Some((history, id, version, built_rules)) = self.builds.remove(&build) else { return Vec::new() };
+        let Some(policy) = self.policies.get_mut(&id).filter(|_| history == self.history) else { return Vec::new() };
+        let built = (version, Arc::new(index));
+        let previous = policy.index.replace(built.clone());
+        policy.needs_rebuild = false;
+        if let Some((newer_version, rules)) = policy.rules.as_ref().filter(|(newer, _)| *newer > version) {
+            policy.patch_index(version, *newer_version, &built_rules.compute_delta(rules));
+        }
+        // An index that was patched during a rebuild stays if the rebuilt one cannot catch up with it.
+        if previous.as_ref().is_some_and(|(previous, _)| *previous > policy.get_index_version()) {
+            (policy.index, policy.needs_rebuild) = (previous, true);
+        }
+        policy.is_contended = policy.get_index_version() < policy.announced;
+        let indexes = [built].into_iter().chain(policy.index.clone().filter(|(newer, _)| *newer > version));
+        indexes.map(|(version, index)| (id.clone(), version, index)).collect()
+    }
+
+    pub fn mark_work(&mut self) {
+        self.has_work = true;
+    }
+
+    pub fn take_has_work(&mut self) -> bool {
+        std::mem::take(&mut self.has_work)
+    }
+
+    /// Returns whether the caller must fetch the policy now.
+    pub fn start_fetch(&mut self, id: &Id, is_urgent: bool) -> bool {
+        self.fetches.len() < FETCH_LIMIT + usize::from(is_urgent)
+            && self.policies.get(id).is_some_and(|policy| policy.get_rules_version() < policy.announced)
+            && self.fetches.insert(id.clone())
+    }
+
+    /// Returns the build that the caller must start now.
+    pub fn start_build(&mut self, id: &Id, is_urgent: bool) -> Option<(u64, RuleSet)> {
+        let policy = self.policies.get(id).filter(|_| self.builds.len() < BUILD_LIMIT + usize::from(is_urgent))?;
+        let (version, rules) = policy.rules.as_ref()?;
+        let is_needed = policy.get_index_version() != *version || policy.needs_rebuild;
+        if !is_needed || self.builds.values().any(|(_, other, ..)| other == id) {
+            return None;
+        }
+        self.next_build += 1;
+        self.builds.insert(self.next_build, (self.history, id.clone(), *version, rules.clone()));
+        Some((self.next_build, rules.clone()))
+    }
+}
+
+impl<I: RuleIndex> CachedPolicy<I> {
+    fn get_rules_version(&self) -> Revision {
+        self.rules.as_ref().map_or(0, |(version, _)| *version)
+    }
+
+    fn get_index_version(&self) -> Revision {
+        self.index.as_ref().map_or(0, |(version, _)| *version)
+    }
+
+    fn is_current(&self) -> bool {
+        self.get_index_version() == self.announced
+    }
+
+    fn apply_edits(&mut self) {
+        while let Some((version, rules)) = &self.rules
+            && let Some(edit) = self.edits.pop_front_if(|edit| edit.base <= *version)
+        {
+            if edit.base == *version {
+                // Rules that an edit does not fit are discarded, and so fetched again.
+                self.rules = rules.apply_delta(&edit.delta).ok().map(|rules| (edit.version, rules));
+                if self.rules.is_some() {
+                    self.patch_index(edit.base, edit.version, &edit.delta);
+                }
+            }
+        }
+        self.is_contended &= !self.is_current();
+    }
+
+    fn patch_index(&mut self, base: Revision, version: Revision, delta: &RuleDelta) {
+        let index = self.index.as_ref().filter(|(indexed, _)| *indexed == base);
+        if let Some(patched) = index.and_then(|(_, index)| index.apply_delta(delta)) {
+            self.needs_rebuild = patched.needs_rebuild();
+            self.index = Some((version, Arc::new(patched)));
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! The versions of one VM's rule set that its gate may still use, from the one in force to the one in the view.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use epochwall_policy::{Id, VmIdentity};
+
+use super::policies::PolicyCache;
+use super::{Gate, RuleIndex};
+use crate::messages::VmView;
+use crate::{Epoch, Revision, Time};
+
+#[derive(Clone, Debug)]
+struct RuleVersion<I> {
+    version: Revision,
+    identity: Arc<VmIdentity>,
+    /// In evaluation order, each with its version and, once it exists, that version's index.
+    policies: Vec<(Id, Revision, Option<Arc<I>>)>,
+    /// The last revision at which this version is known to be current, and when the agent learned of a newer one.
+    superseded: Option<(Revision, Time)>,
+}
+
+impl<I> RuleVersion<I> {
+    fn is_complete(&self) -> bool {
+        self.policies.iter().all(|(_, _, index)| index.is_some())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct RuleVersions<I> {
+    /// Oldest first. The gate uses the first.
+    versions: VecDeque<RuleVersion<I>>,
+    /// The first version or one of its indexes has changed since the gate was built.
+    has_changed: bool,
+}
+
+impl<I> Default for RuleVersions<I> {
+    fn default() -> Self {
+        Self { versions: VecDeque::with_capacity(2), has_changed: false }
+    }
+}
+
+impl<I: RuleIndex> RuleVersions<I> {
+    /// `previous_revision` is that of the view before this one.
+    pub fn add_version(&mut self, view: &VmView, cache: &PolicyCache<I>, previous_revision: Revision, now: Time) {
+        let describe_policy = |id: &Id| {
+            let (version, index) = cache.get_current(id);
+            (id.clone(), version, index)
+        };
+        let policies: Vec<_> = view.policies.iter().map(describe_policy).collect();
+        let version = policies.iter().map(|(_, version, _)| *version).fold(view.spec_version, Revision::max);
+        let identity = match self.versions.back_mut() {
+            Some(last) if last.version == version => return,
+            Some(last) => {
+                last.superseded = Some((previous_revision, now));
+                Some(last.identity.clone()).filter(|identity| **identity == view.identity)
+            }
+            None => None,
+        };
+        let identity = identity.unwrap_or_else(|| Arc::new(view.identity.clone()));
+        self.versions.push_back(RuleVersion { version, identity, policies, superseded: None });
+        self.skip_to_newest_complete();
+    }
+
+    pub fn supply_index(&mut self, policy: &Id, policy_version: Revision, index: &Arc<I>) {
+        for (position, version) in self.versions.iter_mut().enumerate() {
+            let is_match = |(id, version, _): &&mut (Id, Revision, _)| id == policy && *version == policy_version;
+            if let Some((_, _, slot)) = version.policies.iter_mut().find(is_match) {
+                *slot = Some(index.clone());
+                self.has_changed |= position == 0;
+            }
+        }
+        self.skip_to_newest_complete();
+    }
+
+    fn skip_to_newest_complete(&mut self) {
+        self.skip_versions(self.versions.iter().rposition(RuleVersion::is_complete).unwrap_or(0));
+    }
+
+    /// Gives up every version but the one in the view, even if that is incomplete.
+    pub fn skip_to_current(&mut self) {
+        self.skip_versions(self.versions.len().saturating_sub(1));
+    }
+
+    fn skip_versions(&mut self, count: usize) {
+        self.versions.drain(..count);
+        self.has_changed |= count > 0;
+    }
+
+    /// Returns, if the first version is not the current one, the last revision that it covers and when it fell behind.
+    pub fn get_lag(&self) -> Option<(Revision, Time)> {
+        self.versions.front()?.superseded
+    }
+
+    pub fn get_current_version(&self) -> Revision {
+        self.versions.back().map_or(0, |last| last.version)
+    }
+
+    /// Returns the first version if all of its policies are indexed.
+    pub fn get_ready_version(&self) -> Option<Revision> {
+        self.versions.front().filter(|first| first.is_complete()).map(|first| first.version)
+    }
+
+    pub fn take_has_changed(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
+    }
+
+    /// Returns `None` unless the first version is complete and at least `version_floor`.
+    pub fn build_gate(&self, epoch: Epoch, version_floor: Revision) -> Option<Gate<I>> {
+        let first = self.versions.front().filter(|first| first.version >= version_floor)?;
+        let policies = first.policies.iter().map(|(id, _, index)| Some((id.clone(), index.clone()?)));
+        let policies = policies.collect::<Option<_>>()?;
+        Some(Gate { epoch, version: first.version, identity: first.identity.clone(), policies })
+    }
+}

@@ -1,0 +1,92 @@
+//! Applies the relay's ordered stream to the agent's view.
+
+use std::collections::BTreeSet;
+
+use super::{Agent, AgentAction, HostedVm, RuleIndex};
+use crate::Time;
+use crate::messages::{AgentToRelay, Cursor, Subscription, Update, VmView};
+
+impl<I> HostedVm<I> {
+    pub(super) fn new(view: VmView) -> Self {
+        Self { view, grants: Default::default(), versions: Default::default(), open_epoch: None }
+    }
+}
+
+impl<I: RuleIndex> Agent<I> {
+    /// Starts a new stream on the primary link. Updates of earlier streams are ignored from now on.
+    pub(super) fn subscribe(&mut self) {
+        let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
+        session.cursor = Cursor { subscription: session.cursor.subscription + 1, update_count: 0 };
+        self.policies.forget_fetches();
+        let Some(link) = self.uplinks.primary else { return };
+        let subscription = Subscription {
+            session: session.key,
+            number: session.cursor.subscription,
+            revision: session.received,
+            vms: self.vms.iter().map(|(id, vm)| (id.clone(), vm.view.modified)).collect(),
+            policies: self.policies.list_announced_versions(),
+        };
+        self.actions.push_back(AgentAction::Send(link, AgentToRelay::Subscribe(subscription)));
+    }
+
+    pub(super) fn apply_update(&mut self, update: Update, now: Time) {
+        let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
+        if update.session != session.key {
+            if (update.session.history, update.session.id) > (session.key.history, session.key.id) {
+                self.abandon_session();
+            }
+            return;
+        }
+        let next_cursor = Cursor { update_count: session.cursor.update_count + 1, ..session.cursor };
+        if update.cursor != next_cursor || update.revision < session.received.max(session.key.id) {
+            return;
+        }
+        session.cursor = next_cursor;
+        if next_cursor.update_count == 1 {
+            self.policies.mark_work();
+        }
+        let previous_revision = std::mem::replace(&mut session.received, update.revision);
+        let have_vms_changed = previous_revision == 0 || !update.vms.is_empty() || !update.removed_vms.is_empty();
+
+        update.removed_vms.iter().for_each(|id| self.discard_vm(id));
+        let mut changed_vms = BTreeSet::new();
+        for (id, view) in update.vms {
+            changed_vms.insert(id.clone());
+            match self.vms.get_mut(&id) {
+                Some(vm) => vm.view = view,
+                None => drop(self.vms.insert(id, HostedVm::new(view))),
+            }
+        }
+        if have_vms_changed {
+            self.policies.retain_policies(&self.vms.values().flat_map(|vm| &vm.view.policies).collect());
+            self.update_residents();
+        }
+        let changed_policies: BTreeSet<_> = update.policies.iter().map(|policy| policy.id.clone()).collect();
+        update.policies.into_iter().for_each(|policy| self.policies.announce(policy));
+        for (id, vm) in &mut self.vms {
+            if changed_vms.contains(id) || vm.view.policies.iter().any(|policy| changed_policies.contains(policy)) {
+                vm.versions.add_version(&vm.view, &self.policies, previous_revision, now);
+            }
+        }
+        changed_vms.iter().for_each(|id| self.follow_grants(id, now));
+    }
+
+    /// Fetches and indexes what is missing, for open gates first.
+    pub(super) fn request_rules(&mut self) {
+        let is_subscribed = self.session.as_ref().is_some_and(|session| session.cursor.update_count > 0);
+        let link = self.uplinks.primary.filter(|_| is_subscribed);
+        if !self.policies.take_has_work() {
+            return;
+        }
+        let (open_vms, closed_vms): (Vec<_>, Vec<_>) = self.vms.values().partition(|vm| vm.open_epoch.is_some());
+        for (vms, is_urgent) in [(open_vms, true), (closed_vms, false)] {
+            for id in vms.into_iter().flat_map(|vm| &vm.view.policies) {
+                if let Some(link) = link.filter(|_| self.policies.start_fetch(id, is_urgent)) {
+                    self.actions.push_back(AgentAction::Send(link, AgentToRelay::Fetch { policy: id.clone() }));
+                }
+                let build = self.policies.start_build(id, is_urgent);
+                self.actions.extend(build.map(|(build, rules)| AgentAction::BuildIndex { build, rules }));
+            }
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! Keeps a primary link, which carries the updates, and a standby link to another relay.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_policy::Id;
+
+use super::{AgentAction, AgentConfig};
+use crate::messages::{AgentToRelay, Directory};
+use crate::{LinkId, Time, compute_digest};
+
+const LINK_COUNT: usize = 2;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
+const BACKOFF_DOUBLING_LIMIT: u32 = 4;
+/// The link timeout doubles after each round of unanswered links, so that an outage causes no reconnection storm.
+const TIMEOUT_DOUBLING_LIMIT: u32 = 3;
+
+#[derive(Clone, Debug)]
+struct Uplink {
+    id: LinkId,
+    address: String,
+    /// The relay has sent its directory.
+    is_ready: bool,
+    /// The link fails unless it connects, or answers a request, by this time.
+    answer_deadline: Option<Time>,
+    /// The address of the primary that was last announced on this standby link.
+    announced_primary: Option<String>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Uplinks {
+    host: Id,
+    seed_addresses: Vec<String>,
+    directory: Arc<Directory>,
+    /// The relays' addresses, best first.
+    ranking: Vec<String>,
+    links: Vec<Uplink>,
+    next_link: LinkId,
+    /// For each address that failed, the number of consecutive failures and the time of the next attempt.
+    failures: BTreeMap<String, (u32, Time)>,
+    /// The number of links that have timed out since the last answer.
+    timeout_count: u32,
+    pub primary: Option<LinkId>,
+    /// When [`Self::select_links`] next has work to do.
+    pub deadline: Option<Time>,
+}
+
+impl Uplinks {
+    pub fn new(config: &AgentConfig) -> Self {
+        let mut uplinks = Self {
+            host: config.host.clone(),
+            seed_addresses: config.seed_addresses.clone(),
+            directory: Arc::default(),
+            ranking: Vec::new(),
+            links: Vec::new(),
+            next_link: 0,
+            failures: BTreeMap::new(),
+            timeout_count: 0,
+            primary: None,
+            deadline: Some(Time::ZERO),
+        };
+        uplinks.rank_relays();
+        uplinks
+    }
+
+    pub fn get_directory(&self) -> &Arc<Directory> {
+        &self.directory
+    }
+
+    /// Returns the revoked serial numbers if they have changed.
+    pub fn handle_directory(&mut self, link: LinkId, directory: Arc<Directory>) -> Option<Vec<String>> {
+        if let Some(link) = self.links.iter_mut().find(|other| other.id == link && !other.is_ready) {
+            (link.is_ready, link.answer_deadline) = (true, None);
+        }
+        self.deadline = Some(Time::ZERO);
+        self.adopt_directory(directory)
+    }
+
+    pub fn adopt_directory(&mut self, directory: Arc<Directory>) -> Option<Vec<String>> {
+        if directory.stamp <= self.directory.stamp {
+            return None;
+        }
+        let old = std::mem::replace(&mut self.directory, directory);
+        self.rank_relays();
+        (old.revoked_serials != self.directory.revoked_serials).then(|| self.directory.revoked_serials.clone())
+    }
+
+    pub fn handle_answer(&mut self, link: LinkId) {
+        if let Some(link) = self.links.iter_mut().find(|other| other.id == link) {
+            link.answer_deadline = None;
+            self.failures.remove(&link.address);
+            self.timeout_count = 0;
+        }
+    }
+
+    /// Returns the links on which to send a request, and starts their timeouts.
+    pub fn await_answers(&mut self, includes_standby: bool, lease: Duration, now: Time) -> Vec<LinkId> {
+        let deadline = now + self.get_timeout(lease);
+        self.deadline = Some(self.deadline.map_or(deadline, |other| other.min(deadline)));
+        let is_selected = |link: &&mut Uplink| link.is_ready && (includes_standby || Some(link.id) == self.primary);
+        let start_timeout = |link: &mut Uplink| {
+            link.answer_deadline.get_or_insert(deadline);
+            link.id
+        };
+        self.links.iter_mut().filter(is_selected).map(start_timeout).collect()
+    }
+
+    pub fn fail_link(&mut self, link: LinkId, now: Time) {
+        let Some(position) = self.links.iter().position(|other| other.id == link) else { return };
+        let address = self.links.remove(position).address;
+        let jitter_percent = 50 + (self.compute_score(&link.to_string()) % 100) as u32;
+        let (count, retry_at) = self.failures.entry(address).or_default();
+        *retry_at = now + INITIAL_BACKOFF * (1 << (*count).min(BACKOFF_DOUBLING_LIMIT)) * jitter_percent / 100;
+        *count = count.saturating_add(1);
+        self.deadline = Some(Time::ZERO);
+    }
+
+    /// Opens and closes links as the ranking and the failures require. Returns whether the primary has changed.
+    pub fn select_links<I>(&mut self, lease: Duration, now: Time, actions: &mut VecDeque<AgentAction<I>>) -> bool {
+        let old_primary = self.primary;
+        if self.deadline.is_some_and(|deadline| now >= deadline) {
+            while let Some(link) = self.links.iter().find(|link| link.answer_deadline.is_some_and(|time| now >= time)) {
+                actions.push_back(AgentAction::Disconnect(link.id));
+                self.fail_link(link.id, now);
+                self.timeout_count = self.timeout_count.saturating_add(1);
+            }
+            self.connect_to_best_relays(now + self.get_timeout(lease), now, actions);
+            self.assign_roles(actions);
+        }
+        let retry_times = self.failures.values().map(|&(_, time)| time).filter(|&time| time > now);
+        self.deadline = self.links.iter().filter_map(|link| link.answer_deadline).chain(retry_times).min();
+        self.primary != old_primary
+    }
+
+    fn connect_to_best_relays<I>(&mut self, deadline: Time, now: Time, actions: &mut VecDeque<AgentAction<I>>) {
+        let is_available = |address: &&String| self.failures.get(*address).is_none_or(|&(_, time)| now >= time);
+        let is_connected = |address: &String| self.links.iter().any(|link| link.address == *address && link.is_ready);
+        let mut candidates: Vec<_> = self.ranking.iter().filter(is_available).collect();
+        // Without a working link, relays that have not failed come first. Otherwise a few unreachable ones could take turns.
+        if self.links.iter().all(|link| !link.is_ready) || self.timeout_count > 0 {
+            candidates.sort_by_key(|address| self.failures.get(*address).map_or(0, |&(count, _)| count));
+        }
+        let new_addresses = candidates.into_iter().take(LINK_COUNT).filter(|address| !is_connected(address));
+        let new_addresses: Vec<_> = new_addresses.cloned().collect();
+        for address in new_addresses {
+            let connecting_count = self.links.iter().filter(|link| !link.is_ready).count();
+            if connecting_count < LINK_COUNT && self.links.iter().all(|link| link.address != address) {
+                let id = self.next_link;
+                self.next_link += 1;
+                actions.push_back(AgentAction::Connect { link: id, address: address.clone() });
+                let answer_deadline = Some(deadline);
+                self.links.push(Uplink { id, address, is_ready: false, answer_deadline, announced_primary: None });
+            }
+        }
+    }
+
+    /// The best ready link is the primary, the next one is the standby, and any others are closed.
+    fn assign_roles<I>(&mut self, actions: &mut VecDeque<AgentAction<I>>) {
+        let get_rank = |link: &Uplink| self.ranking.iter().position(|other| *other == link.address);
+        self.links.sort_by_key(|link| (!link.is_ready, get_rank(link).unwrap_or(usize::MAX)));
+        let ready_count = self.links.partition_point(|link| link.is_ready);
+        let surplus_links = self.links.drain(ready_count.min(LINK_COUNT)..ready_count);
+        actions.extend(surplus_links.map(|link| AgentAction::Disconnect(link.id)));
+        let mut ready_links = self.links.iter_mut().filter(|link| link.is_ready);
+        let primary = ready_links.next();
+        self.primary = primary.as_ref().map(|link| link.id);
+        let Some(primary) = primary else { return };
+        primary.announced_primary = None;
+        for standby in ready_links.filter(|link| link.announced_primary.as_ref() != Some(&primary.address)) {
+            standby.announced_primary = Some(primary.address.clone());
+            actions
+                .push_back(AgentAction::Send(standby.id, AgentToRelay::Standby { primary: primary.address.clone() }));
+        }
+    }
+
+    /// Leaves time to reach a third relay before the lease ends.
+    fn get_timeout(&self, lease: Duration) -> Duration {
+        let round_count = self.timeout_count / (2 * LINK_COUNT as u32);
+        lease * 3 / 10 * (1 << round_count.min(TIMEOUT_DOUBLING_LIMIT))
+    }
+
+    /// Rendezvous hashing spreads the hosts evenly, and moves only the hosts of a relay that joins or leaves.
+    fn rank_relays(&mut self) {
+        let mut relays: Vec<_> = self.directory.relays.iter().collect();
+        relays.sort_by_cached_key(|relay| (!relay.is_preferred, self.compute_score(&relay.address)));
+        if let [first, others @ ..] = &mut relays[..]
+            && let Some(position) = others.iter().position(|relay| relay.failure_domain != first.failure_domain)
+            && others[position].is_preferred == others[0].is_preferred
+        {
+            others[..=position].rotate_right(1);
+        }
+        let mut ranking: Vec<_> = relays.into_iter().map(|relay| relay.address.clone()).collect();
+        let mut seeds: Vec<_> = self.seed_addresses.iter().filter(|seed| !ranking.contains(seed)).cloned().collect();
+        seeds.sort_by_cached_key(|seed| self.compute_score(seed));
+        seeds.dedup();
+        ranking.extend(seeds);
+        self.failures.retain(|address, _| ranking.contains(address));
+        self.ranking = ranking;
+    }
+
+    fn compute_score(&self, text: &str) -> u64 {
+        let digest = compute_digest(format!("{}/{text}", self.host).as_bytes());
+        u64::from_le_bytes(*digest.first_chunk().expect("a score is shorter than a digest"))
+    }
+}

@@ -1,0 +1,171 @@
+//! Decides which host gets its update next, and when reports go to the leader.
+
+use std::collections::VecDeque;
+
+use super::subscriber::Subscriber;
+use crate::messages::{Cursor, RelayToAgent, Report};
+use crate::state::{Effects, State};
+use crate::{HostIndex, LinkId};
+
+/// Lower classes are served first: placement, then changes in order of their host count, then new subscriptions.
+type Class = usize;
+const PLACEMENT_CLASS: Class = 0;
+/// From this class on, which has 16 hosts or more, reports are held back until the class has drained.
+const FIRST_BATCHED_CLASS: Class = 3;
+const SUBSCRIPTION_CLASS: Class = 6;
+const CLASS_COUNT: usize = SUBSCRIPTION_CLASS + 1;
+/// This many reports are sent without waiting, so that the leader works while the rest arrive.
+const REPORT_BATCH_LIMIT: usize = 128;
+
+#[derive(Clone, Debug)]
+struct Slot {
+    subscriber: Subscriber,
+    /// The class of the update that the host needs. It is in that queue unless an update is in flight.
+    due_class: Option<Class>,
+    /// The class of the update that the agent has not acknowledged.
+    in_flight_class: Option<Class>,
+    report: Option<Report>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Fanout {
+    /// Indexed by host.
+    slots: Vec<Option<Box<Slot>>>,
+    pub subscriber_count: usize,
+    /// A host whose class has changed leaves a stale entry behind.
+    queues: [VecDeque<HostIndex>; CLASS_COUNT],
+    in_flight_counts: [usize; CLASS_COUNT],
+    reports: Vec<(HostIndex, Report)>,
+    has_awaited_report: bool,
+    are_reports_due: bool,
+}
+
+impl Fanout {
+    /// Returns the host's subscriber if it is on `link`.
+    pub fn find_subscriber(&mut self, host: HostIndex, link: LinkId) -> Option<&mut Subscriber> {
+        self.get_slot(host).map(|slot| &mut slot.subscriber).filter(|subscriber| subscriber.link == link)
+    }
+
+    /// Returns the cursor of the host's last update, if nothing that the host needs has changed since.
+    pub fn get_current_cursor(&mut self, host: HostIndex, link: LinkId) -> Option<Cursor> {
+        let slot = self.get_slot(host).filter(|slot| slot.subscriber.link == link && slot.due_class.is_none())?;
+        Some(slot.subscriber.cursor)
+    }
+
+    pub fn add_subscriber(&mut self, host: HostIndex, subscriber: Subscriber) {
+        let get_order = |subscriber: &Subscriber| (subscriber.session.id, subscriber.cursor.subscription);
+        if self.get_slot(host).is_some_and(|slot| get_order(&slot.subscriber) >= get_order(&subscriber)) {
+            return;
+        }
+        self.remove_subscriber(host);
+        if self.slots.len() <= host as usize {
+            self.slots.resize_with(host as usize + 1, || None);
+        }
+        let slot = Slot { subscriber, due_class: None, in_flight_class: None, report: None };
+        self.slots[host as usize] = Some(Box::new(slot));
+        self.subscriber_count += 1;
+        self.schedule_update(host, SUBSCRIPTION_CLASS);
+    }
+
+    pub fn remove_subscriber(&mut self, host: HostIndex) {
+        if let Some(slot) = self.slots.get_mut(host as usize).and_then(Option::take) {
+            self.subscriber_count -= 1;
+            slot.in_flight_class.into_iter().for_each(|class| self.in_flight_counts[class] -= 1);
+        }
+    }
+
+    pub fn mark_affected(&mut self, effects: &Effects) {
+        if self.subscriber_count == 0 {
+            return;
+        }
+        for (host, _) in &effects.vms {
+            self.get_slot(*host).into_iter().for_each(|slot| slot.subscriber.mark_changed(None));
+            self.schedule_update(*host, PLACEMENT_CLASS);
+        }
+        let Some(change) = effects.change.as_ref().filter(|_| !effects.policies.is_empty()) else { return };
+        let hosts: Vec<_> = change.holders.iter().copied().filter(|&host| self.get_slot(host).is_some()).collect();
+        let class = (1 + hosts.len().max(1).ilog(4) as Class).min(SUBSCRIPTION_CLASS - 1);
+        let only_policy = effects.policies.first().filter(|_| effects.policies.len() == 1);
+        for host in hosts {
+            let subscriber = &mut self.get_slot(host).expect("hosts have slots").subscriber;
+            subscriber.mark_changed(only_policy);
+            // A cutover waits for its target to have every change that its source has.
+            let class = if subscriber.has_migration { PLACEMENT_CLASS } else { class };
+            self.schedule_update(host, class);
+        }
+    }
+
+    fn schedule_update(&mut self, host: HostIndex, class: Class) {
+        let Some(slot) = self.get_slot(host).filter(|slot| slot.due_class.is_none_or(|due| class < due)) else {
+            return;
+        };
+        slot.due_class = Some(class);
+        if slot.in_flight_class.is_none() {
+            self.queues[class].push_back(host);
+        }
+    }
+
+    pub fn count_queued(&self) -> usize {
+        self.queues.iter().map(VecDeque::len).sum()
+    }
+
+    pub fn take_update(&mut self, state: &State) -> Option<(LinkId, Vec<RelayToAgent>)> {
+        for class in 0..CLASS_COUNT {
+            while let Some(host) = self.queues[class].pop_front() {
+                let is_due = |slot: &&mut Slot| slot.due_class == Some(class) && slot.in_flight_class.is_none();
+                let Some(slot) = self.get_slot(host).filter(is_due) else { continue };
+                slot.in_flight_class = slot.due_class.take();
+                let messages = (slot.subscriber.link, slot.subscriber.build_messages(state, host));
+                self.in_flight_counts[class] += 1;
+                return Some(messages);
+            }
+        }
+        None
+    }
+
+    /// `is_awaited` is false for the copy that accompanies a renewal, which can wait for the next heartbeat.
+    pub fn handle_report(&mut self, host: HostIndex, cursor: Cursor, report: Report, is_awaited: bool) {
+        let Some(slot) = self.get_slot(host) else { return };
+        slot.report = Some(report.clone());
+        let acknowledged_class = slot.in_flight_class.take_if(|_| cursor == slot.subscriber.cursor);
+        let due_class = slot.due_class;
+        self.reports.push((host, report));
+        let mut is_batched = !is_awaited;
+        if let Some(class) = acknowledged_class {
+            self.in_flight_counts[class] -= 1;
+            let is_drained = self.in_flight_counts[class] == 0 && self.queues[class].is_empty();
+            is_batched = class >= FIRST_BATCHED_CLASS && !is_drained;
+            due_class.into_iter().for_each(|due| self.queues[due].push_back(host));
+        }
+        self.has_awaited_report |= is_awaited;
+        self.are_reports_due |= !is_batched || self.reports.len() >= REPORT_BATCH_LIMIT;
+    }
+
+    /// Stops holding back the reports that the leader may be waiting for.
+    pub fn release_reports(&mut self) {
+        self.are_reports_due |= self.has_awaited_report;
+    }
+
+    pub fn release_all_reports(&mut self) {
+        self.are_reports_due = true;
+    }
+
+    /// Queues each host's latest report for a new leader.
+    pub fn repeat_reports(&mut self) {
+        let reports = (0..).zip(&self.slots).filter_map(|(host, slot)| Some((host, slot.as_ref()?.report.clone()?)));
+        self.reports = reports.collect();
+        self.are_reports_due = true;
+    }
+
+    pub fn take_due_reports(&mut self) -> Option<Vec<(HostIndex, Report)>> {
+        if !std::mem::take(&mut self.are_reports_due) || self.reports.is_empty() {
+            return None;
+        }
+        self.has_awaited_report = false;
+        Some(std::mem::take(&mut self.reports))
+    }
+
+    fn get_slot(&mut self, host: HostIndex) -> Option<&mut Slot> {
+        self.slots.get_mut(host as usize)?.as_deref_mut()
+    }
+}

@@ -1,0 +1,159 @@
+//! A relay: it keeps a replica of the state, streams to each agent what its host needs, and batches the agents'
+//! reports and renewals for the leader. Apart from its [witness role](crate::witness), safety needs nothing that it holds.
+
+mod agents;
+mod fanout;
+mod leases;
+mod subscriber;
+mod uplink;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_policy::Id;
+
+use crate::command::Request;
+use crate::messages::{Directory, RelayToAgent, RelayToLeader, WitnessReply, WitnessRequest};
+use crate::state::{State, Witness};
+use crate::witness::WitnessRole;
+use crate::{LinkId, Revision, Term, Time};
+
+/// The interval at which the runtime calls [`Relay::tick`]. It bounds the time for which a report is held back.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Debug)]
+pub struct RelayConfig {
+    /// Random for each process.
+    pub nonce: u64,
+    /// Where agents and other relays reach this relay.
+    pub address: String,
+    pub failure_domain: String,
+    /// The relay runs in a store node, which supplies its replica and its entries.
+    pub is_embedded: bool,
+}
+
+/// Only a `Hello` must be sent before the actions that follow it.
+#[derive(Clone, Debug)]
+pub enum RelayAction {
+    SendToAgent(LinkId, RelayToAgent),
+    CloseAgentLink(LinkId),
+    SendToLeader(LinkId, RelayToLeader),
+    /// Pass the answer, if any, to [`Relay::handle_witness_reply`].
+    AskWitness(Witness, WitnessRequest),
+    /// Fetch the state from any store node, retrying until it can be passed to [`Relay::handle_snapshot`].
+    LoadSnapshot,
+    SetRevokedSerials(Vec<String>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Relay {
+    config: RelayConfig,
+    state: Option<State>,
+    is_loading: bool,
+    directory: Arc<Directory>,
+    uplink: uplink::Uplink,
+    agents: BTreeMap<LinkId, agents::AgentLink>,
+    links_by_host: BTreeMap<Id, Vec<LinkId>>,
+    /// Subscriptions from agents that are ahead of the replica.
+    waiting_subscriptions: BTreeMap<LinkId, crate::messages::Subscription>,
+    fanout: fanout::Fanout,
+    leases: leases::LeaseBatches,
+    witness: WitnessRole,
+    actions: VecDeque<RelayAction>,
+}
+
+impl Relay {
+    pub fn new(config: RelayConfig, now: Time) -> Self {
+        Self {
+            witness: WitnessRole::new(config.nonce, now),
+            config,
+            state: None,
+            is_loading: false,
+            directory: Arc::default(),
+            uplink: uplink::Uplink::default(),
+            agents: BTreeMap::new(),
+            links_by_host: BTreeMap::new(),
+            waiting_subscriptions: BTreeMap::new(),
+            fanout: fanout::Fanout::default(),
+            leases: leases::LeaseBatches::new(now),
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<RelayAction> {
+        self.actions.pop_front().or_else(|| {
+            let reports = self.fanout.take_due_reports()?;
+            Some(RelayAction::SendToLeader(self.uplink.link?, RelayToLeader::Reports(reports)))
+        })
+    }
+
+    /// Returns the most urgent update, followed by any policies that waited for it. An update is built only when it is
+    /// polled, and a link has one in flight, so several threads may poll and send in parallel.
+    pub fn poll_update(&mut self) -> Option<(LinkId, Vec<RelayToAgent>)> {
+        self.fanout.take_update(self.state.as_ref()?)
+    }
+
+    /// Returns an upper bound of the number of updates that [`Self::poll_update`] has ready.
+    pub fn count_queued_updates(&self) -> usize {
+        self.fanout.count_queued()
+    }
+
+    pub fn count_subscribers(&self) -> usize {
+        self.fanout.subscriber_count
+    }
+
+    /// Returns `None` without a replica.
+    pub fn get_revision(&self) -> Option<Revision> {
+        self.state.as_ref().map(|state| state.revision)
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.fanout.release_reports();
+        self.send_heartbeat(now);
+        self.ask_witnesses(now);
+    }
+
+    /// Replaces the replica. Agents reconnect, because the new one may be of another revision or history.
+    pub fn handle_snapshot(&mut self, state: State) {
+        self.discard_replica();
+        self.is_loading = false;
+        if self.config.is_embedded || state.history >= self.uplink.history {
+            self.state = Some(state);
+        }
+        self.greet_leader();
+    }
+
+    /// Applies the next committed entry.
+    pub fn apply_entry(&mut self, term: Term, request: Option<Request>) {
+        let Some(state) = &mut self.state else { return };
+        let (_, effects) = state.apply(term, request);
+        self.fanout.mark_affected(&effects);
+        effects.sessions.iter().for_each(|&host| self.announce_session(host));
+        for (link, subscription) in std::mem::take(&mut self.waiting_subscriptions) {
+            self.subscribe(link, subscription);
+        }
+    }
+
+    /// Answers another relay, or this one, whose leader is unreachable.
+    pub fn handle_witness_request(&mut self, request: &WitnessRequest, now: Time) -> Option<WitnessReply> {
+        self.witness.handle_request(request, now)
+    }
+
+    fn discard_replica(&mut self) {
+        self.state = None;
+        for link in self.agents.keys().copied().collect::<Vec<_>>() {
+            self.close_agent_link(link);
+        }
+        self.fanout = fanout::Fanout::default();
+        self.leases.clear();
+    }
+
+    fn send_to_agent(&mut self, link: LinkId, message: RelayToAgent) {
+        self.actions.push_back(RelayAction::SendToAgent(link, message));
+    }
+
+    fn send_to_leader(&mut self, message: RelayToLeader) {
+        self.actions.extend(self.uplink.link.map(|link| RelayAction::SendToLeader(link, message)));
+    }
+}

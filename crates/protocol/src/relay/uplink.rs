@@ -1,0 +1,95 @@
+//! Follows the newest leader. The runtime keeps a link to every store node, and the leader announces itself on its own.
+
+use super::{Relay, RelayAction};
+use crate::messages::{Entry, Hello, LeaderToRelay, RelayToLeader};
+use crate::{HistoryId, LinkId, Revision, Term, Time};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Uplink {
+    /// The link to the leader of `term`, while it is open.
+    pub link: Option<LinkId>,
+    pub history: HistoryId,
+    pub term: Term,
+}
+
+impl Relay {
+    pub fn handle_store_link_closed(&mut self, link: LinkId) {
+        self.uplink.link.take_if(|current| *current == link);
+    }
+
+    pub fn handle_leader_message(&mut self, link: LinkId, message: LeaderToRelay, now: Time) {
+        match message {
+            LeaderToRelay::Leading { history, term } => self.follow_leader(link, history, term),
+            LeaderToRelay::Entries { history, first_revision, entries } => {
+                self.apply_entries(history, first_revision, &entries);
+            }
+            _ if self.uplink.link != Some(link) => {}
+            LeaderToRelay::SnapshotRequired { history, revision } => {
+                // A replica that was loaded since has sent its own hello. One that an earlier leader has advanced asks again.
+                if self.state.as_ref().is_some_and(|state| (state.history, state.revision) <= (history, revision)) {
+                    self.discard_replica();
+                }
+                self.greet_leader();
+            }
+            LeaderToRelay::Renewed { batch, generation, refused, barred } => {
+                self.handle_renewed(batch, generation, &refused, &barred, now);
+            }
+            LeaderToRelay::Directory(directory) if directory.stamp > self.directory.stamp => {
+                self.actions.push_back(RelayAction::SetRevokedSerials(directory.revoked_serials.clone()));
+                self.directory = directory;
+                self.alert_standby_links();
+            }
+            LeaderToRelay::Directory(_) => {}
+            LeaderToRelay::Floors(table) => self.witness.handle_floors(table),
+            LeaderToRelay::Fence { history, term, sessions } => {
+                let sessions = self.witness.handle_fence((history, term), &sessions, now);
+                if !sessions.is_empty() {
+                    self.send_to_leader(RelayToLeader::Fenced { term, sessions });
+                }
+            }
+        }
+    }
+
+    fn follow_leader(&mut self, link: LinkId, history: HistoryId, term: Term) {
+        let own_history = self.state.as_ref().map(|state| state.history);
+        let is_foreign = own_history.is_some_and(|own| own > history || own < history && self.config.is_embedded);
+        if is_foreign || (history, term) < (self.uplink.history, self.uplink.term) {
+            return;
+        }
+        if own_history.is_some_and(|own| own < history) {
+            self.discard_replica();
+        }
+        self.witness.handle_history(history);
+        self.uplink = Uplink { link: Some(link), history, term };
+        self.greet_leader();
+    }
+
+    /// Sends everything that a leader must know of this relay.
+    pub(super) fn greet_leader(&mut self) {
+        let is_streamed = !self.config.is_embedded;
+        if is_streamed && self.state.is_none() && !std::mem::replace(&mut self.is_loading, true) {
+            self.actions.push_back(RelayAction::LoadSnapshot);
+        }
+        if self.state.as_ref().is_some_and(|state| state.history != self.uplink.history) {
+            self.uplink.link = None;
+        }
+        self.send_to_leader(RelayToLeader::Hello(Hello {
+            history: self.uplink.history,
+            nonce: self.config.nonce,
+            address: self.config.address.clone(),
+            failure_domain: self.config.failure_domain.clone(),
+            stream_after: self.get_revision().filter(|_| is_streamed),
+        }));
+        self.repeat_lease_batches();
+        self.fanout.repeat_reports();
+    }
+
+    /// Entries are committed whichever leader sent them, so only their position matters.
+    fn apply_entries(&mut self, history: HistoryId, first_revision: Revision, entries: &[Entry]) {
+        for (revision, entry) in (first_revision..).zip(entries) {
+            if self.state.as_ref().is_some_and(|state| (state.history, state.revision + 1) == (history, revision)) {
+                self.apply_entry(entry.term, entry.decode_request());
+            }
+        }
+    }
+}
