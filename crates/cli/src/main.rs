@@ -2,6 +2,7 @@
 //! one machine may run thousands of agents.
 
 mod bench;
+mod dev;
 
 use std::process::ExitCode;
 
@@ -20,6 +21,9 @@ enum Command {
     /// Run a benchmark
     #[command(subcommand)]
     Bench(bench::BenchCommand),
+    /// Start and stop clusters for development and benchmarks
+    #[command(subcommand)]
+    Dev(dev::DevCommand),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -27,6 +31,7 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Bench(command) => bench::run_command(command),
+        Command::Dev(command) => dev::run(command),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "epochwall", &mut std::io::stdout());
             Ok(())

@@ -1,1 +1,7 @@
-//! The Epochwall harness crate.
+//! Starts clusters of real processes, injects faults, and drives workloads against them.
+//!
+//! Nodes are seen only through their public interfaces: command lines, the HTTP API and the probe port.
+
+pub mod cluster;
+pub mod probe;
+pub mod workload;

@@ -1,0 +1,67 @@
+//! The size and settings of a cluster.
+
+use anyhow::{Result, ensure};
+
+use crate::workload::{Host, generate_hosts};
+
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    pub store_count: usize,
+    pub relay_count: usize,
+    /// One agent runs for each, with the rack as its failure domain.
+    pub hosts: Vec<Host>,
+    pub options: NodeOptions,
+    /// Routes the links between nodes through proxies, which [`super::LocalCluster::partition_nodes`] needs.
+    pub has_proxies: bool,
+}
+
+/// Settings that are passed on to the nodes.
+#[derive(Clone, Debug, Default, clap::Args, serde::Serialize, serde::Deserialize)]
+pub struct NodeOptions {
+    /// Lease duration in milliseconds [default: the store's]
+    #[arg(long, value_name = "MILLISECONDS")]
+    pub lease_ms: Option<u64>,
+    /// Number of relays that renew leases during a store outage [default: the store's]
+    #[arg(long, value_name = "COUNT")]
+    pub witnesses: Option<usize>,
+    /// Extra argument for every store, such as --store-argument=--log-level=debug; repeatable
+    #[arg(long = "store-argument", value_name = "ARGUMENT", allow_hyphen_values = true)]
+    pub store_arguments: Vec<String>,
+    /// Extra argument for every relay; repeatable
+    #[arg(long = "relay-argument", value_name = "ARGUMENT", allow_hyphen_values = true)]
+    pub relay_arguments: Vec<String>,
+    /// Extra argument for every agent; repeatable
+    #[arg(long = "agent-argument", value_name = "ARGUMENT", allow_hyphen_values = true)]
+    pub agent_arguments: Vec<String>,
+}
+
+impl ClusterConfig {
+    /// Hosts are named `host-0`, `host-1`, …
+    pub fn new(store_count: usize, relay_count: usize, host_count: usize) -> Self {
+        let hosts = generate_hosts(host_count);
+        Self { store_count, relay_count, hosts, options: NodeOptions::default(), has_proxies: false }
+    }
+
+    pub fn with_lease_ms(mut self, lease_ms: u64) -> Self {
+        self.options.lease_ms = Some(lease_ms);
+        self
+    }
+
+    pub fn with_proxies(self) -> Self {
+        Self { has_proxies: true, ..self }
+    }
+
+    pub(super) fn validate(&self) -> Result<()> {
+        ensure!((1..=7).contains(&self.store_count), "a cluster has 1 to 7 stores, not {}", self.store_count);
+        for host in &self.hosts {
+            let is_indexed =
+                |prefix| host.id.as_str().strip_prefix(prefix).is_some_and(|rest| rest.parse::<u8>().is_ok());
+            ensure!(
+                !is_indexed("store-") && !is_indexed("relay-"),
+                "host id \"{}\" is reserved for another role",
+                host.id
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,22 @@
+//! Clusters of node processes, on this machine or planned over several.
+
+mod config;
+mod launch;
+mod local;
+mod machines;
+mod manifest;
+mod process;
+mod proxy;
+mod readiness;
+mod usage;
+
+pub use config::{ClusterConfig, NodeOptions};
+pub use epochwall_transport::Role;
+pub use launch::{start_cluster, stop_cluster};
+pub use local::{DiskSnapshot, LocalCluster, RestartDisk};
+pub use machines::{MachinePlan, plan_cluster, start_machine};
+pub use manifest::{Manifest, Node};
+pub use process::StopMode;
+pub use proxy::Partition;
+pub use readiness::wait_until_ready;
+pub use usage::{RoleUsage, UsageMeter};

@@ -1,0 +1,175 @@
+//! The records of `events.jsonl`.
+
+use epochwall_policy::{Id, Rule};
+use serde::{Deserialize, Deserializer, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    #[serde(deserialize_with = "deserialize_event_id")]
+    pub id: String,
+    pub time_ms: u64,
+    #[serde(default)]
+    pub label: String,
+    /// Marks deliberate overload: a 429 is no failure, and latency is reported under `label` only.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_overload: bool,
+    #[serde(flatten)]
+    pub kind: EventKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum EventKind {
+    AddRules {
+        policy: Id,
+        rules: Vec<Rule>,
+    },
+    ReplacePolicy {
+        policy: Id,
+        rules: Vec<Rule>,
+    },
+    RemoveRules {
+        policy: Id,
+        rule_ids: Vec<Id>,
+    },
+    CreateVm {
+        vm: Id,
+        tenant: Id,
+        host: Id,
+        policies: Vec<Id>,
+    },
+    SetVmPolicies {
+        vm: Id,
+        policies: Vec<Id>,
+    },
+    DeleteVm {
+        vm: Id,
+    },
+    Migrate {
+        vm: Id,
+        target_host: Id,
+        precopy_ms: u64,
+    },
+    AbortMigration {
+        vm: Id,
+        #[serde(deserialize_with = "deserialize_event_id")]
+        migration: String,
+    },
+    Kill {
+        #[serde(flatten)]
+        selector: FaultSelector,
+    },
+    Pause {
+        #[serde(flatten)]
+        selector: FaultSelector,
+        duration_ms: u64,
+    },
+    Partition {
+        #[serde(flatten)]
+        selector: FaultSelector,
+        duration_ms: u64,
+        #[serde(default)]
+        direction: PartitionDirection,
+    },
+    Restart {
+        #[serde(deserialize_with = "deserialize_event_id")]
+        kill: String,
+        #[serde(default)]
+        disk: Disk,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        snapshot_time_ms: Option<u64>,
+    },
+}
+
+impl EventKind {
+    pub fn get_policy(&self) -> Option<&Id> {
+        match self {
+            Self::AddRules { policy, .. } | Self::ReplacePolicy { policy, .. } | Self::RemoveRules { policy, .. } => {
+                Some(policy)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn get_vm(&self) -> Option<&Id> {
+        match self {
+            Self::CreateVm { vm, .. }
+            | Self::SetVmPolicies { vm, .. }
+            | Self::DeleteVm { vm }
+            | Self::Migrate { vm, .. }
+            | Self::AbortMigration { vm, .. } => Some(vm),
+            _ => None,
+        }
+    }
+
+    /// Returns the policies that the event attaches to a VM.
+    pub fn get_attached_policies(&self) -> &[Id] {
+        match self {
+            Self::CreateVm { policies, .. } | Self::SetVmPolicies { policies, .. } => policies,
+            _ => &[],
+        }
+    }
+
+    pub fn get_fault_selector(&self) -> Option<&FaultSelector> {
+        match self {
+            Self::Kill { selector } | Self::Pause { selector, .. } | Self::Partition { selector, .. } => Some(selector),
+            _ => None,
+        }
+    }
+}
+
+/// Names the nodes that a fault hits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultSelector {
+    pub target: FaultTarget,
+    /// A node id, a rack, `all`, or `any` or `current` for one node or rack.
+    pub name: String,
+}
+
+impl FaultSelector {
+    pub fn is_all(&self) -> bool {
+        self.name == "all"
+    }
+
+    pub fn is_any(&self) -> bool {
+        self.name == "any" || self.name == "current"
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultTarget {
+    Host,
+    Rack,
+    Relay,
+    StoreLeader,
+    StoreFollower,
+}
+
+/// Which bytes a partition holds back, as seen from the partitioned nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PartitionDirection {
+    #[default]
+    Both,
+    Inbound,
+    Outbound,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disk {
+    #[default]
+    Current,
+    Empty,
+    Old,
+}
+
+/// Event ids are JSON strings or integers.
+fn deserialize_event_id<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    match serde_json::Value::deserialize(deserializer)? {
+        serde_json::Value::String(text) => Ok(text),
+        serde_json::Value::Number(number) => Ok(number.to_string()),
+        other => Err(serde::de::Error::custom(format!("event id {other} is neither a string nor a number"))),
+    }
+}

@@ -1,0 +1,71 @@
+//! Workloads: an initial fleet and a schedule of events, read from a directory or generated from a scenario.
+
+mod directory;
+mod events;
+mod fleet_generator;
+mod rule_generator;
+mod scenario;
+mod validation;
+
+use epochwall_policy::{Id, RuleSet};
+use serde::{Deserialize, Serialize};
+
+pub use events::{Disk, Event, EventKind, FaultSelector, FaultTarget, PartitionDirection};
+pub use fleet_generator::generate_hosts;
+pub use scenario::{Scenario, ScenarioConfig};
+
+/// A change is wide if it affects at least one in this many of the fleet's VMs.
+const WIDE_CHANGE_DIVISOR: usize = 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Host {
+    pub id: Id,
+    pub rack: String,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Policy {
+    pub id: Id,
+    pub rules: RuleSet,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vm {
+    pub id: Id,
+    pub tenant: Id,
+    pub host: Id,
+    pub policies: Vec<Id>,
+}
+
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Workload {
+    pub hosts: Vec<Host>,
+    /// Rules stay packed: 32 million of them take about 1 GB.
+    pub policies: Vec<Policy>,
+    pub vms: Vec<Vm>,
+    /// Sorted by `time_ms`.
+    pub events: Vec<Event>,
+}
+
+impl Workload {
+    pub fn count_rules(&self) -> usize {
+        self.policies.iter().map(|policy| policy.rules.len()).sum()
+    }
+
+    pub fn has_faults(&self) -> bool {
+        self.events.iter().any(|event| event.kind.get_fault_selector().is_some())
+    }
+
+    pub fn has_partitions(&self) -> bool {
+        self.events.iter().any(|event| matches!(event.kind, EventKind::Partition { .. }))
+    }
+}
+
+pub fn is_wide_change(affected_vm_count: usize, fleet_vm_count: usize) -> bool {
+    affected_vm_count > 0 && affected_vm_count * WIDE_CHANGE_DIVISOR >= fleet_vm_count
+}
+
+/// Formats an id from parts that are known to be valid.
+pub(crate) fn format_id(arguments: std::fmt::Arguments) -> Id {
+    arguments.to_string().parse().expect("generated ids use only letters, digits, dots and hyphens")
+}
