@@ -145,7 +145,7 @@ impl Client {
         self.read_all_pages("/v1/hosts", filter).await
     }
 
-    /// Ends the host's session.
+    /// Expires the host's session after one lease, without its witnesses' confirmation. See [`Fence`].
     pub async fn fence_host(&self, id: impl Display, fence: &Fence, options: &WriteOptions) -> Result<Change> {
         self.write(Method::POST, &(format_path("hosts", id)? + "/fence"), Some(fence), options).await
     }

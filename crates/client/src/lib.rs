@@ -14,11 +14,16 @@ pub use self::request::{Client, WriteOptions};
 pub const LEADER_HEADER: &str = "epochwall-leader";
 /// The request header that makes a repeated write take effect once.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// The request header by which a client says that it repeats a 503 on another node. The server then answers 503 as soon
+/// as it lacks a leader, with `state` set if the write may have taken effect, instead of retrying until the timeout.
+pub const FAILOVER_HEADER: &str = "epochwall-failover";
 /// How long a write waits for its acknowledgement unless `timeout_ms` is given.
 pub const DEFAULT_TIMEOUT_MS: u64 = 30_000;
 /// The greatest `timeout_ms`.
 pub const MAX_TIMEOUT_MS: u64 = 3_600_000;
 /// The greatest size of a request body.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
+/// The greatest number of VMs in one bulk load.
+pub const MAX_BULK_VM_COUNT: usize = 10_000;
 /// The greatest `limit` of a paged list.
 pub const MAX_PAGE_SIZE: usize = 10_000;

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::nodes::{Node, Nodes};
 use crate::types::{ChangeState, Problem};
-use crate::{ClientError, DEFAULT_TIMEOUT_MS, IDEMPOTENCY_KEY_HEADER, LEADER_HEADER};
+use crate::{ClientError, DEFAULT_TIMEOUT_MS, FAILOVER_HEADER, IDEMPOTENCY_KEY_HEADER, LEADER_HEADER};
 
 /// How long after its timeout a call still waits for the server's 504, which says whether the write was committed.
 const TIMEOUT_GRACE: Duration = Duration::from_secs(2);
@@ -155,6 +155,8 @@ impl Client {
         let mut probe_timeout = INITIAL_PROBE_TIMEOUT;
         // Set once an attempt has ended without saying whether it took effect.
         let mut is_uncertain = false;
+        // The revision and epoch, once an attempt has reported the write committed.
+        let mut commit = None;
         let mut attempt_count = 0;
         loop {
             let index = self.nodes.get_preferred_index();
@@ -172,10 +174,13 @@ impl Client {
                 Ok(response) => return Ok(response),
                 Err(failure) => failure,
             };
-            if is_uncertain && let ClientError::Problem(problem) = &mut error {
+            if let ClientError::Problem(problem) = &mut error {
+                commit = problem.revision.map(|revision| (revision, problem.epoch)).or(commit);
                 // Only the log knows whether the earlier attempt took effect, and these answers did not consult it.
-                if problem.status >= 500 || matches!(problem.status, 401 | 429) {
-                    problem.state.get_or_insert(ChangeState::Unknown);
+                if is_uncertain && (problem.status >= 500 || matches!(problem.status, 401 | 429)) {
+                    problem.state = Some(commit.map_or(ChangeState::Unknown, |_| ChangeState::Committed));
+                    (problem.revision, problem.epoch) =
+                        (commit.map(|(revision, _)| revision), commit.and_then(|(_, epoch)| epoch));
                 }
             }
             if !is_retryable {
@@ -204,6 +209,7 @@ impl Client {
         let mut request = request.map_err(|error| Failure::from_final_error(describe_configuration_error(error)))?;
         *request.headers_mut() = call.headers.clone();
         request.headers_mut().insert(AUTHORIZATION, self.authorization.clone());
+        request.headers_mut().insert(FAILOVER_HEADER, HeaderValue::from_static("true"));
         let response =
             self.nodes.http.request(request).await.map_err(|error| Failure::from_http_error(node, &error))?;
         node.record_response();

@@ -4,8 +4,6 @@ use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::schemas::IdSchema;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
@@ -21,18 +19,15 @@ pub enum Role {
 #[serde(deny_unknown_fields)]
 pub struct NewToken {
     /// Recorded as the author of the token's changes.
-    #[schema(value_type = IdSchema)]
     pub id: Id,
     pub role: Role,
     /// Required for the role `tenant`, and refused for the others.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<IdSchema>)]
     pub tenant: Option<Id>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct CreatedToken {
-    #[schema(value_type = IdSchema)]
     pub id: Id,
     /// The bearer token. The store keeps only its digest.
     pub secret: String,
@@ -41,10 +36,8 @@ pub struct CreatedToken {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Token {
-    #[schema(value_type = IdSchema)]
     pub id: Id,
     pub role: Role,
-    #[schema(value_type = Option<IdSchema>)]
     pub tenant: Option<Id>,
     pub created_unix_time_ms: u64,
 }
@@ -70,7 +63,6 @@ pub struct Quota {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TenantQuota {
-    #[schema(value_type = IdSchema)]
     pub tenant: Id,
     pub quota: Quota,
     pub policy_count: u64,

@@ -4,8 +4,6 @@ use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::schemas::IdSchema;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ChangeState {
@@ -32,12 +30,29 @@ pub struct Change {
     pub awaited_host_count: Option<usize>,
     /// The first 100 hosts that have not confirmed the change.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[schema(value_type = Vec<IdSchema>)]
     pub awaited_hosts: Vec<Id>,
+    /// The unreachable witnesses without which an awaited host's lease cannot be expired.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blocking_witnesses: Vec<Id>,
+}
+
+impl Change {
+    pub fn new(revision: u64, state: ChangeState) -> Self {
+        let (awaited_hosts, blocking_witnesses) = Default::default();
+        Self {
+            revision,
+            state,
+            epoch: None,
+            host_count: None,
+            awaited_host_count: None,
+            awaited_hosts,
+            blocking_witnesses,
+        }
+    }
 }
 
 /// RFC 9457 problem details.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
     /// `urn:epochwall:problem:` followed by a stable code, such as `policy-attached`.
     #[serde(rename = "type")]
@@ -58,8 +73,10 @@ pub struct Problem {
     pub awaited_host_count: Option<usize>,
     /// The first 100 hosts that have not confirmed the change.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[schema(value_type = Vec<IdSchema>)]
     pub awaited_hosts: Vec<Id>,
+    /// The unreachable witnesses without which an awaited host's lease cannot be expired.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blocking_witnesses: Vec<Id>,
     /// How long to wait before repeating a request that was refused with 429.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,

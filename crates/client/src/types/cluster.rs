@@ -4,8 +4,6 @@ use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::schemas::IdSchema;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum HostState {
@@ -19,13 +17,11 @@ pub enum HostState {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Host {
-    #[schema(value_type = IdSchema)]
     pub id: Id,
     pub failure_domain: String,
     pub state: HostState,
     /// The revision that opened the live session.
     pub session: Option<u64>,
-    #[schema(value_type = Option<IdSchema>)]
     pub relay: Option<Id>,
     pub applied_revision: u64,
     /// The number of VMs that are placed or staged on the host.
@@ -42,19 +38,18 @@ pub struct HostFilter {
     pub state: Option<HostState>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+/// Asserts that the host is stopped, or that a majority of its witnesses has been stopped for a lease. Otherwise the
+/// host may go on forwarding under old rules, or beside the next host of one of its VMs.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Fence {
-    /// True ends the session without waiting for its lease to expire. If the host still runs, it may then forward under
-    /// old rules, or beside the next host of one of its VMs.
-    #[serde(default)]
-    pub is_powered_off: bool,
+    /// The host's `session`. A later session is never affected.
+    pub session: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Cluster {
     /// Null if the node that answered knows no leader. The other fields may then be stale.
-    #[schema(value_type = Option<IdSchema>)]
     pub leader: Option<Id>,
     pub term: u64,
     pub revision: u64,
@@ -74,7 +69,6 @@ pub struct Cluster {
 /// A store node.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Member {
-    #[schema(value_type = IdSchema)]
     pub id: Id,
     pub api_url: String,
     pub peer_address: String,
@@ -83,32 +77,30 @@ pub struct Member {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Relay {
-    #[schema(value_type = IdSchema)]
     pub id: Id,
     pub address: String,
     pub failure_domain: String,
     pub host_count: usize,
-    /// How many revisions the relay is behind the leader.
-    pub lag: u64,
+    /// False if the leader has not heard from the relay recently.
+    pub is_healthy: bool,
+    /// How many revisions the relay was behind the leader at its last heartbeat. Null while it loads its replica.
+    pub lag: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LeaseSettings {
     pub duration_ms: u64,
     /// The relays whose majority renews leases while the leader does not answer.
-    #[schema(value_type = Vec<IdSchema>)]
     pub witnesses: Vec<Id>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Voters {
-    #[schema(value_type = Vec<IdSchema>)]
     pub voters: Vec<Id>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Leadership {
-    #[schema(value_type = IdSchema)]
     pub leader: Id,
 }

@@ -4,7 +4,6 @@ mod access;
 mod changes;
 mod cluster;
 mod policies;
-pub mod schemas;
 mod vms;
 
 use serde::{Deserialize, Serialize};

@@ -1,17 +1,16 @@
 //! Policies, their history, and bulk loads.
 
-use epochwall_policy::{Id, MacAddress, RuleSet, rule_array};
+use epochwall_policy::{Id, MacAddress, Rule, RuleSet, rule_array};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::VmSpec;
-use super::schemas::{IdSchema, RuleSchema};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PolicyRules {
-    #[schema(value_type = Vec<RuleSchema>, max_items = 100000)]
+    #[schema(value_type = Vec<Rule>, max_items = 100000)]
     #[serde(with = "rule_array")]
     pub rules: RuleSet,
 }
@@ -21,16 +20,14 @@ pub struct PolicyRules {
 #[serde(deny_unknown_fields)]
 pub struct PolicyPatch {
     #[serde(default, skip_serializing_if = "RuleSet::is_empty", with = "rule_array")]
-    #[schema(value_type = Vec<RuleSchema>)]
+    #[schema(value_type = Vec<Rule>)]
     pub add: RuleSet,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[schema(value_type = Vec<IdSchema>)]
     pub remove: Vec<Id>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Policy {
-    #[schema(value_type = IdSchema)]
     pub id: Id,
     /// The revision that wrote these rules. It is also the `ETag`.
     pub version: u64,
@@ -38,7 +35,7 @@ pub struct Policy {
     pub vm_count: usize,
     pub host_count: usize,
     /// In evaluation order.
-    #[schema(value_type = Vec<RuleSchema>)]
+    #[schema(value_type = Vec<Rule>)]
     #[serde(with = "rule_array")]
     pub rules: RuleSet,
 }
@@ -52,7 +49,6 @@ pub struct PolicyQuery {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PolicySummary {
-    #[schema(value_type = IdSchema)]
     pub id: Id,
     pub version: u64,
     pub rule_count: usize,
@@ -63,7 +59,6 @@ pub struct PolicySummary {
 #[into_params(parameter_in = Query)]
 pub struct PolicyFilter {
     /// Only the policies named `<tenant>.*`.
-    #[param(value_type = Option<IdSchema>)]
     pub tenant: Option<Id>,
 }
 
@@ -77,7 +72,6 @@ pub struct PolicyHistory {
 pub struct PolicyVersion {
     pub version: u64,
     /// The id of the token that made the change.
-    #[schema(value_type = Option<IdSchema>)]
     pub author: Option<Id>,
     pub unix_time_ms: Option<u64>,
     pub rule_count: usize,
@@ -100,15 +94,15 @@ pub struct BulkLoad {
     #[serde(default)]
     pub policies: Vec<BulkPolicy>,
     #[serde(default)]
+    #[schema(max_items = 10000)]
     pub vms: Vec<BulkVm>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BulkPolicy {
-    #[schema(value_type = IdSchema)]
     pub id: Id,
-    #[schema(value_type = Vec<RuleSchema>, max_items = 100000)]
+    #[schema(value_type = Vec<Rule>, max_items = 100000)]
     #[serde(with = "rule_array")]
     pub rules: RuleSet,
 }
@@ -117,20 +111,16 @@ pub struct BulkPolicy {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BulkVm {
-    #[schema(value_type = IdSchema)]
     pub id: Id,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<IdSchema>)]
     pub host: Option<Id>,
-    #[schema(value_type = IdSchema)]
     pub tenant: Id,
-    #[schema(value_type = Vec<IdSchema>, max_items = 16)]
+    #[schema(max_items = 16)]
     pub policies: Vec<Id>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Vec<IdSchema>>, max_items = 16)]
+    #[schema(max_items = 16)]
     pub operator_policies: Option<Vec<Id>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
     pub mac: Option<MacAddress>,
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "super::vms::deserialize_addresses")]
     #[schema(value_type = Option<Vec<String>>)]

@@ -7,24 +7,20 @@ use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::schemas::{DirectionSchema, IdSchema, RuleSchema};
-
 /// With an operator token this replaces the whole specification. With a tenant token it changes only `policies`, and
 /// each optional field must be omitted or keep its value.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VmSpec {
-    #[schema(value_type = IdSchema)]
     pub tenant: Id,
     /// In evaluation order.
-    #[schema(value_type = Vec<IdSchema>, max_items = 16)]
+    #[schema(max_items = 16)]
     pub policies: Vec<Id>,
     /// Evaluated before `policies`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Vec<IdSchema>>, max_items = 16)]
+    #[schema(max_items = 16)]
     pub operator_policies: Option<Vec<Id>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, examples("52:54:00:12:34:56"))]
     pub mac: Option<MacAddress>,
     /// The addresses or prefixes that the VM may send from.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_addresses")]
@@ -50,21 +46,15 @@ pub(super) fn deserialize_addresses<'de, D: Deserializer<'de>>(input: D) -> Resu
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Vm {
-    #[schema(value_type = IdSchema)]
     pub id: Id,
-    #[schema(value_type = IdSchema)]
     pub tenant: Id,
-    #[schema(value_type = Vec<IdSchema>)]
     pub policies: Vec<Id>,
-    #[schema(value_type = Vec<IdSchema>)]
     pub operator_policies: Vec<Id>,
-    #[schema(value_type = Option<String>)]
     pub mac: Option<MacAddress>,
     #[schema(value_type = Vec<String>)]
     pub addresses: Vec<IpNet>,
     pub source_check: bool,
     /// Null before the first placement, and while a migration has lost its source.
-    #[schema(value_type = Option<IdSchema>)]
     pub host: Option<Id>,
     /// The epoch that `host` holds, or 0.
     pub epoch: u64,
@@ -93,9 +83,7 @@ impl Vm {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Migration {
-    #[schema(value_type = IdSchema)]
     pub source: Id,
-    #[schema(value_type = IdSchema)]
     pub target: Id,
     pub epoch: u64,
     pub state: MigrationState,
@@ -119,13 +107,10 @@ pub struct Cutover {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct VmFilter {
-    #[param(value_type = Option<IdSchema>)]
     pub tenant: Option<Id>,
     /// Only the VMs that are placed on this host.
-    #[param(value_type = Option<IdSchema>)]
     pub host: Option<Id>,
     /// Only the VMs that this policy is attached to.
-    #[param(value_type = Option<IdSchema>)]
     pub policy: Option<Id>,
     /// Only the VMs with (true) or without (false) an open migration.
     pub migrating: Option<bool>,
@@ -134,7 +119,6 @@ pub struct VmFilter {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Placement {
-    #[schema(value_type = IdSchema)]
     pub host: Id,
     /// The VM's `latest_epoch`. Required unless this is the first placement.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -144,7 +128,6 @@ pub struct Placement {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct MigrationTarget {
-    #[schema(value_type = IdSchema)]
     pub target: Id,
 }
 
@@ -159,7 +142,6 @@ pub struct StagedEpoch {
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct PacketQuery {
-    #[param(value_type = DirectionSchema)]
     pub direction: Direction,
     /// `tcp`, `udp`, `sctp`, `icmp`, `icmpv6` or 0-255.
     #[param(example = "tcp")]
@@ -195,13 +177,10 @@ pub struct Explanation {
     pub verdict: Verdict,
     pub reason: String,
     /// Null if no rule matches.
-    #[schema(value_type = Option<IdSchema>)]
     pub policy: Option<Id>,
     /// Null if no rule matches, or if the caller cannot read the policy.
-    #[schema(value_type = Option<RuleSchema>)]
     pub rule: Option<Rule>,
     pub version: u64,
     pub epoch: u64,
-    #[schema(value_type = Option<IdSchema>)]
     pub host: Option<Id>,
 }
