@@ -2,6 +2,7 @@
 //! one machine may run thousands of agents.
 
 mod bench;
+mod client;
 mod dev;
 
 use std::process::ExitCode;
@@ -10,7 +11,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 /// A distributed per-VM firewall with confirmed rule changes and fenced live migration.
 #[derive(Parser)]
-#[command(name = "epochwall", version)]
+#[command(name = "epochwall", version, after_long_help = client::EXIT_CODE_HELP)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -18,6 +19,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    #[command(flatten)]
+    Client(client::ClientCommand),
     /// Run a benchmark
     #[command(subcommand)]
     Bench(bench::BenchCommand),
@@ -30,6 +33,7 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Client(command) => command.run(),
         Command::Bench(command) => bench::run_command(command),
         Command::Dev(command) => dev::run(command),
         Command::Completions { shell } => {
@@ -42,9 +46,6 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 fn main() -> ExitCode {
     match run_command(Cli::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
+        Err(error) => client::report_error(&error),
     }
 }

@@ -1,0 +1,120 @@
+//! `epochwall token` and `epochwall quota`.
+
+use anyhow::Result;
+use clap::{ArgGroup, Subcommand};
+use epochwall_client::types::{NewToken, Quota, Role, TenantQuota, Token};
+use epochwall_policy::Id;
+
+use super::Context;
+use super::output::{format_optional, format_table, format_time};
+
+const ROLES: [(&str, Role); 3] =
+    [("tenant", Role::Tenant), ("orchestrator", Role::Orchestrator), ("operator", Role::Operator)];
+
+#[derive(Subcommand)]
+pub enum TokenCommand {
+    /// Create a token and print its secret, which cannot be shown again
+    Create {
+        /// The token's name, which is recorded as the author of its changes
+        id: Id,
+        /// tenant, orchestrator or operator
+        #[arg(long, default_value = "tenant", value_parser = parse_role)]
+        role: Role,
+        /// The tenant that a tenant token acts for
+        #[arg(long)]
+        tenant: Option<Id>,
+    },
+    /// List tokens, without their secrets
+    List,
+    /// Revoke a token
+    Revoke { id: Id },
+    /// Show the token that this command sends
+    Whoami,
+}
+
+fn parse_role(text: &str) -> Result<Role, &'static str> {
+    ROLES.iter().find(|(name, _)| *name == text).map(|&(_, role)| role).ok_or("use tenant, orchestrator or operator")
+}
+
+impl TokenCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = &context.client;
+        match self {
+            Self::Create { id, role, tenant } => {
+                context.print(&client.create_token(&NewToken { id, role, tenant }).await?, |token| token.secret.clone())
+            }
+            Self::List => context.print(&client.list_all_tokens().await?, |tokens| format_tokens(tokens)),
+            Self::Revoke { id } => context.print(&client.revoke_token(&id).await?, |_| format!("token {id}: revoked")),
+            Self::Whoami => {
+                context.print(&client.get_identity().await?, |token| format_tokens(std::slice::from_ref(token)))
+            }
+        }
+    }
+}
+
+fn format_tokens(tokens: &[Token]) -> String {
+    let rows = tokens.iter().map(|token| {
+        let role = format_optional(ROLES.iter().find(|(_, role)| *role == token.role).map(|(name, _)| name));
+        [token.id.to_string(), role, format_optional(token.tenant.as_ref()), format_time(token.created_unix_time_ms)]
+    });
+    format_table(["ID", "ROLE", "TENANT", "CREATED"], rows)
+}
+
+#[derive(Subcommand)]
+pub enum QuotaCommand {
+    /// Show a tenant's limits and usage
+    Get { tenant: Id },
+    /// List the tenants whose limits are not the defaults
+    List,
+    /// Change the given limits of a tenant
+    #[command(group = ArgGroup::new("limits").required(true).multiple(true))]
+    Set {
+        tenant: Id,
+        #[arg(long, group = "limits", value_name = "COUNT")]
+        max_policies: Option<u64>,
+        /// Summed over the tenant's policies
+        #[arg(long, group = "limits", value_name = "COUNT")]
+        max_rules: Option<u64>,
+        #[arg(long, group = "limits", value_name = "RATE")]
+        changes_per_second: Option<u32>,
+    },
+    /// Restore a tenant's default limits
+    Reset { tenant: Id },
+}
+
+impl QuotaCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = &context.client;
+        let tenant = match self {
+            Self::List => return context.print(&client.list_all_quotas().await?, |quotas| format_quotas(quotas)),
+            Self::Get { tenant } => tenant,
+            Self::Set { tenant, max_policies, max_rules, changes_per_second } => {
+                let current = client.get_quota(&tenant).await?.quota;
+                let quota = Quota {
+                    max_policies: max_policies.unwrap_or(current.max_policies),
+                    max_rules: max_rules.unwrap_or(current.max_rules),
+                    changes_per_second: changes_per_second.unwrap_or(current.changes_per_second),
+                };
+                client.set_quota(&tenant, &quota).await?;
+                tenant
+            }
+            Self::Reset { tenant } => {
+                client.reset_quota(&tenant).await?;
+                tenant
+            }
+        };
+        context.print(&client.get_quota(&tenant).await?, |quota| format_quotas(std::slice::from_ref(quota)))
+    }
+}
+
+fn format_quotas(quotas: &[TenantQuota]) -> String {
+    let rows = quotas.iter().map(|TenantQuota { tenant, quota, policy_count, rule_count }| {
+        [
+            tenant.to_string(),
+            format!("{policy_count} of {}", quota.max_policies),
+            format!("{rule_count} of {}", quota.max_rules),
+            quota.changes_per_second.to_string(),
+        ]
+    });
+    format_table(["TENANT", "POLICIES", "RULES", "CHANGES/S"], rows)
+}

@@ -1,0 +1,88 @@
+//! `epochwall cluster`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use clap::Subcommand;
+use epochwall_client::types::Voters;
+use epochwall_policy::Id;
+use serde_json::json;
+
+use super::output::{format_list, format_table};
+use super::progress::{format_change, wait_until_enforced};
+use super::{Context, status};
+
+#[derive(Subcommand)]
+pub enum ClusterCommand {
+    /// Show the leader, relay lag, silent hosts, open migrations and waiting changes
+    Status,
+    /// Show the status continuously
+    Top {
+        #[arg(long, default_value_t = 1000, value_name = "MS", value_parser = clap::value_parser!(u64).range(50..))]
+        interval_ms: u64,
+        /// Stop after this many refreshes
+        #[arg(long)]
+        count: Option<u64>,
+    },
+    /// Wait until a revision is enforced
+    Wait { revision: u64 },
+    /// Save a consistent copy of the store while it runs
+    Backup { file: PathBuf },
+    /// Make a running store node a voter
+    AddVoter { node: Id },
+    /// Remove a store node from the cluster
+    RemoveVoter { node: Id },
+    /// Make another voter the leader
+    TransferLeadership { node: Id },
+    /// Refuse a node certificate and close its connections
+    RevokeCertificate {
+        /// The certificate's serial number in hexadecimal
+        serial: String,
+    },
+    /// List the serial numbers of revoked certificates
+    RevokedCertificates,
+}
+
+impl ClusterCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = &context.client;
+        let format_voters = |voters: &Voters| format!("voters: {}", format_list(&voters.voters));
+        match self {
+            Self::Status => status::print_status(context).await,
+            Self::Top { interval_ms, count } => {
+                status::run_top(context, Duration::from_millis(interval_ms), count).await
+            }
+            Self::Wait { revision } => context.print(&wait_until_enforced(context, revision).await?, format_change),
+            Self::Backup { file } => {
+                let size_bytes = save_backup(context, &file).await?;
+                let summary = format!("wrote {} to {}", indicatif::HumanBytes(size_bytes), file.display());
+                context.print(&json!({ "file": file.to_string_lossy(), "size_bytes": size_bytes }), |_| summary)
+            }
+            Self::AddVoter { node } => context.print(&client.add_voter(&node).await?, format_voters),
+            Self::RemoveVoter { node } => context.print(&client.remove_voter(&node).await?, format_voters),
+            Self::TransferLeadership { node } => {
+                context.print(&client.transfer_leadership(&node).await?, |result| format!("leader: {}", result.leader))
+            }
+            Self::RevokeCertificate { serial } => {
+                context.print(&client.revoke_certificate(&serial).await?, |_| format!("certificate {serial}: revoked"))
+            }
+            Self::RevokedCertificates => context.print(&client.list_all_revoked_certificates().await?, |revoked| {
+                format_table(["SERIAL"], revoked.iter().map(|certificate| [certificate.serial.clone()]))
+            }),
+        }
+    }
+}
+
+/// Replaces `path` only with a complete, synced backup that only its owner can read.
+async fn save_backup(context: &Context, path: &Path) -> Result<u64> {
+    let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let temporary = tempfile::NamedTempFile::new_in(directory)
+        .with_context(|| format!("cannot create a file in {}", directory.display()))?;
+    let mut file = tokio::fs::File::from_std(temporary.reopen()?);
+    let size_bytes = context.client.download_backup(&mut file).await?;
+    file.sync_all().await?;
+    temporary.persist(path).with_context(|| format!("cannot write {}", path.display()))?;
+    std::fs::File::open(directory)?.sync_all()?;
+    Ok(size_bytes)
+}

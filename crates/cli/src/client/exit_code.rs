@@ -1,0 +1,59 @@
+//! Turns a failure into a message and an exit code that scripts can branch on.
+
+use std::io;
+use std::process::ExitCode;
+
+use epochwall_client::ClientError;
+use epochwall_client::types::Problem;
+
+use super::output::escape_control_characters;
+
+pub const EXIT_CODE_HELP: &str = "\
+Exit codes:
+  0  Success
+  1  Any other failure, such as an invalid file
+  2  Invalid command line
+  3  Not found
+  4  Refused: invalid, conflicting or over a quota; nothing changed
+  5  The token is invalid or lacks permission
+  6  Not confirmed in time; the change is committed or may yet be
+  7  The cluster is unreachable, has no quorum, or limits this tenant's rate";
+
+/// A command line that is well-formed but incomplete.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UsageError(pub String);
+
+/// The context of an error that came after the change was committed.
+#[derive(Debug, thiserror::Error)]
+#[error("the change is not confirmed; `epochwall cluster wait {revision}` keeps waiting")]
+pub struct UnconfirmedChange {
+    pub revision: u64,
+}
+
+pub fn report_error(error: &anyhow::Error) -> ExitCode {
+    // The reader of the output, such as `head`, has closed it.
+    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    let lines: Vec<_> = format!("{error:#}").lines().map(escape_control_characters).collect();
+    eprintln!("error: {}", lines.join("\n"));
+    ExitCode::from(match error.downcast_ref::<ClientError>() {
+        _ if error.is::<UnconfirmedChange>() => 6,
+        Some(ClientError::Problem(problem)) => get_problem_exit_code(problem),
+        Some(ClientError::Unreachable(_)) => 7,
+        None if error.is::<UsageError>() => 2,
+        _ => 1,
+    })
+}
+
+fn get_problem_exit_code(problem: &Problem) -> u8 {
+    match problem.status {
+        500.. | 401 | 429 if problem.state.is_some() => 6,
+        404 => 3,
+        401 | 403 => 5,
+        429 | 503 | 504 => 7,
+        400..500 => 4,
+        _ => 1,
+    }
+}

@@ -1,0 +1,90 @@
+//! The commands that talk to a running cluster.
+
+mod access;
+mod cluster;
+mod connection;
+mod evacuate;
+mod exit_code;
+mod host;
+mod migrate;
+mod output;
+mod policy;
+mod policy_apply;
+mod progress;
+mod status;
+mod vm;
+
+use clap::{Args, Subcommand};
+use epochwall_client::types::{Page, PageQuery};
+use epochwall_client::{ClientError, MAX_PAGE_SIZE};
+
+use self::connection::{Context, ContextArgs};
+pub use self::exit_code::{EXIT_CODE_HELP, report_error};
+
+#[derive(Subcommand)]
+pub enum ClientCommand {
+    /// Apply, inspect, roll back and convert rule sets
+    Policy(Group<policy::PolicyCommand>),
+    /// Create, place, migrate and inspect VMs
+    Vm(Group<vm::VmCommand>),
+    /// List, evacuate and fence hosts
+    Host(Group<host::HostCommand>),
+    /// Show the cluster's state, back it up and change its voters
+    Cluster(Group<cluster::ClusterCommand>),
+    /// Create, list and revoke API tokens
+    Token(Group<access::TokenCommand>),
+    /// Show and set tenants' limits
+    Quota(Group<access::QuotaCommand>),
+}
+
+/// A family of commands with the connection and output options.
+#[derive(Args)]
+pub struct Group<C: Subcommand> {
+    #[command(subcommand)]
+    command: C,
+    #[command(flatten)]
+    context: ContextArgs,
+}
+
+impl ClientCommand {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Policy(Group { command, context }) => command.run(&context),
+            Self::Vm(Group { command, context }) => context.run(async |context| command.run(context).await),
+            Self::Host(Group { command, context }) => context.run(async |context| command.run(context).await),
+            Self::Cluster(Group { command, context }) => context.run(async |context| command.run(context).await),
+            Self::Token(Group { command, context }) => context.run(async |context| command.run(context).await),
+            Self::Quota(Group { command, context }) => context.run(async |context| command.run(context).await),
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct PageArgs {
+    /// Show at most this many items
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u16).range(1..=MAX_PAGE_SIZE as i64))]
+    limit: u16,
+    /// Start after this id
+    #[arg(long, value_name = "ID")]
+    after: Option<String>,
+    /// Show every item
+    #[arg(long, conflicts_with_all = ["limit", "after"])]
+    all: bool,
+}
+
+impl PageArgs {
+    /// Returns the requested page, or all pages as one.
+    async fn fetch<T>(
+        &self,
+        fetch_page: impl AsyncFn(&PageQuery) -> Result<Page<T>, ClientError>,
+    ) -> anyhow::Result<Page<T>> {
+        let limit = Some(if self.all { MAX_PAGE_SIZE } else { self.limit.into() });
+        let mut page = fetch_page(&PageQuery { after: self.after.clone(), limit }).await?;
+        while self.all && page.next.is_some() {
+            let next_page = fetch_page(&PageQuery { after: page.next, limit }).await?;
+            page.items.extend(next_page.items);
+            page.next = next_page.next;
+        }
+        Ok(page)
+    }
+}

@@ -1,0 +1,106 @@
+//! Tables for people and JSON for scripts.
+
+use std::fmt::{Display, Write as _};
+use std::io::{self, Write as _};
+
+use anyhow::Result;
+use epochwall_client::types::Page;
+use serde::Serialize;
+
+use super::Context;
+
+impl Context {
+    /// Prints `value` as JSON, or else the text that `format_text` makes of it.
+    pub fn print<T: Serialize>(&self, value: &T, format_text: impl FnOnce(&T) -> String) -> Result<()> {
+        print_line(&if self.is_json { serde_json::to_string(value)? } else { format_text(value) })
+    }
+
+    pub fn print_page<T: Serialize, const N: usize>(
+        &self,
+        page: &Page<T>,
+        header: [&str; N],
+        format_row: impl Fn(&T) -> [String; N],
+    ) -> Result<()> {
+        self.print(page, |page| format_table(header, page.items.iter().map(format_row)))?;
+        if let Some(next) = page.next.as_ref().filter(|_| !self.is_json) {
+            eprintln!("There are more items: use --after {next} or --all.");
+        }
+        Ok(())
+    }
+}
+
+/// Unlike `println!`, returns an error if the output is closed.
+pub fn print_line(text: &str) -> Result<()> {
+    Ok(writeln!(io::stdout().lock(), "{text}")?)
+}
+
+/// Keeps text from other users, such as a rack name, from controlling the terminal.
+pub fn escape_control_characters(text: &str) -> String {
+    text.chars().fold(String::with_capacity(text.len()), |mut escaped, character| {
+        match character.is_control() {
+            true => escaped.extend(character.escape_default()),
+            false => escaped.push(character),
+        }
+        escaped
+    })
+}
+
+pub fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    align_columns(std::iter::once(header.map(str::to_owned)).chain(rows))
+}
+
+/// Formats one `name  value` line for each field.
+pub fn format_fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) -> String {
+    align_columns(fields.into_iter().map(|(name, value)| [name.to_owned(), value]))
+}
+
+fn align_columns<const N: usize>(rows: impl Iterator<Item = [String; N]>) -> String {
+    let rows: Vec<_> = rows.map(|row| row.map(|cell| escape_control_characters(&cell))).collect();
+    let widths: [usize; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
+    let mut text = String::new();
+    for row in &rows {
+        for (cell, width) in row.iter().zip(widths) {
+            write!(text, "{cell:width$}  ").expect("writing to a string cannot fail");
+        }
+        text.truncate(text.trim_end_matches(' ').len());
+        text.push('\n');
+    }
+    text.pop();
+    text
+}
+
+pub fn format_optional(value: Option<impl Display>) -> String {
+    value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
+pub fn format_list(values: impl IntoIterator<Item = impl Display>) -> String {
+    let values: Vec<_> = values.into_iter().map(|value| value.to_string()).collect();
+    if values.is_empty() { "-".to_owned() } else { values.join(",") }
+}
+
+/// Formats `24310` as `24,310`.
+pub fn format_count(count: usize) -> String {
+    indicatif::HumanCount(count as u64).to_string()
+}
+
+/// Formats `1 VM` or `2 VMs`.
+pub fn format_quantity(count: usize, noun: &str) -> String {
+    format!("{} {noun}{}", format_count(count), if count == 1 { "" } else { "s" })
+}
+
+pub fn format_time(unix_time_ms: u64) -> String {
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(unix_time_ms);
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn table_aligns_columns_and_escapes_control_characters() {
+        let rows = [["host-10".to_owned(), "a\x1b[2J\n".to_owned()], ["h".to_owned(), String::new()]];
+        assert_eq!(format_table(["ID", "RACK"], rows), "ID       RACK\nhost-10  a\\u{1b}[2J\\n\nh");
+    }
+}

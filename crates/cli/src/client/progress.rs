@@ -1,0 +1,113 @@
+//! Waits for a change's enforcement, and shows how far it has come.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::Args;
+use epochwall_client::types::{Change, ChangeState};
+use epochwall_client::{ClientError, WriteOptions};
+use indicatif::{ProgressBar, ProgressStyle};
+
+use super::Context;
+use super::exit_code::UnconfirmedChange;
+use super::output::{format_count, format_list};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The least time between two progress lines when standard error is not a terminal.
+const LINE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A progress bar on a terminal, and occasional lines in a log.
+pub struct Progress {
+    bar: ProgressBar,
+    last_line_time: Option<Instant>,
+}
+
+impl Progress {
+    pub fn new() -> Self {
+        let style = ProgressStyle::with_template("{bar:30} {wide_msg}").expect("the template is valid");
+        Self { bar: ProgressBar::no_length().with_style(style), last_line_time: None }
+    }
+
+    pub fn update(&mut self, done_count: usize, total_count: usize, message: String) {
+        if !self.bar.is_hidden() {
+            self.bar.set_length(total_count as u64);
+            self.bar.set_position(done_count as u64);
+            self.bar.set_message(message);
+        } else if self.last_line_time.is_none_or(|time| time.elapsed() >= LINE_INTERVAL) {
+            self.last_line_time = Some(Instant::now());
+            eprintln!("{message}");
+        }
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.bar.finish_and_clear();
+    }
+}
+
+#[derive(Args)]
+pub struct WaitArgs {
+    /// Return once the change is committed, without waiting until it is enforced
+    #[arg(long)]
+    no_wait: bool,
+}
+
+impl WaitArgs {
+    /// Commits a change with `write`, pausing while the rate limit refuses it, then waits for its enforcement.
+    pub async fn submit(
+        &self,
+        context: &Context,
+        if_match: Option<u64>,
+        write: impl AsyncFn(&WriteOptions) -> Result<Change, ClientError>,
+    ) -> Result<Change> {
+        let options = WriteOptions { if_match, ..WriteOptions::without_waiting() };
+        let deadline = Instant::now() + context.timeout;
+        let change = loop {
+            let result = write(&options).await;
+            let refusal = result.as_ref().err().filter(|error| error.is_definite_refusal());
+            match refusal.and_then(|error| error.get_problem()?.retry_after_ms).map(Duration::from_millis) {
+                Some(delay) if Instant::now() + delay < deadline => tokio::time::sleep(delay).await,
+                _ => break result?,
+            }
+        };
+        if self.no_wait {
+            return Ok(change);
+        }
+        let revision = change.revision;
+        let result = wait_until_enforced(context, revision).await;
+        result.map_err(|error| anyhow::Error::new(error).context(UnconfirmedChange { revision }))
+    }
+}
+
+pub async fn wait_until_enforced(context: &Context, revision: u64) -> Result<Change, ClientError> {
+    let mut progress = Progress::new();
+    let mut enforcement = std::pin::pin!(async { context.client.get_change(revision, &WriteOptions::default()).await });
+    let mut report_progress = std::pin::pin!(async {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let change = context.client.get_change(revision, &WriteOptions::without_waiting()).await;
+            if let Ok(Change { host_count: Some(total), awaited_host_count: Some(awaited), awaited_hosts, .. }) = change
+            {
+                let done = total.saturating_sub(awaited);
+                let mut message = format!("enforced on {} of {} hosts", format_count(done), format_count(total));
+                if !awaited_hosts.is_empty() {
+                    let ellipsis = if awaited > 3 { ",..." } else { "" };
+                    message += &format!("; waiting for {}{ellipsis}", format_list(awaited_hosts.iter().take(3)));
+                }
+                progress.update(done, total, message);
+            }
+        }
+    });
+    tokio::select! {
+        result = &mut enforcement => result,
+        never = &mut report_progress => never,
+    }
+}
+
+pub fn format_change(change: &Change) -> String {
+    match change.state {
+        ChangeState::Enforced => format!("revision {} is enforced", change.revision),
+        _ => format!("revision {} is committed", change.revision),
+    }
+}

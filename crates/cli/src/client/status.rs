@@ -1,0 +1,153 @@
+//! `epochwall cluster status` and `epochwall cluster top`.
+
+use std::io::IsTerminal;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use epochwall_client::types::{Change, Cluster, Host, HostFilter, HostState, Page, PageQuery, Vm, VmFilter};
+use epochwall_client::{Client, ClientError};
+use serde::Serialize;
+
+use super::Context;
+use super::output::{format_count, format_fields, format_list, format_optional, format_table, print_line};
+use super::vm::format_migration;
+
+/// The greatest number of rows in each list of a status.
+const SECTION_ROW_LIMIT: usize = 10;
+/// Moves the cursor home and clears the screen.
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+#[derive(Serialize)]
+struct Status {
+    #[serde(flatten)]
+    cluster: Cluster,
+    silent_hosts: Page<Host>,
+    migrating_vms: Page<Vm>,
+    waiting_changes: Page<Change>,
+}
+
+async fn fetch_status(client: &Client) -> Result<Status, ClientError> {
+    let cluster = client.get_cluster().await?;
+    if cluster.leader.is_none() {
+        let (silent_hosts, migrating_vms, waiting_changes) = Default::default();
+        return Ok(Status { cluster, silent_hosts, migrating_vms, waiting_changes });
+    }
+    let page = PageQuery { after: None, limit: Some(SECTION_ROW_LIMIT) };
+    let silent = HostFilter { state: Some(HostState::Silent), ..HostFilter::default() };
+    let migrating = VmFilter { migrating: Some(true), ..VmFilter::default() };
+    let (silent_hosts, migrating_vms, waiting_changes) = tokio::try_join!(
+        client.list_hosts(&silent, &page),
+        client.list_vms(&migrating, &page),
+        client.list_changes(&page)
+    )?;
+    Ok(Status { cluster, silent_hosts, migrating_vms, waiting_changes })
+}
+
+pub async fn print_status(context: &Context) -> Result<()> {
+    let status = fetch_status(&context.client).await?;
+    context.print(&status, |status| format_status(status, None))?;
+    match status.cluster.leader {
+        Some(_) => Ok(()),
+        None => Err(anyhow::Error::new(ClientError::Unreachable("a majority of the voters must run".into()))
+            .context("the cluster has no leader, so this status may be stale")),
+    }
+}
+
+pub async fn run_top(context: &Context, interval: Duration, count: Option<u64>) -> Result<()> {
+    let prefix = if std::io::stdout().is_terminal() && !context.is_json { CLEAR_SCREEN } else { "" };
+    let mut ticks = tokio::time::interval(interval);
+    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut previous: Option<(Instant, u64)> = None;
+    for _ in 0..count.unwrap_or(u64::MAX) {
+        ticks.tick().await;
+        match fetch_status(&context.client).await {
+            Ok(status) => {
+                let revision = status.cluster.revision;
+                let rate = previous.replace((Instant::now(), revision)).map(|(time, earlier_revision)| {
+                    revision.saturating_sub(earlier_revision) as f64 / time.elapsed().as_secs_f64()
+                });
+                context.print(&status, |status| format!("{prefix}{}\n", format_status(status, rate)))?;
+            }
+            // An outage is what the operator is watching for, so it does not end the display.
+            Err(error) if previous.is_some() && !context.is_json => print_line(&format!("{prefix}{error}\n"))?,
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
+    let cluster = &status.cluster;
+    let rate = revisions_per_second.map_or_else(String::new, |rate| format!(" ({rate:.0}/s)"));
+    let [live, silent, down] = [
+        cluster.live_host_count,
+        cluster.silent_host_count,
+        cluster.host_count.saturating_sub(cluster.live_host_count + cluster.silent_host_count),
+    ]
+    .map(format_count);
+    let hosts = match cluster.leader {
+        Some(_) => format!("{live} live, {silent} silent, {down} down"),
+        None => format_count(cluster.host_count),
+    };
+    let summary = format_fields([
+        ("Leader", format!("{} (term {})", format_optional(cluster.leader.as_ref()), cluster.term)),
+        ("Revision", format!("{}{rate}", cluster.revision)),
+        ("Hosts", hosts),
+        ("VMs", format_count(cluster.vm_count)),
+        ("Policies", format_count(cluster.policy_count)),
+        ("Waiting changes", format_count(cluster.waiting_change_count)),
+        ("Lease", format!("{} ms", cluster.lease.duration_ms)),
+        ("Witnesses", format_list(&cluster.lease.witnesses)),
+    ]);
+    let members = cluster.members.iter().map(|member| {
+        let role = match member.is_voter {
+            _ if cluster.leader.as_ref() == Some(&member.id) => "leader",
+            true => "voter",
+            false => "learner",
+        };
+        [member.id.to_string(), role.to_owned(), member.api_url.clone()]
+    });
+    let mut relays: Vec<_> = cluster.relays.iter().collect();
+    relays.sort_by_key(|relay| (relay.is_healthy, std::cmp::Reverse(relay.lag.unwrap_or(u64::MAX))));
+    let has_more_relays = relays.len() > SECTION_ROW_LIMIT;
+    relays.truncate(SECTION_ROW_LIMIT);
+    let relays = Page { items: relays, next: has_more_relays.then(String::new) };
+    let sections = [
+        Some(summary),
+        Some(format_table(["STORE", "ROLE", "API"], members)),
+        format_section(&relays, ["RELAY", "HOSTS", "LAG", "ADDRESS"], |relay| {
+            let lag = if relay.is_healthy { format_optional(relay.lag) } else { "unhealthy".to_owned() };
+            [relay.id.to_string(), format_count(relay.host_count), lag, relay.address.clone()]
+        }),
+        format_section(&status.silent_hosts, ["SILENT HOST", "RACK", "VMS"], |host| {
+            [host.id.to_string(), host.failure_domain.clone(), host.vm_count.to_string()]
+        }),
+        format_section(&status.migrating_vms, ["MIGRATING VM", "MIGRATION"], |vm| {
+            [vm.id.to_string(), format_migration(vm)]
+        }),
+        format_section(
+            &status.waiting_changes,
+            ["WAITING CHANGE", "AWAITED", "OF", "FIRST HOSTS", "BLOCKING WITNESSES"],
+            |change| {
+                [
+                    change.revision.to_string(),
+                    format_optional(change.awaited_host_count.map(format_count)),
+                    format_optional(change.host_count.map(format_count)),
+                    format_list(change.awaited_hosts.iter().take(5)),
+                    format_list(&change.blocking_witnesses),
+                ]
+            },
+        ),
+    ];
+    sections.into_iter().flatten().collect::<Vec<_>>().join("\n\n")
+}
+
+/// Returns `None` for an empty list.
+fn format_section<T, const N: usize>(
+    page: &Page<T>,
+    header: [&str; N],
+    format_row: impl Fn(&T) -> [String; N],
+) -> Option<String> {
+    let ellipsis = if page.next.is_some() { "\n..." } else { "" };
+    (!page.items.is_empty()).then(|| format_table(header, page.items.iter().map(format_row)) + ellipsis)
+}

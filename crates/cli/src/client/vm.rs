@@ -1,0 +1,254 @@
+//! `epochwall vm`.
+
+use std::net::IpAddr;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use epochwall_client::WriteOptions;
+use epochwall_client::types::{Explanation, MigrationState, PacketQuery, Placement, Verdict, Vm, VmFilter, VmSpec};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Direction, Id, MacAddress, parse_prefix};
+
+use super::migrate::MigrateArgs;
+use super::output::{format_fields, format_list, format_optional};
+use super::policy::format_rule;
+use super::progress::{WaitArgs, format_change};
+use super::{Context, PageArgs};
+
+#[derive(Subcommand)]
+pub enum VmCommand {
+    /// Create a VM, and place it if --host is given
+    Create {
+        vm: Id,
+        #[arg(long)]
+        tenant: Id,
+        #[arg(long)]
+        host: Option<Id>,
+        #[command(flatten)]
+        fields: SpecArgs,
+    },
+    /// Change the given fields of a VM, and wait until its host enforces them
+    Update {
+        vm: Id,
+        #[command(flatten)]
+        fields: SpecArgs,
+        #[command(flatten)]
+        wait: WaitArgs,
+    },
+    /// Show a VM
+    Get { vm: Id },
+    /// List VMs
+    List {
+        #[arg(long)]
+        tenant: Option<Id>,
+        #[arg(long)]
+        host: Option<Id>,
+        /// Only the VMs that this policy is attached to
+        #[arg(long)]
+        policy: Option<Id>,
+        /// Only the VMs with an open migration
+        #[arg(long)]
+        migrating: bool,
+        #[command(flatten)]
+        page: PageArgs,
+    },
+    /// Place a VM for the first time, move it cold, or recover it from a dead host
+    Place {
+        vm: Id,
+        #[arg(long)]
+        host: Id,
+        /// The VM's latest epoch, from `vm get`; required unless this is the first placement
+        #[arg(long, value_name = "EPOCH")]
+        expected_epoch: Option<u64>,
+    },
+    /// Live-migrate a VM, in one step or in two
+    Migrate(MigrateArgs),
+    /// Delete a VM, and wait until no host forwards for it
+    Delete {
+        vm: Id,
+        #[command(flatten)]
+        wait: WaitArgs,
+    },
+    /// Show which rule decides the first packet of a connection
+    #[command(after_help = "Example:\n  epochwall vm explain web-1 --source 203.0.113.9 --destination 10.0.0.5 \
+        --destination-port 22")]
+    Explain(ExplainArgs),
+}
+
+#[derive(Args, Clone)]
+pub struct SpecArgs {
+    /// The tenant's policies in evaluation order; the flag without a value detaches all
+    #[arg(long, value_name = "ID,...", value_delimiter = ',', num_args = 0..=1)]
+    policies: Option<Vec<Id>>,
+    /// The policies that are evaluated before the tenant's
+    #[arg(long, value_name = "ID,...", value_delimiter = ',', num_args = 0..=1)]
+    operator_policies: Option<Vec<Id>>,
+    #[arg(long)]
+    mac: Option<MacAddress>,
+    /// The addresses or prefixes that the VM may send from
+    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',', num_args = 0..=1, value_parser = parse_prefix)]
+    addresses: Option<Vec<IpNet>>,
+    /// False lets a router VM send from any address
+    #[arg(long, value_name = "BOOL")]
+    source_check: Option<bool>,
+}
+
+impl SpecArgs {
+    fn apply_to(self, spec: VmSpec) -> VmSpec {
+        VmSpec {
+            tenant: spec.tenant,
+            policies: self.policies.unwrap_or(spec.policies),
+            operator_policies: self.operator_policies.or(spec.operator_policies),
+            mac: self.mac.or(spec.mac),
+            addresses: self.addresses.or(spec.addresses),
+            source_check: self.source_check.or(spec.source_check),
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct ExplainArgs {
+    vm: Id,
+    /// ingress (to the VM) or egress
+    #[arg(long, default_value = "ingress", value_parser = parse_direction)]
+    direction: Direction,
+    /// tcp, udp, sctp, icmp, icmpv6 or 0-255
+    #[arg(long, default_value = "tcp")]
+    protocol: String,
+    #[arg(long, value_name = "ADDRESS")]
+    source: IpAddr,
+    #[arg(long, value_name = "ADDRESS")]
+    destination: IpAddr,
+    /// Defaults to 49152, an ephemeral port
+    #[arg(long, value_name = "PORT")]
+    source_port: Option<u16>,
+    #[arg(long, value_name = "PORT")]
+    destination_port: Option<u16>,
+    #[arg(long, value_name = "TYPE")]
+    icmp_type: Option<u8>,
+    #[arg(long, value_name = "CODE")]
+    icmp_code: Option<u8>,
+}
+
+fn parse_direction(text: &str) -> Result<Direction, &'static str> {
+    Direction::ALL.into_iter().find(|direction| direction.as_str() == text).ok_or("use ingress or egress")
+}
+
+impl VmCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = &context.client;
+        match self {
+            Self::Create { vm, tenant, host, fields } => {
+                if let Some(host) = &host {
+                    // A mistyped host must not leave an unplaced VM behind.
+                    client.get_host(host).await?;
+                }
+                let spec = fields.apply_to(VmSpec::new(tenant, Vec::new()));
+                let change =
+                    client.put_vm(&vm, &spec, &WriteOptions { if_match: Some(0), ..Default::default() }).await?;
+                match host {
+                    Some(host) => place_vm(context, &vm, Placement { host, expected_epoch: None }).await,
+                    None => context.print(&change, |_| format!("{vm}: created")),
+                }
+            }
+            Self::Update { vm, fields, wait } => {
+                let change = loop {
+                    let current = client.get_vm(&vm).await?;
+                    let spec = fields.clone().apply_to(current.to_spec());
+                    let write = async |options: &WriteOptions| client.put_vm(&vm, &spec, options).await;
+                    match wait.submit(context, Some(current.version), write).await {
+                        // A change to an attached policy also advances the version.
+                        Err(error) if is_version_mismatch(&error) => continue,
+                        result => break result?,
+                    }
+                };
+                context.print(&change, |change| format!("{vm}: {}", format_change(change)))
+            }
+            Self::Get { vm } => context.print(&client.get_vm(&vm).await?, format_vm),
+            Self::List { tenant, host, policy, migrating, page } => {
+                let filter = VmFilter { tenant, host, policy, migrating: migrating.then_some(true) };
+                let page = page.fetch(async |query| client.list_vms(&filter, query).await).await?;
+                context.print_page(&page, ["ID", "TENANT", "HOST", "EPOCH", "VERSION", "MIGRATION", "POLICIES"], |vm| {
+                    [
+                        vm.id.to_string(),
+                        vm.tenant.to_string(),
+                        format_optional(vm.host.as_ref()),
+                        vm.epoch.to_string(),
+                        vm.version.to_string(),
+                        format_migration(vm),
+                        format_list(vm.operator_policies.iter().chain(&vm.policies)),
+                    ]
+                })
+            }
+            Self::Place { vm, host, expected_epoch } => {
+                place_vm(context, &vm, Placement { host, expected_epoch }).await
+            }
+            Self::Migrate(arguments) => arguments.run(context).await,
+            Self::Delete { vm, wait } => {
+                let change = wait.submit(context, None, async |options| client.delete_vm(&vm, options).await).await?;
+                context.print(&change, |change| format!("{vm}: deleted; {}", format_change(change)))
+            }
+            Self::Explain(arguments) => {
+                let packet = PacketQuery {
+                    direction: arguments.direction,
+                    protocol: arguments.protocol,
+                    source: arguments.source,
+                    destination: arguments.destination,
+                    source_port: arguments.source_port,
+                    destination_port: arguments.destination_port,
+                    icmp_type: arguments.icmp_type,
+                    icmp_code: arguments.icmp_code,
+                };
+                context.print(&client.explain_packet(&arguments.vm, &packet).await?, format_explanation)
+            }
+        }
+    }
+}
+
+fn is_version_mismatch(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<epochwall_client::ClientError>().is_some_and(|error| error.get_status() == Some(412))
+}
+
+async fn place_vm(context: &Context, vm: &Id, placement: Placement) -> Result<()> {
+    let change = context.client.place_vm(vm, &placement, &WriteOptions::default()).await?;
+    context
+        .print(&change, |change| format!("{vm}: open on {} at epoch {}", placement.host, format_optional(change.epoch)))
+}
+
+pub fn format_migration(vm: &Vm) -> String {
+    format_optional(vm.migration.as_ref().map(|migration| {
+        let suffix = if migration.state == MigrationState::SourceLost { " (source lost)" } else { "" };
+        format!("{} to {} at epoch {}{suffix}", migration.source, migration.target, migration.epoch)
+    }))
+}
+
+fn format_vm(vm: &Vm) -> String {
+    let gap = vm.last_cutover.and_then(|cutover| cutover.gap_us).map(|gap_us| format!("{gap_us} us"));
+    format_fields([
+        ("VM", vm.id.to_string()),
+        ("Tenant", vm.tenant.to_string()),
+        ("Host", format_optional(vm.host.as_ref())),
+        ("Epoch", vm.epoch.to_string()),
+        ("Latest epoch", vm.latest_epoch.to_string()),
+        ("Version", vm.version.to_string()),
+        ("Operator policies", format_list(&vm.operator_policies)),
+        ("Policies", format_list(&vm.policies)),
+        ("MAC", format_optional(vm.mac)),
+        ("Addresses", format_list(&vm.addresses)),
+        ("Source check", vm.source_check.to_string()),
+        ("Migration", format_migration(vm)),
+        ("Last cutover gap", format_optional(gap)),
+    ])
+}
+
+fn format_explanation(explanation: &Explanation) -> String {
+    format_fields([
+        ("Verdict", if explanation.verdict == Verdict::Forward { "forward" } else { "drop" }.to_owned()),
+        ("Reason", explanation.reason.clone()),
+        ("Policy", format_optional(explanation.policy.as_ref())),
+        ("Rule", format_optional(explanation.rule.as_ref().map(format_rule))),
+        ("Version", explanation.version.to_string()),
+        ("Epoch", explanation.epoch.to_string()),
+        ("Host", format_optional(explanation.host.as_ref())),
+    ])
+}
