@@ -26,7 +26,7 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         cipher_suite::TLS13_AES_256_GCM_SHA384,
         cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    #[allow(deprecated, reason = "deprecated for lacking post-quantum key exchange; see docs/certificates.md")]
+    #[allow(deprecated, reason = "deprecated for lacking post-quantum key exchange; see docs/security.md")]
     let defaults = rustls::crypto::ring::default_provider();
     Arc::new(CryptoProvider { cipher_suites, ..defaults })
 });

@@ -130,3 +130,74 @@ impl Inbox {
         message
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn each_lane_survives_any_interleaving_and_segmentation() {
+        for seed in 0..500 {
+            let mut random = SmallRng::seed_from_u64(seed);
+            let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
+            let mut expected = [Vec::new(), Vec::new()];
+            let mut step_count = 0;
+            while step_count < 60 || outbox.get_queued_bytes() > 0 {
+                step_count += 1;
+                if step_count < 60 && random.random() {
+                    let lane = *[Lane::Priority, Lane::Bulk].choose(&mut random).unwrap();
+                    // The first byte identifies the lane; only priority messages may be empty.
+                    let mut message = vec![lane as u8; random.random_range(lane as usize..200) >> (lane as u8 ^ 1)];
+                    message.iter_mut().skip(1).for_each(|byte| *byte = random.random());
+                    expected[lane as usize].push(message.clone());
+                    outbox.push_message(lane, message.into());
+                } else {
+                    let (mut batch, batch_limit) = (Vec::new(), random.random_range(1..150));
+                    outbox.fill_batch(&mut batch, batch_limit);
+                    assert!(batch.len() <= batch_limit, "seed {seed}");
+                    stream.extend(batch);
+                }
+            }
+            let (mut inbox, mut actual) = (Inbox::new(199), [Vec::new(), Vec::new()]);
+            for segment in stream.chunks(random.random_range(1..40)) {
+                inbox.push_bytes(segment).unwrap();
+            }
+            while let Some(message) = inbox.pop_message() {
+                actual[usize::from(message.first() == Some(&1))].push(message);
+            }
+            assert_eq!(actual, expected, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn arbitrary_bytes_never_exceed_the_message_limit() {
+        const LIMIT: usize = 300;
+        let (mut message_count, mut error_count) = (0, 0);
+        for seed in 0..5000 {
+            let mut random = SmallRng::seed_from_u64(seed);
+            let mut inbox = Inbox::new(LIMIT);
+            // Mostly zeros and flags, so that many headers are acceptable.
+            let alphabet = [0, 0, 0, 0, 0, 0, 0, 0, 0, 0x40, 0x80, 0xc0, 1, random.random()];
+            let stream: Vec<u8> = (0..1000).map(|_| *alphabet.choose(&mut random).unwrap()).collect();
+            error_count += usize::from(stream.chunks(7).any(|segment| inbox.push_bytes(segment).is_err()));
+            assert!(inbox.partial_messages.iter().all(|message| message.len() <= LIMIT), "seed {seed}");
+            while let Some(message) = inbox.pop_message() {
+                assert!(message.len() <= LIMIT, "seed {seed}");
+                message_count += 1;
+            }
+        }
+        assert!(message_count > 100 && error_count > 100, "{message_count} messages, {error_count} errors");
+    }
+
+    #[test]
+    fn a_declared_length_allocates_nothing_and_is_checked_at_once() {
+        let header = (LAST_FLAG | 500_000_000).to_be_bytes();
+        let mut inbox = Inbox::new(500_000_000);
+        inbox.push_bytes(&[&header[..], &[0; 10]].concat()).unwrap();
+        assert!(inbox.partial_messages[0].capacity() < 100);
+        let outcome = Inbox::new(499_999_999).push_bytes(&header);
+        assert!(matches!(outcome, Err(TransportError::MessageTooLarge { size: 500_000_000, .. })));
+    }
+}

@@ -84,10 +84,8 @@ impl Session {
                 Ok(Progress::Continue) => {}
                 Ok(Progress::Blocked) => break,
                 Err(error) => {
-                    if self.get_state().wants_write() {
-                        // This step only encodes the queued alert; `error` is the cause to report.
-                        let _ = self.run_step(input, &mut exchange);
-                    }
+                    // Each step encodes one queued record. The alert is the last, and may follow a ServerHello.
+                    while self.get_state().wants_write() && self.run_step(input, &mut exchange).1.is_ok() {}
                     return Err(error);
                 }
             }
@@ -186,3 +184,6 @@ fn append_records<E: ToString>(
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use epochwall_policy::Id;
 
 use super::authority::{DEFAULT_AUTHORITY_VALIDITY_DAYS, DEFAULT_NODE_VALIDITY_DAYS};
@@ -23,6 +23,8 @@ pub enum CertificateCommand {
     },
     /// Issue node certificates (ID.pem and ID.key)
     Issue(IssueArguments),
+    /// Replace node certificates and keys, keeping role, id and names; running nodes load them without a restart
+    Rotate(RotateArguments),
     /// Print each certificate of a PEM file as one line of JSON
     Show {
         /// PEM file with one or more certificates
@@ -31,28 +33,40 @@ pub enum CertificateCommand {
 }
 
 #[derive(Clone, Debug, clap::Args)]
-pub struct IssueArguments {
+struct SigningArguments {
     /// Directory with ca.pem and ca.key
     #[arg(long, value_name = "DIRECTORY")]
     authority_directory: PathBuf,
-    /// Directory for the issued files and a copy of ca.pem [default: the authority directory]
+    /// Directory for the nodes' files and a copy of ca.pem [default: the authority directory]
     #[arg(long, value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
+    /// Days until the certificates expire, at most the authority's remaining validity
+    #[arg(long, default_value_t = DEFAULT_NODE_VALIDITY_DAYS, value_parser = clap::value_parser!(u16).range(1..))]
+    validity_days: u16,
+    /// Node ids; an agent's id is the id of its host
+    #[arg(value_name = "ID", required = true)]
+    ids: Vec<Id>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct IssueArguments {
+    #[command(flatten)]
+    signing: SigningArguments,
     /// Role of the nodes
     #[arg(long)]
     role: Role,
     /// DNS name or IP address at which HTTPS clients reach the store; repeatable, required for stores
     #[arg(long = "name", value_name = "NAME", value_delimiter = ',', required_if_eq("role", "store"))]
     names: Vec<String>,
-    /// Days until the certificates expire, at most the authority's remaining validity
-    #[arg(long, default_value_t = DEFAULT_NODE_VALIDITY_DAYS, value_parser = clap::value_parser!(u16).range(1..))]
-    validity_days: u16,
     /// Replace existing certificates and keys of these ids
     #[arg(long)]
     replace: bool,
-    /// Node ids; an agent's id is the id of its host
-    #[arg(value_name = "ID", required = true)]
-    ids: Vec<Id>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct RotateArguments {
+    #[command(flatten)]
+    signing: SigningArguments,
 }
 
 /// Runs the command and prints one line of JSON for each certificate that it created or read.
@@ -62,30 +76,47 @@ pub fn run(command: CertificateCommand) -> Result<()> {
             Authority::create_with_validity(&authority_directory, validity_days)?;
             print_certificates(&get_certificate_path(&authority_directory, AUTHORITY_NAME))
         }
-        CertificateCommand::Issue(arguments) => issue_certificates(arguments),
+        CertificateCommand::Issue(IssueArguments { signing, role, names, replace }) => {
+            signing.issue_certificates(|id, directory| {
+                for path in [get_certificate_path, get_key_path].map(|get_path| get_path(directory, id.as_str())) {
+                    ensure!(
+                        replace || !path.exists(),
+                        "{} already exists; pass --replace to replace it",
+                        path.display()
+                    );
+                }
+                Ok(CertificateRequest::new(role, id).with_names(&names))
+            })
+        }
+        CertificateCommand::Rotate(RotateArguments { signing }) => signing.issue_certificates(|id, directory| {
+            let path = get_certificate_path(directory, id.as_str());
+            let current = describe_certificates(&path)?.swap_remove(0);
+            let role = current.role.filter(|_| current.id.as_ref() == Some(&id));
+            let role = role.with_context(|| format!("{} is not a certificate of node {id}", path.display()))?;
+            Ok(CertificateRequest::new(role, id).with_names(current.names))
+        }),
         CertificateCommand::Show { file } => print_certificates(&file),
     }
 }
 
-fn issue_certificates(arguments: IssueArguments) -> Result<()> {
-    let IssueArguments { authority_directory, output_directory, role, names, validity_days, replace, ids } = arguments;
-    let authority = Authority::load(&authority_directory)?;
-    let output_directory = output_directory.unwrap_or(authority_directory);
-    // Everything is checked first, so that a refused command writes nothing.
-    let mut requests = Vec::with_capacity(ids.len());
-    for id in ids {
-        let paths = [get_certificate_path, get_key_path].map(|get_path| get_path(&output_directory, id.as_str()));
-        let request = CertificateRequest { role, id, names: names.clone(), validity_days };
-        request.create_parameters()?;
-        for path in paths {
-            ensure!(replace || !path.exists(), "{} already exists; pass --replace to replace it", path.display());
+impl SigningArguments {
+    /// `create_request` receives each id and the output directory.
+    fn issue_certificates(self, create_request: impl Fn(Id, &Path) -> Result<CertificateRequest>) -> Result<()> {
+        let Self { authority_directory, output_directory, validity_days, ids } = self;
+        let authority = Authority::load(&authority_directory)?;
+        let output_directory = output_directory.unwrap_or(authority_directory);
+        // Everything is checked first, so that a refused command writes nothing.
+        let mut requests = Vec::with_capacity(ids.len());
+        for id in ids {
+            let request = CertificateRequest { validity_days, ..create_request(id, &output_directory)? };
+            request.create_parameters()?;
+            requests.push(request);
         }
-        requests.push(request);
+        for request in requests {
+            print_certificates(&authority.issue_files(&request, &output_directory)?.certificate_file)?;
+        }
+        Ok(())
     }
-    for request in requests {
-        print_certificates(&authority.issue_files(&request, &output_directory)?.certificate_file)?;
-    }
-    Ok(())
 }
 
 fn print_certificates(path: &Path) -> Result<()> {

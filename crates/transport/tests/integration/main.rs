@@ -1,4 +1,7 @@
 //! Tests of the public API over loopback sockets.
 
+mod authentication;
+mod certificates;
 mod fixture;
+mod listener;
 mod messages;

@@ -1,0 +1,83 @@
+//! The listener keeps serving whatever individual clients do.
+
+use epochwall_transport::{Role, TransportError};
+use rand::prelude::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+use crate::fixture::{ANY_STORE, Fixture, SERVICE, connect_to_store, run_with_timeout};
+
+async fn wait_until_closed(stream: &mut TcpStream) {
+    // A reset is as good as an orderly close.
+    let _ = run_with_timeout(stream.read_to_end(&mut Vec::new())).await;
+}
+
+#[tokio::test]
+async fn stalled_handshakes_are_evicted_and_time_out() {
+    let maximum = rustix::process::getrlimit(rustix::process::Resource::Nofile).maximum;
+    rustix::process::setrlimit(
+        rustix::process::Resource::Nofile,
+        rustix::process::Rlimit { current: maximum, maximum },
+    )
+    .unwrap();
+    let fixture = Fixture::new();
+    let (_, listener) = fixture.start_store(&[SERVICE]).await;
+    // More than two rounds of the listener's 512 slots: waiting for their timeouts would outlast `connect`.
+    let mut stalled_streams = Vec::new();
+    for index in 0..1100 {
+        let mut stream = TcpStream::connect(listener.get_local_address()).await.unwrap();
+        stream.write_all(&[22, 3, 1, 1][..index % 5]).await.unwrap();
+        stalled_streams.push(stream);
+    }
+    connect_to_store(&fixture.create_endpoint(Role::Agent, "host-0"), &listener).await.unwrap();
+    for stream in &mut stalled_streams {
+        wait_until_closed(stream).await;
+    }
+}
+
+#[tokio::test]
+async fn connect_times_out_on_a_silent_server() {
+    let fixture = Fixture::new();
+    let silent_server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = silent_server.local_addr().unwrap().to_string();
+    let agent = fixture.create_endpoint(Role::Agent, "host-0");
+    tokio::time::pause();
+    assert!(matches!(agent.connect(&address, SERVICE, ANY_STORE).await, Err(TransportError::HandshakeTimeout(_))));
+}
+
+#[tokio::test]
+async fn bytes_that_are_not_a_handshake_cost_one_connection() {
+    let fixture = Fixture::new();
+    let (_, mut listener) = fixture.start_store(&[SERVICE]).await;
+    let mut random = SmallRng::seed_from_u64(1);
+    for prefix in
+        [&b"GET / HTTP/1.1\r\n\r\n"[..], &[22, 3, 1, 0, 200, 1, 0, 0, 196], &[23, 3, 3, 0, 50], &[]].repeat(25)
+    {
+        let mut stream = TcpStream::connect(listener.get_local_address()).await.unwrap();
+        stream.write_all(&[prefix, &random.random::<[u8; 300]>()].concat()).await.unwrap();
+        stream.shutdown().await.unwrap();
+        wait_until_closed(&mut stream).await;
+    }
+    let _link = connect_to_store(&fixture.create_endpoint(Role::Agent, "host-0"), &listener).await.unwrap();
+    assert_eq!(listener.accept().await.peer.id.as_str(), "host-0");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_message_sent_right_after_the_handshake_arrives() {
+    let fixture = Fixture::new();
+    let (_, mut listener) = fixture.start_store(&[SERVICE]).await;
+    let agent = fixture.create_endpoint(Role::Agent, "host-0");
+    let mut clients = JoinSet::new();
+    for _ in 0..200 {
+        let (agent, address) = (agent.clone(), listener.get_local_address().to_string());
+        clients
+            .spawn(async move { agent.connect(&address, SERVICE, ANY_STORE).await?.receiver.receive::<u32>().await });
+    }
+    for index in 0..200u32 {
+        run_with_timeout(listener.accept()).await.sender.send(&index);
+    }
+    let mut indexes: Vec<u32> = clients.join_all().await.into_iter().map(Result::unwrap).collect();
+    indexes.sort();
+    assert_eq!(indexes, (0..200).collect::<Vec<_>>());
+}
