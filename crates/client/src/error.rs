@@ -10,6 +10,8 @@ pub enum ClientError {
     /// No node answered in time. A write may still take effect.
     #[error("no store node answered: {0}")]
     Unreachable(String),
+    #[error("the agent at {} did not answer: {reason}", socket.display())]
+    AgentUnreachable { socket: std::path::PathBuf, reason: String },
     #[error("invalid client configuration: {0}")]
     Configuration(String),
     #[error("invalid response: {0}")]
@@ -34,7 +36,7 @@ impl ClientError {
         match self {
             Self::Problem(problem) => !matches!(problem.state, Some(ChangeState::Committed | ChangeState::Unknown)),
             Self::Configuration(_) => true,
-            Self::Unreachable(_) | Self::InvalidResponse(_) => false,
+            Self::Unreachable(_) | Self::AgentUnreachable { .. } | Self::InvalidResponse(_) => false,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod endpoints;
 mod error;
+pub mod local;
 mod nodes;
 mod request;
 pub mod types;

@@ -1,0 +1,111 @@
+//! The client of an agent's local API: HTTP and JSON over a Unix socket.
+
+mod types;
+
+use std::error::Error;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwall_policy::Id;
+use http::header::{CONTENT_TYPE, HOST};
+use http::{Method, Request, StatusCode};
+use http_body_util::{BodyExt, Full};
+use hyper_util::rt::TokioIo;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::UnixStream;
+
+pub use self::types::*;
+use crate::ClientError;
+use crate::types::StagedEpoch;
+
+type Result<T> = std::result::Result<T, ClientError>;
+
+/// The name of the socket in an agent's data directory.
+pub const AGENT_SOCKET_NAME: &str = "agent.sock";
+/// How long the agent may take, apart from a wait that the caller asks for.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug)]
+pub struct AgentClient {
+    socket: PathBuf,
+}
+
+impl AgentClient {
+    pub fn new(socket: PathBuf) -> Self {
+        Self { socket }
+    }
+
+    pub async fn get_status(&self) -> Result<AgentStatus> {
+        self.send_json(Method::GET, "/v1/status", &()).await
+    }
+
+    pub async fn get_gate(&self, vm: &Id) -> Result<GateStatus> {
+        self.send_json(Method::GET, &format!("/v1/vms/{vm}"), &()).await
+    }
+
+    /// Returns when the VM's gate is open at `epoch` or a later one.
+    pub async fn wait_until_open(&self, vm: &Id, epoch: u64, timeout: Duration) -> Result<GateStatus> {
+        let path = format!("/v1/vms/{vm}/open?epoch={epoch}&timeout_ms={}", timeout.as_millis());
+        self.send_request(Method::GET, &path, Vec::new(), timeout).await
+    }
+
+    /// Closes the gate of a paused VM and hands off to the holder of the staged `epoch`.
+    pub async fn release_vm(&self, vm: &Id, epoch: u64) -> Result<GateStatus> {
+        self.send_json(Method::POST, &format!("/v1/vms/{vm}/release"), &StagedEpoch { epoch }).await
+    }
+
+    pub async fn list_ports(&self) -> Result<Vec<Port>> {
+        self.send_json(Method::GET, "/v1/ports", &()).await
+    }
+
+    pub async fn attach_port(&self, vm: &Id, spec: &PortSpec) -> Result<Port> {
+        self.send_json(Method::PUT, &format!("/v1/ports/{vm}"), spec).await
+    }
+
+    pub async fn detach_port(&self, vm: &Id) -> Result<Port> {
+        self.send_json(Method::DELETE, &format!("/v1/ports/{vm}"), &()).await
+    }
+
+    /// Sends `body` only with POST and PUT.
+    async fn send_json<T: DeserializeOwned>(&self, method: Method, path: &str, body: &impl Serialize) -> Result<T> {
+        let body = match method {
+            Method::POST | Method::PUT => serde_json::to_vec(body).expect("request types have string keys"),
+            _ => Vec::new(),
+        };
+        self.send_request(method, path, body, Duration::ZERO).await
+    }
+
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+        wait: Duration,
+    ) -> Result<T> {
+        let request = Request::builder().method(method).uri(path).header(HOST, "agent");
+        let request = request.header(CONTENT_TYPE, "application/json").body(Full::new(Bytes::from(body)));
+        let request = request.map_err(|error| ClientError::Configuration(error.to_string()))?;
+        let response = tokio::time::timeout(wait + RESPONSE_TIMEOUT, self.exchange_messages(request)).await;
+        let (status, body) = response.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(|error| {
+            ClientError::AgentUnreachable { socket: self.socket.clone(), reason: error.to_string() }
+        })?;
+        let describe_error = |error| ClientError::InvalidResponse(format!("HTTP {status}: {error}"));
+        match status.is_success() {
+            true => serde_json::from_slice(&body).map_err(describe_error),
+            false => Err(ClientError::Problem(serde_json::from_slice(&body).map_err(describe_error)?)),
+        }
+    }
+
+    async fn exchange_messages(
+        &self,
+        request: Request<Full<Bytes>>,
+    ) -> std::result::Result<(StatusCode, Bytes), Box<dyn Error + Send + Sync>> {
+        let stream = TokioIo::new(UnixStream::connect(&self.socket).await?);
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
+        tokio::spawn(connection);
+        let response = sender.send_request(request).await?;
+        Ok((response.status(), response.into_body().collect().await?.to_bytes()))
+    }
+}

@@ -1,0 +1,9 @@
+//! Drives a QEMU live migration together with the VM's firewall.
+
+mod driver;
+mod firewall;
+mod qemu;
+mod qmp;
+
+pub use self::driver::{Driver, MigrationReport};
+pub use self::firewall::{ClusterFirewall, Firewall, Placement};

@@ -1,0 +1,133 @@
+//! The migration commands and states of one QEMU process.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use crate::qmp::{Monitor, QmpError};
+
+type Result<T> = std::result::Result<T, QmpError>;
+
+/// QEMU sends an event for each change of the migration status, so this interval is only a fallback.
+const COPY_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The run state follows the migration status without an event.
+const TRANSITION_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CopyState {
+    Unreachable,
+    Running,
+    /// A target that does not listen yet.
+    Deferred,
+    /// A target to which no source has connected yet.
+    Listening,
+    /// A source that sends, or a target that receives.
+    Copying,
+    /// The copy has ended, and QEMU is about to change its run state.
+    Finishing,
+    /// A paused source that has sent everything.
+    Sent,
+    /// A paused target that has loaded everything.
+    Loaded,
+    /// Any other run state, such as `io-error`.
+    Other(String),
+}
+
+pub struct Qemu {
+    monitor: Monitor,
+    /// QEMU's reason for the failure of the last migration.
+    pub last_failure: Option<String>,
+}
+
+impl Qemu {
+    pub fn new(qmp_socket: PathBuf) -> Self {
+        Self { monitor: Monitor::new(qmp_socket), last_failure: None }
+    }
+
+    pub async fn read_state(&mut self) -> Result<CopyState> {
+        match self.query_state().await {
+            Err(QmpError::Unreachable { .. }) => Ok(CopyState::Unreachable),
+            result => result,
+        }
+    }
+
+    async fn query_state(&mut self) -> Result<CopyState> {
+        let migration = self.monitor.execute_command("query-migrate", json!({})).await?;
+        let run_state = self.monitor.execute_command("query-status", json!({})).await?;
+        self.last_failure = migration["error-desc"].as_str().map(str::to_owned);
+        let migration_status = migration["status"].as_str().unwrap_or("none");
+        let is_copying = !matches!(migration_status, "none" | "completed" | "failed" | "cancelled");
+        Ok(match (run_state["status"].as_str().unwrap_or_default(), migration_status) {
+            ("inmigrate", "setup") => CopyState::Listening,
+            _ if is_copying => CopyState::Copying,
+            ("running", _) => CopyState::Running,
+            ("inmigrate", "none") => CopyState::Deferred,
+            ("inmigrate" | "finish-migrate", _) => CopyState::Finishing,
+            ("postmigrate", "completed") => CopyState::Sent,
+            ("paused", "completed") => CopyState::Loaded,
+            (other, _) => CopyState::Other(other.to_owned()),
+        })
+    }
+
+    /// Returns the first state in which no copy is in progress.
+    pub async fn wait_for_copy_end(&mut self) -> Result<CopyState> {
+        loop {
+            match self.read_state().await? {
+                CopyState::Copying => self.monitor.wait_for_event(COPY_POLL_INTERVAL).await,
+                CopyState::Finishing => self.monitor.wait_for_event(TRANSITION_POLL_INTERVAL).await,
+                state => return Ok(state),
+            }
+        }
+    }
+
+    pub async fn start_receiving(&mut self, uri: &str) -> Result<()> {
+        // Before an incoming migration, `stop` has the effect of `-S`: the VM stays paused once it is loaded.
+        self.run_command("stop", json!({})).await?;
+        self.enable_capabilities().await?;
+        self.run_command("migrate-incoming", json!({"uri": uri})).await
+    }
+
+    pub async fn start_sending(&mut self, uri: &str) -> Result<()> {
+        self.enable_capabilities().await?;
+        self.run_command("migrate", json!({"uri": uri})).await
+    }
+
+    /// With `return-path`, a source completes only once its target has loaded the VM, and otherwise resumes it.
+    async fn enable_capabilities(&mut self) -> Result<()> {
+        let capabilities = ["events", "return-path"].map(|name| json!({"capability": name, "state": true}));
+        self.run_command("migrate-set-capabilities", json!({"capabilities": capabilities})).await
+    }
+
+    /// Takes the locks of the VM's disks, so that `cont` cannot fail on them. Before version 10, QEMU lacks the
+    /// command and takes them as it loads the VM.
+    pub async fn activate_disks(&mut self) -> Result<()> {
+        match self.run_command("blockdev-set-active", json!({"active": true})).await {
+            Err(QmpError::Refused { class, .. }) if class == "CommandNotFound" => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Makes the guest and QEMU send the frames from which switches learn the VM's new port. The parameters are
+    /// QEMU's defaults, in milliseconds.
+    pub async fn announce_addresses(&mut self) -> Result<()> {
+        self.run_command("announce-self", json!({"initial": 50, "max": 550, "rounds": 5, "step": 100})).await
+    }
+
+    pub async fn cancel_migration(&mut self) -> Result<()> {
+        self.run_command("migrate_cancel", json!({})).await
+    }
+
+    pub async fn resume_vm(&mut self) -> Result<()> {
+        self.run_command("cont", json!({})).await
+    }
+
+    /// An error leaves open whether the process has ended.
+    pub async fn quit_process(&mut self) -> Result<()> {
+        self.run_command("quit", json!({})).await
+    }
+
+    async fn run_command(&mut self, command: &'static str, arguments: Value) -> Result<()> {
+        self.monitor.execute_command(command, arguments).await.map(drop)
+    }
+}

@@ -1,0 +1,136 @@
+//! Injects faults before and after every request of a migration.
+
+use std::ops::Range;
+
+use epochwall_hypervisor::Placement;
+
+use crate::mock::{EPOCH, Fault, SOURCE, TARGET, Testbed};
+
+const FAULTS: [Fault; 9] = [
+    Fault::CrashDriver,
+    Fault::Cancel,
+    Fault::Kill(SOURCE),
+    Fault::Kill(TARGET),
+    Fault::Disconnect(SOURCE),
+    Fault::Disconnect(TARGET),
+    Fault::FailCopy,
+    Fault::LoseHandoff,
+    Fault::StopStore,
+];
+
+fn run_test<T>(test: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(test)
+}
+
+fn count_steps(faults: &[(usize, Fault)]) -> usize {
+    run_test(async {
+        let testbed = Testbed::start(faults);
+        run_until_no_crash(&testbed).await;
+        testbed.world.lock().step_count
+    })
+}
+
+async fn run_until_no_crash(testbed: &Testbed) -> bool {
+    loop {
+        if let Some(result) = testbed.run_driver().await {
+            return result.is_ok();
+        }
+    }
+}
+
+/// Runs the driver under `faults`, repairs the store and the sockets, and runs it again if it failed. Returns the side
+/// that runs the VM, after checking that it alone runs and forwards.
+fn migrate_with_faults(faults: &[(usize, Fault)]) -> Option<usize> {
+    run_test(async {
+        let testbed = Testbed::start(faults);
+        if !run_until_no_crash(&testbed).await {
+            {
+                let mut world = testbed.world.lock();
+                (world.is_store_down, world.faults) = (false, Vec::new());
+                world.copies.iter_mut().for_each(|copy| copy.is_disconnected = false);
+            }
+            if let Some(Err(error)) = testbed.run_driver().await
+                && format!("{error:#}").contains("--abort")
+                && !testbed.world.lock().copies[TARGET].has_run
+            {
+                testbed.create_driver().abort_migration().await.unwrap();
+            }
+        }
+        let world = testbed.world.lock();
+        assert_eq!(world.violations, [""; 0], "{faults:?}");
+        let running_sides: Vec<_> = (0..2).filter(|&side| world.copies[side].run_state == "running").collect();
+        let &[side] = &running_sides[..] else {
+            // The VM is lost only with the process that held its newest state.
+            let was_killed = |side| faults.iter().any(|&(_, fault)| fault == Fault::Kill(side));
+            let is_source_gone = world.copies[SOURCE].run_state == "exited" || world.copies[TARGET].has_run;
+            let is_lost = (was_killed(SOURCE) || was_killed(TARGET)) && is_source_gone;
+            assert!(running_sides.is_empty() && is_lost, "{faults:?}: {world:?}");
+            assert_ne!(world.copies[TARGET].run_state, "paused", "{faults:?}: {world:?}");
+            return None;
+        };
+        let expected_placement = if side == SOURCE { Placement::OnSource } else { Placement::OnTarget(EPOCH) };
+        assert_eq!((world.open_gate, world.placement), (Some(side), expected_placement), "{faults:?}: {world:?}");
+        assert!(side == SOURCE || world.copies[TARGET].has_announced, "{faults:?}: {world:?}");
+        Some(side)
+    })
+}
+
+fn list_outcomes(fault: Fault) -> Vec<Option<usize>> {
+    let mut outcomes: Vec<_> = (0..count_steps(&[])).map(|step| migrate_with_faults(&[(step, fault)])).collect();
+    outcomes.dedup();
+    outcomes
+}
+
+#[test]
+fn migration_without_faults_ends_the_source() {
+    run_test(async {
+        let testbed = Testbed::start(&[]);
+        assert_eq!(testbed.run_driver().await.unwrap().unwrap(), EPOCH);
+        assert_eq!(testbed.world.lock().copies.each_ref().map(|copy| copy.run_state), ["exited", "running"]);
+        let error = testbed.create_driver().abort_migration().await.unwrap_err();
+        assert_eq!(error.to_string(), "the VM already runs on its target");
+    });
+}
+
+#[test]
+fn rerun_completes_after_a_driver_crash_or_a_lost_handoff_at_any_step() {
+    assert_eq!(list_outcomes(Fault::CrashDriver), [Some(TARGET)]);
+    assert_eq!(list_outcomes(Fault::LoseHandoff), [Some(TARGET)]);
+}
+
+#[test]
+fn cancellation_keeps_the_source_until_the_copy_ends() {
+    assert_eq!(list_outcomes(Fault::Cancel), [Some(SOURCE), Some(TARGET)]);
+}
+
+#[test]
+fn killed_target_loses_the_vm_only_after_the_source_has_quit() {
+    assert_eq!(list_outcomes(Fault::Kill(TARGET)), [Some(SOURCE), None]);
+}
+
+#[test]
+fn killed_source_loses_the_vm_only_before_the_target_has_loaded_it() {
+    assert_eq!(list_outcomes(Fault::Kill(SOURCE)), [None, Some(TARGET)]);
+}
+
+#[test]
+fn staged_migration_switches_over_without_the_store() {
+    run_test(async {
+        let testbed = Testbed::start(&[(0, Fault::StopStore)]);
+        testbed.world.lock().placement = Placement::Staged(EPOCH);
+        let error = testbed.run_driver().await.unwrap().unwrap_err();
+        assert!(error.to_string().starts_with("the VM runs on its target"), "{error:#}");
+        let world = testbed.world.lock();
+        assert_eq!((world.copies[TARGET].run_state, world.open_gate), ("running", Some(TARGET)));
+    });
+}
+
+/// Checks every 23rd pair, or all of them if `EPOCHWALL_EXHAUSTIVE` is set.
+#[test]
+fn any_two_faults_leave_one_running_copy_behind_the_open_gate() {
+    let list_faults = |steps: Range<usize>| steps.flat_map(|step| FAULTS.map(|fault| (step, fault)));
+    let pairs = list_faults(0..count_steps(&[]))
+        .flat_map(|first| list_faults(first.0..count_steps(&[first])).map(move |second| [first, second]));
+    let stride = if std::env::var_os("EPOCHWALL_EXHAUSTIVE").is_some() { 1 } else { 23 };
+    println!("checked {} pairs", pairs.step_by(stride).map(|faults| migrate_with_faults(&faults)).count());
+}

@@ -1,0 +1,308 @@
+//! Two mock QMP servers and a model of the firewall, with one injected fault. The QMP behaviour is QEMU 10.0's.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use epochwall_hypervisor::{Driver, Firewall, Placement};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::Notify;
+
+pub const SOURCE: usize = 0;
+pub const TARGET: usize = 1;
+pub const EPOCH: u64 = 7;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    CrashDriver,
+    Cancel,
+    Kill(usize),
+    /// The QMP socket fails while the process lives.
+    Disconnect(usize),
+    FailCopy,
+    LoseHandoff,
+    StopStore,
+}
+
+#[derive(Debug)]
+pub struct MockQemu {
+    /// `exited` once the process is gone.
+    pub run_state: &'static str,
+    migration_status: &'static str,
+    starts_when_loaded: bool,
+    pub is_disconnected: bool,
+    pub has_run: bool,
+    pub has_announced: bool,
+}
+
+#[derive(Debug)]
+pub struct World {
+    pub copies: [MockQemu; 2],
+    pub placement: Placement,
+    pub open_gate: Option<usize>,
+    pub is_store_down: bool,
+    pub is_handoff_lost: bool,
+    /// Each fault with the step at which it occurs. Every request is two steps: before and after its effect.
+    pub faults: Vec<(usize, Fault)>,
+    pub step_count: usize,
+    pub violations: Vec<String>,
+    crash: Arc<Notify>,
+    cancellation: Arc<Notify>,
+    /// Requests that a crashed driver has already sent have no effect.
+    is_driver_crashed: bool,
+}
+
+impl World {
+    fn advance_step(&mut self) {
+        let step = self.step_count;
+        self.step_count += 1;
+        for (_, fault) in self.faults.extract_if(.., |(at, _)| *at == step).collect::<Vec<_>>() {
+            match fault {
+                Fault::CrashDriver => {
+                    self.is_driver_crashed = true;
+                    self.crash.notify_one();
+                }
+                Fault::Cancel => self.cancellation.notify_one(),
+                Fault::Kill(side) => self.end_process(side),
+                Fault::Disconnect(side) => self.copies[side].is_disconnected = true,
+                Fault::FailCopy => self.end_copy("failed"),
+                Fault::LoseHandoff => self.is_handoff_lost = true,
+                Fault::StopStore => self.is_store_down = true,
+            }
+        }
+    }
+
+    fn end_process(&mut self, side: usize) {
+        self.copies[side].run_state = "exited";
+        self.end_copy("failed");
+    }
+
+    /// A source resumes by itself after a failed copy, and its target exits.
+    fn end_copy(&mut self, status: &'static str) {
+        let [source, target] = &mut self.copies;
+        if source.migration_status == "active" {
+            (source.migration_status, target.run_state) = (status, "exited");
+            if source.run_state != "exited" {
+                source.run_state = "running";
+            }
+        }
+    }
+
+    fn advance_copy(&mut self) {
+        let [source, target] = &mut self.copies;
+        match (source.run_state, source.migration_status) {
+            (_, "active") if target.run_state == "exited" => self.end_copy("failed"),
+            ("running", "active") => source.run_state = "finish-migrate",
+            ("finish-migrate", "active") => {
+                (source.migration_status, target.migration_status, target.run_state) =
+                    ("completed", "completed", "paused");
+                if target.starts_when_loaded {
+                    self.resume_copy(TARGET);
+                }
+            }
+            ("finish-migrate", "completed") => source.run_state = "postmigrate",
+            _ => {}
+        }
+    }
+
+    fn resume_copy(&mut self, side: usize) {
+        let is_safe = match side {
+            SOURCE => !self.copies[TARGET].has_run,
+            _ => self.copies[SOURCE].run_state != "running" && self.open_gate == Some(TARGET),
+        };
+        if !is_safe {
+            self.violations.push(format!("copy {side} was resumed in {self:?}"));
+        }
+        (self.copies[side].run_state, self.copies[side].has_run) = ("running", true);
+    }
+
+    fn execute_command(&mut self, side: usize, command: &str) -> Option<Value> {
+        let copy = &mut self.copies[side];
+        match (command, copy.run_state, copy.migration_status) {
+            ("query-status", status, _) => return Some(json!({"status": status})),
+            ("query-migrate", ..) => {
+                self.advance_copy();
+                let status = self.copies[side].migration_status;
+                return Some(if status == "none" { json!({}) } else { json!({"status": status}) });
+            }
+            ("stop", "inmigrate", _) => copy.starts_when_loaded = false,
+            ("migrate-set-capabilities", _, status) if status != "active" && status != "setup" => {}
+            ("migrate-incoming", "inmigrate", "none") => copy.migration_status = "setup",
+            ("migrate", "running", status) if status != "active" => {
+                self.copies.iter_mut().for_each(|copy| copy.migration_status = "active");
+            }
+            ("migrate_cancel", ..) => self.end_copy("cancelled"),
+            ("blockdev-set-active", "paused", _) => {}
+            ("cont", "paused" | "postmigrate", _) => self.resume_copy(side),
+            ("announce-self", ..) => copy.has_announced = copy.run_state == "running" && self.open_gate == Some(side),
+            ("quit", ..) => self.end_process(side),
+            _ => return None,
+        }
+        Some(json!({}))
+    }
+
+    fn is_reachable(&self, side: usize) -> bool {
+        self.copies[side].run_state != "exited" && !self.copies[side].is_disconnected && !self.is_driver_crashed
+    }
+}
+
+#[derive(Clone)]
+pub struct Testbed {
+    pub world: Arc<Mutex<World>>,
+    directory: Arc<TempDir>,
+}
+
+impl Testbed {
+    /// The servers end with the runtime.
+    pub fn start(faults: &[(usize, Fault)]) -> Self {
+        let create_copy = |run_state, migration_status| MockQemu {
+            run_state,
+            migration_status,
+            starts_when_loaded: true,
+            is_disconnected: false,
+            has_run: false,
+            has_announced: false,
+        };
+        let world = World {
+            // The source still reports the migration that brought the VM there.
+            copies: [create_copy("running", "completed"), create_copy("inmigrate", "none")],
+            placement: Placement::OnSource,
+            open_gate: Some(SOURCE),
+            is_store_down: false,
+            is_handoff_lost: false,
+            faults: faults.to_vec(),
+            step_count: 0,
+            violations: Vec::new(),
+            crash: Arc::default(),
+            cancellation: Arc::default(),
+            is_driver_crashed: false,
+        };
+        let testbed = Self { world: Arc::new(Mutex::new(world)), directory: Arc::new(TempDir::new().unwrap()) };
+        for side in [SOURCE, TARGET] {
+            let (listener, testbed) = (UnixListener::bind(testbed.get_socket(side)).unwrap(), testbed.clone());
+            tokio::spawn(async move {
+                loop {
+                    let _ = testbed.serve_client(side, listener.accept().await.unwrap().0).await;
+                }
+            });
+        }
+        testbed
+    }
+
+    fn get_socket(&self, side: usize) -> PathBuf {
+        self.directory.path().join(side.to_string())
+    }
+
+    pub fn create_driver(&self) -> Driver<Self> {
+        Driver::new(self.clone(), self.get_socket(SOURCE), self.get_socket(TARGET))
+    }
+
+    /// Returns `None` if the driver crashed.
+    pub async fn run_driver(&self) -> Option<Result<u64>> {
+        let (crash, cancellation) = {
+            let mut world = self.world.lock();
+            (world.crash, world.cancellation, world.is_driver_crashed) = Default::default();
+            (world.crash.clone(), world.cancellation.clone())
+        };
+        tokio::select! {
+            biased;
+            () = crash.notified() => None,
+            result = self.create_driver().migrate_vm("tcp:192.0.2.1:4444", cancellation.notified()) => {
+                Some(result.map(|report| report.epoch))
+            }
+        }
+    }
+
+    async fn serve_client(&self, side: usize, stream: UnixStream) -> Result<()> {
+        let mut lines = BufReader::new(stream).lines();
+        lines.get_mut().write_all(b"{\"QMP\": {\"capabilities\": []}}\r\n").await?;
+        while let Some(line) = lines.next_line().await? {
+            let request: Value = serde_json::from_str(&line)?;
+            let reply = match self.answer_command(side, request["execute"].as_str().unwrap())? {
+                Some(result) => json!({"return": result, "id": request["id"]}),
+                None => json!({"error": {"class": "GenericError", "desc": "invalid state"}, "id": request["id"]}),
+            };
+            lines.get_mut().write_all(format!("{}\r\n{reply}\r\n", json!({"event": "MIGRATION"})).as_bytes()).await?;
+        }
+        Ok(())
+    }
+
+    fn answer_command(&self, side: usize, command: &str) -> Result<Option<Value>> {
+        let mut world = self.world.lock();
+        ensure!(world.is_reachable(side));
+        if command == "qmp_capabilities" {
+            return Ok(Some(json!({})));
+        }
+        world.advance_step();
+        ensure!(world.is_reachable(side));
+        let result = world.execute_command(side, command);
+        world.advance_step();
+        ensure!(world.is_reachable(side) || (command == "quit" && !world.copies[side].is_disconnected));
+        Ok(result)
+    }
+
+    async fn call_firewall<T>(&self, needs_store: bool, call: impl FnOnce(&mut World) -> Result<T>) -> Result<T> {
+        tokio::task::yield_now().await;
+        let mut world = self.world.lock();
+        let is_available = |world: &World| !(world.is_driver_crashed || (needs_store && world.is_store_down));
+        world.advance_step();
+        ensure!(is_available(&world), "the store is unavailable");
+        let result = call(&mut world);
+        world.advance_step();
+        ensure!(is_available(&world), "the store is unavailable");
+        result
+    }
+}
+
+impl Firewall for Testbed {
+    async fn read_placement(&self) -> Result<Placement> {
+        // Without the store, only the target agent's grant is known.
+        let needs_store = self.world.lock().placement == Placement::OnSource;
+        self.call_firewall(needs_store, |world| Ok(world.placement)).await
+    }
+
+    async fn stage_target(&self) -> Result<u64> {
+        let needs_store = self.world.lock().placement == Placement::OnSource;
+        self.call_firewall(needs_store, |world| {
+            world.placement = Placement::Staged(EPOCH);
+            Ok(EPOCH)
+        })
+        .await
+    }
+
+    async fn hand_off(&self, epoch: u64) -> Result<()> {
+        self.call_firewall(false, |world| {
+            ensure!(world.placement == Placement::Staged(epoch), "the release is refused");
+            world.open_gate = if world.is_handoff_lost { None } else { Some(TARGET) };
+            ensure!(!world.is_handoff_lost, "the target's gate did not open");
+            Ok(())
+        })
+        .await
+    }
+
+    async fn cut_over(&self, epoch: u64) -> Result<()> {
+        self.call_firewall(true, |world| {
+            ensure!(world.placement != Placement::OnSource, "the migration was aborted");
+            (world.placement, world.open_gate) = (Placement::OnTarget(epoch), Some(TARGET));
+            Ok(())
+        })
+        .await
+    }
+
+    async fn abort_migration(&self) -> Result<()> {
+        ensure!(self.world.lock().placement != Placement::OnTarget(EPOCH), "the migration was cut over");
+        self.return_to_source().await
+    }
+
+    async fn return_to_source(&self) -> Result<()> {
+        self.call_firewall(true, |world| {
+            (world.placement, world.open_gate) = (Placement::OnSource, Some(SOURCE));
+            Ok(())
+        })
+        .await
+    }
+}
