@@ -11,7 +11,6 @@ ip link set eth0 up
 ip address add "$ipv4" dev eth0
 ip address add "$ipv6" dev eth0
 for port in $(echo "$echo_ports" | tr , ' '); do nc -ll -p "$port" -e cat & done
-nc -ll -p "$counters_port" -e cat /proc/net/snmp /proc/net/snmp6 &
 echo "guest is ready"
 # An outbound connection that echoes what the peer sends.
 while true; do

@@ -96,6 +96,7 @@ class Namespace:
 @dataclass(frozen=True)
 class Testbed:
     directory: Path
+    memory_directory: Path
     cleanup: ExitStack
 
     def create_namespace(self, label: str) -> Namespace:
@@ -113,9 +114,13 @@ def open_testbed() -> Iterator[Testbed]:
     if os.geteuid() != 0:
         raise SystemExit("this script creates network namespaces, so it needs root")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
-    with tempfile.TemporaryDirectory(prefix="epochwall-") as directory, ExitStack() as cleanup:
+    with (
+        tempfile.TemporaryDirectory(prefix="epochwall-") as directory,
+        tempfile.TemporaryDirectory(prefix="epochwall-", dir="/dev/shm") as memory_directory,
+        ExitStack() as cleanup,
+    ):
         try:
-            yield Testbed(Path(directory), cleanup)
+            yield Testbed(Path(directory), Path(memory_directory), cleanup)
         except Exception:
             for log in sorted(Path(directory).glob("*.log"), key=lambda path: path.stat().st_mtime)[-8:]:
                 lines = log.read_text(errors="replace").splitlines()[-12:]

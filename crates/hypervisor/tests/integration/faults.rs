@@ -50,7 +50,7 @@ fn migrate_with_faults(faults: &[(usize, Fault)]) -> Option<usize> {
                 world.copies.iter_mut().for_each(|copy| copy.is_disconnected = false);
             }
             if let Some(Err(error)) = testbed.run_driver().await
-                && format!("{error:#}").contains("--abort")
+                && format!("{error:#}").contains("repeat this with --abort")
                 && !testbed.world.lock().copies[TARGET].has_run
             {
                 testbed.create_driver().abort_migration().await.unwrap();
@@ -65,7 +65,9 @@ fn migrate_with_faults(faults: &[(usize, Fault)]) -> Option<usize> {
             let is_source_gone = world.copies[SOURCE].run_state == "exited" || world.copies[TARGET].has_run;
             let is_lost = (was_killed(SOURCE) || was_killed(TARGET)) && is_source_gone;
             assert!(running_sides.is_empty() && is_lost, "{faults:?}: {world:?}");
-            assert_ne!(world.copies[TARGET].run_state, "paused", "{faults:?}: {world:?}");
+            // A loaded target may stay paused only if it is stale: the VM returned to its source, which then died.
+            let is_target_stale = was_killed(SOURCE) && world.placement == Placement::OnSource;
+            assert!(world.copies[TARGET].run_state != "paused" || is_target_stale, "{faults:?}: {world:?}");
             return None;
         };
         let expected_placement = if side == SOURCE { Placement::OnSource } else { Placement::OnTarget(EPOCH) };
@@ -132,5 +134,7 @@ fn any_two_faults_leave_one_running_copy_behind_the_open_gate() {
     let pairs = list_faults(0..count_steps(&[]))
         .flat_map(|first| list_faults(first.0..count_steps(&[first])).map(move |second| [first, second]));
     let stride = if std::env::var_os("EPOCHWALL_EXHAUSTIVE").is_some() { 1 } else { 23 };
-    println!("checked {} pairs", pairs.step_by(stride).map(|faults| migrate_with_faults(&faults)).count());
+    let outcomes: Vec<_> = pairs.step_by(stride).map(|faults| migrate_with_faults(&faults)).collect();
+    println!("checked {} pairs", outcomes.len());
+    assert!(outcomes.contains(&Some(SOURCE)) && outcomes.contains(&Some(TARGET)));
 }
