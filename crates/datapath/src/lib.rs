@@ -1,1 +1,30 @@
-//! The Epochwall datapath crate.
+//! Filters the Ethernet frames of a host's VMs.
+//!
+//! The agent publishes the open [`Gate`]s and a lease deadline to a [`Datapath`]. Its workers take batches of frames
+//! from ports, and pass each batch through the pipeline: gate, parser, source check, control protocols, connection
+//! table, policies, lease check. `docs/packets.md` describes the semantics.
+
+mod clock;
+mod config;
+mod connections;
+mod datapath;
+mod filter;
+mod flow;
+mod frame;
+mod gate;
+mod memory;
+mod pipeline;
+mod ports;
+mod publication;
+mod statistics;
+mod synchronization;
+mod verdict;
+mod worker;
+
+pub use clock::read_clock;
+pub use config::{ConnectionConfig, DatapathConfig};
+pub use connections::{ConnectionTable, ImportError};
+pub use datapath::Datapath;
+pub use gate::Gate;
+pub use statistics::{DropRecord, PacketCounters, VmCounters};
+pub use verdict::DropReason;

@@ -1,0 +1,163 @@
+//! The state machine of one connection.
+
+use bytemuck::{Pod, Zeroable};
+use epochwall_policy::{Action, Direction, protocol};
+
+use crate::ConnectionConfig;
+use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
+use crate::flow::{Flow, FlowKey};
+
+/// The VM sent the first packet.
+pub(super) const EGRESS_ORIGIN: u8 = 0x01;
+pub(super) const ANSWERED: u8 = 0x02;
+/// TCP has completed its handshake; any other protocol has been answered.
+pub(super) const ESTABLISHED: u8 = 0x04;
+const LOCAL_FIN: u8 = 0x08;
+const REMOTE_FIN: u8 = 0x10;
+const RESET: u8 = 0x20;
+/// The flags that move with the connection.
+pub(super) const STATE_FLAGS: u8 = 0x3f;
+/// Another table may have a copy of this entry.
+pub(super) const EXPORTED: u8 = 0x40;
+
+/// How far past the VM's last acknowledgement a remote RST is plausible: two offloaded frames.
+const RESET_WINDOW: u32 = 1 << 17;
+
+/// One cache line.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub(crate) struct Entry {
+    pub key: FlowKey,
+    /// In milliseconds of the clock. Zero marks a free entry.
+    pub(super) expiry: u64,
+    pub(super) hash: u32,
+    /// The rule generation that decided `action` and `policy_position`. Zero if this host has not judged the entry.
+    pub generation: u32,
+    /// The VM's last TCP acknowledgement number.
+    pub(super) acknowledged: u32,
+    pub(super) flags: u8,
+    /// A [`TimeoutClass`], derived from the protocol and `flags`.
+    pub(super) timeout_class: u8,
+    /// The [`Action`] for the connection's first packet; `Deny` if no rule matched.
+    pub action: u8,
+    /// The position of the deciding policy in the VM's list.
+    pub policy_position: u8,
+}
+
+#[derive(Clone, Copy)]
+enum TimeoutClass {
+    TcpEstablished,
+    TcpHandshake,
+    Udp,
+    UdpAnswered,
+    Other,
+}
+
+/// Idle timeouts in milliseconds, indexed by [`TimeoutClass`].
+#[derive(Clone, Copy)]
+pub(super) struct Timeouts([u32; 8]);
+
+impl Timeouts {
+    pub fn new(config: &ConnectionConfig) -> Self {
+        let mut seconds = [0; 8];
+        seconds[TimeoutClass::TcpEstablished as usize] = config.tcp_established_timeout_seconds;
+        seconds[TimeoutClass::TcpHandshake as usize] = config.tcp_handshake_timeout_seconds;
+        seconds[TimeoutClass::Udp as usize] = config.udp_timeout_seconds;
+        seconds[TimeoutClass::UdpAnswered as usize] = config.udp_answered_timeout_seconds;
+        seconds[TimeoutClass::Other as usize] = config.other_timeout_seconds;
+        Self(seconds.map(|seconds| seconds.saturating_mul(1000)))
+    }
+
+    #[inline(always)]
+    pub fn get_timeout(&self, entry: &Entry) -> u64 {
+        self.0[usize::from(entry.timeout_class) % self.0.len()].into()
+    }
+
+    /// Returns the low bits of an expiry whose change needs no new export: at most an eighth of the timeout.
+    /// An export sets these bits, so that the copy never expires before the original.
+    #[inline(always)]
+    pub fn get_expiry_slack(&self, entry: &Entry) -> u64 {
+        u64::MAX >> (self.get_timeout(entry) >> 4 | 1).leading_zeros()
+    }
+}
+
+impl Entry {
+    pub(super) fn new(key: FlowKey, hash: u32, flags: u8) -> Self {
+        let mut entry = Self { key, hash, ..Self::zeroed() };
+        entry.set_flags(flags);
+        entry
+    }
+
+    /// Returns the direction of the connection's first packet.
+    #[inline(always)]
+    pub fn get_origin(&self) -> Direction {
+        if self.flags & EGRESS_ORIGIN == 0 { Direction::Ingress } else { Direction::Egress }
+    }
+
+    #[inline(always)]
+    pub fn has_action(&self, action: Action) -> bool {
+        self.action == action as u8
+    }
+
+    /// Whether TCP has finished, so that a SYN starts another connection.
+    #[inline(always)]
+    pub fn is_closed(&self) -> bool {
+        self.flags & (LOCAL_FIN | REMOTE_FIN | RESET) >= LOCAL_FIN | REMOTE_FIN
+    }
+
+    #[inline(always)]
+    pub(super) fn is_evictable(&self) -> bool {
+        self.flags & ESTABLISHED == 0 || self.is_closed()
+    }
+
+    #[inline]
+    pub(super) fn set_flags(&mut self, flags: u8) {
+        self.flags = flags;
+        self.timeout_class = match (self.key.get_protocol(), self.is_evictable()) {
+            (protocol::TCP, false) => TimeoutClass::TcpEstablished,
+            (protocol::TCP, true) => TimeoutClass::TcpHandshake,
+            (protocol::UDP, false) => TimeoutClass::UdpAnswered,
+            (protocol::UDP, true) => TimeoutClass::Udp,
+            _ => TimeoutClass::Other,
+        } as u8;
+    }
+
+    /// Returns `flags` after a forwarded packet.
+    #[inline(always)]
+    pub(super) fn compute_flags(&self, flow: &Flow, direction: Direction) -> u8 {
+        if (self.flags & (ESTABLISHED | RESET) == ESTABLISHED) & (flow.tcp_flags & (SYN | FIN | RST) == 0) {
+            return self.flags;
+        }
+        let is_reply = direction != self.get_origin();
+        if self.key.get_protocol() == protocol::TCP {
+            self.compute_tcp_flags(flow, direction, is_reply)
+        } else if is_reply {
+            self.flags | ANSWERED | ESTABLISHED
+        } else {
+            self.flags
+        }
+    }
+
+    /// The VM is trusted about its own socket. A remote RST counts only near the VM's last acknowledgement; if it
+    /// is forged all the same, the VM's challenge ACK (RFC 5961) restores the entry.
+    fn compute_tcp_flags(&self, flow: &Flow, direction: Direction, is_reply: bool) -> u8 {
+        let is_local = direction == Direction::Egress;
+        let mut flags = self.flags;
+        if flow.tcp_flags & RST != 0 {
+            let is_plausible = is_local || flow.remote_sequence.wrapping_sub(self.acknowledged) < RESET_WINDOW;
+            return if is_plausible { flags | RESET } else { flags };
+        }
+        if is_local {
+            flags &= if flow.tcp_flags & SYN == 0 { !RESET } else { !(RESET | LOCAL_FIN | REMOTE_FIN) };
+        }
+        if flow.tcp_flags & FIN != 0 {
+            flags |= if is_local { LOCAL_FIN } else { REMOTE_FIN };
+        }
+        if is_reply {
+            flags |= ANSWERED;
+        } else if flags & ANSWERED != 0 && flow.tcp_flags & ACK != 0 {
+            flags |= ESTABLISHED;
+        }
+        flags
+    }
+}

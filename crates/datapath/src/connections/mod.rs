@@ -1,0 +1,96 @@
+//! The connection table of one VM.
+
+mod bitmap;
+mod entry;
+mod index;
+mod store;
+mod transfer;
+
+use std::fmt;
+
+use bytes::Bytes;
+use epochwall_policy::{Id, RuleSet};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+pub(crate) use store::ConnectionStore;
+pub use transfer::ImportError;
+
+use crate::clock::{read_clock, to_milliseconds};
+use crate::filter::VmState;
+use crate::{ConnectionConfig, DropRecord, VmCounters};
+
+/// The connections and statistics of one VM in one epoch. Any thread may call its methods while workers run.
+///
+/// A worker takes the lock once per batch. The other methods hold it for at most one chunk.
+pub struct ConnectionTable {
+    config: ConnectionConfig,
+    /// Absent until the first packet or import.
+    state: Mutex<Option<Box<VmState>>>,
+}
+
+impl ConnectionTable {
+    pub(crate) fn new(config: ConnectionConfig) -> Self {
+        Self { config, state: Mutex::new(None) }
+    }
+
+    #[inline]
+    pub(crate) fn lock(&self) -> MappedMutexGuard<'_, VmState> {
+        MutexGuard::map(self.state.lock(), |state| {
+            &mut **state.get_or_insert_with(|| Box::new(VmState::new(&self.config)))
+        })
+    }
+
+    /// Returns `None` for an unused table. Hands the lock to a waiting worker afterwards.
+    fn access_state<T>(&self, access: impl FnOnce(&mut VmState) -> T) -> Option<T> {
+        let mut guard = self.state.lock();
+        let result = guard.as_deref_mut().map(access);
+        MutexGuard::unlock_fair(guard);
+        result
+    }
+
+    /// Returns every connection, in chunks of at most 64 KiB.
+    pub fn export_all(&self) -> Vec<Bytes> {
+        self.access_state(|state| state.connections.mark_all_changed());
+        self.export_changes()
+    }
+
+    /// Returns the connections that changed since the last export, or all of them if there was none.
+    pub fn export_changes(&self) -> Vec<Bytes> {
+        let (mut cursor, now) = (0, to_milliseconds(read_clock()));
+        let export_chunk = || self.access_state(|state| state.connections.export_chunk(&mut cursor, now)).flatten();
+        std::iter::from_fn(export_chunk).map(Bytes::from).collect()
+    }
+
+    /// Merges one exported chunk, also after the gate has opened. Import chunks in the order of their export.
+    ///
+    /// An imported connection is judged under this host's rules before any of its packets passes.
+    pub fn import(&self, chunk: &[u8]) -> Result<(), ImportError> {
+        let records = transfer::decode_chunk(chunk)?;
+        let mut state = self.lock();
+        let result = state.connections.import_records(&records, to_milliseconds(read_clock()));
+        MappedMutexGuard::unlock_fair(state);
+        result
+    }
+
+    pub fn get_counters(&self) -> VmCounters {
+        self.access_state(|state| state.get_counters()).unwrap_or_default()
+    }
+
+    /// Returns the id and hit count of each rule in `rules`, the current rules of `policy`, that has any hits.
+    ///
+    /// A hit is one decision: a new connection, or a packet that belongs to no tracked connection.
+    pub fn get_rule_hits(&self, policy: &Id, rules: &RuleSet) -> Vec<(Id, u64)> {
+        let hits = self.access_state(|state| state.policies.copy_hits(policy)).flatten();
+        hits.map(|hits| hits.resolve_rules(rules)).unwrap_or_default()
+    }
+
+    /// Returns the most recent logged drops, oldest first.
+    pub fn get_drop_log(&self) -> Vec<DropRecord> {
+        self.access_state(|state| state.drop_log.copy_records()).unwrap_or_default()
+    }
+}
+
+impl fmt::Debug for ConnectionTable {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("ConnectionTable").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,256 @@
+//! One VM's entries: lookup, insertion, expiry and eviction. Times are milliseconds of the clock.
+
+use epochwall_policy::Direction;
+
+use super::bitmap::Bitmap;
+use super::entry::{EGRESS_ORIGIN, EXPORTED, Entry, Timeouts};
+use super::index::HashIndex;
+use crate::ConnectionConfig;
+use crate::flow::{Flow, FlowKey};
+use crate::memory::{MappedArray, prefetch};
+
+/// The entries checked for expiry before the table grows by one.
+const SWEEP_STEP: u32 = 2;
+/// A table that is full of established entries is scanned for expired ones at most this often.
+const FULL_SWEEP_INTERVAL: u64 = 1000;
+/// How many entries ahead of the eviction cursor the buckets are prefetched.
+const EVICTION_PREFETCH_DISTANCE: usize = 8;
+
+/// An entry keeps its index for life, so bitmaps and export cursors stay valid while the table grows.
+pub(crate) struct ConnectionStore {
+    /// The length is the VM's limit.
+    pub(super) entries: MappedArray<Entry>,
+    /// The entries from this index on have never been used.
+    pub(super) used_count: u32,
+    free_indexes: Vec<u32>,
+    index: HashIndex,
+    /// Secret, so that a sender cannot choose colliding keys.
+    seeds: [u64; 6],
+    pub(super) timeouts: Timeouts,
+    evictable: Bitmap,
+    /// The entries that the next export must include.
+    pub(super) changed: Bitmap,
+    /// Exported entries that changed and were then removed. Their copies might outlive them.
+    pub(super) removed_keys: Vec<FlowKey>,
+    eviction_cursor: u32,
+    sweep_cursor: u32,
+    next_full_sweep: u64,
+    pub created_count: u64,
+    pub evicted_count: u64,
+}
+
+impl ConnectionStore {
+    pub fn new(config: &ConnectionConfig) -> Self {
+        Self {
+            entries: MappedArray::new(config.max_connections.max(1) as usize).with_huge_pages(),
+            used_count: 0,
+            free_indexes: Vec::new(),
+            index: HashIndex::with_capacity(0),
+            seeds: rand::random(),
+            timeouts: Timeouts::new(config),
+            evictable: Bitmap::default(),
+            changed: Bitmap::default(),
+            removed_keys: Vec::new(),
+            eviction_cursor: 0,
+            sweep_cursor: 0,
+            next_full_sweep: 0,
+            created_count: 0,
+            evicted_count: 0,
+        }
+    }
+
+    /// Includes expired entries that have not been reclaimed.
+    pub fn get_entry_count(&self) -> usize {
+        self.used_count as usize - self.free_indexes.len()
+    }
+
+    /// Hashes `key` and starts loading its bucket.
+    #[inline(always)]
+    pub fn hash_key(&self, key: &FlowKey) -> u32 {
+        let fold = |left: u64, right: u64| {
+            let product = u128::from(left) * u128::from(right);
+            product as u64 ^ (product >> 64) as u64
+        };
+        let seeds = &self.seeds;
+        let addresses = fold(key.local[0] ^ seeds[0], key.remote[0] ^ seeds[1])
+            ^ fold(key.local[1] ^ seeds[2], key.remote[1] ^ seeds[3]);
+        let mixed = fold(addresses ^ seeds[4], key.transport ^ seeds[5]);
+        // A fixed multiplier spreads consecutive ports evenly whatever the seeds are.
+        let hash = fold(mixed, 0x9e37_79b9_7f4a_7c15) as u32;
+        self.index.prefetch_bucket(hash);
+        hash
+    }
+
+    /// Returns a hint for [`Self::find_with_hint`], and starts loading that entry.
+    #[inline(always)]
+    pub fn guess_entry(&self, hash: u32) -> u32 {
+        let index = self.index.guess_entry(hash);
+        prefetch(&self.entries[index as usize]);
+        index
+    }
+
+    #[inline(always)]
+    pub fn find_with_hint(&self, key: &FlowKey, hash: u32, hint: u32, now: u64) -> Option<u32> {
+        let entry = self.get(hint);
+        if entry.key == *key && entry.expiry > now { Some(hint) } else { self.find(key, hash, now) }
+    }
+
+    /// Returns the index of the unexpired entry with `key`.
+    #[inline]
+    pub fn find(&self, key: &FlowKey, hash: u32, now: u64) -> Option<u32> {
+        self.find_any(key, hash).filter(|&index| self.get(index).expiry > now)
+    }
+
+    #[inline]
+    pub(super) fn find_any(&self, key: &FlowKey, hash: u32) -> Option<u32> {
+        self.index.find(hash, |index| self.get(index).key == *key)
+    }
+
+    #[inline(always)]
+    pub fn get(&self, index: u32) -> &Entry {
+        &self.entries[index as usize]
+    }
+
+    #[inline(always)]
+    pub fn get_mut(&mut self, index: u32) -> &mut Entry {
+        &mut self.entries[index as usize]
+    }
+
+    /// Advances the connection's state for a forwarded packet.
+    #[inline(always)]
+    pub fn record_packet(&mut self, index: u32, flow: &Flow, direction: Direction, now: u64) {
+        let entry = self.get_mut(index);
+        let flags = entry.compute_flags(flow, direction);
+        if direction == Direction::Egress {
+            entry.acknowledged = flow.remote_sequence;
+        }
+        if flags != entry.flags {
+            entry.set_flags(flags);
+            self.mark_changed(index);
+        }
+        self.restart_timeout(index, now);
+    }
+
+    #[inline(always)]
+    pub fn restart_timeout(&mut self, index: u32, now: u64) {
+        let entry = &mut self.entries[index as usize];
+        let expiry = now + self.timeouts.get_timeout(entry);
+        let previous_expiry = std::mem::replace(&mut entry.expiry, expiry);
+        if entry.flags & EXPORTED != 0 && expiry ^ previous_expiry > self.timeouts.get_expiry_slack(entry) {
+            self.changed.set(index, true);
+        }
+    }
+
+    #[inline]
+    pub(super) fn mark_changed(&mut self, index: u32) {
+        self.changed.set(index, true);
+        self.evictable.set(index, self.get(index).is_evictable());
+    }
+
+    /// Creates the entry of a connection's first packet, replacing an expired or closed one. Returns the existing
+    /// entry of an open connection unchanged, or `None` if the table is full.
+    #[inline]
+    pub fn open(&mut self, flow: &Flow, hash: u32, direction: Direction, now: u64) -> Option<u32> {
+        if let Some(index) = self.find_any(&flow.key, hash) {
+            if self.get(index).expiry > now && !self.get(index).is_closed() {
+                return Some(index);
+            }
+            self.remove(index);
+        }
+        let mut entry = Entry::new(flow.key, hash, if direction == Direction::Egress { EGRESS_ORIGIN } else { 0 });
+        entry.expiry = now + self.timeouts.get_timeout(&entry);
+        let index = self.insert(entry, now)?;
+        self.created_count += 1;
+        Some(index)
+    }
+
+    /// The table must have no entry with the same key.
+    #[inline(always)]
+    pub(super) fn insert(&mut self, entry: Entry, now: u64) -> Option<u32> {
+        let index = self.allocate(now)?;
+        *self.get_mut(index) = entry;
+        self.index.insert(entry.hash, index);
+        self.mark_changed(index);
+        Some(index)
+    }
+
+    #[inline]
+    pub(super) fn remove(&mut self, index: u32) {
+        let entry = &mut self.entries[index as usize];
+        entry.expiry = 0;
+        self.index.remove(entry.hash, index);
+        if entry.flags & EXPORTED != 0 && self.changed.contains(index) {
+            self.removed_keys.push(entry.key);
+        }
+        self.changed.set(index, false);
+        self.evictable.set(index, false);
+        self.free_indexes.push(index);
+    }
+
+    #[inline]
+    fn allocate(&mut self, now: u64) -> Option<u32> {
+        if self.free_indexes.is_empty() {
+            self.sweep(SWEEP_STEP, now);
+        }
+        if self.free_indexes.is_empty() {
+            if (self.used_count as usize) < self.entries.len() {
+                return Some(self.append());
+            }
+            self.evict(now);
+        }
+        self.free_indexes.pop()
+    }
+
+    fn append(&mut self) -> u32 {
+        let index = self.used_count;
+        self.reserve(index as usize + 1);
+        self.changed.grow_to(index);
+        self.evictable.grow_to(index);
+        self.used_count += 1;
+        index
+    }
+
+    /// Makes the hash index large enough for `entry_count` entries.
+    #[inline]
+    pub(super) fn reserve(&mut self, entry_count: usize) {
+        let entry_count = entry_count.min(self.entries.len());
+        if entry_count > self.index.get_capacity() {
+            self.index = HashIndex::with_capacity(entry_count);
+            for (entry, index) in self.entries.iter().zip(0..self.used_count).filter(|(entry, _)| entry.expiry != 0) {
+                self.index.insert(entry.hash, index);
+            }
+        }
+    }
+
+    /// Frees the expired entries among the next `entry_count`.
+    #[inline]
+    fn sweep(&mut self, entry_count: u32, now: u64) {
+        for _ in 0..entry_count.min(self.used_count) {
+            self.sweep_cursor = if self.sweep_cursor + 1 < self.used_count { self.sweep_cursor + 1 } else { 0 };
+            if (1..=now).contains(&self.get(self.sweep_cursor).expiry) {
+                self.remove(self.sweep_cursor);
+            }
+        }
+    }
+
+    /// Frees an unanswered or closed entry, in rotation, or else the expired ones.
+    #[inline]
+    fn evict(&mut self, now: u64) {
+        if let Some(index) = self.evictable.find_from(self.eviction_cursor).or_else(|| self.evictable.find_from(0)) {
+            if let Some(later_entry) = self.entries.get(index as usize + EVICTION_PREFETCH_DISTANCE) {
+                self.index.prefetch_bucket(later_entry.hash);
+            }
+            self.eviction_cursor = index + 1;
+            self.evicted_count += 1;
+            self.remove(index);
+        } else if now >= self.next_full_sweep {
+            self.next_full_sweep = now + FULL_SWEEP_INTERVAL;
+            self.sweep(self.used_count, now);
+        }
+    }
+
+    /// Makes every entry unjudged.
+    pub fn clear_generations(&mut self) {
+        self.entries[..self.used_count as usize].iter_mut().for_each(|entry| entry.generation = 0);
+    }
+}

@@ -1,0 +1,117 @@
+//! Remembers the first fragment of each datagram in transit, and the byte ranges that have passed.
+
+use std::collections::{HashMap, VecDeque};
+
+use epochwall_policy::Direction;
+
+use crate::DropReason;
+use crate::flow::{Flow, FlowKey};
+use crate::frame::{Datagram, Fragment};
+use crate::verdict::Verdict;
+
+/// Per VM. A new datagram replaces the oldest.
+const MAX_DATAGRAMS: usize = 1024;
+const TIMEOUT_MILLISECONDS: u64 = 30_000;
+/// The most separate byte ranges in one datagram. 64 KiB in fragments of 1,280 bytes has at most 27.
+const MAX_RANGES: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct DatagramKey {
+    addresses: [u128; 2],
+    identification: u32,
+    /// IPv6 reassembles without regard to the protocol.
+    ipv4_protocol: Option<u8>,
+    direction: Direction,
+}
+
+impl DatagramKey {
+    pub fn new(datagram: &Datagram<'_>, fragment: &Fragment, direction: Direction) -> Self {
+        let ipv4_protocol = (!datagram.is_ipv6).then_some(datagram.protocol);
+        Self { addresses: datagram.addresses, identification: fragment.identification, ipv4_protocol, direction }
+    }
+}
+
+/// What decides a packet that has passed the source check.
+#[derive(Clone, Copy)]
+pub(super) enum Subject {
+    /// A control message.
+    Exempt,
+    /// `quoted_key` is the connection that an ICMP error reports on.
+    Flow { flow: Flow, quoted_key: Option<FlowKey> },
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct FirstFragment {
+    pub subject: Subject,
+    pub verdict: Verdict,
+    /// The rule generation that decided `verdict`.
+    pub generation: u32,
+}
+
+struct DatagramState {
+    first: FirstFragment,
+    /// Sorted, and neither overlapping nor adjacent.
+    ranges: Vec<(u16, u16)>,
+    total_length: Option<u16>,
+    /// RFC 5722: after an overlap, the rest of the datagram is dropped too.
+    has_overlap: bool,
+    expiry: u64,
+    /// Tells this datagram from an earlier one with the same key in `FragmentTracker::order`.
+    serial: u64,
+}
+
+#[derive(Default)]
+pub(super) struct FragmentTracker {
+    datagrams: HashMap<DatagramKey, DatagramState>,
+    /// Oldest first. Also has datagrams that are complete.
+    order: VecDeque<(DatagramKey, u64)>,
+    next_serial: u64,
+}
+
+impl FragmentTracker {
+    pub fn get_first(&mut self, key: &DatagramKey, now: u64) -> Option<&mut FirstFragment> {
+        self.datagrams.get_mut(key).filter(|state| state.expiry > now).map(|state| &mut state.first)
+    }
+
+    pub fn start_datagram(&mut self, key: DatagramKey, first: FirstFragment, now: u64) {
+        if self.order.len() == MAX_DATAGRAMS
+            && let Some((oldest_key, serial)) = self.order.pop_front()
+            && self.datagrams.get(&oldest_key).is_some_and(|state| state.serial == serial)
+        {
+            self.datagrams.remove(&oldest_key);
+        }
+        let (serial, expiry) = (self.next_serial, now + TIMEOUT_MILLISECONDS);
+        self.next_serial += 1;
+        self.order.push_back((key, serial));
+        let state = DatagramState { first, ranges: Vec::new(), total_length: None, has_overlap: false, expiry, serial };
+        self.datagrams.insert(key, state);
+    }
+
+    /// Records `fragment` in its started datagram, and forgets the datagram once it is complete.
+    pub fn add_fragment(&mut self, key: &DatagramKey, fragment: &Fragment) -> Result<(), DropReason> {
+        let state = self.datagrams.get_mut(key).ok_or(DropReason::MissingFirstFragment)?;
+        let Fragment { start, end, is_last, .. } = *fragment;
+        let position = state.ranges.partition_point(|range| range.1 <= start);
+        let overlapped = state.ranges.get(position).filter(|range| range.0 < end);
+        if overlapped.is_some() || state.has_overlap {
+            // A fragment that adds no new bytes may be the network's duplicate, and leaves the datagram intact.
+            state.has_overlap |= overlapped.is_some_and(|range| start < range.0 || range.1 < end);
+            return Err(DropReason::OverlappingFragment);
+        }
+        let is_past_end = state.total_length.is_some_and(|total_length| end > total_length);
+        if is_past_end || (is_last && position < state.ranges.len()) || state.ranges.len() == MAX_RANGES {
+            return Err(DropReason::InvalidFragment);
+        }
+        state.total_length = if is_last { Some(end) } else { state.total_length };
+        state.ranges.insert(position, (start, end));
+        state.ranges.dedup_by(|next, previous| {
+            let is_adjacent = previous.1 == next.0;
+            previous.1 = if is_adjacent { next.1 } else { previous.1 };
+            is_adjacent
+        });
+        if state.total_length.is_some_and(|total_length| state.ranges == [(0, total_length)]) {
+            self.datagrams.remove(key);
+        }
+        Ok(())
+    }
+}

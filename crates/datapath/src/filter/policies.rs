@@ -1,0 +1,202 @@
+//! Searches a VM's policies in order, and knows which of them changed since a connection was judged.
+
+use std::sync::{Arc, Weak};
+
+use arrayvec::ArrayVec;
+use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Lookup, Outcome, PolicyIndex, classify_batch};
+use epochwall_policy::{Action, Direction, Id};
+
+use super::BATCH_SIZE;
+use crate::Gate;
+use crate::connections::ConnectionStore;
+use crate::flow::FlowKey;
+use crate::statistics::RuleHits;
+
+/// The policy position of a packet that no rule matches.
+const NO_POLICY: u8 = u8::MAX;
+
+/// One packet to classify: first with its previous result, if any, and after the search with its current result.
+#[derive(Clone, Copy)]
+pub(super) struct Query<'a> {
+    pub key: &'a FlowKey,
+    pub direction: Direction,
+    /// The generation of the previous result; zero if there is none.
+    pub generation: u32,
+    pub policy_position: u8,
+    /// `None` if no rule matches or the previous result stands.
+    pub outcome: Option<Outcome>,
+}
+
+impl<'a> Query<'a> {
+    #[inline(always)]
+    pub fn new(key: &'a FlowKey, direction: Direction) -> Self {
+        Self { key, direction, generation: 0, policy_position: NO_POLICY, outcome: None }
+    }
+
+    #[inline(always)]
+    pub fn get_action(&self) -> Option<Action> {
+        self.outcome.and_then(Outcome::get_action)
+    }
+
+    #[inline(always)]
+    pub fn is_unmatched(&self) -> bool {
+        self.policy_position == NO_POLICY
+    }
+
+    #[inline]
+    pub fn get_rule<'g>(&self, gate: &'g Gate) -> Option<(&'g Id, u64)> {
+        let (policy, index) = gate.policies.get(usize::from(self.policy_position))?;
+        Some((policy, index.get_fingerprint(self.outcome?.get_token()?)?))
+    }
+}
+
+struct PolicyState {
+    id: Id,
+    /// Keeps the address from being reused, so an equal address means the same immutable index.
+    index: Weak<PolicyIndex>,
+    /// The generation that put `index` at this position.
+    changed_at: u32,
+    /// The latest `changed_at` of this policy and those before it.
+    prefix_changed_at: u32,
+    hits: RuleHits,
+}
+
+/// The policy list under which a VM's last batch was judged. A generation is a local number for one such list, so
+/// every rule version has its own.
+#[derive(Default)]
+pub(crate) struct PolicyTracker {
+    generation: u32,
+    policies: Vec<PolicyState>,
+}
+
+impl PolicyTracker {
+    /// Starts a new generation if `gate` has other indexes than the last batch had.
+    #[inline]
+    pub(super) fn adopt_gate(&mut self, gate: &Gate, connections: &mut ConnectionStore) {
+        let is_current = self.generation != 0
+            && self.policies.len() == gate.policies.len()
+            && self
+                .policies
+                .iter()
+                .zip(&gate.policies)
+                .all(|(state, (id, index))| state.has_index(index) && state.id == *id);
+        if !is_current {
+            self.start_generation(gate, connections);
+        }
+    }
+
+    #[cold]
+    fn start_generation(&mut self, gate: &Gate, connections: &mut ConnectionStore) {
+        assert!(gate.policies.len() < NO_POLICY.into(), "VM {} has {} policies", gate.vm, gate.policies.len());
+        if self.generation == u32::MAX {
+            connections.clear_generations();
+            self.policies.iter_mut().for_each(|state| state.index = Weak::new());
+            self.generation = 0;
+        }
+        self.generation += 1;
+        let mut previous = std::mem::take(&mut self.policies);
+        let mut prefix_changed_at = 0;
+        for (position, (id, index)) in gate.policies.iter().enumerate() {
+            let unchanged = previous.get(position).filter(|state| state.has_index(index));
+            let changed_at = unchanged.map_or(self.generation, |state| state.changed_at);
+            prefix_changed_at = prefix_changed_at.max(changed_at);
+            let hits = previous.iter_mut().find(|state| state.id == *id).map(|state| std::mem::take(&mut state.hits));
+            let (id, index, hits) = (id.clone(), Arc::downgrade(index), hits.unwrap_or_default());
+            self.policies.push(PolicyState { id, index, changed_at, prefix_changed_at, hits });
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn get_generation(&self) -> u32 {
+        self.generation
+    }
+
+    /// Whether a result from `generation` stands: neither its deciding policy nor an earlier one has changed.
+    #[inline(always)]
+    pub(super) fn is_current(&self, generation: u32, policy_position: u8) -> bool {
+        let policy = self.policies.get(usize::from(policy_position));
+        generation >= policy.map_or(self.generation, |policy| policy.prefix_changed_at)
+    }
+
+    /// Resolves at most [`BATCH_SIZE`] queries.
+    pub(super) fn classify(&self, gate: &Gate, queries: &mut [Query<'_>]) {
+        self.classify_family(gate, queries, false, |[source, destination], protocol, ports| {
+            Ipv4Key::new(source as u32, destination as u32, protocol, ports[0], ports[1])
+        });
+        self.classify_family(gate, queries, true, |[source, destination], protocol, ports| {
+            Ipv6Key::new(source, destination, protocol, ports[0], ports[1])
+        });
+    }
+
+    #[inline(always)]
+    fn classify_family<K: Key>(
+        &self,
+        gate: &Gate,
+        queries: &mut [Query<'_>],
+        is_ipv6: bool,
+        create_key: impl Fn([u128; 2], u8, [u16; 2]) -> K,
+    ) {
+        let select =
+            |mask, (index, query): (usize, &Query<'_>)| mask | u64::from(query.key.is_ipv6() == is_ipv6) << index;
+        let mut unresolved = queries.iter().enumerate().fold(0, select);
+        for (position, (state, (_, index))) in (0..).zip(self.policies.iter().zip(&gate.policies)) {
+            if unresolved == 0 {
+                return;
+            }
+            // An unchanged policy gives the same result again: no match before the deciding policy, a match in it.
+            let mut searched = 0;
+            for query_index in iter_bits(unresolved) {
+                let query = &queries[query_index];
+                let is_unchanged = state.changed_at <= query.generation;
+                searched |= u64::from(!is_unchanged | (position > query.policy_position)) << query_index;
+                unresolved &= !(u64::from(is_unchanged & (position == query.policy_position)) << query_index);
+            }
+            if searched == 0 {
+                continue;
+            }
+            let mut lookups = ArrayVec::<_, BATCH_SIZE>::new();
+            for query_index in iter_bits(searched) {
+                let Query { key, direction, .. } = queries[query_index];
+                let key = create_key(key.get_addresses(direction), key.get_protocol(), key.get_ports(direction));
+                lookups.push(Lookup { index, direction, key });
+            }
+            let mut outcomes = [Outcome::default(); BATCH_SIZE];
+            classify_batch(&lookups, &mut outcomes[..lookups.len()]);
+            for (query_index, outcome) in iter_bits(searched).zip(outcomes) {
+                let (query, is_match) = (&mut queries[query_index], outcome != Outcome::default());
+                query.outcome = is_match.then_some(outcome);
+                query.policy_position = if is_match { position } else { query.policy_position };
+                unresolved &= !(u64::from(is_match) << query_index);
+            }
+        }
+        iter_bits(unresolved).for_each(|query_index| queries[query_index].policy_position = NO_POLICY);
+    }
+
+    #[inline]
+    pub(super) fn count_hit(&mut self, gate: &Gate, query: &Query<'_>) {
+        if let Some((_, fingerprint)) = query.get_rule(gate) {
+            self.policies[usize::from(query.policy_position)].hits.add_hit(fingerprint);
+        }
+    }
+
+    pub fn copy_hits(&self, policy: &Id) -> Option<RuleHits> {
+        self.policies.iter().find(|state| state.id == *policy).map(|state| state.hits.clone())
+    }
+}
+
+impl PolicyState {
+    #[inline(always)]
+    fn has_index(&self, index: &Arc<PolicyIndex>) -> bool {
+        std::ptr::eq(self.index.as_ptr(), Arc::as_ptr(index))
+    }
+}
+
+/// Returns the positions of the set bits, lowest first.
+#[inline(always)]
+pub(super) fn iter_bits(mut mask: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let position = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
+        mask &= mask - 1;
+        Some(position)
+    })
+}

@@ -1,0 +1,133 @@
+//! Decides packets by the connection table and the policies. Each stage runs over the whole batch, so that its cache
+//! misses overlap.
+
+use arrayvec::ArrayVec;
+use epochwall_policy::Action;
+
+use super::policies::{Query, iter_bits};
+use super::{BATCH_SIZE, Context, VmState};
+use crate::DropReason;
+use crate::flow::{Flow, FlowKey};
+use crate::verdict::Verdict;
+
+#[derive(Clone, Copy)]
+pub(super) struct Packet {
+    pub flow: Flow,
+    pub hash: u32,
+    /// The index of the packet's verdict.
+    pub frame_index: u8,
+}
+
+impl VmState {
+    /// Writes the verdict of each of at most [`BATCH_SIZE`] packets.
+    pub(super) fn track_packets(&mut self, context: &Context<'_>, packets: &[Packet], verdicts: &mut [Verdict]) {
+        let mut entry_indexes = [0; BATCH_SIZE];
+        for (packet, entry_index) in packets.iter().zip(&mut entry_indexes) {
+            *entry_index = self.connections.guess_entry(packet.hash);
+        }
+        let (mut stale, mut untracked) = (0u64, 0u64);
+        for (index, (packet, entry_index)) in packets.iter().zip(&mut entry_indexes).enumerate() {
+            let found = self.connections.find_with_hint(&packet.flow.key, packet.hash, *entry_index, context.now);
+            let Some(found) = found.filter(|&found| !(packet.flow.can_open & self.connections.get(found).is_closed()))
+            else {
+                untracked |= 1 << index;
+                continue;
+            };
+            *entry_index = found;
+            let entry = self.connections.get(found);
+            stale |= u64::from(!self.policies.is_current(entry.generation, entry.policy_position)) << index;
+        }
+        if stale != 0 {
+            self.judge_entries(context, iter_bits(stale).map(|index| (&packets[index].flow.key, entry_indexes[index])));
+        }
+        let mut stateless = 0u64;
+        for index in iter_bits(!untracked & ((1u128 << packets.len()) - 1) as u64) {
+            let (packet, entry_index) = (&packets[index], entry_indexes[index]);
+            let entry = self.connections.get(entry_index);
+            if entry.has_action(Action::Allow) {
+                self.connections.record_packet(entry_index, &packet.flow, context.direction, context.now);
+                verdicts[usize::from(packet.frame_index)] = Verdict::Forward;
+            } else if entry.has_action(Action::Deny) {
+                // The entry must outlive the traffic, or a packet in the other direction would reopen the connection.
+                self.connections.restart_timeout(entry_index, context.now);
+                verdicts[usize::from(packet.frame_index)] = Verdict::Drop(DropReason::ConnectionRevoked);
+            } else {
+                stateless |= 1 << index;
+            }
+        }
+        if untracked | stateless != 0 {
+            self.classify_packets(context, packets, untracked | stateless, stateless, verdicts);
+        }
+    }
+
+    /// Classifies the first packet of each connection again.
+    fn judge_entries<'a>(&mut self, context: &Context<'_>, entries: impl Iterator<Item = (&'a FlowKey, u32)>) {
+        let (mut queries, mut entry_indexes) = (ArrayVec::<_, BATCH_SIZE>::new(), ArrayVec::<_, BATCH_SIZE>::new());
+        for (key, entry_index) in entries {
+            let entry = self.connections.get(entry_index);
+            let (generation, policy_position) = (entry.generation, entry.policy_position);
+            queries.push(Query { generation, policy_position, ..Query::new(key, entry.get_origin()) });
+            entry_indexes.push(entry_index);
+        }
+        self.policies.classify(context.gate, &mut queries);
+        for (query, &entry_index) in queries.iter().zip(&entry_indexes) {
+            self.stamp_entry(entry_index, query);
+        }
+    }
+
+    #[inline(always)]
+    fn stamp_entry(&mut self, entry_index: u32, query: &Query<'_>) {
+        let entry = self.connections.get_mut(entry_index);
+        let unchanged_action = if query.is_unmatched() { Action::Deny as u8 } else { entry.action };
+        entry.action = query.get_action().map_or(unchanged_action, |action| action as u8);
+        (entry.generation, entry.policy_position) = (self.policies.get_generation(), query.policy_position);
+    }
+
+    /// Decides the `selected` packets by a rule for their own direction. Those in `stateless` have an entry.
+    fn classify_packets(
+        &mut self,
+        context: &Context<'_>,
+        packets: &[Packet],
+        selected: u64,
+        stateless: u64,
+        verdicts: &mut [Verdict],
+    ) {
+        let Context { gate, direction, now, .. } = *context;
+        let mut queries = ArrayVec::<_, BATCH_SIZE>::new();
+        queries.extend(iter_bits(selected).map(|index| Query::new(&packets[index].flow.key, direction)));
+        self.policies.classify(gate, &mut queries);
+        for query in &queries {
+            self.policies.count_hit(gate, query);
+        }
+        for (index, query) in iter_bits(selected).zip(&queries) {
+            let Packet { flow, hash, frame_index } = &packets[index];
+            verdicts[usize::from(*frame_index)] = match query.get_action() {
+                None => Verdict::Drop(DropReason::NoMatchingRule),
+                Some(Action::Deny) => Verdict::Drop(DropReason::DeniedByRule),
+                Some(_) if stateless >> index & 1 == 1 => {
+                    if let Some(entry_index) = self.connections.find(&flow.key, *hash, now) {
+                        self.connections.record_packet(entry_index, flow, direction, now);
+                    }
+                    Verdict::Forward
+                }
+                Some(Action::Allow) if flow.can_open => match self.connections.open(flow, *hash, direction, now) {
+                    Some(entry_index) => {
+                        self.stamp_entry(entry_index, query);
+                        Verdict::Forward
+                    }
+                    None => Verdict::Drop(DropReason::TableFull),
+                },
+                Some(Action::Allow | Action::AllowStateless) => Verdict::Forward,
+            };
+        }
+    }
+
+    /// Whether the table has a connection with `key` whose first packet the current rules allow.
+    pub(super) fn is_connection_permitted(&mut self, context: &Context<'_>, key: &FlowKey) -> bool {
+        let Some(entry_index) = self.connections.find(key, self.connections.hash_key(key), context.now) else {
+            return false;
+        };
+        self.judge_entries(context, std::iter::once((key, entry_index)));
+        self.connections.get(entry_index).has_action(Action::Allow)
+    }
+}

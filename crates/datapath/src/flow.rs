@@ -1,0 +1,115 @@
+//! The identity of a connection, and what one packet says about it.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use bytemuck::{Pod, Zeroable};
+use epochwall_policy::{Direction, PacketHeader};
+
+pub(crate) mod tcp_flag {
+    pub const FIN: u8 = 0x01;
+    pub const SYN: u8 = 0x02;
+    pub const RST: u8 = 0x04;
+    pub const ACK: u8 = 0x10;
+}
+
+/// The two ends of a connection as its VM sees them, so both directions have one key.
+///
+/// An ICMP echo has its identifier as the local port, and its code and the direction of its requests in the remote
+/// port. Any other ICMP message has its type as the source port and its code as the destination port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct FlowKey {
+    /// The low and high halves of the VM's address. An IPv4 address is in the low half.
+    pub local: [u64; 2],
+    pub remote: [u64; 2],
+    /// From the lowest bit: the local port (16 bits), the remote port (16), the protocol (8), `IPV6` and `ECHO`.
+    pub transport: u64,
+}
+
+impl FlowKey {
+    pub const IPV6: u64 = 1 << 40;
+    pub const ECHO: u64 = 1 << 41;
+
+    /// `addresses` and `ports` are the source and the destination of a packet that travels in `direction`.
+    #[inline(always)]
+    pub fn new(direction: Direction, is_ipv6: bool, protocol: u8, addresses: [u128; 2], ports: [u16; 2]) -> Self {
+        let [local, remote] = orient(direction, addresses).map(|address| [address as u64, (address >> 64) as u64]);
+        let [local_port, remote_port] = orient(direction, ports).map(u64::from);
+        let family = if is_ipv6 { Self::IPV6 } else { 0 };
+        Self { local, remote, transport: local_port | remote_port << 16 | u64::from(protocol) << 32 | family }
+    }
+
+    /// Replaces the ports by the fields that match an echo reply to its request.
+    #[inline]
+    pub fn into_echo(self, request_direction: Direction, identifier: u16, code: u8) -> Self {
+        let fields = u64::from(identifier) | u64::from(code) << 16 | (request_direction as u64) << 24;
+        Self { transport: self.transport >> 32 << 32 | Self::ECHO | fields, ..self }
+    }
+
+    #[inline(always)]
+    pub fn is_ipv6(&self) -> bool {
+        self.transport & Self::IPV6 != 0
+    }
+
+    #[inline(always)]
+    pub fn get_protocol(&self) -> u8 {
+        (self.transport >> 32) as u8
+    }
+
+    /// Returns the source and the destination of this connection's packets in `direction`.
+    #[inline(always)]
+    pub fn get_addresses(&self, direction: Direction) -> [u128; 2] {
+        orient(direction, [self.local, self.remote]).map(|[low, high]| u128::from(high) << 64 | u128::from(low))
+    }
+
+    /// Returns the ports, or the ICMP type and code, of this connection's packets in `direction`.
+    #[inline(always)]
+    pub fn get_ports(&self, direction: Direction) -> [u16; 2] {
+        if self.transport & Self::ECHO == 0 {
+            return orient(direction, [self.transport as u16, (self.transport >> 16) as u16]);
+        }
+        let is_request = (self.transport >> 24) as u8 == direction as u8;
+        let [request, reply] = get_echo_types(self.is_ipv6());
+        [if is_request { request } else { reply }, (self.transport >> 16) as u8].map(u16::from)
+    }
+
+    pub fn to_header(self, direction: Direction) -> PacketHeader {
+        let [source, destination] = self.get_addresses(direction).map(|address| to_address(address, self.is_ipv6()));
+        let [source_port, destination_port] = self.get_ports(direction);
+        PacketHeader { source, destination, protocol: self.get_protocol(), source_port, destination_port }
+    }
+}
+
+/// The part of a packet that connection tracking reads.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Flow {
+    pub key: FlowKey,
+    /// The sequence number of an ingress TCP segment, or the acknowledgement number of an egress one.
+    pub remote_sequence: u32,
+    /// Zero for other protocols.
+    pub tcp_flags: u8,
+    /// Whether the packet may create a table entry.
+    pub can_open: bool,
+}
+
+/// Converts between source and destination order, and local and remote order.
+#[inline(always)]
+fn orient<T>(direction: Direction, [first, second]: [T; 2]) -> [T; 2] {
+    if direction == Direction::Egress { [first, second] } else { [second, first] }
+}
+
+#[inline(always)]
+pub(crate) fn reverse_direction(direction: Direction) -> Direction {
+    if direction == Direction::Egress { Direction::Ingress } else { Direction::Egress }
+}
+
+/// Returns the ICMP types of an echo request and an echo reply.
+#[inline(always)]
+pub(crate) fn get_echo_types(is_ipv6: bool) -> [u8; 2] {
+    if is_ipv6 { [128, 129] } else { [8, 0] }
+}
+
+#[inline(always)]
+pub(crate) fn to_address(bits: u128, is_ipv6: bool) -> IpAddr {
+    if is_ipv6 { Ipv6Addr::from_bits(bits).into() } else { Ipv4Addr::from_bits(bits as u32).into() }
+}

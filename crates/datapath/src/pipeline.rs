@@ -1,0 +1,85 @@
+//! The gate: loads the snapshot, filters a batch under it, and checks the lease. Every port's frames pass here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+
+use crate::DropReason;
+use crate::clock::{read_clock, to_milliseconds};
+use crate::filter::{BATCH_SIZE, Batch};
+use crate::gate::Gates;
+use crate::publication::{Publication, Snapshot};
+use crate::statistics::VerdictCounters;
+use crate::verdict::Verdict;
+
+/// What the workers of one datapath share with its owner.
+pub(crate) struct SharedState {
+    pub publication: Publication<Gates>,
+    /// One per worker.
+    pub counters: Box<[VerdictCounters]>,
+}
+
+impl SharedState {
+    pub fn new(worker_count: usize) -> Self {
+        let snapshot = Snapshot { lease_deadline: Duration::ZERO, gates: Arc::default() };
+        Self {
+            publication: Publication::new(snapshot, worker_count),
+            counters: (0..worker_count).map(|_| VerdictCounters::default()).collect(),
+        }
+    }
+}
+
+pub(crate) struct BatchResult {
+    pub verdicts: ArrayVec<Verdict, BATCH_SIZE>,
+    /// Zero, like `version`, if the gate was closed or the lease had expired.
+    pub epoch: u64,
+    pub version: u64,
+    pub has_first_fragment: bool,
+}
+
+/// One worker's access to the gates.
+pub(crate) struct Pipeline {
+    shared: Arc<SharedState>,
+    worker_index: usize,
+    /// A recent clock reading, for timeouts. Whether a batch is forwarded depends on a fresh one.
+    pub now: Duration,
+}
+
+impl Pipeline {
+    pub fn new(shared: Arc<SharedState>, worker_index: usize) -> Self {
+        Self { shared, worker_index, now: read_clock() }
+    }
+
+    /// Decides frames that the caller has already received. The caller transmits the forwarded ones at once.
+    pub fn process_batch(&mut self, vm: &str, batch: &Batch<'_>) -> BatchResult {
+        let mut verdicts = ArrayVec::from([Verdict::Drop(DropReason::GateClosed); BATCH_SIZE]);
+        verdicts.truncate(batch.frames.len());
+        let mut result = BatchResult { verdicts, epoch: 0, version: 0, has_first_fragment: false };
+        let now = to_milliseconds(self.now);
+
+        let guard = self.shared.publication.enter(self.worker_index);
+        let (open_gate, is_lease_valid) = guard.classify_under_lease(
+            |snapshot| {
+                let gate = snapshot.gates.find(vm)?;
+                let mut state = gate.connections.lock();
+                // `self.now` is in the past, so a batch skipped here also fails the lease check. It creates no state.
+                if self.now < snapshot.lease_deadline {
+                    result.has_first_fragment = state.filter_batch(gate, batch, now, &mut result.verdicts);
+                }
+                Some((gate, state))
+            },
+            read_clock,
+        );
+        if let Some((gate, mut state)) = open_gate {
+            if is_lease_valid {
+                (result.epoch, result.version) = (gate.epoch, gate.version);
+            } else {
+                result.verdicts.fill(Verdict::Drop(DropReason::LeaseExpired));
+            }
+            state.record_verdicts(gate, batch, now, &result.verdicts);
+        }
+        self.shared.counters[self.worker_index].add_verdicts(&result.verdicts);
+        result
+    }
+}

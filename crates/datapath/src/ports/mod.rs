@@ -1,0 +1,35 @@
+//! The sources and destinations of frames.
+
+mod held;
+pub(crate) mod probe;
+
+use std::time::Duration;
+
+use crate::filter::BATCH_SIZE;
+use crate::memory::MappedArray;
+use crate::pipeline::Pipeline;
+
+/// Holds the largest IP packet with its Ethernet and virtio headers. It is no multiple of the page size, so the
+/// headers of a batch fall into different cache sets.
+pub(crate) const FRAME_CAPACITY: usize = (1 << 16) + 192;
+
+/// A worker's receive buffers: [`BATCH_SIZE`] times [`FRAME_CAPACITY`] bytes.
+pub(crate) type FrameBuffers = MappedArray<u8>;
+
+pub(crate) fn create_frame_buffers() -> FrameBuffers {
+    MappedArray::new(BATCH_SIZE * FRAME_CAPACITY)
+}
+
+/// When a port needs its next turn, besides when one of its descriptors becomes readable.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum NextTurn {
+    Immediately,
+    At(Duration),
+    Never,
+}
+
+/// The unit of scheduling: the busy ports of a worker get equal shares of its time.
+pub(crate) trait Port: Send {
+    /// Receives, filters and transmits at most one batch in each direction. It never blocks.
+    fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn;
+}

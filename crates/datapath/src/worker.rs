@@ -1,0 +1,184 @@
+//! A worker thread, and the scheduler that shares its time between ports.
+
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{EventfdFlags, Timespec, eventfd};
+use rustix::thread::{CpuSet, sched_setaffinity};
+
+use crate::pipeline::Pipeline;
+use crate::ports::{FrameBuffers, NextTurn, Port, create_frame_buffers};
+use crate::read_clock;
+
+/// A busy worker looks for newly readable ports this often.
+const POLL_INTERVAL: Duration = Duration::from_micros(50);
+const COMMAND_EVENT: u64 = 0;
+
+pub(crate) type SharedPort = Arc<Mutex<dyn Port>>;
+
+enum Command {
+    Add { port_id: u64, port: SharedPort },
+    Stop,
+}
+
+struct Mailbox {
+    epoll: OwnedFd,
+    /// An eventfd that is readable while `commands` may have elements.
+    signal: OwnedFd,
+    commands: Mutex<Vec<Command>>,
+    next_port_id: AtomicU64,
+}
+
+/// Dropping it stops the thread, and waits for the end of its turn.
+pub(crate) struct Worker {
+    mailbox: Arc<Mailbox>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Worker {
+    pub fn spawn(name: String, pipeline: Pipeline, cpu: Option<usize>) -> io::Result<Self> {
+        let mailbox = Arc::new(Mailbox {
+            epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
+            signal: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+            commands: Mutex::default(),
+            next_port_id: AtomicU64::new(COMMAND_EVENT + 1),
+        });
+        epoll::add(&mailbox.epoll, &mailbox.signal, EventData::new_u64(COMMAND_EVENT), EventFlags::IN)?;
+        let scheduler = Scheduler {
+            mailbox: mailbox.clone(),
+            pipeline,
+            buffers: create_frame_buffers(),
+            ports: Vec::new(),
+            virtual_time: Duration::ZERO,
+        };
+        let (sender, receiver) = std::sync::mpsc::sync_channel(1);
+        let thread = std::thread::Builder::new().name(name).spawn(move || {
+            let _ = sender.send(cpu.map_or(Ok(()), pin_thread));
+            scheduler.run();
+        })?;
+        let worker = Self { mailbox, thread: Some(thread) };
+        receiver.recv().map_err(io::Error::other)??;
+        Ok(worker)
+    }
+
+    /// Gives `port` a turn now, and whenever one of `descriptors` is readable. Returns the port's id in this worker.
+    pub fn add_port(&self, port: SharedPort, descriptors: &[BorrowedFd<'_>]) -> io::Result<u64> {
+        let port_id = self.mailbox.next_port_id.fetch_add(1, Ordering::Relaxed);
+        for descriptor in descriptors {
+            let flags = EventFlags::IN | EventFlags::ET | EventFlags::EXCLUSIVE;
+            epoll::add(&self.mailbox.epoll, descriptor, EventData::new_u64(port_id), flags)?;
+        }
+        self.send_command(Command::Add { port_id, port });
+        Ok(port_id)
+    }
+
+    fn send_command(&self, command: Command) {
+        self.mailbox.commands.lock().push(command);
+        rustix::io::write(&self.mailbox.signal, &1u64.to_ne_bytes()).expect("an eventfd accepts an increment");
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.send_command(Command::Stop);
+        if self.thread.take().is_some_and(|thread| thread.join().is_err()) {
+            tracing::error!("a packet worker panicked");
+        }
+    }
+}
+
+pub(crate) fn pin_thread(cpu: usize) -> io::Result<()> {
+    let mut cpus = CpuSet::new();
+    if cpu < CpuSet::MAX_CPU {
+        cpus.set(cpu);
+    }
+    sched_setaffinity(None, &cpus)
+        .map_err(|error| io::Error::other(format!("cannot pin a thread to CPU {cpu}: {error}")))
+}
+
+struct ScheduledPort {
+    id: u64,
+    port: SharedPort,
+    next_turn: NextTurn,
+    /// The worker time that the port has used, raised to the scheduler's virtual time when it was idle.
+    used_time: Duration,
+}
+
+/// Start-time fair queueing: the next turn goes to the runnable port that has used the least time. A VM with expensive
+/// packets therefore gets fewer turns, and its neighbours keep their share.
+struct Scheduler {
+    mailbox: Arc<Mailbox>,
+    pipeline: Pipeline,
+    buffers: FrameBuffers,
+    ports: Vec<ScheduledPort>,
+    /// The `used_time` at which the last turn started.
+    virtual_time: Duration,
+}
+
+impl Scheduler {
+    fn run(mut self) {
+        while self.poll_events() {
+            let next_poll = self.pipeline.now + POLL_INTERVAL;
+            while self.run_next_turn() && self.pipeline.now < next_poll {}
+        }
+    }
+
+    /// Returns false if no port is runnable.
+    fn run_next_turn(&mut self) -> bool {
+        let runnable = self.ports.iter_mut().filter(|port| port.next_turn == NextTurn::Immediately);
+        let Some(port) = runnable.min_by_key(|port| port.used_time) else { return false };
+        self.virtual_time = self.virtual_time.max(port.used_time);
+        port.next_turn = port.port.lock().run_turn(&mut self.pipeline, &mut self.buffers);
+        let start = std::mem::replace(&mut self.pipeline.now, read_clock());
+        port.used_time = self.virtual_time + (self.pipeline.now - start);
+        true
+    }
+
+    /// Sleeps until a port is runnable. Returns false when the worker must stop.
+    fn poll_events(&mut self) -> bool {
+        let timeout = self.ports.iter().filter_map(|port| match port.next_turn {
+            NextTurn::Immediately => Some(Duration::ZERO),
+            NextTurn::At(time) => Some(time.saturating_sub(self.pipeline.now)),
+            NextTurn::Never => None,
+        });
+        let timeout = timeout.min().and_then(|timeout| Timespec::try_from(timeout).ok());
+        let mut storage = [MaybeUninit::uninit(); 64];
+        let events = match epoll::wait(&self.mailbox.epoll, &mut storage, timeout.as_ref()) {
+            Ok((events, _)) => events,
+            Err(rustix::io::Errno::INTR) => &mut [],
+            Err(error) => panic!("epoll_wait failed: {error}"),
+        };
+        self.pipeline.now = read_clock();
+        for port in &mut self.ports {
+            let is_due = matches!(port.next_turn, NextTurn::At(time) if time <= self.pipeline.now);
+            if is_due || events.iter().any(|event| event.data.u64() == port.id) {
+                port.next_turn = NextTurn::Immediately;
+            }
+        }
+        events.iter().all(|event| event.data.u64() != COMMAND_EVENT) || self.apply_commands()
+    }
+
+    fn apply_commands(&mut self) -> bool {
+        // Resets the eventfd. It fails only if the counter is already zero.
+        let _ = rustix::io::read(&self.mailbox.signal, &mut [0; 8]);
+        for command in std::mem::take(&mut *self.mailbox.commands.lock()) {
+            match command {
+                Command::Add { port_id, port } => self.ports.push(ScheduledPort {
+                    id: port_id,
+                    port,
+                    next_turn: NextTurn::Immediately,
+                    used_time: self.virtual_time,
+                }),
+                Command::Stop => return false,
+            }
+        }
+        true
+    }
+}
