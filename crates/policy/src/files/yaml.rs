@@ -95,7 +95,10 @@ impl<'a> Reader<'a> {
             };
             let line = self.line;
             let fields = self.read_fields(&mut field_lines)?;
-            collector.push_rule(&fields, line, || std::mem::take(&mut field_lines))?;
+            if let Err(error) = collector.push_rule(&fields, line, || std::mem::take(&mut field_lines)) {
+                // Wrong indentation ends a rule early. The syntax error that follows is then the cause.
+                return self.read_event().and(Err(error));
+            }
             field_lines.clear();
             if anchor_id != 0 {
                 self.anchored_rules.insert(anchor_id, fields);

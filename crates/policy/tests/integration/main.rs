@@ -1,0 +1,11 @@
+mod convert;
+mod files;
+mod rule_set;
+mod validation;
+
+#[track_caller]
+fn assert_contains(message: &str, expected_parts: &[&str]) {
+    for expected in expected_parts {
+        assert!(message.contains(expected), "expected {expected:?} in: {message}");
+    }
+}
