@@ -27,6 +27,9 @@ enum Command {
     /// Start and stop clusters for development and benchmarks
     #[command(subcommand)]
     Dev(dev::DevCommand),
+    /// Create a certificate authority, and issue, rotate and inspect node certificates
+    #[command(subcommand)]
+    Certificate(epochwall_transport::certificates::CertificateCommand),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -36,6 +39,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Client(command) => command.run(),
         Command::Bench(command) => bench::run_command(command),
         Command::Dev(command) => dev::run(command),
+        Command::Certificate(command) => epochwall_transport::certificates::run(command),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "epochwall", &mut std::io::stdout());
             Ok(())
