@@ -34,7 +34,7 @@ pub fn parse_rules(text: &str) -> Result<Vec<Rule>, ClassBenchError> {
 
 /// Parses each line that is not blank.
 pub fn iter_filters(text: &str) -> impl Iterator<Item = Result<Filter, ClassBenchError>> {
-    let lines = text.lines().enumerate().filter(|(_, line)| !line.trim().is_empty());
+    let lines = text.lines().flat_map(|line| line.split('\r')).enumerate().filter(|(_, line)| !line.trim().is_empty());
     lines.map(|(index, line)| parse_filter(index, line).map_err(|reason| ClassBenchError { line: index + 1, reason }))
 }
 
@@ -95,7 +95,8 @@ fn parse_range(field: &str, first: &str, last: &str) -> Result<PortRange, String
 }
 
 fn parse_masked(text: &str) -> Option<(u16, u16)> {
-    let parse_hexadecimal = |text: &str| u16::from_str_radix(text.strip_prefix("0x")?, 16).ok();
+    let parse_hexadecimal =
+        |text: &str| u16::from_str_radix(text.strip_prefix("0x").or(text.strip_prefix("0X"))?, 16).ok();
     let (value, mask) = text.split_once('/')?;
     parse_hexadecimal(value).zip(parse_hexadecimal(mask))
 }

@@ -14,7 +14,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 pub use group::Members;
 use serde::Serialize;
@@ -91,6 +91,7 @@ pub struct Conversion {
 }
 
 pub fn convert_text(source: Source, text: &str, options: &Options) -> Result<Conversion> {
+    ensure!(!text.trim().is_empty(), "the file is empty");
     let (rules, warnings) = match source {
         Source::Aws => return aws::convert_export(text, options),
         Source::Neutron => return neutron::convert_export(text, options),

@@ -19,6 +19,8 @@ use crate::{RuleError, RuleSet, error::quote, fields::RuleFields, rule_set::Rule
 /// The size limit of an input file.
 pub const MAX_FILE_BYTES: u64 = 256 << 20;
 
+const EMPTY_POLICY_HINT: &str = "for a policy without rules, use a JSON or YAML file that contains []";
+
 /// The keys beside `rules` that `policy get --json` prints. They do not affect the rules.
 const METADATA_KEYS: [&str; 4] = ["id", "version", "vm_count", "host_count"];
 
@@ -71,7 +73,7 @@ pub fn read_policy_file(path: &Path) -> anyhow::Result<RuleSet> {
 pub fn parse_policy(text: &str, format: Format) -> Result<RuleSet, ParseError> {
     // An empty file is usually the output of a failed command, and must not remove a policy's rules.
     if text.trim().is_empty() {
-        return Err(ParseError::new(1, "the file is empty; for a policy without rules, write {\"rules\": []}"));
+        return Err(ParseError::new(1, format!("the file is empty; {EMPTY_POLICY_HINT}")));
     }
     match format {
         Format::Yaml => yaml::parse_policy(text),

@@ -1,6 +1,6 @@
 //! ClassBench filters as public rules.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use crate::{
     Id, PortRange, Rule, RuleSet,
@@ -13,7 +13,6 @@ use crate::{
 pub(super) fn convert_filters(text: &str) -> Result<(RuleSet, Vec<String>)> {
     let mut collector = RuleCollector::default();
     let (mut warnings, mut flag_lines) = (Vec::new(), Vec::new());
-    ensure!(!text.trim().is_empty(), "the file is empty");
     for filter in iter_filters(text) {
         let Filter { rule, has_flags } = filter?;
         let line = u64::from(rule.priority) + 1;

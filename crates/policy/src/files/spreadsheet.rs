@@ -2,7 +2,7 @@
 
 use smol_str::{SmolStr, StrExt};
 
-use super::{FileCollector, ParseError, table::Table};
+use super::{EMPTY_POLICY_HINT, FileCollector, ParseError, table::Table};
 use crate::{
     RuleError, RuleSet,
     error::quote,
@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Columns of free text, which are not part of a rule.
-const NOTE_COLUMNS: [&str; 3] = ["description", "comment", "notes"];
+const NOTE_COLUMNS: [&str; 6] = ["description", "comment", "comments", "note", "notes", "remarks"];
 /// Characters that editors substitute for the hyphen in a range.
 const DASHES: [char; 7] = ['-', '\u{2010}', '\u{2011}', '\u{2012}', '\u{2013}', '\u{2014}', '\u{2212}'];
 
@@ -32,10 +32,14 @@ pub(super) fn parse_policy(text: &str) -> Result<RuleSet, ParseError> {
             );
         }
     }
+    let header_line = table.line;
     let mut collector = FileCollector::default();
     while table.read_row()? {
         let fields = read_fields(&table, &columns).map_err(|error| table.create_error(error))?;
         collector.push_rule::<&str>(&fields, table.line, Vec::new)?;
+    }
+    if collector.rule_lines.is_empty() {
+        return Err(ParseError::new(header_line, format!("no rules follow the header; {EMPTY_POLICY_HINT}")));
     }
     collector.finish()
 }
@@ -67,6 +71,9 @@ fn read_fields(table: &Table, columns: &[(usize, Field)]) -> Result<RuleFields, 
 }
 
 fn normalize_cell(field: Field, cell: &str) -> SmolStr {
+    // Data frames write a column of integers with blank cells as `22.0`.
+    let is_text = matches!(field, Field::Id | Field::Source | Field::Destination);
+    let cell = cell.strip_suffix(".0").filter(|_| !is_text).unwrap_or(cell);
     match cell.split_once(DASHES) {
         Some((first, last)) if matches!(field, Field::SourcePorts | Field::DestinationPorts) => {
             [first.trim(), "-", last.trim()].into_iter().collect()

@@ -189,6 +189,7 @@ fn classbench_losses_are_reported() {
     ];
     assert_rules(&conversion, "default", &expected);
     assert_eq!(conversion.warnings, [""; 0]);
+    assert_eq!(convert(&CLASSBENCH.to_uppercase().replace('\n', "\r")).policies, conversion.policies);
     for (old, new, rule_count, expected) in [
         ("0x0000/0x0000", "0x1000/0x1000", 2, "TCP flags"),
         ("0x06/0xFF", "0x00/0x00", 4, "line 1: ports without a protocol"),

@@ -51,6 +51,7 @@ fn spreadsheet_layouts_do_not_change_the_policy() {
         CSV.replace(", reported", " reported").replace('\n', ",,\n,,,\n"),
         CSV.lines().map(|line| format!(",{line}\n")).collect(),
         CSV.to_uppercase(),
+        CSV.replace(",22,", ",22.0,").replace("description", "Remarks"),
         CSV.replace("source_ports", "Source Ports"),
         CSV.replace("1024-65535", "1024 – 65535"),
         format!("Web servers, production\n,,,\n{CSV}"),
@@ -115,6 +116,8 @@ fn an_error_names_the_file_line_field_and_fix() {
         ("a.csv", append_rule("web,1,ingress,allow,tcp,any,any,any,80,443,,,x"), &["line 6", "extra separator"]),
         ("a.csv", format!("block,1,ingress,deny\n{CSV}"), &["line 1", "above the header"]),
         ("a.csv", CSV.split_once('\n').unwrap().1.to_owned(), &["no header row"]),
+        ("a.csv", CSV.replace("2000", "2.000"), &["line 4", "priority \"2.000\""]),
+        ("a.csv", CSV.lines().next().unwrap().to_owned(), &["no rules follow the header"]),
         ("a.csv", "PK\x03\x04".to_owned(), &["save the sheet as CSV"]),
     ] {
         let error = read_file(name, text).unwrap_err();
