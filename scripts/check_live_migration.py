@@ -98,7 +98,9 @@ class Scenario:
             return listener.accept()[0]
 
     def connect_to_guest(self, address: str, port: int) -> socket.socket:
-        connection = self.client.create_socket(socket.AF_INET6 if ":" in address else socket.AF_INET, socket.SOCK_STREAM)
+        connection = self.client.create_socket(
+            socket.AF_INET6 if ":" in address else socket.AF_INET, socket.SOCK_STREAM
+        )
         connection.settimeout(30)
         connection.connect((address, port))
         return connection

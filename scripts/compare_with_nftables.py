@@ -53,7 +53,9 @@ def run_curl(port: int, sender: Namespace, _: Namespace, address: str) -> bool:
 
 
 def run_iperf(port: int, options: str, sender: Namespace, _: Namespace, address: str) -> bool:
-    result = sender.try_command("iperf3", "-Jt1", "--connect-timeout=2000", f"-p{port}", f"-c{address}", *options.split())
+    result = sender.try_command(
+        "iperf3", "-Jt1", "--connect-timeout=2000", f"-p{port}", f"-c{address}", *options.split()
+    )
     return bool(json.loads(result.stdout)["end"].get("sum_received", {}).get("bytes", 0) > DOWNLOAD_BYTES)
 
 

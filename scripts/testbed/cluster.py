@@ -72,7 +72,8 @@ class Cluster:
             *(*data_directory, "--token-file", self.token_file),
         )
         self.store_process = self.control.start_process(
-            *("store", *self.prepare_node("store", "store", STORE_IP), *data_directory),
+            "store",
+            *(*self.prepare_node("store", "store", STORE_IP), *data_directory),
             *("--runtime-directory", testbed.memory_directory, "--stores", f"{STORE_IP}:7400"),
             *("--api-listen", f"{STORE_IP}:{API_PORT}"),
         )

@@ -60,7 +60,7 @@ impl<F: Firewall> Driver<F> {
             (Sent, Unreachable, _) => {
                 // Only a successful abort proves that the target has never run.
                 self.firewall.abort_migration().await.context(
-                    "the target QEMU is unreachable and may have run the VM; if it is gone, repeat this with --abort",
+                    "the target QEMU is unreachable and may have run the VM; if it is gone, repeat this with --roll-back",
                 )?;
                 Err(anyhow!("the target QEMU is unreachable"))
             }

@@ -10,6 +10,7 @@ use epochwall_client::{Client, WriteOptions};
 use epochwall_policy::Id;
 
 use super::Context;
+use super::migrate_qemu::QemuArgs;
 use super::output::format_optional;
 
 #[derive(Args)]
@@ -39,10 +40,15 @@ pub struct MigrateArgs {
     /// A program to run between prepare and cutover, with the arguments VM TARGET EPOCH; its failure aborts the migration
     #[arg(long, value_name = "PROGRAM", conflicts_with_all = ["cutover", "abort"])]
     hook: Option<PathBuf>,
+    #[command(flatten)]
+    qemu: Option<QemuArgs>,
 }
 
 impl MigrateArgs {
     pub async fn run(self, context: &Context) -> Result<()> {
+        if let (Some(qemu), Some(target)) = (self.qemu, &self.to) {
+            return qemu.run(context, &self.vm, target).await;
+        }
         let (client, vm, options) = (&context.client, &self.vm, &WriteOptions::default());
         let (change, summary) = match &self.to {
             Some(target) if self.prepare => {

@@ -7,6 +7,7 @@ mod evacuate;
 mod exit_code;
 mod host;
 mod migrate;
+mod migrate_qemu;
 mod output;
 mod policy;
 mod policy_apply;

@@ -50,7 +50,7 @@ fn migrate_with_faults(faults: &[(usize, Fault)]) -> Option<usize> {
                 world.copies.iter_mut().for_each(|copy| copy.is_disconnected = false);
             }
             if let Some(Err(error)) = testbed.run_driver().await
-                && format!("{error:#}").contains("repeat this with --abort")
+                && format!("{error:#}").contains("repeat this with --roll-back")
                 && !testbed.world.lock().copies[TARGET].has_run
             {
                 testbed.create_driver().abort_migration().await.unwrap();

@@ -1,0 +1,66 @@
+//! The options of `epochwall vm migrate` that make it drive QEMU.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use epochwall_client::local::AgentClient;
+use epochwall_hypervisor::{ClusterFirewall, Driver};
+use epochwall_policy::Id;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::Context;
+
+/// Either all of these are given, or none.
+#[derive(Args)]
+#[command(next_help_heading = "QEMU")]
+#[group(requires_all = ["to", "source_qmp", "target_qmp", "source_agent", "target_agent", "migration_uri"],
+    conflicts_with_all = ["prepare", "cutover", "abort", "hook"])]
+pub struct QemuArgs {
+    /// The QMP socket of the QEMU that runs the VM
+    #[arg(long, required = false, value_name = "SOCKET")]
+    source_qmp: PathBuf,
+    /// The QMP socket of a QEMU that was started with `-incoming defer`
+    #[arg(long, required = false, value_name = "SOCKET")]
+    target_qmp: PathBuf,
+    /// The source host's agent.sock
+    #[arg(long, required = false, value_name = "SOCKET")]
+    source_agent: PathBuf,
+    /// The target host's agent.sock
+    #[arg(long, required = false, value_name = "SOCKET")]
+    target_agent: PathBuf,
+    /// Where the target QEMU listens and the source connects, such as tcp:192.0.2.11:4444
+    #[arg(long, required = false, value_name = "URI")]
+    migration_uri: String,
+    /// Return an interrupted migration to its source; asserts that the target QEMU is gone if it is unreachable
+    #[arg(long)]
+    roll_back: bool,
+}
+
+impl QemuArgs {
+    pub async fn run(self, context: &Context, vm: &Id, target: &Id) -> Result<()> {
+        let firewall = ClusterFirewall {
+            client: context.client.clone(),
+            vm: vm.clone(),
+            target: target.clone(),
+            source_agent: AgentClient::new(self.source_agent),
+            target_agent: AgentClient::new(self.target_agent),
+        };
+        let driver = Driver::new(firewall, self.source_qmp, self.target_qmp);
+        if self.roll_back {
+            driver.abort_migration().await?;
+            return context.print(&context.client.get_vm(vm).await?, |_| format!("{vm}: running on its source"));
+        }
+        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let mut hangup = signal(SignalKind::hangup())?;
+        let cancellation = async {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+                _ = hangup.recv() => {}
+            }
+        };
+        let report = driver.migrate_vm(&self.migration_uri, cancellation).await?;
+        context.print(&report, |report| format!("{vm}: running on {target} at epoch {}", report.epoch))
+    }
+}

@@ -1,0 +1,109 @@
+#!/usr/bin/env python3
+"""Measures packets/s and TCP throughput through an agent's ports, nftables and an unfiltered bridge. Needs root.
+
+Each filter gets one core for everything from the uplink's receive queue to the VM's interface: receive packet steering
+moves the kernel's share there, and the agent is pinned there. The packet rate is the highest delivered rate over a
+rising series of offered rates.
+"""
+
+import argparse
+import json
+import os
+import socket
+import statistics
+import subprocess
+import time
+from collections import defaultdict
+from pathlib import Path
+
+from testbed.classbench import convert_to_box, format_indexed_rule_set, generate_frames
+from testbed.cluster import Cluster, Rule, add_binary_option, create_rule
+from testbed.filters import VM_ADDRESSES, FilteredLink, create_agent_link, create_bridge_link, translate_rules
+from testbed.generator import FrameGenerator
+from testbed.namespaces import Namespace, open_testbed, wait_until
+
+NEW_FLOW_COUNT = 1_000_000
+STEP_DURATION_S, RATE_FACTOR, FIRST_RATE = 0.5, 1.25, 5000
+IPERF_RULE = create_rule("iperf", "ingress", "tcp", destination_ports="5201", priority=2**32 - 1)
+
+
+def load_rules(binary: Path, classbench_file: Path, rule_count: int, directory: Path) -> list[Rule]:
+    """Takes evenly spaced lines, because ClassBench orders rules from specific to general."""
+    lines = classbench_file.read_text().splitlines(keepends=True)
+    sample_file = directory / "rules"
+    sample_file.write_text("".join(lines[index * len(lines) // rule_count] for index in range(rule_count)))
+    output = subprocess.check_output([binary, "policy", "convert", "--from", "classbench", sample_file])
+    return list(json.loads(output)["policies"][0]["rules"])
+
+
+def steer_packets(namespace: Namespace, interface: str, core: int) -> None:
+    mask = f"{1 << core % 32:x}" + ",00000000" * (core // 32)
+    namespace.run_command("sh", "-c", f"echo {mask} > /sys/class/net/{interface}/queues/rx-0/rps_cpus")
+
+
+def count_delivered(link: FilteredLink) -> int:
+    return int(link.vm.run_command("cat", "/sys/class/net/eth0/statistics/rx_packets"))
+
+
+def measure_packet_rate(link: FilteredLink, generator: FrameGenerator) -> float:
+    best_rate, offered_rate = 0.0, float(FIRST_RATE)
+    with link.client.create_socket(socket.AF_PACKET, socket.SOCK_RAW) as sender:
+        sender.bind(("eth0", 0))
+        while True:
+            initial_count = count_delivered(link)
+            sent_count = generator.send_frames(sender, offered_rate, STEP_DURATION_S)
+            time.sleep(0.05)
+            best_rate = max(best_rate, (count_delivered(link) - initial_count) / STEP_DURATION_S)
+            if best_rate < offered_rate / RATE_FACTOR**2:
+                return best_rate
+            is_far_from_limit = offered_rate < 100_000 and best_rate * STEP_DURATION_S >= 0.999 * sent_count
+            offered_rate *= RATE_FACTOR ** (2 if is_far_from_limit else 1)
+
+
+def measure_throughput(link: FilteredLink, client_core: int, server_core: int) -> float:
+    output = link.client.run_command("iperf3", "-Jt3", f"-A{client_core},{server_core}", "-c", VM_ADDRESSES[4])
+    return float(json.loads(output)["end"]["sum_received"]["bits_per_second"]) / 1e9
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_binary_option(parser)
+    parser.add_argument("--rules", type=Path, required=True, help="a ClassBench filter file")
+    parser.add_argument("--rule-count", type=int, default=20_000)
+    parser.add_argument("--cores", type=int, nargs=3, default=[0, 1, 2], metavar=("SENDER", "FILTER", "RECEIVER"))
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    sender_core, filter_core, receiver_core = arguments.cores
+    with open_testbed() as testbed:
+        rules = load_rules(arguments.binary, arguments.rules, arguments.rule_count, testbed.directory)
+        frames = generate_frames([convert_to_box(rule) for rule in rules], NEW_FLOW_COUNT)
+        rules.append(IPERF_RULE)
+        indexed_rule_set = format_indexed_rule_set([convert_to_box(rule) for rule in rules])
+        links = {
+            "epochwall": create_agent_link(Cluster(testbed, arguments.binary), rules, "taskset", "-c", filter_core)[0],
+            "nftables, rule list": create_bridge_link(testbed, "list", translate_rules(rules)),
+            "nftables, interval sets": create_bridge_link(testbed, "sets", indexed_rule_set),
+            "unfiltered bridge": create_bridge_link(testbed, "bridge"),
+        }
+        for link in links.values():
+            steer_packets(link.host, "uplink", filter_core)
+            steer_packets(link.host, "tap0", filter_core)
+            steer_packets(link.vm, "eth0", receiver_core)
+            steer_packets(link.client, "eth0", sender_core)
+            link.vm.start_process("iperf", "iperf3", "--server")
+        wait_until(lambda: all(link.vm.run_command("ss", "-Hlnt") for link in links.values()), "iperf3 listens")
+        generator = FrameGenerator(frames)
+        os.sched_setaffinity(0, {sender_core})
+        results = defaultdict[tuple[str, str], list[float]](list)
+        for _ in range(arguments.repeats):
+            for name, link in links.items():
+                results["TCP, Gbit/s", name].append(measure_throughput(link, sender_core, receiver_core))
+        for _ in range(arguments.repeats):
+            for name, link in links.items():
+                results["new flows, 1000 packets/s", name].append(measure_packet_rate(link, generator) / 1000)
+        for (figure, name), values in results.items():
+            print(f"{figure:28}{name:26}{statistics.median(values):8.1f}  ({min(values):.1f} to {max(values):.1f})")
+
+
+if __name__ == "__main__":
+    main()
