@@ -80,6 +80,16 @@ pub struct Report {
     pub dropped_vm_ms: u64,
 }
 
+impl Report {
+    /// `epoch` must be that of the host's newest grant on `vm`.
+    pub fn shows_open_gate(&self, vm: &Id, epoch: Epoch) -> bool {
+        match self.statuses.iter().find(|status| status.vm == *vm) {
+            Some(status) => status.epoch == epoch && status.is_open,
+            None => self.received >= epoch,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VmStatus {
     pub vm: Id,

@@ -1,1 +1,88 @@
-//! The Epochwall relay crate.
+//! Runs the [relay state machine](epochwall_protocol::relay) on sockets and threads, alone or inside a store node.
+
+mod dispatch;
+mod links;
+mod snapshot;
+mod witness_client;
+
+use std::collections::HashSet;
+use std::sync::{Arc, LazyLock};
+use std::time::Instant;
+
+use epochwall_protocol::Time;
+use epochwall_protocol::relay::{Relay, RelayConfig, TICK_INTERVAL};
+use epochwall_transport::{Endpoint, Link, services};
+use parking_lot::{Condvar, Mutex};
+use tokio::runtime::Handle;
+use tokio::time::MissedTickBehavior;
+
+pub use self::links::KEEPALIVE_INTERVAL;
+pub use self::snapshot::send_snapshot;
+
+/// Reads the clock of relays and store nodes. It stops during a suspend, which only lengthens their waits.
+pub fn read_clock() -> Time {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    START.elapsed()
+}
+
+pub struct RelayNode {
+    endpoint: Endpoint,
+    runtime: Handle,
+    core: Mutex<dispatch::Core>,
+    /// Wakes the threads that write to agents.
+    work_available: Condvar,
+    writer_count: usize,
+    store_addresses: Mutex<HashSet<String>>,
+}
+
+impl RelayNode {
+    /// Starts as many writer threads as the current runtime has workers.
+    pub fn start(endpoint: Endpoint, address: String, failure_domain: String, is_embedded: bool) -> Arc<Self> {
+        let config = RelayConfig { nonce: rand::random(), address, failure_domain, is_embedded };
+        let runtime = Handle::current();
+        let node = Arc::new(Self {
+            endpoint,
+            core: Mutex::new(dispatch::Core::new(Relay::new(config, read_clock()))),
+            work_available: Condvar::new(),
+            writer_count: runtime.metrics().num_workers(),
+            store_addresses: Mutex::default(),
+            runtime,
+        });
+        for _ in 0..node.writer_count {
+            let node = node.clone();
+            let thread = std::thread::Builder::new().name("relay-writer".into());
+            thread.spawn(move || node.run_writer()).expect("cannot start a relay writer thread");
+        }
+        tokio::spawn(node.clone().run_ticks());
+        node
+    }
+
+    /// Keeps a link to the store node at `address` from now on.
+    pub fn add_store(self: &Arc<Self>, address: &str) {
+        if self.store_addresses.lock().insert(address.to_owned()) {
+            tokio::spawn(self.clone().follow_store(address.to_owned()));
+        }
+    }
+
+    /// Takes a link of the [agent](services::AGENT) or [witness](services::WITNESS) service.
+    pub fn accept_link(self: &Arc<Self>, link: Link) {
+        if link.service == services::AGENT.name {
+            tokio::spawn(self.clone().serve_agent(link));
+        } else {
+            tokio::spawn(self.clone().serve_witness_requests(link));
+        }
+    }
+
+    pub fn read<T>(&self, read: impl FnOnce(&Relay) -> T) -> T {
+        read(&self.core.lock().relay)
+    }
+
+    async fn run_ticks(self: Arc<Self>) {
+        let mut interval = tokio::time::interval(TICK_INTERVAL);
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            interval.tick().await;
+            self.update(Relay::tick);
+        }
+    }
+}

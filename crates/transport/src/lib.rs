@@ -16,6 +16,7 @@ mod identity;
 mod link;
 mod listener;
 mod revocation;
+pub mod services;
 mod session;
 mod socket;
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use epochwall_policy::Id;
 
 use super::Leader;
+use crate::messages::Report;
 use crate::replica::Replica;
 use crate::state::State;
 use crate::{HostIndex, Revision, Time};
@@ -58,26 +59,18 @@ impl Leader {
     pub fn get_host_status(&self, state: &State, host: HostIndex, now: Time) -> HostStatus {
         let tracker = &self.hosts[host as usize];
         let report = self.get_report(state, host);
-        let is_placed_here = |id: &&Id, epoch: Option<u64>| {
-            let placement = state.vms.get(*id).and_then(|vm| vm.get_placement());
-            placement.is_some_and(|grant| grant.host == host && epoch.is_none_or(|epoch| epoch == grant.epoch))
+        let is_closed = |id: &&Id| {
+            let Some(grant) = state.vms[*id].get_placement().filter(|grant| grant.host == host) else { return false };
+            !report.is_some_and(|report| report.shows_open_gate(id, grant.epoch))
         };
-        let vms = state.get_host_vms(host);
-        let closed_gate_count = match report.filter(|report| report.received > 0) {
-            None => vms.len(),
-            Some(report) => {
-                let closed = report.statuses.iter().filter(|status| !status.is_open);
-                let closed_count = closed.filter(|status| is_placed_here(&&status.vm, Some(status.epoch))).count();
-                // Grants that the host has not received are missing from its report.
-                let is_new = |id: &&Id| state.vms[*id].get_placement().is_some_and(|g| g.epoch > report.received);
-                match tracker.awaited_revisions.is_empty() {
-                    true => closed_count,
-                    false => closed_count + vms.iter().filter(is_new).filter(|id| is_placed_here(id, None)).count(),
-                }
-            }
+        // Scanning the VMs of every host is slow, and a host that is current and lists no VM has every gate open.
+        let is_routine = |report: &Report| report.received > 0 && report.statuses.is_empty();
+        let closed_gate_count = match report.is_some_and(is_routine) && tracker.awaited_revisions.is_empty() {
+            true => 0,
+            false => state.get_host_vms(host).iter().filter(is_closed).count(),
         };
         HostStatus {
-            silence: state.get_session_id(host).map(|_| now.saturating_sub(tracker.renewed_at)),
+            silence: self.get_silence(state, host, now),
             is_expiring: self.expiries.contains_key(&host),
             relay: report.and(tracker.relay).and_then(|link| self.relays.get(&link)).map(|relay| relay.id.clone()),
             applied_revision: report.map(|report| report.applied),
@@ -85,6 +78,17 @@ impl Leader {
             awaited_change_count: tracker.awaited_revisions.len(),
             dropped_vm_ms: tracker.report.as_ref().map_or(0, |report| report.dropped_vm_ms),
         }
+    }
+
+    /// See [`HostStatus::silence`].
+    pub fn get_silence(&self, state: &State, host: HostIndex, now: Time) -> Option<Duration> {
+        state.get_session_id(host).map(|_| now.saturating_sub(self.hosts[host as usize].renewed_at))
+    }
+
+    /// Returns the age of the oldest change that is not yet acknowledged.
+    pub fn get_longest_wait(&self, now: Time) -> Duration {
+        let oldest = self.acknowledgements.pending.values().next();
+        oldest.map_or(Duration::ZERO, |pending| now.saturating_sub(pending.tracked_at))
     }
 
     pub fn list_relays(&self, state: &State, now: Time) -> Vec<RelayStatus> {

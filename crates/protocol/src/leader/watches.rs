@@ -100,10 +100,9 @@ impl Leader {
         };
         let report = self.get_report(state, grant.host)?;
         let is_met = match report.statuses.iter().find(|status| status.vm == *id) {
-            // A report omits a VM whose only grant is active and open. That grant is this one once it is in the view.
-            None => report.received >= epoch,
-            Some(status) if status.epoch != epoch => false,
-            Some(status) if matches!(condition, Condition::Open { .. }) => status.is_open,
+            _ if report.shows_open_gate(id, epoch) => true,
+            None => false,
+            Some(status) if status.epoch != epoch || matches!(condition, Condition::Open { .. }) => false,
             Some(status) => status.is_ready && grants.iter().all(|source| self.has_contacted(state, id, source, epoch)),
         };
         is_met.then_some(true)

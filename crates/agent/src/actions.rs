@@ -1,0 +1,85 @@
+//! Carries out the state machine's actions, in order.
+
+use std::sync::Arc;
+
+use epochwall_datapath::read_clock;
+use epochwall_policy::Id;
+use epochwall_protocol::Time;
+use epochwall_protocol::agent::{Agent, AgentAction, Gate};
+
+use crate::relay_links::RelayLink;
+use crate::transfer_source::{Destination, Transfer};
+use crate::{AgentNode, Core, Index};
+
+impl AgentNode {
+    /// Passes an event to the state machine, and carries out what it decides.
+    pub fn update<T>(self: &Arc<Self>, handle_event: impl FnOnce(&mut Agent<Index>, Time) -> T) -> T {
+        let mut core = self.core.lock();
+        let session = core.agent.get_session_key();
+        let result = handle_event(&mut core.agent, read_clock());
+        while let Some(action) = core.agent.poll_action() {
+            self.perform_action(&mut core, action);
+        }
+        let deadline = core.agent.get_next_deadline();
+        if std::mem::replace(&mut core.deadline, deadline) != deadline {
+            self.deadline_changed.notify_one();
+        }
+        match (session, core.agent.get_session_key()) {
+            (old, Some(new)) if old != Some(new) => tracing::info!(session = new.id, "session opened"),
+            (Some(old), None) => tracing::info!(session = old.id, "session ended; every gate is closed"),
+            _ => {}
+        }
+        self.state_changed.notify_waiters();
+        result
+    }
+
+    fn perform_action(self: &Arc<Self>, core: &mut Core, action: AgentAction<Index>) {
+        match action {
+            AgentAction::Connect { link, address } => {
+                core.relay_links.insert(link, RelayLink::connect(self, link, address));
+            }
+            AgentAction::Disconnect(link) => drop(core.relay_links.remove(&link)),
+            AgentAction::Send(link, message) => {
+                core.relay_links.get(&link).into_iter().for_each(|to| to.send(&message))
+            }
+            AgentAction::StoreSecrets(secrets) => self.lock.write_secrets(secrets),
+            AgentAction::SetRevokedSerials(serials) => self.endpoint.set_revoked_serials(serials.into_iter().collect()),
+            AgentAction::BuildIndex { build, rules } => drop(tokio::spawn(self.clone().build_index(build, rules))),
+            AgentAction::CreateTable(vm) => drop(core.tables.insert(vm, self.datapath.create_connection_table())),
+            AgentAction::DropTable(vm) => drop(core.tables.remove(&vm)),
+            AgentAction::SetGates { lease_deadline, gates } => {
+                gates.into_iter().for_each(|(vm, gate)| core.set_gate(vm, gate));
+                self.datapath.publish(lease_deadline, core.gates.values().cloned().collect());
+            }
+            AgentAction::ExtendLease(deadline) => self.datapath.extend_lease(deadline),
+            AgentAction::StartTransfer { vm, epoch, peer } => {
+                let history = core.agent.get_session_key().map_or(0, |session| session.history);
+                let destination = Destination { history, vm: vm.clone(), epoch };
+                let transfer = Transfer::start(self, peer, destination, core.tables[&vm].clone());
+                core.transfers.insert(vm, transfer).into_iter().for_each(Transfer::cancel);
+            }
+            AgentAction::CancelTransfer(vm) => core.transfers.remove(&vm).into_iter().for_each(Transfer::cancel),
+            AgentAction::SendHandoff { peer, handoff } => {
+                let destination = Destination::from(&handoff);
+                let transfer = match core.transfers.remove(&handoff.vm) {
+                    Some(transfer) if transfer.leads_to(&peer, &destination) => transfer,
+                    other => {
+                        other.into_iter().for_each(Transfer::cancel);
+                        Transfer::start(self, peer, destination, core.tables[&handoff.vm].clone())
+                    }
+                };
+                transfer.finish(handoff);
+            }
+            AgentAction::ConfirmHandoff(link) => core.source_links.get(&link).into_iter().for_each(|to| to.send(&())),
+        }
+    }
+}
+
+impl Core {
+    fn set_gate(&mut self, vm: Id, gate: Option<Gate<Index>>) {
+        let Some(Gate { epoch, version, identity, policies }) = gate else { return drop(self.gates.remove(&vm)) };
+        let policies = policies.into_iter().map(|(id, index)| (id, index.0.clone())).collect();
+        let connections = self.tables[&vm].clone();
+        self.gates.insert(vm.clone(), epochwall_datapath::Gate { vm, epoch, version, identity, policies, connections });
+    }
+}

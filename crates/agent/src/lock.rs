@@ -1,0 +1,69 @@
+//! The lock that an agent holds for life, and the session secrets with which its successor proves it gone.
+
+use std::fs::{self, File, TryLockError};
+use std::io::Read;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+use anyhow::{Context, bail};
+use epochwall_protocol::command::SessionSecret;
+use serde::{Deserialize, Serialize};
+
+const FILE_NAME: &str = "agent.lock";
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+const FORMAT_VERSION: u32 = 1;
+
+/// Secrets prove nothing in a copy of the file, or on another machine, where the lock is a different one.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct LockIdentity {
+    format_version: u32,
+    boot_id: String,
+    device: u64,
+    inode: u64,
+}
+
+pub(crate) struct DirectoryLock {
+    file: File,
+    identity: LockIdentity,
+}
+
+impl DirectoryLock {
+    pub fn acquire(directory: &Path) -> anyhow::Result<Self> {
+        let path = directory.join(FILE_NAME);
+        let open_file = || {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+            File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&path)
+        };
+        let file = open_file().with_context(|| format!("cannot open {}", path.display()))?;
+        match file.try_lock() {
+            Ok(()) => Self::from_locked_file(file),
+            Err(TryLockError::WouldBlock) => bail!("another agent is running in {}", directory.display()),
+            Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", path.display())),
+        }
+    }
+
+    fn from_locked_file(file: File) -> anyhow::Result<Self> {
+        let boot_id = fs::read_to_string(BOOT_ID_PATH).with_context(|| format!("cannot read {BOOT_ID_PATH}"))?;
+        let metadata = file.metadata()?;
+        let identity =
+            LockIdentity { format_version: FORMAT_VERSION, boot_id, device: metadata.dev(), inode: metadata.ino() };
+        Ok(Self { file, identity })
+    }
+
+    /// Returns the secrets that an earlier holder of this very lock wrote.
+    pub fn read_secrets(&self) -> Vec<SessionSecret> {
+        let mut bytes = Vec::new();
+        let record = (&self.file).read_to_end(&mut bytes).ok().and_then(|_| postcard::from_bytes(&bytes).ok());
+        record
+            .filter(|(identity, _): &(LockIdentity, _)| *identity == self.identity)
+            .map_or_else(Vec::new, |(_, list)| list)
+    }
+
+    /// The secrets are of no use after a reboot, so they are not synced.
+    pub fn write_secrets(&self, secrets: Vec<SessionSecret>) {
+        let bytes = postcard::to_stdvec(&(&self.identity, secrets)).expect("the record has no unserializable field");
+        if let Err(error) = self.file.write_all_at(&bytes, 0) {
+            tracing::warn!(%error, "cannot write {FILE_NAME}; after a crash, the next agent will wait for one lease");
+        }
+    }
+}

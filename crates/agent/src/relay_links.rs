@@ -1,0 +1,57 @@
+//! The links to relays. The state machine decides when they open and close.
+
+use std::sync::Arc;
+
+use epochwall_protocol::LinkId;
+use epochwall_protocol::messages::AgentToRelay;
+use epochwall_transport::{Sender, TransportError, services};
+use tokio::task::AbortHandle;
+
+use crate::AgentNode;
+
+/// Dropping it closes the link.
+pub(crate) struct RelayLink {
+    sender: Option<Sender>,
+    task: AbortHandle,
+}
+
+impl RelayLink {
+    pub fn connect(node: &Arc<AgentNode>, link: LinkId, address: String) -> Self {
+        let node = node.clone();
+        let task = tokio::spawn(async move {
+            let Err(error) = read_messages(&node, link, &address).await;
+            match error {
+                TransportError::Io(_) | TransportError::PeerClosed => {
+                    tracing::debug!(address, %error, "relay link failed")
+                }
+                _ => tracing::warn!(address, %error, "relay link failed"),
+            }
+            node.update(|agent, now| agent.handle_link_closed(link, now));
+            node.core.lock().relay_links.remove(&link);
+        });
+        Self { sender: None, task: task.abort_handle() }
+    }
+
+    pub fn send(&self, message: &AgentToRelay) {
+        self.sender.iter().for_each(|sender| sender.send(message));
+    }
+}
+
+impl Drop for RelayLink {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn read_messages(
+    node: &Arc<AgentNode>,
+    id: LinkId,
+    address: &str,
+) -> Result<std::convert::Infallible, TransportError> {
+    let mut link = node.endpoint.connect(address, services::AGENT, services::ANY_RELAY).await?;
+    node.core.lock().relay_links.entry(id).and_modify(|entry| entry.sender = Some(link.sender));
+    loop {
+        let message = link.receiver.receive().await?;
+        node.update(|agent, now| agent.handle_relay_message(id, message, now));
+    }
+}

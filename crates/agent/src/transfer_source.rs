@@ -1,0 +1,140 @@
+//! The source's side of a migration: it copies the connection table while the VM is staged, so that only the latest
+//! changes travel with the handoff.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwall_datapath::ConnectionTable;
+use epochwall_policy::Id;
+use epochwall_protocol::messages::{Handoff, Peer};
+use epochwall_protocol::{Epoch, HistoryId};
+use epochwall_transport::{Backoff, ExpectedPeer, Role, Sender, TransportError, services};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+
+use crate::AgentNode;
+
+/// The interval at which changes to the table are sent while the VM is staged.
+const COPY_INTERVAL: Duration = Duration::from_millis(100);
+/// Staging does not wait longer than this for the first connection.
+const CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long the source keeps trying to deliver the table after it has released the VM.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
+const RECONNECT_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
+
+/// The grant that a table is sent to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Destination {
+    pub history: HistoryId,
+    pub vm: Id,
+    pub epoch: Epoch,
+}
+
+impl From<&Handoff> for Destination {
+    fn from(handoff: &Handoff) -> Self {
+        Self { history: handoff.history, vm: handoff.vm.clone(), epoch: handoff.epoch }
+    }
+}
+
+/// The target answers a message that has a handoff with `()`, once its gate is open.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct TransferMessage {
+    pub destination: Destination,
+    pub table_chunk: Option<Bytes>,
+    pub handoff: Option<Handoff>,
+}
+
+pub(crate) struct Transfer {
+    channel: Arc<Channel>,
+    task: AbortHandle,
+}
+
+struct Channel {
+    peer: Peer,
+    destination: Destination,
+    table: Arc<ConnectionTable>,
+    /// The open link, and the handoff once the VM is released.
+    state: Mutex<(Option<Sender>, Option<Handoff>)>,
+}
+
+impl Transfer {
+    pub fn start(node: &Arc<AgentNode>, peer: Peer, destination: Destination, table: Arc<ConnectionTable>) -> Self {
+        let channel = Arc::new(Channel { peer, destination, table, state: Mutex::default() });
+        Self { task: tokio::spawn(channel.clone().run(node.clone())).abort_handle(), channel }
+    }
+
+    pub fn leads_to(&self, peer: &Peer, destination: &Destination) -> bool {
+        (&self.channel.peer, &self.channel.destination) == (peer, destination)
+    }
+
+    pub fn cancel(self) {
+        self.task.abort();
+    }
+
+    /// The gate must be closed and the workers drained, so that the table no longer changes.
+    pub fn finish(self, handoff: Handoff) {
+        self.channel.state.lock().1 = Some(handoff);
+        self.channel.send_table(ConnectionTable::export_changes);
+        tokio::spawn(async move {
+            sleep(DELIVERY_TIMEOUT).await;
+            self.cancel();
+        });
+    }
+}
+
+impl Channel {
+    async fn run(self: Arc<Self>, node: Arc<AgentNode>) {
+        let Destination { vm, epoch, .. } = &self.destination;
+        let report_contact = || node.update(|agent, now| agent.handle_peer_contacted(vm, *epoch, now));
+        let deliver = async {
+            let mut backoff = Backoff::new(RECONNECT_DELAY_RANGE.0, RECONNECT_DELAY_RANGE.1);
+            while let Err(error) = self.use_link(&node, report_contact).await {
+                tracing::debug!(%vm, target = %self.peer.host, %error, "handoff link failed");
+                self.state.lock().0 = None;
+                report_contact();
+                backoff.wait().await;
+            }
+        };
+        let mut deliver = std::pin::pin!(deliver);
+        if timeout(CONTACT_TIMEOUT, &mut deliver).await.is_err() {
+            report_contact();
+            deliver.await;
+        }
+    }
+
+    /// Returns once the target has confirmed the handoff.
+    async fn use_link(&self, node: &Arc<AgentNode>, report_contact: impl Fn()) -> Result<(), TransportError> {
+        let expected = ExpectedPeer::with_id(Role::Agent, self.peer.host.clone());
+        let mut link = node.endpoint.connect(&self.peer.handoff_address, services::HANDOFF, expected).await?;
+        link.sender.send(&TransferMessage { destination: self.destination.clone(), table_chunk: None, handoff: None });
+        self.state.lock().0 = Some(link.sender.clone());
+        self.send_table(ConnectionTable::export_all);
+        report_contact();
+        loop {
+            match timeout(COPY_INTERVAL, link.receiver.receive::<()>()).await {
+                Ok(confirmation) => break confirmation?,
+                Err(_) if self.state.lock().1.is_some() || link.sender.get_queued_bytes() > 0 => {}
+                Err(_) => self.send_table(ConnectionTable::export_changes),
+            }
+        }
+        node.update(|agent, now| agent.handle_handoff_confirmed(&self.destination.vm, self.destination.epoch, now));
+        Ok(())
+    }
+
+    /// Sends what `export` returns, if a link is open. The handoff, if there is one, shares the last message.
+    fn send_table(&self, export: fn(&ConnectionTable) -> Vec<Bytes>) {
+        let (Some(sender), handoff) = &*self.state.lock() else { return };
+        let send = |table_chunk, handoff| {
+            sender.send(&TransferMessage { destination: self.destination.clone(), table_chunk, handoff });
+        };
+        let mut chunks = export(&self.table);
+        let last_chunk = chunks.pop();
+        chunks.into_iter().for_each(|chunk| send(Some(chunk), None));
+        if last_chunk.is_some() || handoff.is_some() {
+            send(last_chunk, handoff.clone());
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Carries out the state machine's actions. A socket write takes far longer than deciding on it, so writes happen
+//! outside the lock: a few on the calling thread, which saves a wake-up, and the rest on the writer threads in parallel.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use epochwall_protocol::messages::{RelayToAgent, RelayToLeader};
+use epochwall_protocol::relay::{Relay, RelayAction};
+use epochwall_protocol::{LinkId, Time};
+use epochwall_transport::Sender;
+use parking_lot::MutexGuard;
+
+use crate::witness_client::WitnessClients;
+use crate::{RelayNode, read_clock};
+
+/// The number of updates, and of other messages, that a thread takes for each acquisition of the lock.
+const WRITE_BATCH_SIZE: usize = 4;
+/// One writer thread is woken for this many waiting messages.
+const MESSAGES_PER_WRITER: usize = 8;
+
+type AgentMessages = Vec<(Sender, RelayToAgent)>;
+
+pub(crate) struct Core {
+    pub relay: Relay,
+    senders: HashMap<LinkId, Sender>,
+    next_link: LinkId,
+    /// Messages for agents, apart from updates, which stay in the state machine until a thread is ready to write them.
+    outbox: VecDeque<(Sender, RelayToAgent)>,
+    witness_clients: WitnessClients,
+}
+
+impl Core {
+    pub fn new(relay: Relay) -> Self {
+        let (senders, outbox, witness_clients) = Default::default();
+        Self { relay, senders, next_link: 0, outbox, witness_clients }
+    }
+
+    fn take_updates(&mut self, messages: &mut AgentMessages) {
+        for (link, batch) in std::iter::from_fn(|| self.relay.poll_update()).take(WRITE_BATCH_SIZE) {
+            let Some(sender) = self.senders.get(&link) else { continue };
+            messages.extend(batch.into_iter().map(|message| (sender.clone(), message)));
+        }
+    }
+
+    fn take_outbox(&mut self, messages: &mut AgentMessages) {
+        messages.extend(self.outbox.drain(..self.outbox.len().min(WRITE_BATCH_SIZE)));
+    }
+}
+
+impl RelayNode {
+    /// Passes an event to the state machine, and carries out what it decides.
+    pub fn update<T>(self: &Arc<Self>, handle_event: impl FnOnce(&mut Relay, Time) -> T) -> T {
+        let mut core = self.core.lock();
+        let (outbox_length, update_count) = (core.outbox.len(), core.relay.count_queued_updates());
+        let result = handle_event(&mut core.relay, read_clock());
+        let mut leader_messages = Vec::new();
+        while let Some(action) = core.relay.poll_action() {
+            self.start_action(&mut core, action, &mut leader_messages);
+        }
+        // Work that was already waiting has its writers. Only an event that adds to it helps, or wakes more.
+        let mut messages = Vec::new();
+        if core.outbox.len() > outbox_length || core.relay.count_queued_updates() > update_count {
+            core.take_updates(&mut messages);
+            if core.outbox.len() <= 2 {
+                core.take_outbox(&mut messages);
+            }
+            let waiting_count = core.outbox.len() + core.relay.count_queued_updates();
+            for _ in 0..waiting_count.div_ceil(MESSAGES_PER_WRITER).min(self.writer_count) {
+                self.work_available.notify_one();
+            }
+        }
+        drop(core);
+        leader_messages.into_iter().for_each(|(sender, message)| sender.send(&message));
+        write_messages(&mut messages);
+        result
+    }
+
+    fn start_action(
+        self: &Arc<Self>,
+        core: &mut Core,
+        action: RelayAction,
+        leader_messages: &mut Vec<(Sender, RelayToLeader)>,
+    ) {
+        match action {
+            RelayAction::SendToAgent(link, message) => {
+                core.outbox.extend(core.senders.get(&link).map(|sender| (sender.clone(), message)));
+            }
+            RelayAction::CloseAgentLink(link) => core.senders.get(&link).into_iter().for_each(Sender::close),
+            // Written under the lock, so that no other thread's message overtakes it.
+            RelayAction::SendToLeader(link, hello @ RelayToLeader::Hello(_)) => {
+                core.senders.get(&link).into_iter().for_each(|sender| sender.send(&hello));
+            }
+            RelayAction::SendToLeader(link, message) => {
+                leader_messages.extend(core.senders.get(&link).map(|sender| (sender.clone(), message)));
+            }
+            RelayAction::AskWitness(witness, request) => core.witness_clients.ask(self, witness, request),
+            RelayAction::LoadSnapshot => drop(self.runtime.spawn(self.clone().load_snapshot())),
+            RelayAction::SetRevokedSerials(serials) => self.endpoint.set_revoked_serials(serials.into_iter().collect()),
+        }
+    }
+
+    pub(crate) fn run_writer(&self) {
+        let _context = self.runtime.enter();
+        let mut messages = Vec::new();
+        let mut core = self.core.lock();
+        loop {
+            core.take_updates(&mut messages);
+            core.take_outbox(&mut messages);
+            if !messages.is_empty() {
+                MutexGuard::unlocked(&mut core, || write_messages(&mut messages));
+            } else if core.relay.count_queued_updates() == 0 {
+                self.work_available.wait(&mut core);
+            }
+        }
+    }
+
+    pub(crate) fn register_link(&self, sender: Sender) -> LinkId {
+        let mut core = self.core.lock();
+        let link = core.next_link;
+        core.next_link += 1;
+        core.senders.insert(link, sender);
+        link
+    }
+
+    pub(crate) fn unregister_link(&self, link: LinkId) {
+        self.core.lock().senders.remove(&link);
+    }
+}
+
+fn write_messages(messages: &mut AgentMessages) {
+    for (sender, message) in messages.drain(..) {
+        match message {
+            RelayToAgent::Policy { .. } => sender.send_bulk(&message),
+            _ => sender.send(&message),
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Reads the links to agents, store nodes and other relays.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_protocol::messages::{LeaderToRelay, WitnessRequest};
+use epochwall_transport::{Backoff, ExpectedPeer, Link, Role, services};
+use tokio::time::timeout;
+
+use crate::RelayNode;
+
+/// The interval at which a store node sends `None` on each link of the [leader](services::LEADER) service.
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
+/// A new connection recovers from a partition sooner than TCP's retransmission timer would.
+const STORE_TIMEOUT: Duration = Duration::from_secs(2);
+const RECONNECT_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(300));
+pub(crate) const ANY_STORE: ExpectedPeer = ExpectedPeer::with_roles(&[Role::Store]);
+
+impl RelayNode {
+    pub(crate) async fn serve_agent(self: Arc<Self>, Link { peer, sender, mut receiver, .. }: Link) {
+        let link = self.register_link(sender);
+        self.update(|relay, _| relay.handle_agent_link_opened(link, peer.id.clone()));
+        let error = loop {
+            match receiver.receive().await {
+                Ok(message) => self.update(|relay, _| relay.handle_agent_message(link, message)),
+                Err(error) => break error,
+            }
+        };
+        tracing::debug!(host = %peer.id, %error, "agent link closed");
+        self.update(|relay, _| relay.handle_agent_link_closed(link));
+        self.unregister_link(link);
+    }
+
+    pub(crate) async fn serve_witness_requests(self: Arc<Self>, mut link: Link) {
+        while let Ok(request) = link.receiver.receive::<WitnessRequest>().await {
+            link.sender.send(&self.update(|relay, now| relay.handle_witness_request(&request, now)));
+        }
+    }
+
+    pub(crate) async fn follow_store(self: Arc<Self>, address: String) {
+        let mut backoff = Backoff::new(RECONNECT_DELAY_RANGE.0, RECONNECT_DELAY_RANGE.1);
+        let mut is_failure_logged = false;
+        loop {
+            let connection = timeout(STORE_TIMEOUT, self.endpoint.connect(&address, services::LEADER, ANY_STORE));
+            let error = match connection.await {
+                Ok(Ok(link)) => {
+                    (is_failure_logged, ()) = (false, backoff.reset());
+                    self.read_store_link(link).await
+                }
+                Ok(Err(error)) => error.into(),
+                Err(elapsed) => elapsed.into(),
+            };
+            if !std::mem::replace(&mut is_failure_logged, true) {
+                tracing::warn!(address, %error, "no link to store node; retrying");
+            }
+            backoff.wait().await;
+        }
+    }
+
+    async fn read_store_link(self: &Arc<Self>, Link { peer, sender, mut receiver, .. }: Link) -> anyhow::Error {
+        let link = self.register_link(sender);
+        let error = loop {
+            match timeout(STORE_TIMEOUT, receiver.receive::<Option<LeaderToRelay>>()).await {
+                Ok(Ok(Some(message))) => {
+                    if let LeaderToRelay::Leading { term, .. } = message {
+                        tracing::info!(leader = %peer.id, term, "store node announced its leadership");
+                    }
+                    self.update(|relay, now| relay.handle_leader_message(link, message, now));
+                }
+                Ok(Ok(None)) => {}
+                Ok(Err(error)) => break error.into(),
+                Err(elapsed) => break elapsed.into(),
+            }
+        };
+        self.update(|relay, _| relay.handle_store_link_closed(link));
+        self.unregister_link(link);
+        error
+    }
+}
