@@ -1,0 +1,79 @@
+//! Frames and connection chunks, through a worker and its probe port on loopback.
+//!
+//! An input is a sequence of records: a kind byte, a length byte, and that many bytes.
+
+#![no_main]
+
+use std::net::UdpSocket;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use epochwall_classifier::PolicyIndex;
+use epochwall_datapath::{Datapath, DatapathConfig, Gate, read_clock};
+use epochwall_policy::{Action, Direction, Id, Rule, RuleSet, protocol};
+
+const ETHER_TYPES: [[u8; 2]; 3] = [[0x08, 0x00], [0x86, 0xdd], [0x08, 0x06]];
+
+struct Fixture {
+    datapath: Datapath,
+    socket: UdpSocket,
+    allow_all: Arc<PolicyIndex>,
+}
+
+static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
+    let mut config = DatapathConfig { probe_address: Some(([127, 0, 0, 1], 0).into()), ..DatapathConfig::default() };
+    config.connections.max_connections = 8;
+    let datapath = Datapath::start(&config).unwrap();
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.connect(datapath.get_probe_address().unwrap()).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+    let rules =
+        Direction::ALL.map(|direction| Rule::new(Id::new(direction.as_str()).unwrap(), 0, direction, Action::Allow));
+    Fixture { datapath, socket, allow_all: Arc::new(PolicyIndex::build(&RuleSet::from_rules(rules.into()).unwrap())) }
+});
+
+/// Returns whether the frame was forwarded at once. A held fragment has no reply, so an empty frame follows it.
+fn send_frame(vm: u8, direction: u8, frame: &[u8]) -> bool {
+    static NEXT_TAG: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+    let first_tag = NEXT_TAG.fetch_add(2, std::sync::atomic::Ordering::Relaxed);
+    let [tag, final_tag] = [first_tag, first_tag + 1].map(u64::to_be_bytes);
+    FIXTURE.socket.send(&[&tag[..], &[direction, 1, vm], frame].concat()).unwrap();
+    FIXTURE.socket.send(&[&final_tag[..], &[direction, 1, vm]].concat()).unwrap();
+    let (mut reply, mut is_forwarded) = ([0xff; 25], false);
+    while reply[..8] != final_tag {
+        FIXTURE.socket.recv(&mut reply).unwrap();
+        is_forwarded |= reply[..8] == tag && reply[8] == 0;
+    }
+    is_forwarded
+}
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let Fixture { datapath, allow_all, .. } = &*FIXTURE;
+    let create_gate = |vm, policies| Gate {
+        vm: Id::new(vm).unwrap(),
+        epoch: 1,
+        version: 1,
+        identity: Arc::default(),
+        policies,
+        connections: datapath.create_connection_table(),
+    };
+    let gates = [create_gate("a", vec![(Id::new("p").unwrap(), allow_all.clone())]), create_gate("d", Vec::new())];
+    datapath.publish(read_clock() + Duration::from_secs(60), gates.to_vec());
+    let mut input = bytes;
+    while let Some((&[kind, length], remainder)) = input.split_first_chunk() {
+        let content;
+        (content, input) = remainder.split_at(remainder.len().min(length.into()));
+        let Some(ether_type) = ETHER_TYPES.get(usize::from(kind >> 1 & 3)) else {
+            gates.iter().for_each(|gate| drop(gate.connections.import(content)));
+            continue;
+        };
+        let frame = [&[2; 12][..], ether_type, content].concat();
+        send_frame(b'a', kind & 1, &frame);
+        let protocol_offset = [9, 6, usize::MAX][usize::from(kind >> 1 & 3)];
+        let is_tcp = content.get(protocol_offset) == Some(&protocol::TCP);
+        assert!(!(send_frame(b'd', kind & 1, &frame) && is_tcp), "a VM without rules forwarded TCP");
+    }
+    for chunk in gates[0].connections.export_all() {
+        datapath.create_connection_table().import(&chunk).unwrap();
+    }
+});
