@@ -41,7 +41,10 @@ fn send_frame(vm: u8, direction: u8, frame: &[u8]) -> bool {
     FIXTURE.socket.send(&[&final_tag[..], &[direction, 1, vm]].concat()).unwrap();
     let (mut reply, mut is_forwarded) = ([0xff; 25], false);
     while reply[..8] != final_tag {
-        FIXTURE.socket.recv(&mut reply).unwrap();
+        // The fuzzer's timer signal interrupts the wait.
+        if let Err(error) = FIXTURE.socket.recv(&mut reply) {
+            assert_eq!(error.kind(), std::io::ErrorKind::Interrupted);
+        }
         is_forwarded |= reply[..8] == tag && reply[8] == 0;
     }
     is_forwarded
