@@ -2,6 +2,7 @@
 //!
 //! Nodes are seen only through their public interfaces: command lines, the HTTP API and the probe port.
 
+pub mod bench;
 pub mod cluster;
 pub mod probe;
 pub mod workload;

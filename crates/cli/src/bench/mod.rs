@@ -1,15 +1,19 @@
 //! `epochwall bench`: benchmarks of the production code.
 
 mod classify;
+mod fleet;
 
 #[derive(clap::Subcommand)]
 pub enum BenchCommand {
     /// Measure the rule index on one core, with ClassBench rules and no flow cache
     Classify(classify::ClassifyArgs),
+    /// Run a workload of rule changes, migrations and faults on real processes, and check every answer
+    Fleet(Box<fleet::FleetArgs>),
 }
 
 pub fn run_command(command: BenchCommand) -> anyhow::Result<()> {
     match command {
         BenchCommand::Classify(args) => classify::run_benchmark(&args),
+        BenchCommand::Fleet(args) => fleet::run_benchmark(&args),
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use events::{Disk, Event, EventKind, FaultSelector, FaultTarget, PartitionDirection};
 pub use fleet_generator::generate_hosts;
+pub(crate) use rule_generator::{ICMP_ECHO_REQUEST, ICMPV6_ECHO_REQUEST};
 pub use scenario::{Scenario, ScenarioConfig};
 
 /// A change is wide if it affects at least one in this many of the fleet's VMs.

@@ -15,7 +15,7 @@ use super::rule_generator::generate_rule;
 use super::{Event, EventKind, Workload, format_id, is_wide_change};
 
 const FULL_FLEET_HOST_COUNT: f64 = 30_000.0;
-const FULL_FLEET_MIGRATIONS_PER_SECOND: f64 = 8000.0 / 3600.0;
+const FULL_FLEET_MIGRATIONS_PER_HOUR: f64 = 8000.0;
 const EVACUATION_INTERVAL_MS: usize = 5 * 60 * 1000 / 2000;
 const MAX_EVACUATED_HOST_COUNT: usize = 100;
 const WIDE_CHANGE_INTERVAL_MS: usize = 2000;
@@ -43,6 +43,9 @@ pub struct ScenarioConfig {
     /// Rate of narrow rule changes.
     #[arg(long, default_value_t = 300)]
     pub changes_per_second: u32,
+    /// Rate of migrations besides the evacuation [default: 8,000 per 30,000 hosts].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(..=3_600_000))]
+    pub migrations_per_hour: Option<u32>,
     /// Rate of extra changes from one tenant, which then makes no other changes.
     #[arg(long, default_value_t = 0)]
     pub abusive_changes_per_second: u32,
@@ -56,7 +59,15 @@ pub struct ScenarioConfig {
 
 impl ScenarioConfig {
     pub fn new(hosts: u32, duration: u32) -> Self {
-        Self { hosts, duration, changes_per_second: 300, abusive_changes_per_second: 0, seed: 1, event_seed: None }
+        Self {
+            hosts,
+            duration,
+            changes_per_second: 300,
+            migrations_per_hour: None,
+            abusive_changes_per_second: 0,
+            seed: 1,
+            event_seed: None,
+        }
     }
 }
 
@@ -82,7 +93,7 @@ impl Scenario {
         let has_abusive_tenant = config.abusive_changes_per_second > 0;
         generator.add_narrow_changes(config.changes_per_second.into(), has_abusive_tenant)?;
         generator.add_abusive_changes(config.abusive_changes_per_second.into());
-        generator.add_migrations(self == Self::Storm);
+        generator.add_migrations(config.migrations_per_hour, self == Self::Storm);
         if self == Self::Storm {
             for time_ms in (1000..generator.duration_ms).step_by(WIDE_CHANGE_INTERVAL_MS) {
                 generator.add_change(time_ms, "wide", WIDE_POLICY_INDEX);
@@ -168,9 +179,10 @@ impl EventGenerator<'_> {
         }
     }
 
-    fn add_migrations(&mut self, has_evacuation: bool) {
+    fn add_migrations(&mut self, migrations_per_hour: Option<u32>, has_evacuation: bool) {
         let host_count = self.fleet.hosts.len();
-        let rate = FULL_FLEET_MIGRATIONS_PER_SECOND * host_count as f64 / FULL_FLEET_HOST_COUNT;
+        let scaled_rate = FULL_FLEET_MIGRATIONS_PER_HOUR * host_count as f64 / FULL_FLEET_HOST_COUNT;
+        let rate = migrations_per_hour.map_or(scaled_rate, f64::from) / 3600.0;
         let mut schedule: Vec<(u64, bool)> =
             self.generate_arrivals(rate).into_iter().map(|time| (time, false)).collect();
         if has_evacuation {

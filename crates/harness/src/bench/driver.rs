@@ -1,0 +1,300 @@
+//! Replays events at their scheduled times, whatever earlier events are still waiting for.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Result;
+use epochwall_client::Client;
+use epochwall_policy::Id;
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+use tokio::task::JoinSet;
+
+use super::BenchConfig;
+use super::faults::Faults;
+use super::fleet::Fleet;
+use super::history::{History, Operation, Sample, Status, WriteRecord};
+use super::load::{TenantTokens, get_tenant};
+use super::requests::{Commit, Request, WriteOutcome};
+use super::schedule::{Schedule, Step};
+use super::timer::sleep_precisely;
+use crate::probe::Prober;
+use crate::workload::{EventKind, Workload, is_wide_change};
+
+const WIDE_PROBE_FACTOR: usize = 16;
+/// Lets the replay task start before the first event is due.
+const START_DELAY: Duration = Duration::from_millis(20);
+const HTTP_TOO_MANY_REQUESTS: u16 = 429;
+
+pub struct Driver {
+    pub workload: Arc<Workload>,
+    pub steps: Vec<Step>,
+    pub operator_client: Client,
+    tenant_clients: HashMap<Id, Client>,
+    pub prober: Prober,
+    pub faults: Faults,
+    pub fleet: Mutex<Fleet>,
+    pub history: Mutex<History>,
+    /// By event index: set once the event's successors may be sent.
+    order_releases: Vec<SetOnce<()>>,
+    pub timeout: Duration,
+    probes_per_change: usize,
+    pub start_time: Instant,
+    pub start_unix_time_ms: u64,
+}
+
+/// One timed call of an event.
+#[derive(Clone, Copy)]
+pub struct Call {
+    pub event_index: usize,
+    pub operation: Operation,
+    pub scheduled_time: Instant,
+}
+
+impl Driver {
+    /// Starts the clock.
+    pub fn new(
+        workload: Arc<Workload>,
+        schedule: Schedule,
+        operator_client: Client,
+        tokens: &TenantTokens,
+        prober: Prober,
+        faults: Faults,
+        config: &BenchConfig,
+    ) -> Result<Self> {
+        let create_client = |(tenant, token): (&Id, &epochwall_client::types::CreatedToken)| {
+            Ok((tenant.clone(), operator_client.with_token(&token.secret)?))
+        };
+        Ok(Self {
+            tenant_clients: tokens.iter().map(create_client).collect::<Result<_>>()?,
+            fleet: Mutex::new(Fleet::new(&workload)),
+            history: Mutex::default(),
+            order_releases: workload.events.iter().map(|_| SetOnce::new()).collect(),
+            timeout: Duration::from_millis(config.timeout_ms),
+            probes_per_change: config.probes_per_change.into(),
+            steps: schedule.steps,
+            workload,
+            operator_client,
+            prober,
+            faults,
+            start_time: Instant::now() + START_DELAY,
+            start_unix_time_ms: (SystemTime::UNIX_EPOCH.elapsed()? + START_DELAY).as_millis() as u64,
+        })
+    }
+
+    /// Returns when every event has finished. Fails only if the driver itself cannot continue.
+    pub async fn replay_events(self: Arc<Self>) -> Result<()> {
+        let mut tasks = JoinSet::new();
+        for (index, event) in self.workload.events.iter().enumerate() {
+            if let EventKind::Restart { .. } = event.kind {
+                let driver = self.clone();
+                tasks.spawn(
+                    async move { driver.faults.take_snapshots(&driver.workload, index, driver.start_time).await },
+                );
+            }
+        }
+        for (index, event) in self.workload.events.iter().enumerate() {
+            sleep_precisely(self.to_instant(event.time_ms)).await?;
+            tasks.spawn(self.clone().run_event(index));
+            while let Some(result) = tasks.try_join_next() {
+                result??;
+            }
+        }
+        while let Some(result) = tasks.join_next().await {
+            result??;
+        }
+        Ok(())
+    }
+
+    async fn run_event(self: Arc<Self>, event_index: usize) -> Result<()> {
+        let event = &self.workload.events[event_index];
+        let scheduled_time = self.to_instant(event.time_ms);
+        self.history.lock().schedule_lags.push(scheduled_time.elapsed());
+        for &predecessor in &self.steps[event_index].predecessors {
+            self.order_releases[predecessor].wait().await;
+        }
+        let create_call = |operation| Call { event_index, operation, scheduled_time };
+        match &event.kind {
+            EventKind::AddRules { policy, .. }
+            | EventKind::RemoveRules { policy, .. }
+            | EventKind::ReplacePolicy { policy, .. } => {
+                self.change_policy(create_call(Operation::NarrowAck), policy).await;
+            }
+            EventKind::SetVmPolicies { vm, policies } => {
+                self.set_vm_policies(create_call(Operation::NarrowAck), vm, policies).await
+            }
+            EventKind::CreateVm { vm, host, policies, .. } => {
+                self.create_vm(create_call(Operation::CreateVm), vm, host, policies).await
+            }
+            EventKind::DeleteVm { vm } => self.delete_vm(create_call(Operation::DeleteVm), vm).await,
+            EventKind::Migrate { vm, target_host, precopy_ms } => {
+                self.migrate_vm(create_call(Operation::Stage), vm, target_host, Duration::from_millis(*precopy_ms))
+                    .await?;
+            }
+            EventKind::AbortMigration { vm, migration } => {
+                self.abort_migration(create_call(Operation::Abort), vm, migration).await
+            }
+            EventKind::Kill { .. }
+            | EventKind::Pause { .. }
+            | EventKind::Partition { .. }
+            | EventKind::Restart { .. } => {
+                self.faults.inject_fault(event, &self.operator_client).await?;
+            }
+        }
+        self.release_order(event_index);
+        Ok(())
+    }
+
+    async fn change_policy(&self, mut call: Call, policy: &Id) {
+        let (vm_count, fleet_vm_count) = {
+            let fleet = self.fleet.lock();
+            (fleet.count_attached_vms(policy), fleet.vm_count)
+        };
+        let mut probe_count = self.probes_per_change;
+        if is_wide_change(vm_count, fleet_vm_count) {
+            call.operation = Operation::WideAck;
+            probe_count *= WIDE_PROBE_FACTOR;
+        }
+        let client = get_tenant(policy).map_or(&self.operator_client, |tenant| &self.tenant_clients[&tenant]);
+        let outcome = self.send_ordered(call, client, self.get_request(call), |_| ()).await;
+        let mut sample = self.create_sample(call, &outcome);
+        sample.vm_count = vm_count;
+        let locations = {
+            let fleet = self.fleet.lock();
+            sample.touches_faulty_host = self.faults.is_any_faulty(fleet.iter_policy_hosts(policy));
+            fleet.sample_attached_vms(policy, if outcome.error.is_none() { probe_count } else { 0 })
+        };
+        self.history.lock().samples.push(sample);
+        let probes = locations.iter().map(|location| self.probe_host(call.event_index, location, &location.host));
+        futures_util::future::join_all(probes).await;
+    }
+
+    async fn set_vm_policies(&self, mut call: Call, vm: &Id, policies: &[Id]) {
+        if is_wide_change(1, self.fleet.lock().vm_count) {
+            call.operation = Operation::WideAck;
+        }
+        let on_commit = |_| self.fleet.lock().set_policies(vm, policies);
+        let outcome = self.send_ordered(call, &self.operator_client, self.get_request(call), on_commit).await;
+        self.record_vm_sample(self.create_sample(call, &outcome), vm);
+        self.probe_vm(call.event_index, vm).await;
+    }
+
+    async fn create_vm(&self, call: Call, vm: &Id, host: &Id, policies: &[Id]) {
+        let generation = self.fleet.lock().create_vm(vm, host, policies);
+        let mut outcome = self.send(call, self.get_request(call)).await;
+        if outcome.error.is_none() {
+            let request = Arc::new(Request::Place(vm.clone(), host.clone()));
+            outcome = self.send_ordered(call, &self.operator_client, request, |_| ()).await;
+        }
+        self.record_vm_sample(self.create_sample(call, &outcome), vm);
+        if outcome.error.is_none() {
+            self.fleet.lock().finish_move(vm, generation, host);
+            self.probe_vm(call.event_index, vm).await;
+        }
+    }
+
+    /// Holds the VM's order until the acknowledgement, because the store refuses to reuse the id any earlier.
+    async fn delete_vm(&self, call: Call, vm: &Id) {
+        {
+            let mut fleet = self.fleet.lock();
+            fleet.cancel_migration(vm);
+            fleet.delete_vm(vm);
+        }
+        let outcome = self.send(call, self.get_request(call)).await;
+        self.record_vm_sample(self.create_sample(call, &outcome), vm);
+        self.release_order(call.event_index);
+        self.probe_vm(call.event_index, vm).await;
+    }
+
+    pub fn get_request(&self, call: Call) -> Arc<Request> {
+        self.steps[call.event_index].request.clone().expect("the event has a request")
+    }
+
+    /// Sends `request` with the operator's token, and leaves the event's order as it is.
+    pub async fn send(&self, call: Call, request: Arc<Request>) -> WriteOutcome {
+        self.send_and_record(call, &self.operator_client, request, None, |_| ()).await
+    }
+
+    /// Releases the event's order at the commit, after calling `on_commit`, or at the failure.
+    pub async fn send_ordered(
+        &self,
+        call: Call,
+        client: &Client,
+        request: Arc<Request>,
+        on_commit: impl FnOnce(Commit),
+    ) -> WriteOutcome {
+        let successor_time = self.steps[call.event_index].successor_time_ms.map(|time_ms| self.to_instant(time_ms));
+        let release_order = |commit: Option<Commit>| {
+            commit.map(on_commit);
+            self.release_order(call.event_index);
+        };
+        self.send_and_record(call, client, request, successor_time, release_order).await
+    }
+
+    async fn send_and_record(
+        &self,
+        call: Call,
+        client: &Client,
+        request: Arc<Request>,
+        successor_time: Option<Instant>,
+        on_commit: impl FnOnce(Option<Commit>),
+    ) -> WriteOutcome {
+        let send_time = self.start_time.elapsed();
+        let outcome = request.send_ordered(client, call.scheduled_time + self.timeout, successor_time, on_commit).await;
+        if !outcome.is_refused {
+            let record = WriteRecord {
+                request,
+                send_time,
+                revision: outcome.commit.map(|commit| commit.revision),
+                epoch: outcome.commit.and_then(|commit| commit.epoch),
+                acknowledgement_time: outcome.error.is_none().then(|| self.start_time.elapsed()),
+            };
+            self.history.lock().writes.push(record);
+        }
+        outcome
+    }
+
+    /// Describes a call that has just ended.
+    pub fn create_sample(&self, call: Call, outcome: &WriteOutcome) -> Sample {
+        let is_overload = self.workload.events[call.event_index].is_overload;
+        let status = match &outcome.error {
+            None => Status::Succeeded,
+            Some(error) if is_overload && error.get_status() == Some(HTTP_TOO_MANY_REQUESTS) => Status::Throttled,
+            Some(error) if outcome.is_refused && call.scheduled_time.elapsed() < self.timeout => {
+                Status::Refused(error.to_string())
+            }
+            Some(error) => Status::Failed(error.to_string()),
+        };
+        self.create_sample_with_status(call, status)
+    }
+
+    pub fn create_sample_with_status(&self, call: Call, status: Status) -> Sample {
+        let event = &self.workload.events[call.event_index];
+        Sample {
+            latency: call.scheduled_time.elapsed(),
+            scheduled_time: call.scheduled_time - self.start_time,
+            event: event.id.clone(),
+            label: event.label.clone(),
+            operation: call.operation,
+            status,
+            vm_count: 1,
+            touches_faulty_host: false,
+            is_overload: event.is_overload,
+        }
+    }
+
+    pub fn record_vm_sample(&self, mut sample: Sample, vm: &Id) {
+        sample.touches_faulty_host |= self.faults.is_any_faulty(self.fleet.lock().iter_vm_hosts(vm));
+        self.history.lock().samples.push(sample);
+    }
+
+    pub fn release_order(&self, event_index: usize) {
+        // Releasing twice is harmless.
+        let _ = self.order_releases[event_index].set(());
+    }
+
+    fn to_instant(&self, time_ms: u64) -> Instant {
+        self.start_time + Duration::from_millis(time_ms)
+    }
+}

@@ -1,0 +1,271 @@
+//! Fault events, and which hosts are excused from forwarding because of them.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use epochwall_client::Client;
+use epochwall_policy::Id;
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::SetOnce;
+use tokio::task::block_in_place;
+use tokio::time::{sleep, sleep_until};
+
+use crate::cluster::{DiskSnapshot, LocalCluster, Manifest, Node, RestartDisk, Role};
+use crate::workload::{Disk, Event, EventKind, FaultSelector, FaultTarget, Workload};
+
+const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
+const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub struct Faults {
+    cluster: Option<Arc<LocalCluster>>,
+    /// By event id: the nodes that a fault can hit. For hosts and racks, exactly those that it hits.
+    candidates: HashMap<String, Vec<Id>>,
+    /// By id of a kill event: the nodes that it killed.
+    killed_nodes: HashMap<String, SetOnce<Vec<Id>>>,
+    /// By id of a restart event with an old disk.
+    snapshots: HashMap<String, SetOnce<HashMap<Id, DiskSnapshot>>>,
+    state: Mutex<FaultState>,
+}
+
+#[derive(Default)]
+struct FaultState {
+    /// Hosts that have had a fault at any time in the run.
+    faulty_hosts: HashSet<Id>,
+    /// Stores and relays that have a fault now, once for each fault.
+    faulty_servers: Vec<Id>,
+    /// Whether more than one store or relay, or the only store, has had a fault at once.
+    had_outage: bool,
+    /// Once for each pause in progress.
+    paused_nodes: Vec<Id>,
+}
+
+impl Faults {
+    /// `faulty_names` are the hosts, racks and machines whose faults come from outside.
+    pub fn new(
+        workload: &Workload,
+        manifest: &Manifest,
+        cluster: Option<Arc<LocalCluster>>,
+        faulty_names: &[String],
+    ) -> Result<Self> {
+        let mut state = FaultState::default();
+        for name in faulty_names {
+            let has_name =
+                |node: &&Node| [node.id.as_str(), &node.failure_domain, &node.machine].contains(&name.as_str());
+            ensure!(
+                manifest.nodes.iter().any(|node| has_name(&node)),
+                "--faulty {name:?} is no node, rack or machine of the cluster"
+            );
+            state.faulty_hosts.extend(manifest.iter_nodes(Role::Agent).filter(has_name).map(|node| node.id.clone()));
+        }
+        let (mut candidates, mut killed_nodes, mut snapshots) = (HashMap::new(), HashMap::new(), HashMap::new());
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        for event in &workload.events {
+            if let Some(selector) = event.kind.get_fault_selector() {
+                let nodes = list_candidates(manifest, selector, &mut random);
+                ensure!(
+                    !nodes.is_empty(),
+                    "event {:?}: the cluster has no {:?} {:?}",
+                    event.id,
+                    selector.target,
+                    selector.name
+                );
+                candidates.insert(event.id.clone(), nodes);
+            }
+            match event.kind {
+                EventKind::Kill { .. } => drop(killed_nodes.insert(event.id.clone(), SetOnce::new())),
+                EventKind::Restart { disk: Disk::Old, .. } => drop(snapshots.insert(event.id.clone(), SetOnce::new())),
+                _ => {}
+            }
+        }
+        Ok(Self { cluster, candidates, killed_nodes, snapshots, state: Mutex::new(state) })
+    }
+
+    pub fn is_faulty(&self, host: &Id) -> bool {
+        self.state.lock().faulty_hosts.contains(host)
+    }
+
+    pub fn is_any_faulty<'a>(&self, mut hosts: impl Iterator<Item = &'a Id>) -> bool {
+        let state = self.state.lock();
+        !state.faulty_hosts.is_empty() && hosts.any(|host| state.faulty_hosts.contains(host))
+    }
+
+    /// Whether the faults so far go beyond those that a healthy host must forward through.
+    pub fn may_drop_traffic(&self, host: &Id) -> bool {
+        let state = self.state.lock();
+        state.had_outage || state.faulty_hosts.contains(host)
+    }
+
+    fn get_cluster(&self) -> &LocalCluster {
+        self.cluster.as_ref().expect("a workload with faults starts its own cluster")
+    }
+
+    /// For a restart with an old disk, copies at its snapshot time the disk of every node that its kill can hit.
+    pub async fn take_snapshots(&self, workload: &Workload, event_index: usize, start_time: Instant) -> Result<()> {
+        let event = &workload.events[event_index];
+        if let EventKind::Restart { kill, disk: Disk::Old, snapshot_time_ms: Some(time_ms) } = &event.kind {
+            sleep_until((start_time + Duration::from_millis(*time_ms)).into()).await;
+            let copy_disk = |id: &Id| Ok((id.clone(), self.get_cluster().snapshot_disk(id.as_str())?));
+            let snapshots = block_in_place(|| self.candidates[kill].iter().map(copy_disk).collect::<Result<_>>());
+            let (snapshots, result) =
+                snapshots.map_or_else(|error| (HashMap::new(), Err(error)), |snapshots| (snapshots, Ok(())));
+            // Set even after a failure, so that the restart does not wait forever.
+            let _ = self.snapshots[&event.id].set(snapshots);
+            return result;
+        }
+        Ok(())
+    }
+
+    /// Returns when the fault has ended, or for a kill when the nodes have exited.
+    pub async fn inject_fault(&self, event: &Event, client: &Client) -> Result<()> {
+        let cluster = self.get_cluster();
+        let nodes = match &event.kind {
+            EventKind::Restart { kill, .. } => self.killed_nodes[kill].wait().await.clone(),
+            _ => self.select_nodes(event, client).await,
+        };
+        eprintln!(
+            "Fault {:?} at {} ms hits {} nodes: {:?}",
+            event.id,
+            event.time_ms,
+            nodes.len(),
+            &nodes[..nodes.len().min(5)]
+        );
+        let apply_to_nodes = |action: &dyn Fn(&str) -> Result<()>| {
+            block_in_place(|| nodes.iter().try_for_each(|id| action(id.as_str())))
+                .with_context(|| format!("event {:?}", event.id))
+        };
+        if event.kind.get_fault_selector().is_some() {
+            self.record_fault(&nodes)?;
+        }
+        match &event.kind {
+            EventKind::Kill { .. } => {
+                // Stopping all first makes the kill simultaneous, although each exit is awaited in turn.
+                let result = apply_to_nodes(&|id| cluster.pause_node(id))
+                    .and_then(|()| apply_to_nodes(&|id| cluster.kill_node(id)));
+                self.killed_nodes[&event.id].set(nodes.clone())?;
+                return result;
+            }
+            EventKind::Pause { duration_ms, .. } => {
+                self.state.lock().paused_nodes.extend_from_slice(&nodes);
+                apply_to_nodes(&|id| cluster.pause_node(id))?;
+                sleep(Duration::from_millis(*duration_ms)).await;
+                let paused_nodes = &mut self.state.lock().paused_nodes;
+                remove_once(paused_nodes, &nodes);
+                nodes
+                    .iter()
+                    .filter(|id| !paused_nodes.contains(id))
+                    .try_for_each(|id| cluster.resume_node(id.as_str()))?;
+            }
+            EventKind::Partition { duration_ms, direction, .. } => {
+                let _partition = cluster.partition_nodes(&nodes, *direction)?;
+                sleep(Duration::from_millis(*duration_ms)).await;
+            }
+            EventKind::Restart { disk, .. } => {
+                let snapshots = match self.snapshots.get(&event.id) {
+                    Some(snapshots) => Some(snapshots.wait().await),
+                    None => None,
+                };
+                apply_to_nodes(&|id| match (disk, snapshots.and_then(|snapshots| snapshots.get(id))) {
+                    // An overlapping kill's restart has started the node already.
+                    _ if cluster.get_pid(id)?.is_some() => Ok(()),
+                    (Disk::Current, _) => cluster.restart_node(id, RestartDisk::Current),
+                    (Disk::Empty, _) => cluster.restart_node(id, RestartDisk::Empty),
+                    (Disk::Old, snapshot) => {
+                        cluster.restart_node(id, RestartDisk::Old(snapshot.context("the disk has no snapshot")?))
+                    }
+                })?;
+            }
+            _ => unreachable!("event {:?} is not a fault", event.id),
+        }
+        remove_once(&mut self.state.lock().faulty_servers, &nodes);
+        Ok(())
+    }
+
+    fn record_fault(&self, nodes: &[Id]) -> Result<()> {
+        let manifest = self.get_cluster().get_manifest();
+        let mut state = self.state.lock();
+        for id in nodes {
+            match manifest.find_node(id.as_str())?.role {
+                Role::Agent => drop(state.faulty_hosts.insert(id.clone())),
+                role => {
+                    let is_only_store = role == Role::Store && manifest.api.len() == 1;
+                    state.had_outage |= is_only_store || state.faulty_servers.iter().any(|other| other != id);
+                    state.faulty_servers.push(id.clone());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Narrows the candidates by the current leader, and for `any` to one node, without a fault if there is one.
+    async fn select_nodes(&self, event: &Event, client: &Client) -> Vec<Id> {
+        let selector = event.kind.get_fault_selector().expect("the event is a fault");
+        let mut nodes = self.candidates[&event.id].clone();
+        if matches!(selector.target, FaultTarget::Host | FaultTarget::Rack) || !(selector.is_any() || selector.is_all())
+        {
+            return nodes;
+        }
+        if selector.target != FaultTarget::Relay {
+            let leader = self.find_leader(client).await;
+            nodes.retain(|id| (Some(id) == leader.as_ref()) == (selector.target == FaultTarget::StoreLeader));
+        }
+        if selector.is_any() && !nodes.is_empty() {
+            let offset = event.time_ms as usize % nodes.len();
+            nodes.rotate_left(offset);
+            let state = self.state.lock();
+            nodes.sort_by_key(|id| state.faulty_servers.contains(id));
+            nodes.truncate(1);
+        }
+        nodes
+    }
+
+    async fn find_leader(&self, client: &Client) -> Option<Id> {
+        let poll_leader = async {
+            loop {
+                let leader = client.get_cluster().await.ok().and_then(|cluster| cluster.leader);
+                // A follower names a killed leader until it notices.
+                match leader.filter(|id| self.get_cluster().get_pid(id.as_str()).is_ok_and(|pid| pid.is_some())) {
+                    Some(leader) => return leader,
+                    None => sleep(LEADER_POLL_INTERVAL).await,
+                }
+            }
+        };
+        tokio::time::timeout(LEADER_TIMEOUT, poll_leader).await.ok()
+    }
+}
+
+fn list_candidates(manifest: &Manifest, selector: &FaultSelector, random: &mut ChaCha8Rng) -> Vec<Id> {
+    let role = match selector.target {
+        FaultTarget::Host | FaultTarget::Rack => Role::Agent,
+        FaultTarget::Relay => Role::Relay,
+        FaultTarget::StoreLeader | FaultTarget::StoreFollower => Role::Store,
+    };
+    let nodes: Vec<_> = manifest.iter_nodes(role).collect();
+    let name = match selector.target {
+        FaultTarget::Host if selector.is_any() => nodes.choose(random).map(|node| node.id.as_str()),
+        FaultTarget::Rack if selector.is_any() => {
+            BTreeSet::from_iter(nodes.iter().map(|node| &*node.failure_domain)).into_iter().choose(random)
+        }
+        _ if selector.is_any() || selector.is_all() => None,
+        _ => Some(&*selector.name),
+    };
+    let is_named = |node: &&&Node| {
+        name.is_none_or(|name| {
+            name == if selector.target == FaultTarget::Rack { &node.failure_domain } else { node.id.as_str() }
+        })
+    };
+    nodes.iter().filter(is_named).map(|node| node.id.clone()).collect()
+}
+
+/// Removes one occurrence of each of `removed` from `ids`.
+fn remove_once(ids: &mut Vec<Id>, removed: &[Id]) {
+    for id in removed {
+        if let Some(index) = ids.iter().position(|other| other == id) {
+            ids.swap_remove(index);
+        }
+    }
+}

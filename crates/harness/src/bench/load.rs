@@ -1,0 +1,246 @@
+//! Brings a cluster to a workload's initial state. A cluster that already has most of it gets only the difference.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use epochwall_client::types::{
+    BulkLoad, BulkPolicy, BulkVm, CreatedToken, NewToken, Placement, PolicyFilter, Quota, Role, VmFilter, VmSpec,
+};
+use epochwall_client::{Client, ClientError, WriteOptions};
+use epochwall_policy::{Action, Direction, Id, Rule, RuleSet};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use super::BenchConfig;
+use super::packets::Packet;
+use crate::cluster::Manifest;
+use crate::probe::Prober;
+use crate::workload::{EventKind, Vm, Workload, format_id};
+
+/// About 2 MiB of JSON each.
+const RULES_PER_REQUEST: usize = 12_000;
+const VMS_PER_REQUEST: usize = 5000;
+const BULK_CONCURRENCY: usize = 8;
+const CALL_CONCURRENCY: usize = 32;
+const PROBE_CONCURRENCY: usize = 64;
+const LOAD_TIMEOUT: Duration = Duration::from_secs(600);
+const GATE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Written after each load, and attached to no VM. Its one rule's id names the workload, and its version tells which
+/// policies have changed since.
+const MARKER_POLICY: &str = "benchmark-marker";
+
+pub type TenantTokens = HashMap<Id, CreatedToken>;
+
+/// All times count from the first request.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct LoadTimes {
+    /// Fewer than the workload's if an earlier run left them in the cluster.
+    pub loaded_rule_count: usize,
+    /// Until every policy was committed.
+    pub policy_load_seconds: f64,
+    /// Until a probe had found every VM's gate open.
+    pub load_seconds: f64,
+}
+
+/// Returns the tenant that the policy `<tenant>.*` belongs to.
+pub fn get_tenant(policy: &Id) -> Option<Id> {
+    policy.as_str().split_once('.')?.0.parse().ok()
+}
+
+pub async fn load_fleet(
+    manifest: &Manifest,
+    workload: &Arc<Workload>,
+    config: &BenchConfig,
+) -> Result<(LoadTimes, TenantTokens)> {
+    let client = manifest.create_client()?.with_timeout(LOAD_TIMEOUT);
+    let marker_id = compute_marker_id(workload);
+    let start_time = Instant::now();
+    let loaded_rule_count = load_policies(&client, workload, marker_id).await.context("cannot load the policies")?;
+    let policy_load_seconds = start_time.elapsed().as_secs_f64();
+    load_vms(&client, workload).await.context("cannot load the VMs")?;
+    wait_for_open_gates(manifest, workload).await?;
+    let times = LoadTimes { loaded_rule_count, policy_load_seconds, load_seconds: start_time.elapsed().as_secs_f64() };
+    Ok((times, prepare_tenants(&client, workload, config).await.context("cannot prepare the tenants")?))
+}
+
+fn compute_marker_id(workload: &Workload) -> Id {
+    let digests: Vec<_> =
+        workload.policies.par_iter().map(|policy| (&policy.id, policy.rules.compute_digest())).collect();
+    let mut hasher = DefaultHasher::new();
+    digests.hash(&mut hasher);
+    format_id(format_args!("{:016x}", hasher.finish()))
+}
+
+/// Returns the number of rules that it sent.
+async fn load_policies(client: &Client, workload: &Workload, marker_id: Id) -> Result<usize> {
+    let loaded_revision = match client.get_policy(MARKER_POLICY).await {
+        Ok(marker) if marker.rules.get(marker_id.as_str()).is_some() => marker.version,
+        Err(error) if error.get_status() != Some(404) => return Err(error.into()),
+        _ => 0,
+    };
+    let existing = client.list_all_policies(&PolicyFilter::default()).await?;
+    let unchanged: HashSet<_> =
+        existing.iter().filter(|policy| policy.version < loaded_revision).map(|policy| &policy.id).collect();
+    let mut requests = Vec::<BulkLoad>::new();
+    let (mut request_size, mut rule_count) = (RULES_PER_REQUEST, 0);
+    for policy in workload.policies.iter().filter(|policy| !unchanged.contains(&policy.id)) {
+        let size = policy.rules.len() + 1;
+        if request_size + size > RULES_PER_REQUEST {
+            requests.push(BulkLoad::default());
+            request_size = 0;
+        }
+        request_size += size;
+        rule_count += policy.rules.len();
+        let request = requests.last_mut().expect("the first policy starts a request");
+        request.policies.push(BulkPolicy { id: policy.id.clone(), rules: policy.rules.clone() });
+    }
+    send_bulk_loads(client, requests).await?;
+    // The random priority makes the write a change, so that the marker gets a new version.
+    let marker = RuleSet::from_rules(vec![Rule::new(marker_id, rand::random(), Direction::Ingress, Action::Deny)])?;
+    client.put_policy(MARKER_POLICY, &marker, &WriteOptions::default()).await?;
+    Ok(rule_count)
+}
+
+async fn load_vms(client: &Client, workload: &Workload) -> Result<()> {
+    let mut existing: HashMap<_, _> =
+        client.list_all_vms(&VmFilter::default()).await?.into_iter().map(|vm| (vm.id.clone(), vm)).collect();
+    let (mut puts, mut moves) = (Vec::new(), Vec::new());
+    for vm in &workload.vms {
+        let create_put = |host| BulkVm::new(vm.id.clone(), host, VmSpec::new(vm.tenant.clone(), vm.policies.clone()));
+        let Some(current) = existing.remove(&vm.id) else {
+            puts.push(create_put(Some(vm.host.clone())));
+            continue;
+        };
+        if (&current.tenant, &current.policies) != (&vm.tenant, &vm.policies) {
+            puts.push(create_put(None));
+        }
+        if current.host.as_ref() != Some(&vm.host) || current.migration.is_some() {
+            moves
+                .push((vm.id.clone(), Placement { host: vm.host.clone(), expected_epoch: Some(current.latest_epoch) }));
+        }
+    }
+    // One host's VMs arrive together, so that it fetches and indexes a shared policy once.
+    puts.sort_by(|left, right| left.host.cmp(&right.host));
+    let requests = puts.chunks(VMS_PER_REQUEST).map(|vms| BulkLoad { policies: Vec::new(), vms: vms.to_vec() });
+    send_bulk_loads(client, requests.collect()).await?;
+    run_concurrently(moves, CALL_CONCURRENCY, |(vm, placement)| {
+        let client = client.clone();
+        async move { Ok(client.place_vm(vm, &placement, &WriteOptions::default()).await?) }
+    })
+    .await?;
+    for event in &workload.events {
+        if let EventKind::CreateVm { vm, .. } = &event.kind
+            && existing.remove(vm).is_some()
+        {
+            client.delete_vm(vm, &WriteOptions::default()).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn send_bulk_loads(client: &Client, requests: Vec<BulkLoad>) -> Result<()> {
+    let send_request = |request: BulkLoad| {
+        let client = client.clone();
+        async move { retry_overload(|| async { client.load_bulk(&request, &WriteOptions::default()).await }).await }
+    };
+    run_concurrently(requests, BULK_CONCURRENCY, send_request).await.map(drop)
+}
+
+async fn retry_overload<T, Call: Future<Output = Result<T, ClientError>>>(send: impl Fn() -> Call) -> Result<T> {
+    let deadline = Instant::now() + LOAD_TIMEOUT;
+    loop {
+        let result = send().await;
+        match result.as_ref().err().and_then(|error| error.get_problem()?.retry_after_ms) {
+            Some(delay_ms) if Instant::now() < deadline => tokio::time::sleep(Duration::from_millis(delay_ms)).await,
+            _ => return Ok(result?),
+        }
+    }
+}
+
+async fn wait_for_open_gates(manifest: &Manifest, workload: &Arc<Workload>) -> Result<()> {
+    let prober = Arc::new(Prober::new(manifest).await?);
+    let mut vms_by_host = BTreeMap::<&Id, Vec<usize>>::new();
+    for (index, vm) in workload.vms.iter().enumerate() {
+        vms_by_host.entry(&vm.host).or_default().push(index);
+    }
+    let deadline = Instant::now() + LOAD_TIMEOUT;
+    let probe_host = |indexes: Vec<usize>| {
+        let (prober, workload) = (prober.clone(), workload.clone());
+        async move {
+            let Packet { direction, header } = Packet::create_default();
+            for Vm { id, host, .. } in indexes.into_iter().map(|index| &workload.vms[index]) {
+                while !prober
+                    .send_packet(host.as_str(), id.as_str(), direction, &header)
+                    .await
+                    .is_ok_and(|reply| reply.is_gate_open())
+                {
+                    ensure!(
+                        Instant::now() < deadline,
+                        "the gate of VM {id} on {host} is not open after {LOAD_TIMEOUT:?}"
+                    );
+                    tokio::time::sleep(GATE_POLL_INTERVAL).await;
+                }
+            }
+            Ok(())
+        }
+    };
+    run_concurrently(vms_by_host.into_values().collect(), PROBE_CONCURRENCY, probe_host).await.map(drop)
+}
+
+/// Creates a token for each tenant that has events, and raises size quotas that the workload would exceed.
+async fn prepare_tenants(client: &Client, workload: &Workload, config: &BenchConfig) -> Result<TenantTokens> {
+    let mut event_sizes = HashMap::<Id, (u64, u64)>::new();
+    for event in &workload.events {
+        if let Some(tenant) = event.kind.get_policy().and_then(get_tenant) {
+            let (policy_count, rule_count) = event_sizes.entry(tenant).or_default();
+            if let EventKind::AddRules { rules, .. } | EventKind::ReplacePolicy { rules, .. } = &event.kind {
+                *policy_count += u64::from(matches!(event.kind, EventKind::ReplacePolicy { .. }));
+                *rule_count += rules.len() as u64;
+            }
+        }
+    }
+    let rate = config.tenant_changes_per_second;
+    let prepare_tenant = |(tenant, (policy_count, rule_count)): (Id, (u64, u64))| {
+        let client = client.clone();
+        async move {
+            let current = client.get_quota(&tenant).await?;
+            let quota = Quota {
+                max_policies: current.quota.max_policies.max(current.policy_count + policy_count),
+                max_rules: current.quota.max_rules.max(current.rule_count + rule_count),
+                changes_per_second: rate.unwrap_or(current.quota.changes_per_second),
+            };
+            if quota != current.quota {
+                retry_overload(|| client.set_quota(&tenant, &quota)).await?;
+            }
+            let id = format_id(format_args!("benchmark-{:016x}", rand::random::<u64>()));
+            let token = NewToken { id, role: Role::Tenant, tenant: Some(tenant.clone()) };
+            Ok((tenant, retry_overload(|| client.create_token(&token)).await?))
+        }
+    };
+    Ok(run_concurrently(event_sizes.into_iter().collect(), CALL_CONCURRENCY, prepare_tenant)
+        .await?
+        .into_iter()
+        .collect())
+}
+
+pub async fn revoke_tokens(client: &Client, tokens: &TenantTokens) -> Result<()> {
+    let revoke_token = |token: CreatedToken| {
+        let client = client.clone();
+        async move { retry_overload(|| client.revoke_token(&token.id)).await }
+    };
+    run_concurrently(tokens.values().cloned().collect(), CALL_CONCURRENCY, revoke_token).await.map(drop)
+}
+
+/// Runs one task per item, at most `concurrency` at a time, and returns the results in any order.
+async fn run_concurrently<Item, Output: Send + 'static, Task: Future<Output = Result<Output>> + Send + 'static>(
+    items: Vec<Item>,
+    concurrency: usize,
+    create_task: impl Fn(Item) -> Task,
+) -> Result<Vec<Output>> {
+    let tasks = stream::iter(items).map(|item| tokio::spawn(create_task(item))).buffer_unordered(concurrency);
+    tasks.map(|result| result?).try_collect().await
+}

@@ -1,0 +1,197 @@
+//! The fleet benchmark: loads a workload into a cluster, replays its events open-loop, and checks the probes.
+
+mod driver;
+mod faults;
+mod fleet;
+mod history;
+mod load;
+mod migration;
+mod packets;
+mod probing;
+mod report;
+mod requests;
+mod schedule;
+mod timer;
+mod verify;
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use epochwall_client::Client;
+use epochwall_client::types::{HostFilter, HostState};
+use epochwall_policy::Id;
+
+use self::driver::Driver;
+use self::faults::Faults;
+pub use self::report::{LatencySummary, Report};
+use self::schedule::Schedule;
+pub use self::timer::sleep_precisely;
+use crate::cluster::{ClusterConfig, LocalCluster, Manifest, NodeOptions, Role, UsageMeter, wait_until_ready};
+use crate::probe::Prober;
+use crate::workload::Workload;
+
+const HOSTS_PER_RELAY: usize = 1000;
+const MIN_RELAY_COUNT: usize = 2;
+/// More threads would only add wake-ups: the driver needs less than one core at 3,000 changes per second.
+const DRIVER_THREAD_COUNT: usize = 4;
+const CONNECTION_COUNT: usize = 64;
+const READ_BACK_POLICY_COUNT: usize = 200;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct BenchConfig {
+    /// Drive the running cluster whose cluster.json is in this directory, instead of starting one
+    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = [
+        "directory", "stores", "relays", "lease_ms", "witnesses", "store_arguments", "relay_arguments", "agent_arguments"
+    ])]
+    pub cluster: Option<PathBuf>,
+    /// Keep the data and logs of the started cluster in this new directory
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    pub directory: Option<PathBuf>,
+    /// Number of store nodes to start
+    #[arg(long, default_value_t = 3)]
+    pub stores: u8,
+    /// Number of relays to start [default: one per 1,000 hosts, at least 2]
+    #[arg(long)]
+    pub relays: Option<u8>,
+    #[command(flatten)]
+    pub options: NodeOptions,
+    /// Hosts, racks or machines that get faults from outside, so that their dropped traffic is not counted
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    pub faulty: Vec<String>,
+    /// An operation fails if it has not finished this long after its scheduled time
+    #[arg(long, default_value_t = epochwall_client::DEFAULT_TIMEOUT_MS,
+        value_parser = clap::value_parser!(u64).range(1..=epochwall_client::MAX_TIMEOUT_MS))]
+    pub timeout_ms: u64,
+    /// VMs to probe after a narrow change; a wide change gets 16 times as many
+    #[arg(long, default_value_t = 4)]
+    pub probes_per_change: u16,
+    /// Set every tenant's rate quota to this, instead of leaving the store's default
+    #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u32).range(1..))]
+    pub tenant_changes_per_second: Option<u32>,
+    /// Also report latencies per window of this length
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    pub window: Option<u32>,
+    /// Write one JSON line per operation to this file
+    #[arg(long, value_name = "FILE")]
+    pub samples: Option<PathBuf>,
+}
+
+/// Runs `workload`, printing progress to standard error. `binary` is the `epochwall` executable.
+pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) -> Result<Report> {
+    let schedule = Schedule::compile(&workload)?;
+    let create_file =
+        |path: &PathBuf| std::fs::File::create(path).with_context(|| format!("cannot create {}", path.display()));
+    let samples_file = config.samples.as_ref().map(create_file).transpose()?;
+    let start_time = Instant::now();
+    let (manifest, local_cluster) = connect_or_start(binary, &workload, config)?;
+    let start_seconds = start_time.elapsed().as_secs_f64();
+    let faults = Faults::new(&workload, &manifest, local_cluster.clone(), &config.faulty)?;
+    eprintln!(
+        "Loading {} policies with {} rules, and {} VMs on {} hosts",
+        workload.policies.len(),
+        workload.count_rules(),
+        workload.vms.len(),
+        workload.hosts.len()
+    );
+    let workload = Arc::new(workload);
+    let check_nodes = || local_cluster.as_deref().map_or(Ok(()), LocalCluster::check_running);
+    // Encoding the rules takes every core, so loading has a runtime of its own.
+    let loaded = tokio::runtime::Runtime::new()?.block_on(load::load_fleet(&manifest, &workload, config));
+    check_nodes()?;
+    let (load_times, tokens) = loaded?;
+
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(DRIVER_THREAD_COUNT).enable_all().build()?;
+    let mut report = runtime.block_on(async {
+        let client = manifest.create_client()?;
+        let dropped_before = read_dropped_seconds(&client).await?;
+        client.open_connections(CONNECTION_COUNT).await?;
+        let prober = Prober::new(&manifest).await?;
+        eprintln!(
+            "Every gate is open after {:.1} s. Replaying {} events",
+            load_times.load_seconds,
+            workload.events.len()
+        );
+        let meter = UsageMeter::start(&manifest.nodes)?;
+        let driver =
+            Arc::new(Driver::new(workload.clone(), schedule, client.clone(), &tokens, prober, faults, config)?);
+        tokio::spawn(driver.clone().replay_events()).await??;
+        let usage = meter.finish()?;
+
+        let history = std::mem::take(&mut *driver.history.lock());
+        if let Some(file) = samples_file {
+            history.write_samples(file).context("cannot write the samples")?;
+        }
+        let mut findings = verify::verify_history(&workload, &history);
+        let mut report = Report::new(&workload, &history, config.window, driver.start_unix_time_ms);
+        report.usage = usage;
+        // A workload may end with a store outage, and its latencies are still worth reporting.
+        match read_dropped_seconds(&client).await {
+            Ok(dropped_after) => {
+                report.record_dropped_seconds(&dropped_before, &dropped_after, |host| !driver.faults.is_faulty(host));
+                findings.read_back_policies(&client, READ_BACK_POLICY_COUNT).await?;
+                load::revoke_tokens(&client, &tokens).await?;
+            }
+            Err(error) => eprintln!("warning: dropped_vm_seconds is unknown: {error:#}"),
+        }
+        report.record_findings(findings);
+        anyhow::Ok(report)
+    })?;
+    while let Err(error) = check_nodes() {
+        report.crashed_node_count += 1;
+        eprintln!("error: {error:#}");
+    }
+    (report.start_seconds, report.load) = (start_seconds, load_times);
+    Ok(report)
+}
+
+fn connect_or_start(
+    binary: &Path,
+    workload: &Workload,
+    config: &BenchConfig,
+) -> Result<(Manifest, Option<Arc<LocalCluster>>)> {
+    if let Some(directory) = &config.cluster {
+        let manifest = Manifest::read(directory)?;
+        let agents: HashMap<_, _> = manifest.iter_nodes(Role::Agent).map(|node| (&node.id, node)).collect();
+        for host in &workload.hosts {
+            ensure!(agents.contains_key(&host.id), "the cluster of {} hosts has no host \"{}\"", agents.len(), host.id);
+        }
+        ensure!(!workload.has_faults(), "fault events need a cluster that the benchmark starts; omit --cluster");
+        wait_until_ready(&manifest)?;
+        return Ok((manifest, None));
+    }
+    let default_relay_count = workload.hosts.len().div_ceil(HOSTS_PER_RELAY).max(MIN_RELAY_COUNT);
+    let cluster_config = ClusterConfig {
+        store_count: config.stores.into(),
+        relay_count: config.relays.map_or(default_relay_count, usize::from),
+        hosts: workload.hosts.clone(),
+        options: config.options.clone(),
+        has_proxies: workload.has_partitions(),
+    };
+    eprintln!(
+        "Starting {} stores, {} relays and {} agents",
+        config.stores,
+        cluster_config.relay_count,
+        workload.hosts.len()
+    );
+    let cluster = match &config.directory {
+        Some(directory) => LocalCluster::start_in(binary, directory, &cluster_config)?,
+        None => LocalCluster::start(binary, &cluster_config)?,
+    };
+    Ok((cluster.get_manifest().clone(), Some(Arc::new(cluster))))
+}
+
+/// Returns each host's counter, or `None` for a host that is not live and may therefore not have reported it.
+async fn read_dropped_seconds(client: &Client) -> Result<HashMap<Id, Option<f64>>> {
+    // A host reports the counter when it renews, five times per lease.
+    let lease = Duration::from_millis(client.get_cluster().await?.lease.duration_ms);
+    tokio::time::sleep(lease / 4).await;
+    let hosts = client.list_all_hosts(&HostFilter::default()).await?;
+    Ok(hosts
+        .into_iter()
+        .map(|host| (host.id, (host.state == HostState::Live).then_some(host.dropped_vm_seconds)))
+        .collect())
+}

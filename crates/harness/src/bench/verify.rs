@@ -1,0 +1,234 @@
+//! Judges a history: every verdict against the reference matcher, and every version and epoch against what the driver
+//! had been told before it sent the probe.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use anyhow::Result;
+use epochwall_client::Client;
+use epochwall_policy::{Action, Id, RulePatch, RuleSet};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use super::history::{History, ProbeRecord, WriteRecord};
+use super::requests::{Request, Resource};
+use crate::workload::Workload;
+
+const MAX_EXAMPLE_COUNT: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ViolationKind {
+    /// The verdict differs from the reference matcher's at the reported version, or a closed gate forwarded.
+    WrongVerdict,
+    /// An open gate lacked a change that was acknowledged before the probe was sent.
+    StaleVersion,
+    /// A gate reported an older version than an earlier probe of the VM.
+    VersionRegression,
+    /// A gate was open at an epoch older than one that was already known to be open.
+    StaleEpoch,
+    /// Two hosts were open at one epoch, or a host was open that should not have been.
+    WrongHost,
+    /// A healthy host had no open gate for one of its VMs.
+    ClosedGate,
+    /// The store's rules differ from the result of the changes that it committed.
+    LostChange,
+}
+
+#[derive(Default)]
+pub struct Findings {
+    pub violation_counts: BTreeMap<ViolationKind, usize>,
+    pub examples: Vec<String>,
+    /// Probes whose verdict may depend on a write with an unknown outcome.
+    pub unverified_probe_count: usize,
+    /// The expected final rules of the changed policies.
+    final_policies: Vec<(Id, RuleSet)>,
+}
+
+impl Findings {
+    fn record_violation(&mut self, kind: ViolationKind, describe: impl FnOnce() -> String) {
+        let count = self.violation_counts.entry(kind).or_default();
+        *count += 1;
+        if *count <= MAX_EXAMPLE_COUNT {
+            self.examples.push(format!("{kind:?}: {}", describe()));
+        }
+    }
+
+    fn check_probe(&mut self, probe: &ProbeRecord, is_violation: bool, kind: ViolationKind) {
+        if is_violation {
+            self.record_violation(kind, || format!("{probe:?}"));
+        }
+    }
+
+    /// Compares up to `count` changed policies with the store's.
+    pub async fn read_back_policies(&mut self, client: &Client, count: usize) -> Result<()> {
+        for (id, expected) in std::mem::take(&mut self.final_policies).into_iter().take(count) {
+            let actual = match client.get_policy(&id).await {
+                Err(error) if error.get_status() == Some(404) => None,
+                result => Some(result?.rules),
+            };
+            if actual != Some(expected) {
+                self.record_violation(ViolationKind::LostChange, || {
+                    format!("the store has other rules in policy {id}")
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn verify_history(workload: &Workload, history: &History) -> Findings {
+    let mut findings = Findings::default();
+    for probe in &history.probes {
+        let is_open = probe.reply.is_gate_open();
+        findings.check_probe(probe, !is_open && probe.reply.is_forwarded(), ViolationKind::WrongVerdict);
+        findings.check_probe(probe, !is_open && probe.is_open_expected == Some(true), ViolationKind::ClosedGate);
+        findings.check_probe(probe, is_open && probe.is_open_expected == Some(false), ViolationKind::WrongHost);
+    }
+    let mut open_probes: Vec<_> = history.probes.iter().filter(|probe| probe.reply.is_gate_open()).collect();
+    verify_progress(&open_probes, &history.writes, &mut findings);
+    open_probes.sort_by_key(|probe| probe.reply.version);
+    verify_rules(workload, &open_probes, &history.writes, &mut findings);
+    findings
+}
+
+/// Checks, in order of time, that no VM's epoch or version steps back, and that each epoch has one host.
+fn verify_progress(open_probes: &[&ProbeRecord], writes: &[WriteRecord], findings: &mut Findings) {
+    // Each fact is the time at which the driver learned that a VM had reached an epoch and a version.
+    let mut facts: Vec<_> = open_probes
+        .iter()
+        .map(|probe| (probe.receive_time, &probe.vm, probe.reply.epoch, probe.reply.version))
+        .collect();
+    facts.extend(writes.iter().filter_map(|write| match &*write.request {
+        Request::Place(vm, _) | Request::CutOver(vm, _) | Request::Abort(vm, _) => {
+            Some((write.acknowledgement_time?, vm, write.epoch?, 0))
+        }
+        _ => None,
+    }));
+    facts.sort_by_key(|fact| fact.0);
+    let mut facts = facts.into_iter().peekable();
+    let mut probes = open_probes.to_vec();
+    probes.sort_by_key(|probe| probe.send_time);
+    let mut known = HashMap::<&Id, (u64, u64)>::new();
+    let mut hosts = HashMap::new();
+    for probe in probes {
+        while let Some((_, vm, epoch, version)) = facts.next_if(|fact| fact.0 < probe.send_time) {
+            let entry = known.entry(vm).or_default();
+            *entry = (entry.0.max(epoch), entry.1.max(version));
+        }
+        let (epoch, version) = known.get(&probe.vm).copied().unwrap_or_default();
+        findings.check_probe(probe, probe.reply.epoch < epoch, ViolationKind::StaleEpoch);
+        findings.check_probe(probe, probe.reply.version < version, ViolationKind::VersionRegression);
+        let host = *hosts.entry((&probe.vm, probe.reply.epoch)).or_insert(&probe.host);
+        findings.check_probe(probe, *host != probe.host, ViolationKind::WrongHost);
+    }
+}
+
+/// The committed changes, replayed in order of revision.
+struct Model<'a> {
+    policies: HashMap<&'a Id, RuleSet>,
+    vms: HashMap<&'a Id, &'a [Id]>,
+    /// Not yet replayed, newest first.
+    pending: Vec<(u64, Resource, &'a Request)>,
+    /// For each pending change of a resource, newest first: the earliest acknowledgement of it or a newer one.
+    acknowledgement_times: HashMap<Resource, Vec<Duration>>,
+    /// When the first write with an unknown outcome was sent.
+    uncertain_since: HashMap<Resource, Duration>,
+    invalid_patches: Vec<String>,
+}
+
+impl<'a> Model<'a> {
+    fn new(workload: &'a Workload, writes: &'a [WriteRecord]) -> Self {
+        let mut model = Self {
+            policies: workload.policies.iter().map(|policy| (&policy.id, policy.rules.clone())).collect(),
+            vms: workload.vms.iter().map(|vm| (&vm.id, &vm.policies[..])).collect(),
+            pending: Vec::new(),
+            acknowledgement_times: HashMap::new(),
+            uncertain_since: HashMap::new(),
+            invalid_patches: Vec::new(),
+        };
+        let mut writes: Vec<_> = writes.iter().collect();
+        // A no-op has the revision of an earlier change, and is replayed after it.
+        writes.sort_by_key(|write| (write.revision, write.send_time));
+        for write in writes.into_iter().rev() {
+            let Some(resource) = write.request.get_changed_resource() else { continue };
+            let Some(revision) = write.revision else {
+                model.uncertain_since.insert(resource, write.send_time);
+                continue;
+            };
+            let times = model.acknowledgement_times.entry(resource.clone()).or_default();
+            times.push(
+                write.acknowledgement_time.into_iter().chain(times.last().copied()).min().unwrap_or(Duration::MAX),
+            );
+            model.pending.push((revision, resource, &write.request));
+        }
+        model
+    }
+
+    fn advance_to(&mut self, version: u64) {
+        while let Some((revision, resource, request)) = self.pending.pop_if(|change| change.0 <= version) {
+            self.acknowledgement_times.get_mut(&resource).and_then(Vec::pop);
+            match request {
+                Request::PatchPolicy(id, patch) => {
+                    let rules = self.policies.entry(id).or_default();
+                    match rules.apply_patch(&RulePatch { add: patch.add.clone(), remove: patch.remove.clone() }) {
+                        Ok(patched) => *rules = patched,
+                        Err(_) if self.uncertain_since.contains_key(&resource) => {}
+                        Err(error) => self.invalid_patches.push(format!("revision {revision} of policy {id}: {error}")),
+                    }
+                }
+                Request::PutPolicy(id, rules) => drop(self.policies.insert(id, rules.clone())),
+                Request::PutVm(id, spec) => drop(self.vms.insert(id, &spec.policies)),
+                Request::DeleteVm(id) => drop(self.vms.remove(id)),
+                _ => unreachable!("only changes of rules are pending"),
+            }
+        }
+    }
+
+    /// Returns whether `probe` is stale, and unless they are uncertain, the rule sets at its version.
+    fn look_up(&mut self, probe: &ProbeRecord) -> (bool, Option<Vec<RuleSet>>) {
+        self.advance_to(probe.reply.version);
+        let policies = self.vms.get(&probe.vm).copied().unwrap_or_default();
+        let resources = || policies.iter().cloned().map(Resource::Policy).chain([Resource::Vm(probe.vm.clone())]);
+        let is_uncertain =
+            |resource| self.uncertain_since.get(&resource).is_some_and(|time| *time < probe.receive_time);
+        let is_stale = |resource| {
+            self.acknowledgement_times
+                .get(&resource)
+                .and_then(|times| times.last())
+                .is_some_and(|time| *time < probe.send_time)
+        };
+        let has_known_policies = !is_uncertain(Resource::Vm(probe.vm.clone()));
+        let rule_sets = policies.iter().map(|id| self.policies.get(id).cloned().unwrap_or_default());
+        (has_known_policies && resources().any(is_stale), (!resources().any(is_uncertain)).then(|| rule_sets.collect()))
+    }
+}
+
+/// `open_probes` are sorted by version.
+fn verify_rules(workload: &Workload, open_probes: &[&ProbeRecord], writes: &[WriteRecord], findings: &mut Findings) {
+    let mut model = Model::new(workload, writes);
+    let cases = open_probes.iter().filter_map(|&probe| {
+        let (is_stale, rule_sets) = model.look_up(probe);
+        findings.check_probe(probe, is_stale, ViolationKind::StaleVersion);
+        findings.unverified_probe_count += usize::from(rule_sets.is_none());
+        Some((probe, rule_sets?))
+    });
+    let has_wrong_verdict = |(probe, rule_sets): &(&ProbeRecord, Vec<RuleSet>)| {
+        let rule = rule_sets.iter().find_map(|rules| rules.find_match(probe.packet.direction, &probe.packet.header));
+        rule.is_some_and(|rule| rule.action != Action::Deny) != probe.reply.is_forwarded()
+    };
+    let wrong_probes: Vec<_> = cases.par_bridge().filter(has_wrong_verdict).map(|(probe, _)| probe).collect();
+    for probe in wrong_probes {
+        findings.check_probe(probe, true, ViolationKind::WrongVerdict);
+    }
+    model.advance_to(u64::MAX);
+    for description in model.invalid_patches {
+        findings.record_violation(ViolationKind::LostChange, || description);
+    }
+    for resource in model.acknowledgement_times.keys().filter(|resource| !model.uncertain_since.contains_key(resource))
+    {
+        if let Resource::Policy(id) = resource {
+            findings.final_policies.push((id.clone(), model.policies[id].clone()));
+        }
+    }
+}
