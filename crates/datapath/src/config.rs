@@ -19,6 +19,14 @@ pub struct DatapathConfig {
     /// Open the probe port on this UDP address. It is unauthenticated and creates connections: use it only for tests
     #[arg(long, env = "EPOCHWALL_PROBE_ADDRESS", value_name = "IP:PORT")]
     pub probe_address: Option<SocketAddr>,
+    /// Send this many synthetic packets per second through each open gate, for load tests. They create connections
+    /// with 198.19.0.0/16 and are never transmitted
+    #[arg(long, env = "EPOCHWALL_SYNTHETIC_RATE", value_parser = value_parser!(u32).range(1..))]
+    pub synthetic_rate: Option<u32>,
+    /// Number of flows in each VM's synthetic stream
+    #[arg(long, env = "EPOCHWALL_SYNTHETIC_FLOWS", default_value_t = 1000,
+        value_parser = value_parser!(u32).range(1..=1 << 20))]
+    pub synthetic_flows: u32,
     #[command(flatten)]
     pub connections: ConnectionConfig,
 }

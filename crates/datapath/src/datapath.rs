@@ -1,73 +1,90 @@
 //! The agent's handle on the workers.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::AsFd;
-use std::sync::Arc;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use bytes::Bytes;
+use epochwall_policy::{Direction, Id};
 use parking_lot::Mutex;
 
 use crate::gate::Gates;
 use crate::pipeline::{Pipeline, SharedState};
 use crate::ports::probe::ProbePort;
+use crate::ports::replay::ReplayPort;
+use crate::ports::synthetic::{SyntheticPort, Trace};
+use crate::ports::vm_port::VmPort;
 use crate::publication::Snapshot;
 use crate::statistics::VerdictCounters;
-use crate::worker::{SharedPort, Worker};
-use crate::{ConnectionTable, DatapathConfig, Gate, PacketCounters};
+use crate::worker::{Registration, Worker};
+use crate::{ConnectionTable, DatapathConfig, DropReason, Gate, PacketCounters, PortCounters, PortDevices, read_clock};
 
-/// The packet workers of one host. Dropping it stops them.
+const PROBE_BUFFER_SIZE: usize = 4 << 20;
+
+/// The descriptors of a suspended datapath. Frames queue in the kernel while someone keeps them open.
+#[derive(Debug, Default)]
+pub struct Descriptors {
+    pub probe_socket: Option<OwnedFd>,
+    pub ports: Vec<(Id, PortDevices)>,
+}
+
+#[derive(Default)]
+struct Ports {
+    /// With one registration per worker.
+    probe: Option<(Arc<Mutex<ProbePort>>, Vec<Registration>)>,
+    real: BTreeMap<Id, (Arc<Mutex<VmPort>>, Registration)>,
+    synthetic: BTreeMap<Id, Registration>,
+}
+
+/// The packet workers of one host. Dropping it stops them and closes the ports.
 pub struct Datapath {
     config: DatapathConfig,
     shared: Arc<SharedState>,
-    probe_address: Option<SocketAddr>,
     /// Its lock also orders the replacements of the snapshot.
-    workers: Mutex<Vec<Worker>>,
+    ports: Mutex<Ports>,
+    workers: Vec<Worker>,
 }
 
 impl Datapath {
     /// Starts the workers, with no gates and no lease.
     pub fn start(config: &DatapathConfig) -> io::Result<Self> {
+        let datapath = Self::start_suspended(config)?;
+        datapath.resume(Descriptors::default())?;
+        Ok(datapath)
+    }
+
+    /// Like [`Self::start`], but leaves the probe port to [`Self::resume`].
+    pub fn start_suspended(config: &DatapathConfig) -> io::Result<Self> {
         let worker_count = usize::from(config.workers.max(1));
         let shared = Arc::new(SharedState::new(worker_count));
         let spawn_worker = |index| {
             let cpu = config.worker_cpus.iter().cycle().nth(index).copied();
             Worker::spawn(format!("worker-{index}"), Pipeline::new(shared.clone(), index), cpu)
         };
-        let workers = (0..worker_count).map(spawn_worker).collect::<io::Result<Vec<_>>>()?;
-        let mut probe_address = None;
-        if let Some(address) = config.probe_address {
-            let socket = UdpSocket::bind(address).map_err(|error| {
-                io::Error::new(error.kind(), format!("cannot bind --probe-address {address}: {error}"))
-            })?;
-            socket.set_nonblocking(true)?;
-            rustix::net::sockopt::set_socket_recv_buffer_size(&socket, 4 << 20)?;
-            probe_address = Some(socket.local_addr()?);
-            let socket = Arc::new(socket);
-            let port: SharedPort = Arc::new(Mutex::new(ProbePort::new(socket.clone())));
-            for worker in &workers {
-                worker.add_port(port.clone(), &[socket.as_fd()])?;
-            }
-        }
-        Ok(Self { config: config.clone(), shared, probe_address, workers: Mutex::new(workers) })
+        let workers = (0..worker_count).map(spawn_worker).collect::<io::Result<_>>()?;
+        Ok(Self { config: config.clone(), shared, ports: Mutex::default(), workers })
     }
 
     /// Replaces the open gates and the lease. Returns when every worker has left older snapshots.
     ///
-    /// `lease_deadline` is a time of [`crate::read_clock`].
+    /// `lease_deadline` is a time of [`read_clock`].
     pub fn publish(&self, lease_deadline: Duration, gates: Vec<Gate>) {
-        let snapshot = Snapshot { lease_deadline, gates: Arc::new(Gates::new(gates)) };
-        let _workers = self.workers.lock();
-        let _previous = self.shared.publication.replace(snapshot);
+        let gates = Arc::new(Gates::new(gates));
+        let mut ports = self.ports.lock();
+        let _previous = ports.replace_snapshot(&self.shared, Snapshot { lease_deadline, gates: gates.clone() });
         self.shared.publication.drain();
+        self.update_synthetic_ports(&mut ports, &gates);
     }
 
     /// Replaces the lease and keeps the gates. It does not wait for the workers, so use [`Self::publish`] to shorten
     /// a lease.
     pub fn extend_lease(&self, lease_deadline: Duration) {
-        let _workers = self.workers.lock();
+        let ports = self.ports.lock();
         let gates = self.shared.publication.get_current().gates.clone();
-        self.shared.publication.replace(Snapshot { lease_deadline, gates });
+        ports.replace_snapshot(&self.shared, Snapshot { lease_deadline, gates });
     }
 
     /// Creates an empty table for one epoch of one VM. It uses no memory until its first packet or import.
@@ -82,11 +99,132 @@ impl Datapath {
 
     /// Returns the bound address of the probe port.
     pub fn get_probe_address(&self) -> Option<SocketAddr> {
-        self.probe_address
+        self.ports.lock().probe.as_ref()?.0.lock().socket.as_ref()?.local_addr().ok()
     }
 
     /// Returns the counters of all VMs and ports since the start.
     pub fn get_counters(&self) -> PacketCounters {
         VerdictCounters::sum(&self.shared.counters)
     }
+
+    /// Connects `devices` through the gate of `vm`, which need not be open yet.
+    pub fn attach_port(&self, vm: Id, devices: PortDevices) -> io::Result<()> {
+        let mut ports = self.ports.lock();
+        if ports.real.contains_key(&vm) {
+            return Err(io::Error::new(io::ErrorKind::AlreadyExists, format!("VM {vm} already has a port")));
+        }
+        let port = Arc::new(Mutex::new(VmPort::new(vm.clone(), devices)));
+        let registration = self.select_worker().add_port(port.clone());
+        port.lock().devices.iter().flat_map(PortDevices::get_descriptors).try_for_each(|descriptor| registration.watch(descriptor))?;
+        ports.real.insert(vm, (port, registration));
+        Ok(())
+    }
+
+    /// Closes the port of `vm`, which forwards nothing after the call. Returns false if there is none.
+    pub fn detach_port(&self, vm: &str) -> bool {
+        let removed = self.ports.lock().real.remove(vm);
+        // Closing a packet socket takes milliseconds, so the lock is released first.
+        removed.and_then(|(port, registration)| take_devices(&port, &registration)).is_some()
+    }
+
+    /// Returns the VMs that have a port, in order of id.
+    pub fn list_ports(&self) -> Vec<(Id, PortCounters)> {
+        let ports: Vec<_> = self.ports.lock().real.iter().map(|(vm, (port, _))| (vm.clone(), port.clone())).collect();
+        ports.into_iter().map(|(vm, port)| (vm, port.lock().counters)).collect()
+    }
+
+    /// Takes the probe socket and every port from the workers. No frame of theirs is processed after the call.
+    pub fn suspend(&self) -> Descriptors {
+        let mut ports = self.ports.lock();
+        let probe_socket = ports.probe.take().and_then(|(port, registrations)| {
+            let socket = port.lock().socket.take()?;
+            registrations.iter().for_each(|registration| registration.unwatch(socket.as_fd()));
+            Some(socket.into())
+        });
+        let take_port = |(vm, (port, registration)): (Id, (Arc<_>, _))| Some((vm, take_devices(&port, &registration)?));
+        Descriptors { probe_socket, ports: std::mem::take(&mut ports.real).into_iter().filter_map(take_port).collect() }
+    }
+
+    /// Gives the result of [`Self::suspend`], possibly another process's, to the workers. Publish the gates first:
+    /// the frames that queued meanwhile are then filtered, not dropped.
+    pub fn resume(&self, descriptors: Descriptors) -> io::Result<()> {
+        for (vm, devices) in descriptors.ports {
+            self.attach_port(vm, devices)?;
+        }
+        let Some(address) = self.config.probe_address else { return Ok(()) };
+        let is_configured = |bound: SocketAddr| bound == address || (address.port() == 0 && bound.ip() == address.ip());
+        let inherited = descriptors.probe_socket.map(UdpSocket::from);
+        let socket = match inherited.filter(|socket| socket.local_addr().is_ok_and(is_configured)) {
+            Some(socket) => socket,
+            None => UdpSocket::bind(address)
+                .map_err(|error| io::Error::new(error.kind(), format!("cannot bind --probe-address {address}: {error}")))?,
+        };
+        socket.set_nonblocking(true)?;
+        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, PROBE_BUFFER_SIZE)?;
+        let port = Arc::new(Mutex::new(ProbePort::new(socket)));
+        let registrations: Vec<_> = self.workers.iter().map(|worker| worker.add_port(port.clone())).collect();
+        for registration in &registrations {
+            port.lock().socket.iter().try_for_each(|socket| registration.watch(socket.as_fd()))?;
+        }
+        self.ports.lock().probe = Some((port, registrations));
+        Ok(())
+    }
+
+    /// Passes `frames` through a worker under the gate of `vm`, and returns their verdicts. It blocks until then.
+    ///
+    /// The frames use an empty connection table of their own, so they change nothing for the VM's live traffic.
+    pub fn replay_frames(&self, vm: Id, frames: Vec<(Direction, Bytes)>) -> Vec<Result<(), DropReason>> {
+        let (sender, receiver) = mpsc::channel();
+        let port = ReplayPort::new(vm, frames, ConnectionTable::new(self.config.connections), sender);
+        let _registration = self.select_worker().add_port(Arc::new(Mutex::new(port)));
+        receiver.recv().expect("the worker outlives the call")
+    }
+
+    /// Returns the worker with the fewest ports. All of a port's frames go to one worker, which keeps their order.
+    pub(crate) fn select_worker(&self) -> &Worker {
+        self.workers.iter().min_by_key(|worker| worker.get_port_count()).expect("there is at least one worker")
+    }
+
+    fn update_synthetic_ports(&self, ports: &mut Ports, gates: &Gates) {
+        let Some(rate) = self.config.synthetic_rate else { return };
+        ports.synthetic.retain(|vm, _| gates.find(vm.as_str()).is_some());
+        for gate in gates.iter() {
+            ports.synthetic.entry(gate.vm.clone()).or_insert_with(|| {
+                let trace = Trace::create_generic(&gate.identity, self.config.synthetic_flows as usize);
+                let port = SyntheticPort::new(gate.vm.clone(), trace, Duration::from_secs(1) / rate.max(1));
+                self.select_worker().add_port(Arc::new(Mutex::new(port)))
+            });
+        }
+    }
+}
+
+impl Ports {
+    /// Returns the previous snapshot.
+    ///
+    /// A port whose gate opens is emptied first, and stays locked until the gate is open. Otherwise a slow or paused
+    /// worker would deliver frames that arrived while the gate was closed.
+    fn replace_snapshot(&self, shared: &SharedState, snapshot: Snapshot<Gates>) -> Arc<Snapshot<Gates>> {
+        let mut opening_ports = Vec::new();
+        if !self.real.is_empty() {
+            let (current, now) = (shared.publication.get_current(), read_clock());
+            for (vm, (port, _)) in &self.real {
+                let is_open = |snapshot: &Snapshot<Gates>| {
+                    now < snapshot.lease_deadline && snapshot.gates.find(vm.as_str()).is_some()
+                };
+                if !is_open(&current) && is_open(&snapshot) {
+                    let mut port = port.lock();
+                    port.discard_frames();
+                    opening_ports.push(port);
+                }
+            }
+        }
+        shared.publication.replace(snapshot)
+    }
+}
+
+/// Waits for the end of the port's turn.
+fn take_devices(port: &Mutex<VmPort>, registration: &Registration) -> Option<PortDevices> {
+    let devices = port.lock().devices.take()?;
+    devices.get_descriptors().into_iter().for_each(|descriptor| registration.unwatch(descriptor));
+    Some(devices)
 }

@@ -29,6 +29,10 @@ impl Gates {
         Self(gates)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Gate> {
+        self.0.iter()
+    }
+
     #[inline]
     pub fn find(&self, vm: &str) -> Option<&Gate> {
         self.0.binary_search_by(|gate| gate.vm.as_str().cmp(vm)).ok().map(|index| &self.0[index])

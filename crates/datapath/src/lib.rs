@@ -4,6 +4,7 @@
 //! from ports, and pass each batch through the pipeline: gate, parser, source check, control protocols, connection
 //! table, policies, lease check. `docs/packets.md` describes the semantics.
 
+pub mod benchmark;
 mod clock;
 mod config;
 mod connections;
@@ -24,7 +25,10 @@ mod worker;
 pub use clock::read_clock;
 pub use config::{ConnectionConfig, DatapathConfig};
 pub use connections::{ConnectionTable, ImportError};
-pub use datapath::Datapath;
+pub use datapath::{Datapath, Descriptors};
 pub use gate::Gate;
+pub use ports::device::{DeviceKind, PortDevice};
+pub use ports::replay::{CaptureError, read_capture};
+pub use ports::vm_port::{PortCounters, PortDevices};
 pub use statistics::{DropRecord, PacketCounters, VmCounters};
 pub use verdict::DropReason;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 
-use crate::DropReason;
+use crate::{ConnectionTable, DropReason};
 use crate::clock::{read_clock, to_milliseconds};
 use crate::filter::{BATCH_SIZE, Batch};
 use crate::gate::Gates;
@@ -53,6 +53,11 @@ impl Pipeline {
 
     /// Decides frames that the caller has already received. The caller transmits the forwarded ones at once.
     pub fn process_batch(&mut self, vm: &str, batch: &Batch<'_>) -> BatchResult {
+        self.process_batch_with_table(vm, batch, None)
+    }
+
+    /// `connections` replaces the table of the VM's gate.
+    pub fn process_batch_with_table(&mut self, vm: &str, batch: &Batch<'_>, connections: Option<&ConnectionTable>) -> BatchResult {
         let mut verdicts = ArrayVec::from([Verdict::Drop(DropReason::GateClosed); BATCH_SIZE]);
         verdicts.truncate(batch.frames.len());
         let mut result = BatchResult { verdicts, epoch: 0, version: 0, has_first_fragment: false };
@@ -62,7 +67,7 @@ impl Pipeline {
         let (open_gate, is_lease_valid) = guard.classify_under_lease(
             |snapshot| {
                 let gate = snapshot.gates.find(vm)?;
-                let mut state = gate.connections.lock();
+                let mut state = connections.unwrap_or(&gate.connections).lock();
                 // `self.now` is in the past, so a batch skipped here also fails the lease check. It creates no state.
                 if self.now < snapshot.lease_deadline {
                     result.has_first_fragment = state.filter_batch(gate, batch, now, &mut result.verdicts);

@@ -25,6 +25,7 @@ pub(crate) type SharedPort = Arc<Mutex<dyn Port>>;
 
 enum Command {
     Add { port_id: u64, port: SharedPort },
+    Remove { port_id: u64 },
     Stop,
 }
 
@@ -34,6 +35,7 @@ struct Mailbox {
     signal: OwnedFd,
     commands: Mutex<Vec<Command>>,
     next_port_id: AtomicU64,
+    port_count: AtomicU64,
 }
 
 /// Dropping it stops the thread, and waits for the end of its turn.
@@ -49,6 +51,7 @@ impl Worker {
             signal: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
             commands: Mutex::default(),
             next_port_id: AtomicU64::new(COMMAND_EVENT + 1),
+ port_count: AtomicU64::new(0),
         });
         epoll::add(&mailbox.epoll, &mailbox.signal, EventData::new_u64(COMMAND_EVENT), EventFlags::IN)?;
         let scheduler = Scheduler {
@@ -68,26 +71,55 @@ impl Worker {
         Ok(worker)
     }
 
-    /// Gives `port` a turn now, and whenever one of `descriptors` is readable. Returns the port's id in this worker.
-    pub fn add_port(&self, port: SharedPort, descriptors: &[BorrowedFd<'_>]) -> io::Result<u64> {
+    /// Gives `port` its first turn. The port stays with this worker until the registration is dropped.
+    pub fn add_port(&self, port: SharedPort) -> Registration {
         let port_id = self.mailbox.next_port_id.fetch_add(1, Ordering::Relaxed);
-        for descriptor in descriptors {
-            let flags = EventFlags::IN | EventFlags::ET | EventFlags::EXCLUSIVE;
-            epoll::add(&self.mailbox.epoll, descriptor, EventData::new_u64(port_id), flags)?;
-        }
-        self.send_command(Command::Add { port_id, port });
-        Ok(port_id)
+        self.mailbox.port_count.fetch_add(1, Ordering::Relaxed);
+        self.mailbox.send_command(Command::Add { port_id, port });
+        Registration { mailbox: self.mailbox.clone(), port_id }
     }
 
+    pub fn get_port_count(&self) -> u64 {
+        self.mailbox.port_count.load(Ordering::Relaxed)
+    }
+}
+
+impl Mailbox {
     fn send_command(&self, command: Command) {
-        self.mailbox.commands.lock().push(command);
-        rustix::io::write(&self.mailbox.signal, &1u64.to_ne_bytes()).expect("an eventfd accepts an increment");
+        self.commands.lock().push(command);
+        rustix::io::write(&self.signal, &1u64.to_ne_bytes()).expect("an eventfd accepts an increment");
+    }
+}
+
+/// A port's membership in one worker's schedule.
+pub(crate) struct Registration {
+    mailbox: Arc<Mailbox>,
+    port_id: u64,
+}
+
+impl Registration {
+    /// Gives the port a turn whenever `descriptor` becomes readable.
+    pub fn watch(&self, descriptor: BorrowedFd<'_>) -> io::Result<()> {
+        let flags = EventFlags::IN | EventFlags::ET | EventFlags::EXCLUSIVE;
+        Ok(epoll::add(&self.mailbox.epoll, descriptor, EventData::new_u64(self.port_id), flags)?)
+    }
+
+    pub fn unwatch(&self, descriptor: BorrowedFd<'_>) {
+        // It fails only if `descriptor` is not watched.
+        let _ = epoll::delete(&self.mailbox.epoll, descriptor);
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.mailbox.port_count.fetch_sub(1, Ordering::Relaxed);
+        self.mailbox.send_command(Command::Remove { port_id: self.port_id });
     }
 }
 
 impl Drop for Worker {
     fn drop(&mut self) {
-        self.send_command(Command::Stop);
+        self.mailbox.send_command(Command::Stop);
         if self.thread.take().is_some_and(|thread| thread.join().is_err()) {
             tracing::error!("a packet worker panicked");
         }
@@ -176,6 +208,7 @@ impl Scheduler {
                     next_turn: NextTurn::Immediately,
                     used_time: self.virtual_time,
                 }),
+                Command::Remove { port_id } => self.ports.retain(|port| port.id != port_id),
                 Command::Stop => return false,
             }
         }

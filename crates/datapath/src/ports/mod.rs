@@ -1,7 +1,11 @@
 //! The sources and destinations of frames.
 
+pub(crate) mod device;
 mod held;
 pub(crate) mod probe;
+pub(crate) mod replay;
+pub(crate) mod synthetic;
+pub(crate) mod vm_port;
 
 use std::time::Duration;
 

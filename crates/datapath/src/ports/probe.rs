@@ -1,7 +1,6 @@
 //! The probe port: frames arrive in UDP datagrams, and a reply reports each verdict.
 
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::Arc;
 
 use bytes::BufMut;
 use epochwall_policy::Direction;
@@ -16,21 +15,22 @@ const REPLY_LENGTH: usize = 25;
 
 /// Every worker serves the one probe port, one at a time, so requests are answered in order.
 pub(crate) struct ProbePort {
-    socket: Arc<UdpSocket>,
+    /// Taken when the datapath is suspended.
+    pub socket: Option<UdpSocket>,
     /// Whole requests, with their senders.
     held: HeldFrames<SocketAddr>,
 }
 
 impl ProbePort {
     /// `socket` must be nonblocking.
-    pub fn new(socket: Arc<UdpSocket>) -> Self {
-        Self { socket, held: HeldFrames::new() }
+    pub fn new(socket: UdpSocket) -> Self {
+        Self { socket: Some(socket), held: HeldFrames::new() }
     }
 }
 
 impl Port for ProbePort {
     fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn {
-        let Self { socket, held } = self;
+        let Self { socket: Some(socket), held } = self else { return NextTurn::Never };
         let resubmit_requests = |held: &mut HeldFrames<_>, pipeline: &mut Pipeline, has_first_fragment| {
             held.resubmit_frames(has_first_fragment, pipeline.now, |&sender, request, can_hold| {
                 answer_request(socket, pipeline, sender, request, can_hold)

@@ -1,0 +1,273 @@
+//! `epochwall bench pipeline`: the production workers on a simulated host. `docs/packets.md` describes the method.
+
+mod host;
+mod workload;
+
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use clap::{ValueEnum, value_parser};
+use epochwall_classifier::PolicyIndex;
+use epochwall_policy::{RuleDelta, RuleSet};
+use host::Host;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde::Serialize;
+use serde_json::{Map, Value, json};
+use workload::{LARGE_POLICY, OPERATOR_POLICY, VM_COUNT, Workload};
+
+use crate::ports::synthetic::Trace;
+use crate::{ConnectionTable, DatapathConfig};
+
+const CHANGES_PER_SECOND: u32 = 300;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Scenario {
+    /// Established connections with skewed popularity
+    Steady,
+    /// Every packet opens a connection and evicts another
+    NewConnections,
+    /// Steady, during 300 one-rule changes per second to random policies and replacements of the 20,000-rule policy
+    Changes,
+    /// As changes, but every change is to the policy that all VMs try first
+    SharedChanges,
+    /// As changes, but every change is to the 20,000-rule policy
+    LargeChanges,
+    /// Steady, except that one VM has 16 hostile policies of 20,000 rules
+    HostileNeighbor,
+    /// Steady, except that one VM receives a connection flood
+    FloodedNeighbor,
+    /// Export and import of 1,000 and 100,000 connections
+    Transfer,
+}
+
+#[derive(clap::Args, Clone, Debug)]
+pub struct PipelineBenchmark {
+    /// What to measure [default: everything]
+    #[arg(long, value_delimiter = ',')]
+    pub scenario: Vec<Scenario>,
+    /// Use IPv6 rules and packets
+    #[arg(long)]
+    pub ipv6: bool,
+    /// Number of worker threads
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..=VM_COUNT as i64))]
+    pub workers: u16,
+    /// Pin the workers to these CPUs
+    #[arg(long, value_delimiter = ',', value_name = "CPU,...")]
+    pub worker_cpus: Vec<usize>,
+    /// Number of connections, over all 20 VMs
+    #[arg(long, default_value_t = 1_000_000, value_parser = value_parser!(u32).range(1000..=10_000_000))]
+    pub flows: u32,
+    /// Length of each measurement
+    #[arg(long, default_value_t = 1000, value_parser = value_parser!(u64).range(1..))]
+    pub duration_ms: u64,
+    /// Number of measurements per scenario
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..))]
+    pub repeats: u16,
+    /// Seed of the rules and packets
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+#[derive(Serialize)]
+struct Summary {
+    min: f64,
+    p50: f64,
+    p99: f64,
+    max: f64,
+}
+
+/// `samples` must not be empty.
+fn summarize(samples: impl IntoIterator<Item = f64>) -> Summary {
+    let mut samples: Vec<f64> = samples.into_iter().collect();
+    samples.sort_by(f64::total_cmp);
+    let get_quantile = |quantile: f64| {
+        (samples[((samples.len() as f64 * quantile).ceil() as usize).max(1) - 1] * 1000.0).round() / 1000.0
+    };
+    Summary { min: get_quantile(0.0), p50: get_quantile(0.5), p99: get_quantile(0.99), max: get_quantile(1.0) }
+}
+
+fn get_elapsed_microseconds(start: Instant) -> f64 {
+    start.elapsed().as_secs_f64() * 1e6
+}
+
+impl PipelineBenchmark {
+    /// Returns the figures of each scenario by its name. Fails if any packet gets a wrong verdict.
+    pub fn run(&self) -> anyhow::Result<Map<String, Value>> {
+        let scenarios = if self.scenario.is_empty() { Scenario::value_variants() } else { &self.scenario };
+        let run_scenario = |scenario: &Scenario| {
+            let name = scenario.to_possible_value().expect("no scenario is hidden").get_name().replace('-', "_");
+            Ok((name, self.run_scenario(*scenario)?))
+        };
+        scenarios.iter().map(run_scenario).collect()
+    }
+
+    fn run_scenario(&self, scenario: Scenario) -> anyhow::Result<Value> {
+        let mut workload = Workload::generate(self.ipv6, self.seed);
+        let mut config = DatapathConfig { workers: self.workers, worker_cpus: self.worker_cpus.clone(), ..Default::default() };
+        let flow_count = self.flows as usize / VM_COUNT;
+        match scenario {
+            Scenario::Transfer => return self.measure_transfers(&config, &workload),
+            Scenario::HostileNeighbor => workload.make_first_vm_hostile(self.seed),
+            Scenario::NewConnections => config.connections.max_connections = flow_count as u32,
+            _ => {}
+        }
+        if scenario != Scenario::NewConnections {
+            config.connections.max_connections = config.connections.max_connections.max(2 * flow_count as u32);
+        }
+        let mut host = Host::start(&config, &workload, self.seed, |number, vm, random| match (scenario, number) {
+            (Scenario::NewConnections, _) => workload.generate_opening_trace(vm, flow_count, random),
+            (Scenario::FloodedNeighbor, 0) => {
+                workload.generate_opening_trace(vm, config.connections.max_connections as usize / 2, random)
+            }
+            (Scenario::HostileNeighbor, 0) => workload.generate_hostile_trace(vm, random),
+            _ => workload.generate_established_trace(vm, flow_count, random),
+        })?;
+        let report = match scenario {
+            Scenario::Changes => self.measure_changes(&mut host, None),
+            Scenario::SharedChanges => self.measure_changes(&mut host, Some(OPERATOR_POLICY)),
+            Scenario::LargeChanges => self.measure_changes(&mut host, Some(LARGE_POLICY)),
+            Scenario::HostileNeighbor | Scenario::FloodedNeighbor => self.measure_fairness(&mut host, &config, flow_count)?,
+            _ => {
+                let rates = (0..self.repeats).map(|_| self.measure_idle_rates(&mut host).iter().sum());
+                let rates = summarize(rates);
+                let counters: Vec<_> = host.gates.iter().map(|gate| gate.connections.get_counters()).collect();
+                let created_count: u64 = counters.iter().map(|counters| counters.created_connections).sum();
+                let packet_count = host.datapath.get_counters().get_total();
+                json!({
+                    "packets_per_second": rates,
+                    "connections": counters.iter().map(|counters| counters.connections).sum::<u64>(),
+                    "new_connection_share": (created_count as f64 / packet_count as f64 * 1000.0).round() / 1000.0,
+                })
+            }
+        };
+        host.finish()?;
+        Ok(report)
+    }
+
+    fn measure_idle_rates(&self, host: &mut Host<'_>) -> Vec<f64> {
+        host.measure_rates(|_| thread::sleep(Duration::from_millis(self.duration_ms)))
+    }
+
+    /// Alternates measurements without and with changes. `position` is the policy to change, or `None` for random ones.
+    fn measure_changes(&self, host: &mut Host<'_>, position: Option<usize>) -> Value {
+        let random = &mut SmallRng::seed_from_u64(self.seed);
+        let (mut rates, mut ratios, mut latencies) = (Vec::new(), Vec::new(), Vec::new());
+        let mut added_rules = vec![None; host.workload.policies.len()];
+        for _ in 0..self.repeats {
+            let steady_rate: f64 = self.measure_idle_rates(host).iter().sum();
+            let vm_rates = host.measure_rates(|host| self.apply_changes(host, position, &mut added_rules, random, &mut latencies));
+            rates.push(vm_rates.iter().sum::<f64>());
+            ratios.push(vm_rates.iter().sum::<f64>() / steady_rate);
+        }
+        json!({
+            "packets_per_second": summarize(rates),
+            "ratio_to_steady": summarize(ratios),
+            "change_count": latencies.len(),
+            "change_us": summarize(latencies),
+        })
+    }
+
+    /// Each change adds a rule, or removes the one in `added_rules`. Meanwhile another thread rebuilds the large policy.
+    fn apply_changes(
+        &self,
+        host: &mut Host<'_>,
+        position: Option<usize>,
+        added_rules: &mut [Option<RuleSet>],
+        random: &mut SmallRng,
+        latencies: &mut Vec<f64>,
+    ) {
+        let workload = host.workload;
+        let (start, change_count) = (Instant::now(), (self.duration_ms * u64::from(CHANGES_PER_SECOND)).div_ceil(1000));
+        let (sender, rebuilt_indexes) = mpsc::channel();
+        thread::scope(|scope| {
+            scope.spawn(move || sender.send(PolicyIndex::build(&workload.policies[LARGE_POLICY].rules)));
+            for number in 1..=change_count as u32 {
+                thread::sleep((Duration::from_secs(number.into()) / CHANGES_PER_SECOND).saturating_sub(start.elapsed()));
+                if let Ok(index) = rebuilt_indexes.try_recv() {
+                    host.replace_index(LARGE_POLICY, index);
+                    added_rules[LARGE_POLICY] = None;
+                }
+                let position = position.unwrap_or_else(|| random.random_range(0..workload.policies.len()));
+                let mut delta = RuleDelta::default();
+                if let Some(rules) = added_rules[position].take() {
+                    delta.removed = rules;
+                } else {
+                    let rule = workload.generate_unmatched_rule(random, latencies.len() / 2);
+                    delta.added = RuleSet::from_rules(vec![rule]).expect("the rule is valid");
+                    added_rules[position] = Some(delta.added.clone());
+                }
+                let change_start = Instant::now();
+                let index = host.get_index(position).apply_delta(&delta).expect("a one-rule delta applies in place");
+                host.replace_index(position, index);
+                latencies.push(get_elapsed_microseconds(change_start));
+            }
+        });
+    }
+
+    /// Compares each neighbour's rate with its rate on a second host whose first VM is ordinary. The hosts take turns.
+    fn measure_fairness(&self, host: &mut Host<'_>, config: &DatapathConfig, flow_count: usize) -> anyhow::Result<Value> {
+        host.stop_traffic();
+        let workload = Workload::generate(self.ipv6, self.seed);
+        let mut ordinary_host =
+            Host::start(config, &workload, self.seed, |_, vm, random| workload.generate_established_trace(vm, flow_count, random))?;
+        ordinary_host.stop_traffic();
+        let (mut ratios, mut first_vm_rates, mut drain_times) = (Vec::new(), Vec::new(), Vec::new());
+        for _ in 0..self.repeats {
+            let [expected, actual] = [&mut ordinary_host, &mut *host].map(|host| {
+                host.start_traffic();
+                let rates = self.measure_idle_rates(host);
+                host.stop_traffic();
+                rates
+            });
+            ratios.push(actual.iter().zip(expected).skip(1).map(|(actual, expected)| actual / expected).fold(f64::MAX, f64::min));
+            first_vm_rates.push(actual[0]);
+        }
+        host.start_traffic();
+        for _ in 0..self.duration_ms {
+            thread::sleep(Duration::from_micros(500));
+            let start = Instant::now();
+            host.datapath.publish(Duration::MAX, host.gates.clone());
+            drain_times.push(get_elapsed_microseconds(start));
+        }
+        ordinary_host.finish()?;
+        Ok(json!({
+            "slowest_neighbor_ratio": summarize(ratios),
+            "first_vm_packets_per_second": summarize(first_vm_rates),
+            "publish_us": summarize(drain_times),
+        }))
+    }
+
+    /// Times the worst cutover: every connection changed, and the target's table is unused.
+    fn measure_transfers(&self, config: &DatapathConfig, workload: &Workload) -> anyhow::Result<Value> {
+        let mut report = Map::new();
+        for (connection_count, sample_count) in [(1000, 100), (self.flows as usize / 10, 10)] {
+            let mut host = Host::start(config, workload, self.seed, |number, vm, random| {
+                let mut trace = Trace::new(&vm.identity);
+                trace.add_handshakes(&workload.generate_flows(vm, if number == 0 { connection_count } else { 1 }, random));
+                trace
+            })?;
+            host.stop_traffic();
+            let source = &host.gates[0].connections;
+            let (mut export_times, mut import_times, mut byte_count) = (Vec::new(), Vec::new(), 0);
+            // Kept, so that no import reuses the memory of an earlier one.
+            let mut targets = Vec::new();
+            for _ in 0..sample_count * self.repeats {
+                let (target, start) = (ConnectionTable::new(config.connections), Instant::now());
+                let chunks = source.export_all();
+                export_times.push(get_elapsed_microseconds(start));
+                let start = Instant::now();
+                chunks.iter().try_for_each(|chunk| target.import(chunk))?;
+                import_times.push(get_elapsed_microseconds(start));
+                anyhow::ensure!(target.get_counters().connections == source.get_counters().connections, "connections were lost");
+                byte_count = chunks.iter().map(|chunk| chunk.len()).sum();
+                targets.push(target);
+            }
+            let figures = json!({"export_us": summarize(export_times), "import_us": summarize(import_times), "bytes": byte_count});
+            report.insert(format!("connections_{connection_count}"), figures);
+            host.finish()?;
+        }
+        Ok(report.into())
+    }
+}

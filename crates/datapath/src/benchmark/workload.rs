@@ -1,0 +1,241 @@
+//! The rules and traffic of one simulated host.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use epochwall_classifier::PolicyIndex;
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Action, Direction, Id, MacAddress, PacketHeader, PortRange, Rule, RuleSet, VmIdentity};
+use epochwall_policy::{find_policy_match, protocol};
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::filter::BATCH_SIZE;
+use crate::flow::tcp_flag::{ACK, SYN};
+use crate::flow::to_address;
+use crate::ports::synthetic::{DEFAULT_MAC, SyntheticFlow, Trace};
+
+pub(super) const VM_COUNT: usize = 20;
+/// The position in [`Workload::policies`] of the policy that every VM tries first.
+pub(super) const OPERATOR_POLICY: usize = 0;
+/// The position of the 20,000-rule policy, which every fourth VM tries last.
+pub(super) const LARGE_POLICY: usize = 1;
+/// With two policies of its own per VM, the host has 50,000 rules.
+const SHARED_RULE_COUNTS: [usize; 2] = [500, 20_000];
+const OWN_RULE_COUNTS: [usize; 2] = [275, 1200];
+const SERVICE_PORTS: [u16; 10] = [22, 53, 80, 123, 443, 3306, 5432, 6379, 8080, 9090];
+const DENIED_SHARE: f64 = 0.02;
+/// The packets in a VM's repeated trace, per flow.
+const PACKETS_PER_FLOW: usize = 5;
+/// Expected verdicts come from the index. One in this many is also checked with the linear reference matcher.
+const REFERENCE_CHECK_INTERVAL: u32 = 4096;
+
+pub(super) struct Policy {
+    pub id: Id,
+    pub rules: RuleSet,
+    pub index: Arc<PolicyIndex>,
+    allow_rules: Vec<Rule>,
+}
+
+impl Policy {
+    fn new(number: usize, rules: Vec<Rule>) -> Self {
+        let allow_rules = rules.iter().filter(|rule| rule.action == Action::Allow).cloned().collect();
+        let rules = RuleSet::from_rules(rules).expect("generated rules are valid");
+        Self { id: create_id("policy", number), index: Arc::new(PolicyIndex::build(&rules)), rules, allow_rules }
+    }
+}
+
+pub(super) struct Vm {
+    pub id: Id,
+    pub identity: Arc<VmIdentity>,
+    /// Positions in [`Workload::policies`], in evaluation order.
+    pub policies: Vec<usize>,
+}
+
+pub(super) struct Workload {
+    pub policies: Vec<Policy>,
+    pub vms: Vec<Vm>,
+    is_ipv6: bool,
+}
+
+fn create_id(kind: &str, number: usize) -> Id {
+    Id::new(&format!("{kind}-{number}")).expect("the id is valid")
+}
+
+impl Workload {
+    pub fn generate(is_ipv6: bool, seed: u64) -> Self {
+        let mut workload = Self { policies: Vec::new(), vms: Vec::new(), is_ipv6 };
+        let random = &mut SmallRng::seed_from_u64(seed);
+        for (number, rule_count) in SHARED_RULE_COUNTS.into_iter().chain(OWN_RULE_COUNTS.repeat(VM_COUNT)).enumerate() {
+            let deny_share = if number == OPERATOR_POLICY { 1.0 } else { 0.1 };
+            let rules = (0..rule_count).map(|number| workload.generate_rule(random, number, deny_share)).collect();
+            workload.policies.push(Policy::new(number, rules));
+        }
+        for number in 0..VM_COUNT {
+            let address = workload.expand_address(0x0a00_0001 + number as u32, 0);
+            let identity = VmIdentity { mac: Some(MacAddress(DEFAULT_MAC)), addresses: vec![address.into()], source_check: true };
+            let mut policies = vec![OPERATOR_POLICY, 2 + 2 * number, 3 + 2 * number];
+            policies.extend(number.is_multiple_of(4).then_some(LARGE_POLICY));
+            workload.vms.push(Vm { id: create_id("vm", number), identity: Arc::new(identity), policies });
+        }
+        workload
+    }
+
+    /// For IPv6, `bits` follow the documentation prefix, and `interface` is the low half.
+    fn expand_address(&self, bits: u32, interface: u64) -> IpAddr {
+        let ipv6_bits = 0x2001_0db8 << 96 | u128::from(bits) << 64 | u128::from(interface);
+        to_address(if self.is_ipv6 { ipv6_bits } else { bits.into() }, self.is_ipv6)
+    }
+
+    fn create_remote_rule(&self, number: usize, direction: Direction, action: Action, bits: u32, length: u8) -> Rule {
+        let prefix = IpNet::new_assert(self.expand_address(bits, 0), length + if self.is_ipv6 { 32 } else { 0 });
+        let mut rule = Rule::new(create_id("rule", number), 0, direction, action);
+        *(if direction == Direction::Ingress { &mut rule.source } else { &mut rule.destination }) = Some(prefix.trunc());
+        rule
+    }
+
+    /// A security-group rule: a remote prefix, a protocol, and a service port or range.
+    fn generate_rule(&self, random: &mut SmallRng, number: usize, deny_share: f64) -> Rule {
+        let direction = if random.random_bool(0.7) { Direction::Ingress } else { Direction::Egress };
+        let action = if random.random_bool(deny_share) { Action::Deny } else { Action::Allow };
+        let length = *[16, 20, 22, 24, 24, 24, 28, 32, 32, 32].choose(random).expect("the list is not empty");
+        let mut rule = self.create_remote_rule(number, direction, action, random.random_range(0x0b00_0000..0xc000_0000), length);
+        rule.priority = random.random_range(0..1000);
+        rule.protocol = Some(if random.random_bool(0.8) { protocol::TCP } else { protocol::UDP });
+        let first = random.random_range(1024..60_000);
+        rule.destination_ports = match random.random_range(0..10) {
+            0 => PortRange::ANY,
+            1 | 2 => PortRange { first, last: first + random.random_range(1..2000) },
+            3 | 4 => PortRange::single(first),
+            _ => PortRange::single(SERVICE_PORTS[random.random_range(0..SERVICE_PORTS.len())]),
+        };
+        rule
+    }
+
+    /// Returns a rule that matches no generated packet, so that the expected verdicts hold while rules change.
+    pub fn generate_unmatched_rule(&self, random: &mut SmallRng, number: usize) -> Rule {
+        let direction = Direction::ALL[number % 2];
+        let mut rule = self.create_remote_rule(number, direction, Action::Allow, random.random_range(0xc800_0000..0xe000_0000), 32);
+        (rule.id, rule.protocol, rule.destination_ports) = (create_id("change", number), Some(protocol::TCP), PortRange::single(443));
+        rule
+    }
+
+    /// Replaces the policies of the first VM by the most that a VM may have, each with 20,000 rules that no hash
+    /// table can separate and that every generated packet misses narrowly.
+    pub fn make_first_vm_hostile(&mut self, seed: u64) {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let generate_rule = |number| {
+            let mut rule = Rule::new(create_id("rule", number), random.random(), Direction::Ingress, Action::Allow);
+            let wide = PortRange { first: random.random_range(0..30_000), last: random.random_range(35_000..=u16::MAX) };
+            let below = PortRange { first: random.random_range(0..16_000), last: random.random_range(16_000..32_768) };
+            (rule.source_ports, rule.destination_ports) = if number % 2 == 0 { (wide, below) } else { (below, wide) };
+            rule.protocol = Some(protocol::TCP);
+            rule
+        };
+        self.policies.push(Policy::new(self.policies.len(), (0..20_000).map(generate_rule).collect()));
+        self.vms[0].policies = vec![self.policies.len() - 1; epochwall_policy::MAX_POLICIES_PER_VM];
+    }
+
+    pub fn generate_hostile_trace(&self, vm: &Vm, random: &mut SmallRng) -> Trace {
+        let mut trace = Trace::new(&vm.identity);
+        for _ in 0..1000 * BATCH_SIZE {
+            let mut header = self.generate_header(vm, Direction::Ingress, None, random);
+            [header.source_port, header.destination_port] = [(); 2].map(|()| random.random_range(32_768..35_000));
+            trace.add_frame(Direction::Ingress, &header, SYN, false);
+        }
+        trace
+    }
+
+    fn generate_header(&self, vm: &Vm, direction: Direction, rule: Option<&Rule>, random: &mut SmallRng) -> PacketHeader {
+        let mut remote = self.expand_address(random.random_range(0x0b00_0000..0xc000_0000), random.random());
+        if let Some(prefix) = rule.and_then(|rule| rule.source.or(rule.destination)) {
+            remote = match (prefix, remote) {
+                (IpNet::V4(prefix), IpAddr::V4(host)) => (prefix.network() | host & prefix.hostmask()).into(),
+                (IpNet::V6(prefix), IpAddr::V6(host)) => (prefix.network() | host & prefix.hostmask()).into(),
+                _ => unreachable!("a workload has one address family"),
+            };
+        }
+        let local = vm.identity.addresses[0].addr();
+        let (source, destination) = if direction == Direction::Ingress { (remote, local) } else { (local, remote) };
+        let ports = rule.map_or(PortRange::ANY, |rule| rule.destination_ports);
+        PacketHeader {
+            source,
+            destination,
+            protocol: rule.and_then(|rule| rule.protocol).unwrap_or(protocol::TCP),
+            source_port: random.random_range(1024..=u16::MAX),
+            destination_port: random.random_range(ports.first..=ports.last),
+        }
+    }
+
+    fn is_allowed(&self, vm: &Vm, direction: Direction, header: &PacketHeader, random: &mut SmallRng) -> bool {
+        let policies = || vm.policies.iter().map(|&position| &self.policies[position]);
+        let action = policies().find_map(|policy| policy.index.classify(direction, header).get_action());
+        if random.random_ratio(1, REFERENCE_CHECK_INTERVAL) {
+            let expected = find_policy_match(policies().map(|policy| &policy.rules), direction, header);
+            assert_eq!(action, expected.map(|found| found.rule.action), "the index is wrong for {header:?}");
+        }
+        action == Some(Action::Allow)
+    }
+
+    /// Aims at a random `allow` rule of a random policy of `vm`.
+    fn generate_allowed_header(&self, vm: &Vm, direction: Direction, random: &mut SmallRng) -> PacketHeader {
+        loop {
+            let policy = &self.policies[vm.policies[random.random_range(0..vm.policies.len())]];
+            if let Some(rule) = policy.allow_rules.choose(random).filter(|rule| rule.direction == direction) {
+                let header = self.generate_header(vm, direction, Some(rule), random);
+                if self.is_allowed(vm, direction, &header, random) {
+                    return header;
+                }
+            }
+        }
+    }
+
+    pub fn generate_flows(&self, vm: &Vm, flow_count: usize, random: &mut SmallRng) -> Vec<SyntheticFlow> {
+        let generate_flow = |_| {
+            let origin = if random.random_bool(0.7) { Direction::Ingress } else { Direction::Egress };
+            SyntheticFlow { origin, header: self.generate_allowed_header(vm, origin, random) }
+        };
+        (0..flow_count).map(generate_flow).collect()
+    }
+
+    /// Establishes `flow_count` connections, and then repeats packets of theirs in both directions. Each connection
+    /// has one packet per pass; the others follow Zipf's law, unrelated to the order of establishment. Unsolicited
+    /// SYNs are mixed in.
+    pub fn generate_established_trace(&self, vm: &Vm, flow_count: usize, random: &mut SmallRng) -> Trace {
+        let mut flows = self.generate_flows(vm, flow_count, random);
+        let mut trace = Trace::new(&vm.identity);
+        trace.add_handshakes(&flows);
+        trace.start_loop();
+        flows.shuffle(random);
+        let popularity = WeightedIndex::new((1..=flow_count).map(|rank| 1.0 / rank as f64)).expect("flows exist");
+        let mut flow_indexes: Vec<usize> = (0..flow_count).collect();
+        flow_indexes.resize_with((flow_count * PACKETS_PER_FLOW).next_multiple_of(BATCH_SIZE), || random.sample(&popularity));
+        flow_indexes.shuffle(random);
+        for (batch_number, flow_indexes) in flow_indexes.chunks(BATCH_SIZE).enumerate() {
+            let direction = Direction::ALL[batch_number % 2];
+            for &flow_index in flow_indexes {
+                if random.random_bool(DENIED_SHARE) {
+                    let header = self.generate_header(vm, direction, None, random);
+                    trace.add_frame(direction, &header, SYN, self.is_allowed(vm, direction, &header, random));
+                } else {
+                    trace.add_frame(direction, &flows[flow_index].get_header(direction), ACK, true);
+                }
+            }
+        }
+        trace
+    }
+
+    /// Repeats the first packets of so many more connections than the table holds that each is evicted before it recurs.
+    pub fn generate_opening_trace(&self, vm: &Vm, flow_count: usize, random: &mut SmallRng) -> Trace {
+        let mut trace = Trace::new(&vm.identity);
+        for batch_number in 0..(flow_count * PACKETS_PER_FLOW).div_ceil(BATCH_SIZE) {
+            let direction = Direction::ALL[batch_number % 2];
+            for _ in 0..BATCH_SIZE {
+                trace.add_frame(direction, &self.generate_allowed_header(vm, direction, random), SYN, true);
+            }
+        }
+        trace
+    }
+}

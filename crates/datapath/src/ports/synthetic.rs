@@ -1,0 +1,199 @@
+//! A port that submits prepared frames, for load tests and benchmarks. Nothing is transmitted.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use epochwall_policy::{Direction, Id, PacketHeader, VmIdentity, protocol};
+use etherparse::{Icmpv4Type, Icmpv6Type, IpNumber, PacketBuilder};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::{FrameBuffers, NextTurn, Port};
+use crate::filter::{BATCH_SIZE, Batch, PortKind};
+use crate::flow::reverse_direction;
+use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
+use crate::memory::prefetch;
+use crate::pipeline::Pipeline;
+use crate::verdict::Verdict;
+
+/// The source MAC of a VM that declares none.
+pub(crate) const DEFAULT_MAC: [u8; 6] = [0x02, 0, 0, 0, 0, 1];
+/// The shortest Ethernet frame, without its check sequence.
+const MIN_FRAME_LENGTH: usize = 60;
+
+/// Appends a frame without payload to `output`. `tcp_flags` applies only to TCP.
+///
+/// # Panics
+/// If the addresses of `header` are of different families.
+pub(crate) fn write_frame(output: &mut Vec<u8>, mac: [u8; 6], header: &PacketHeader, tcp_flags: u8) {
+    let start = output.len();
+    let builder = PacketBuilder::ethernet2(mac, [0x02, 0, 0, 0, 0, 2]);
+    let builder = match (header.source, header.destination) {
+        (IpAddr::V4(source), IpAddr::V4(destination)) => builder.ipv4(source.octets(), destination.octets(), 64),
+        (IpAddr::V6(source), IpAddr::V6(destination)) => builder.ipv6(source.octets(), destination.octets(), 64),
+        (source, destination) => panic!("source {source} and destination {destination} differ in family"),
+    };
+    let PacketHeader { source_port, destination_port, .. } = *header;
+    let (type_u8, code_u8, bytes5to8) = (source_port as u8, destination_port as u8, [0; 4]);
+    let result = match (header.protocol, header.source.is_ipv6()) {
+        (protocol::TCP, _) => {
+            let mut segment = etherparse::TcpHeader::new(source_port, destination_port, 1, u16::MAX);
+            [segment.syn, segment.ack, segment.fin, segment.rst] = [SYN, ACK, FIN, RST].map(|flag| tcp_flags & flag != 0);
+            segment.acknowledgment_number = segment.ack.into();
+            builder.tcp_header(segment).write(output, &[])
+        }
+        (protocol::UDP, _) => builder.udp(source_port, destination_port).write(output, &[]),
+        (protocol::ICMP, false) => builder.icmpv4(Icmpv4Type::Unknown { type_u8, code_u8, bytes5to8 }).write(output, &[]),
+        (protocol::ICMPV6, true) => builder.icmpv6(Icmpv6Type::Unknown { type_u8, code_u8, bytes5to8 }).write(output, &[]),
+        (other, _) => {
+            let mut payload = [0; 12];
+            let ports = (u32::from(source_port) << 16 | u32::from(destination_port)).to_be_bytes();
+            payload[..4].copy_from_slice(&if protocol::is_icmp(other) { [type_u8, code_u8, 0, 0] } else { ports });
+            builder.write(output, IpNumber(other), &payload)
+        }
+    };
+    result.expect("the headers are valid, and a vector accepts any length");
+    output.resize(output.len().max(start + MIN_FRAME_LENGTH), 0);
+}
+
+/// A connection's first packet and its direction.
+#[derive(Clone, Copy)]
+pub(crate) struct SyntheticFlow {
+    pub origin: Direction,
+    pub header: PacketHeader,
+}
+
+impl SyntheticFlow {
+    pub fn get_header(&self, direction: Direction) -> PacketHeader {
+        let PacketHeader { source, destination, protocol, source_port, destination_port } = self.header;
+        if direction == self.origin {
+            return self.header;
+        }
+        PacketHeader { source: destination, destination: source, protocol, source_port: destination_port, destination_port: source_port }
+    }
+}
+
+struct TraceBatch {
+    direction: Direction,
+    start: usize,
+    frame_lengths: ArrayVec<u8, BATCH_SIZE>,
+    /// One bit per frame that should be forwarded.
+    expected: u64,
+}
+
+/// Batches of frames, stored back to back as in a receive ring.
+pub(crate) struct Trace {
+    mac: [u8; 6],
+    bytes: Vec<u8>,
+    batches: Vec<TraceBatch>,
+    /// The batches before this one are submitted only once.
+    loop_start: usize,
+}
+
+impl Trace {
+    pub fn new(identity: &VmIdentity) -> Self {
+        Self { mac: identity.mac.map_or(DEFAULT_MAC, |mac| mac.0), bytes: Vec::new(), batches: Vec::new(), loop_start: 0 }
+    }
+
+    pub fn add_frame(&mut self, direction: Direction, header: &PacketHeader, tcp_flags: u8, is_forwarded: bool) {
+        let start = self.bytes.len();
+        write_frame(&mut self.bytes, self.mac, header, tcp_flags);
+        let open_batch = self.batches[self.loop_start..].last();
+        if open_batch.is_none_or(|batch| batch.direction != direction || batch.frame_lengths.is_full()) {
+            self.batches.push(TraceBatch { direction, start, frame_lengths: ArrayVec::new(), expected: 0 });
+        }
+        let batch = self.batches.last_mut().expect("a batch is open");
+        batch.expected |= u64::from(is_forwarded) << batch.frame_lengths.len();
+        batch.frame_lengths.push((self.bytes.len() - start) as u8);
+    }
+
+    /// Adds the three packets that establish each flow.
+    pub fn add_handshakes(&mut self, flows: &[SyntheticFlow]) {
+        for flows in flows.chunks(4 * BATCH_SIZE) {
+            for (is_reply, tcp_flags) in [(false, SYN), (true, SYN | ACK), (false, ACK)] {
+                for origin in Direction::ALL {
+                    let direction = if is_reply { reverse_direction(origin) } else { origin };
+                    for flow in flows.iter().filter(|flow| flow.origin == origin) {
+                        self.add_frame(direction, &flow.get_header(direction), tcp_flags, true);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Makes the frames added so far a prologue that is not repeated.
+    pub fn start_loop(&mut self) {
+        self.loop_start = self.batches.len();
+    }
+
+    /// Opens `flow_count` connections to common ports between the VM and the benchmarking range of RFC 2544.
+    pub fn create_generic(identity: &VmIdentity, flow_count: usize) -> Self {
+        const PORTS: [u16; 4] = [22, 53, 80, 443];
+        let local = identity.addresses.iter().map(|prefix| prefix.addr()).find(IpAddr::is_ipv4);
+        let local = local.unwrap_or(Ipv4Addr::new(198, 18, 0, 1).into());
+        let mut random = SmallRng::seed_from_u64(0);
+        let create_flow = |index: usize| {
+            let remote = Ipv4Addr::new(198, 19, random.random(), random.random()).into();
+            let origin = Direction::ALL[index % 2];
+            let (source, destination) = if origin == Direction::Egress { (local, remote) } else { (remote, local) };
+            let destination_port = PORTS[random.random_range(0..PORTS.len())];
+            let protocol = if destination_port == 53 { protocol::UDP } else { protocol::TCP };
+            let source_port = random.random_range(1024..=u16::MAX);
+            SyntheticFlow { origin, header: PacketHeader { source, destination, protocol, source_port, destination_port } }
+        };
+        let mut trace = Self::new(identity);
+        trace.add_handshakes(&(0..flow_count).map(create_flow).collect::<Vec<_>>());
+        trace
+    }
+}
+
+pub(crate) struct SyntheticPort {
+    vm: Id,
+    trace: Trace,
+    next_batch: usize,
+    /// Zero submits frames as fast as the worker takes them.
+    frame_interval: Duration,
+    next_turn: Duration,
+    /// How often the whole trace has been submitted.
+    pub pass_count: u64,
+    /// The frames whose verdict differed from the trace's expectation.
+    pub unexpected_count: u64,
+}
+
+impl SyntheticPort {
+    pub fn new(vm: Id, trace: Trace, frame_interval: Duration) -> Self {
+        Self { vm, trace, next_batch: 0, frame_interval, next_turn: Duration::ZERO, pass_count: 0, unexpected_count: 0 }
+    }
+}
+
+impl Port for SyntheticPort {
+    fn run_turn(&mut self, pipeline: &mut Pipeline, _: &mut FrameBuffers) -> NextTurn {
+        let Some(batch) = self.trace.batches.get(self.next_batch) else { return NextTurn::Never };
+        let mut bytes = &self.trace.bytes[batch.start..];
+        let take_frame = |&length: &u8| {
+            let frame;
+            (frame, bytes) = bytes.split_at(length.into());
+            // A port's receive call leaves its frames in the cache.
+            prefetch(&frame[MIN_FRAME_LENGTH - 1]);
+            frame
+        };
+        let frames: ArrayVec<&[u8], BATCH_SIZE> = batch.frame_lengths.iter().map(take_frame).collect();
+        let input = Batch { direction: batch.direction, frames: &frames, port_kind: PortKind::Test, can_hold: false };
+        let verdicts = pipeline.process_batch(self.vm.as_str(), &input).verdicts;
+        let forwarded = verdicts.iter().rev().fold(0, |mask, &verdict| mask << 1 | u64::from(verdict == Verdict::Forward));
+        self.unexpected_count += u64::from((forwarded ^ batch.expected).count_ones());
+
+        self.next_batch += 1;
+        if self.next_batch == self.trace.batches.len() {
+            (self.next_batch, self.pass_count) = (self.trace.loop_start, self.pass_count + 1);
+        }
+        if self.frame_interval.is_zero() {
+            return NextTurn::Immediately;
+        }
+        // A worker that was late catches up on at most this much.
+        let earliest = pipeline.now.saturating_sub(Duration::from_millis(10));
+        self.next_turn = self.next_turn.max(earliest) + self.frame_interval * frames.len() as u32;
+        if self.next_turn <= pipeline.now { NextTurn::Immediately } else { NextTurn::At(self.next_turn) }
+    }
+}
