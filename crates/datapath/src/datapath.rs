@@ -115,7 +115,11 @@ impl Datapath {
         }
         let port = Arc::new(Mutex::new(VmPort::new(vm.clone(), devices)));
         let registration = self.select_worker().add_port(port.clone());
-        port.lock().devices.iter().flat_map(PortDevices::get_descriptors).try_for_each(|descriptor| registration.watch(descriptor))?;
+        port.lock()
+            .devices
+            .iter()
+            .flat_map(PortDevices::get_descriptors)
+            .try_for_each(|descriptor| registration.watch(descriptor))?;
         ports.real.insert(vm, (port, registration));
         Ok(())
     }
@@ -156,8 +160,9 @@ impl Datapath {
         let inherited = descriptors.probe_socket.map(UdpSocket::from);
         let socket = match inherited.filter(|socket| socket.local_addr().is_ok_and(is_configured)) {
             Some(socket) => socket,
-            None => UdpSocket::bind(address)
-                .map_err(|error| io::Error::new(error.kind(), format!("cannot bind --probe-address {address}: {error}")))?,
+            None => UdpSocket::bind(address).map_err(|error| {
+                io::Error::new(error.kind(), format!("cannot bind --probe-address {address}: {error}"))
+            })?,
         };
         socket.set_nonblocking(true)?;
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, PROBE_BUFFER_SIZE)?;

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 
-use crate::{ConnectionTable, DropReason};
 use crate::clock::{read_clock, to_milliseconds};
 use crate::filter::{BATCH_SIZE, Batch};
 use crate::gate::Gates;
 use crate::publication::{Publication, Snapshot};
 use crate::statistics::VerdictCounters;
 use crate::verdict::Verdict;
+use crate::{ConnectionTable, DropReason};
 
 /// What the workers of one datapath share with its owner.
 pub(crate) struct SharedState {
@@ -57,7 +57,12 @@ impl Pipeline {
     }
 
     /// `connections` replaces the table of the VM's gate.
-    pub fn process_batch_with_table(&mut self, vm: &str, batch: &Batch<'_>, connections: Option<&ConnectionTable>) -> BatchResult {
+    pub fn process_batch_with_table(
+        &mut self,
+        vm: &str,
+        batch: &Batch<'_>,
+        connections: Option<&ConnectionTable>,
+    ) -> BatchResult {
         let mut verdicts = ArrayVec::from([Verdict::Drop(DropReason::GateClosed); BATCH_SIZE]);
         verdicts.truncate(batch.frames.len());
         let mut result = BatchResult { verdicts, epoch: 0, version: 0, has_first_fragment: false };

@@ -51,7 +51,7 @@ impl Worker {
             signal: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
             commands: Mutex::default(),
             next_port_id: AtomicU64::new(COMMAND_EVENT + 1),
- port_count: AtomicU64::new(0),
+            port_count: AtomicU64::new(0),
         });
         epoll::add(&mailbox.epoll, &mailbox.signal, EventData::new_u64(COMMAND_EVENT), EventFlags::IN)?;
         let scheduler = Scheduler {

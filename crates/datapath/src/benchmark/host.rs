@@ -51,7 +51,12 @@ impl<'a> Host<'a> {
         };
         let ports: Vec<_> = thread::scope(|scope| {
             let create_port = &create_port;
-            let threads: Vec<_> = workload.vms.iter().enumerate().map(|(number, vm)| scope.spawn(move || create_port(number, vm))).collect();
+            let threads: Vec<_> = workload
+                .vms
+                .iter()
+                .enumerate()
+                .map(|(number, vm)| scope.spawn(move || create_port(number, vm)))
+                .collect();
             threads.into_iter().map(|thread| thread.join().expect("trace generation succeeds")).collect()
         });
         let mut host = Self { workload, datapath, gates, ports, registrations: Vec::new() };
@@ -63,7 +68,8 @@ impl<'a> Host<'a> {
     }
 
     pub fn start_traffic(&mut self) {
-        self.registrations = self.ports.iter().map(|port| self.datapath.select_worker().add_port(port.clone())).collect();
+        self.registrations =
+            self.ports.iter().map(|port| self.datapath.select_worker().add_port(port.clone())).collect();
     }
 
     pub fn stop_traffic(&mut self) {
@@ -92,7 +98,9 @@ impl<'a> Host<'a> {
     pub fn measure_rates(&mut self, run: impl FnOnce(&mut Self)) -> Vec<f64> {
         let sample_counts = |host: &Self| -> Vec<(u64, Instant)> {
             let counters = host.gates.iter().map(|gate| gate.connections.get_counters());
-            counters.map(|counters| (counters.ingress.get_total() + counters.egress.get_total(), Instant::now())).collect()
+            counters
+                .map(|counters| (counters.ingress.get_total() + counters.egress.get_total(), Instant::now()))
+                .collect()
         };
         let before = sample_counts(self);
         run(self);

@@ -105,7 +105,8 @@ impl PipelineBenchmark {
 
     fn run_scenario(&self, scenario: Scenario) -> anyhow::Result<Value> {
         let mut workload = Workload::generate(self.ipv6, self.seed);
-        let mut config = DatapathConfig { workers: self.workers, worker_cpus: self.worker_cpus.clone(), ..Default::default() };
+        let mut config =
+            DatapathConfig { workers: self.workers, worker_cpus: self.worker_cpus.clone(), ..Default::default() };
         let flow_count = self.flows as usize / VM_COUNT;
         match scenario {
             Scenario::Transfer => return self.measure_transfers(&config, &workload),
@@ -128,7 +129,9 @@ impl PipelineBenchmark {
             Scenario::Changes => self.measure_changes(&mut host, None),
             Scenario::SharedChanges => self.measure_changes(&mut host, Some(OPERATOR_POLICY)),
             Scenario::LargeChanges => self.measure_changes(&mut host, Some(LARGE_POLICY)),
-            Scenario::HostileNeighbor | Scenario::FloodedNeighbor => self.measure_fairness(&mut host, &config, flow_count)?,
+            Scenario::HostileNeighbor | Scenario::FloodedNeighbor => {
+                self.measure_fairness(&mut host, &config, flow_count)?
+            }
             _ => {
                 let rates = (0..self.repeats).map(|_| self.measure_idle_rates(&mut host).iter().sum());
                 let rates = summarize(rates);
@@ -157,7 +160,8 @@ impl PipelineBenchmark {
         let mut added_rules = vec![None; host.workload.policies.len()];
         for _ in 0..self.repeats {
             let steady_rate: f64 = self.measure_idle_rates(host).iter().sum();
-            let vm_rates = host.measure_rates(|host| self.apply_changes(host, position, &mut added_rules, random, &mut latencies));
+            let vm_rates =
+                host.measure_rates(|host| self.apply_changes(host, position, &mut added_rules, random, &mut latencies));
             rates.push(vm_rates.iter().sum::<f64>());
             ratios.push(vm_rates.iter().sum::<f64>() / steady_rate);
         }
@@ -184,7 +188,9 @@ impl PipelineBenchmark {
         thread::scope(|scope| {
             scope.spawn(move || sender.send(PolicyIndex::build(&workload.policies[LARGE_POLICY].rules)));
             for number in 1..=change_count as u32 {
-                thread::sleep((Duration::from_secs(number.into()) / CHANGES_PER_SECOND).saturating_sub(start.elapsed()));
+                thread::sleep(
+                    (Duration::from_secs(number.into()) / CHANGES_PER_SECOND).saturating_sub(start.elapsed()),
+                );
                 if let Ok(index) = rebuilt_indexes.try_recv() {
                     host.replace_index(LARGE_POLICY, index);
                     added_rules[LARGE_POLICY] = None;
@@ -207,21 +213,35 @@ impl PipelineBenchmark {
     }
 
     /// Compares each neighbour's rate with its rate on a second host whose first VM is ordinary. The hosts take turns.
-    fn measure_fairness(&self, host: &mut Host<'_>, config: &DatapathConfig, flow_count: usize) -> anyhow::Result<Value> {
+    fn measure_fairness(
+        &self,
+        host: &mut Host<'_>,
+        config: &DatapathConfig,
+        flow_count: usize,
+    ) -> anyhow::Result<Value> {
         host.stop_traffic();
         let workload = Workload::generate(self.ipv6, self.seed);
-        let mut ordinary_host =
-            Host::start(config, &workload, self.seed, |_, vm, random| workload.generate_established_trace(vm, flow_count, random))?;
+        let mut ordinary_host = Host::start(config, &workload, self.seed, |_, vm, random| {
+            workload.generate_established_trace(vm, flow_count, random)
+        })?;
         ordinary_host.stop_traffic();
         let (mut ratios, mut first_vm_rates, mut drain_times) = (Vec::new(), Vec::new(), Vec::new());
         for _ in 0..self.repeats {
-            let [expected, actual] = [&mut ordinary_host, &mut *host].map(|host| {
+            let measure_alone = |host: &mut Host<'_>| {
                 host.start_traffic();
                 let rates = self.measure_idle_rates(host);
                 host.stop_traffic();
                 rates
-            });
-            ratios.push(actual.iter().zip(expected).skip(1).map(|(actual, expected)| actual / expected).fold(f64::MAX, f64::min));
+            };
+            let (expected, actual) = (measure_alone(&mut ordinary_host), measure_alone(host));
+            ratios.push(
+                actual
+                    .iter()
+                    .zip(expected)
+                    .skip(1)
+                    .map(|(actual, expected)| actual / expected)
+                    .fold(f64::MAX, f64::min),
+            );
             first_vm_rates.push(actual[0]);
         }
         host.start_traffic();
@@ -245,7 +265,11 @@ impl PipelineBenchmark {
         for (connection_count, sample_count) in [(1000, 100), (self.flows as usize / 10, 10)] {
             let mut host = Host::start(config, workload, self.seed, |number, vm, random| {
                 let mut trace = Trace::new(&vm.identity);
-                trace.add_handshakes(&workload.generate_flows(vm, if number == 0 { connection_count } else { 1 }, random));
+                trace.add_handshakes(&workload.generate_flows(
+                    vm,
+                    if number == 0 { connection_count } else { 1 },
+                    random,
+                ));
                 trace
             })?;
             host.stop_traffic();
@@ -260,7 +284,10 @@ impl PipelineBenchmark {
                 let start = Instant::now();
                 chunks.iter().try_for_each(|chunk| target.import(chunk))?;
                 import_times.push(get_elapsed_microseconds(start));
-                anyhow::ensure!(target.get_counters().connections == source.get_counters().connections, "connections were lost");
+                anyhow::ensure!(
+                    target.get_counters().connections == source.get_counters().connections,
+                    "connections were lost"
+                );
                 byte_count = chunks.iter().map(|chunk| chunk.len()).sum();
                 targets.push(target);
             }

@@ -75,7 +75,8 @@ impl Workload {
         }
         for number in 0..VM_COUNT {
             let address = workload.expand_address(0x0a00_0001 + number as u32, 0);
-            let identity = VmIdentity { mac: Some(MacAddress(DEFAULT_MAC)), addresses: vec![address.into()], source_check: true };
+            let identity =
+                VmIdentity { mac: Some(MacAddress(DEFAULT_MAC)), addresses: vec![address.into()], source_check: true };
             let mut policies = vec![OPERATOR_POLICY, 2 + 2 * number, 3 + 2 * number];
             policies.extend(number.is_multiple_of(4).then_some(LARGE_POLICY));
             workload.vms.push(Vm { id: create_id("vm", number), identity: Arc::new(identity), policies });
@@ -92,7 +93,8 @@ impl Workload {
     fn create_remote_rule(&self, number: usize, direction: Direction, action: Action, bits: u32, length: u8) -> Rule {
         let prefix = IpNet::new_assert(self.expand_address(bits, 0), length + if self.is_ipv6 { 32 } else { 0 });
         let mut rule = Rule::new(create_id("rule", number), 0, direction, action);
-        *(if direction == Direction::Ingress { &mut rule.source } else { &mut rule.destination }) = Some(prefix.trunc());
+        *(if direction == Direction::Ingress { &mut rule.source } else { &mut rule.destination }) =
+            Some(prefix.trunc());
         rule
     }
 
@@ -101,7 +103,8 @@ impl Workload {
         let direction = if random.random_bool(0.7) { Direction::Ingress } else { Direction::Egress };
         let action = if random.random_bool(deny_share) { Action::Deny } else { Action::Allow };
         let length = *[16, 20, 22, 24, 24, 24, 28, 32, 32, 32].choose(random).expect("the list is not empty");
-        let mut rule = self.create_remote_rule(number, direction, action, random.random_range(0x0b00_0000..0xc000_0000), length);
+        let mut rule =
+            self.create_remote_rule(number, direction, action, random.random_range(0x0b00_0000..0xc000_0000), length);
         rule.priority = random.random_range(0..1000);
         rule.protocol = Some(if random.random_bool(0.8) { protocol::TCP } else { protocol::UDP });
         let first = random.random_range(1024..60_000);
@@ -117,8 +120,15 @@ impl Workload {
     /// Returns a rule that matches no generated packet, so that the expected verdicts hold while rules change.
     pub fn generate_unmatched_rule(&self, random: &mut SmallRng, number: usize) -> Rule {
         let direction = Direction::ALL[number % 2];
-        let mut rule = self.create_remote_rule(number, direction, Action::Allow, random.random_range(0xc800_0000..0xe000_0000), 32);
-        (rule.id, rule.protocol, rule.destination_ports) = (create_id("change", number), Some(protocol::TCP), PortRange::single(443));
+        let mut rule = self.create_remote_rule(
+            number,
+            direction,
+            Action::Allow,
+            random.random_range(0xc800_0000..0xe000_0000),
+            32,
+        );
+        (rule.id, rule.protocol, rule.destination_ports) =
+            (create_id("change", number), Some(protocol::TCP), PortRange::single(443));
         rule
     }
 
@@ -128,7 +138,8 @@ impl Workload {
         let random = &mut SmallRng::seed_from_u64(seed);
         let generate_rule = |number| {
             let mut rule = Rule::new(create_id("rule", number), random.random(), Direction::Ingress, Action::Allow);
-            let wide = PortRange { first: random.random_range(0..30_000), last: random.random_range(35_000..=u16::MAX) };
+            let wide =
+                PortRange { first: random.random_range(0..30_000), last: random.random_range(35_000..=u16::MAX) };
             let below = PortRange { first: random.random_range(0..16_000), last: random.random_range(16_000..32_768) };
             (rule.source_ports, rule.destination_ports) = if number % 2 == 0 { (wide, below) } else { (below, wide) };
             rule.protocol = Some(protocol::TCP);
@@ -148,7 +159,13 @@ impl Workload {
         trace
     }
 
-    fn generate_header(&self, vm: &Vm, direction: Direction, rule: Option<&Rule>, random: &mut SmallRng) -> PacketHeader {
+    fn generate_header(
+        &self,
+        vm: &Vm,
+        direction: Direction,
+        rule: Option<&Rule>,
+        random: &mut SmallRng,
+    ) -> PacketHeader {
         let mut remote = self.expand_address(random.random_range(0x0b00_0000..0xc000_0000), random.random());
         if let Some(prefix) = rule.and_then(|rule| rule.source.or(rule.destination)) {
             remote = match (prefix, remote) {
@@ -173,7 +190,7 @@ impl Workload {
         let policies = || vm.policies.iter().map(|&position| &self.policies[position]);
         let action = policies().find_map(|policy| policy.index.classify(direction, header).get_action());
         if random.random_ratio(1, REFERENCE_CHECK_INTERVAL) {
-            let expected = find_policy_match(policies().map(|policy| &policy.rules), direction, header);
+            let expected = find_policy_match(policies().map(|policy| (&policy.id, &policy.rules)), direction, header);
             assert_eq!(action, expected.map(|found| found.rule.action), "the index is wrong for {header:?}");
         }
         action == Some(Action::Allow)
@@ -211,7 +228,8 @@ impl Workload {
         flows.shuffle(random);
         let popularity = WeightedIndex::new((1..=flow_count).map(|rank| 1.0 / rank as f64)).expect("flows exist");
         let mut flow_indexes: Vec<usize> = (0..flow_count).collect();
-        flow_indexes.resize_with((flow_count * PACKETS_PER_FLOW).next_multiple_of(BATCH_SIZE), || random.sample(&popularity));
+        flow_indexes
+            .resize_with((flow_count * PACKETS_PER_FLOW).next_multiple_of(BATCH_SIZE), || random.sample(&popularity));
         flow_indexes.shuffle(random);
         for (batch_number, flow_indexes) in flow_indexes.chunks(BATCH_SIZE).enumerate() {
             let direction = Direction::ALL[batch_number % 2];

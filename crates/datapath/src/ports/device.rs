@@ -68,7 +68,9 @@ impl PortDevice {
             bind_to_interface(&descriptor, interface_index)?;
             Ok(Self { kind: DeviceKind::PacketSocket, descriptor })
         };
-        open().map_err(|error: io::Error| io::Error::new(error.kind(), format!("cannot open interface {name:?}: {error}")))
+        open().map_err(|error: io::Error| {
+            io::Error::new(error.kind(), format!("cannot open interface {name:?}: {error}"))
+        })
     }
 
     /// Opens or creates a TAP device, with checksum and TCP segmentation offloads. Creating needs `CAP_NET_ADMIN`.
@@ -146,7 +148,8 @@ impl PortDevice {
         if self.kind == DeviceKind::Tap {
             return frames.iter().filter(|frame| rustix::io::write(&self.descriptor, frame).is_err()).count();
         }
-        let create_vector = |frame: &&[u8]| libc::iovec { iov_base: frame.as_ptr().cast_mut().cast(), iov_len: frame.len() };
+        let create_vector =
+            |frame: &&[u8]| libc::iovec { iov_base: frame.as_ptr().cast_mut().cast(), iov_len: frame.len() };
         let mut vectors: ArrayVec<_, BATCH_SIZE> = frames.iter().map(create_vector).collect();
         let create_message = |vector: &mut libc::iovec| {
             // SAFETY: all zeros is a valid `mmsghdr`.
@@ -159,7 +162,12 @@ impl PortDevice {
         while !remaining.is_empty() {
             // SAFETY: `remaining` refers to `vectors` and `frames`, which outlive the call; the kernel only reads them.
             let result = check_result(unsafe {
-                libc::sendmmsg(self.descriptor.as_raw_fd(), remaining.as_mut_ptr(), remaining.len() as _, libc::MSG_NOSIGNAL as _)
+                libc::sendmmsg(
+                    self.descriptor.as_raw_fd(),
+                    remaining.as_mut_ptr(),
+                    remaining.len() as _,
+                    libc::MSG_NOSIGNAL as _,
+                )
             });
             // The call fails only on its first message.
             refused_count += usize::from(result.is_err());

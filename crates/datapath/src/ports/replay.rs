@@ -32,7 +32,8 @@ pub enum CaptureError {
 pub fn read_capture(mut reader: impl Read) -> Result<Vec<Bytes>, CaptureError> {
     let mut frames = Vec::new();
     let result = read_frames(&mut reader, &mut frames);
-    let describe_error = |error: anyhow::Error| CaptureError::Malformed { frame_count: frames.len(), reason: format!("{error:#}") };
+    let describe_error =
+        |error: anyhow::Error| CaptureError::Malformed { frame_count: frames.len(), reason: format!("{error:#}") };
     result.map_err(|error| error.downcast().unwrap_or_else(describe_error))?;
     Ok(frames)
 }

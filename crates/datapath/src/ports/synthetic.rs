@@ -39,13 +39,18 @@ pub(crate) fn write_frame(output: &mut Vec<u8>, mac: [u8; 6], header: &PacketHea
     let result = match (header.protocol, header.source.is_ipv6()) {
         (protocol::TCP, _) => {
             let mut segment = etherparse::TcpHeader::new(source_port, destination_port, 1, u16::MAX);
-            [segment.syn, segment.ack, segment.fin, segment.rst] = [SYN, ACK, FIN, RST].map(|flag| tcp_flags & flag != 0);
+            [segment.syn, segment.ack, segment.fin, segment.rst] =
+                [SYN, ACK, FIN, RST].map(|flag| tcp_flags & flag != 0);
             segment.acknowledgment_number = segment.ack.into();
             builder.tcp_header(segment).write(output, &[])
         }
         (protocol::UDP, _) => builder.udp(source_port, destination_port).write(output, &[]),
-        (protocol::ICMP, false) => builder.icmpv4(Icmpv4Type::Unknown { type_u8, code_u8, bytes5to8 }).write(output, &[]),
-        (protocol::ICMPV6, true) => builder.icmpv6(Icmpv6Type::Unknown { type_u8, code_u8, bytes5to8 }).write(output, &[]),
+        (protocol::ICMP, false) => {
+            builder.icmpv4(Icmpv4Type::Unknown { type_u8, code_u8, bytes5to8 }).write(output, &[])
+        }
+        (protocol::ICMPV6, true) => {
+            builder.icmpv6(Icmpv6Type::Unknown { type_u8, code_u8, bytes5to8 }).write(output, &[])
+        }
         (other, _) => {
             let mut payload = [0; 12];
             let ports = (u32::from(source_port) << 16 | u32::from(destination_port)).to_be_bytes();
@@ -70,7 +75,13 @@ impl SyntheticFlow {
         if direction == self.origin {
             return self.header;
         }
-        PacketHeader { source: destination, destination: source, protocol, source_port: destination_port, destination_port: source_port }
+        PacketHeader {
+            source: destination,
+            destination: source,
+            protocol,
+            source_port: destination_port,
+            destination_port: source_port,
+        }
     }
 }
 
@@ -93,7 +104,12 @@ pub(crate) struct Trace {
 
 impl Trace {
     pub fn new(identity: &VmIdentity) -> Self {
-        Self { mac: identity.mac.map_or(DEFAULT_MAC, |mac| mac.0), bytes: Vec::new(), batches: Vec::new(), loop_start: 0 }
+        Self {
+            mac: identity.mac.map_or(DEFAULT_MAC, |mac| mac.0),
+            bytes: Vec::new(),
+            batches: Vec::new(),
+            loop_start: 0,
+        }
     }
 
     pub fn add_frame(&mut self, direction: Direction, header: &PacketHeader, tcp_flags: u8, is_forwarded: bool) {
@@ -140,7 +156,10 @@ impl Trace {
             let destination_port = PORTS[random.random_range(0..PORTS.len())];
             let protocol = if destination_port == 53 { protocol::UDP } else { protocol::TCP };
             let source_port = random.random_range(1024..=u16::MAX);
-            SyntheticFlow { origin, header: PacketHeader { source, destination, protocol, source_port, destination_port } }
+            SyntheticFlow {
+                origin,
+                header: PacketHeader { source, destination, protocol, source_port, destination_port },
+            }
         };
         let mut trace = Self::new(identity);
         trace.add_handshakes(&(0..flow_count).map(create_flow).collect::<Vec<_>>());
@@ -181,7 +200,8 @@ impl Port for SyntheticPort {
         let frames: ArrayVec<&[u8], BATCH_SIZE> = batch.frame_lengths.iter().map(take_frame).collect();
         let input = Batch { direction: batch.direction, frames: &frames, port_kind: PortKind::Test, can_hold: false };
         let verdicts = pipeline.process_batch(self.vm.as_str(), &input).verdicts;
-        let forwarded = verdicts.iter().rev().fold(0, |mask, &verdict| mask << 1 | u64::from(verdict == Verdict::Forward));
+        let forwarded =
+            verdicts.iter().rev().fold(0, |mask, &verdict| mask << 1 | u64::from(verdict == Verdict::Forward));
         self.unexpected_count += u64::from((forwarded ^ batch.expected).count_ones());
 
         self.next_batch += 1;

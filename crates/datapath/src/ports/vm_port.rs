@@ -71,7 +71,8 @@ impl Port for VmPort {
     fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn {
         let Self { vm, devices: Some(devices), counters, held } = self else { return NextTurn::Never };
         let mut forward_frames = |pipeline: &mut Pipeline, direction, frames: &[&[u8]], can_hold| -> BatchResult {
-            let result = pipeline.process_batch(vm.as_str(), &Batch { direction, frames, port_kind: PortKind::Real, can_hold });
+            let result =
+                pipeline.process_batch(vm.as_str(), &Batch { direction, frames, port_kind: PortKind::Real, can_hold });
             let forwarded = frames.iter().zip(&result.verdicts).filter(|(_, verdict)| **verdict == Verdict::Forward);
             let forwarded: ArrayVec<&[u8], BATCH_SIZE> = forwarded.map(|(frame, _)| *frame).collect();
             let refused_count = devices.get_path(direction).1.transmit_frames(&forwarded);
