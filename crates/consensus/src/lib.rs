@@ -1,1 +1,35 @@
-//! The Epochwall consensus crate.
+//! A replicated log for any [`StateMachine`], built on openraft.
+//!
+//! A starting node takes no part in Raft until it has shown that its disk has lost nothing, or has replaced what it
+//! may have lost; see `admission`. Raft runs on a thread of its own, which never waits for the disk or for the state
+//! machine, so heartbeats and [`Consensus::confirm_leadership`] do not either.
+
+mod admission;
+mod config;
+mod consensus;
+mod error;
+mod leadership;
+mod machine;
+mod maintenance;
+mod membership;
+mod metrics;
+mod network;
+mod node;
+mod read_barrier;
+mod status;
+mod storage;
+#[cfg(test)]
+#[allow(dead_code)]
+mod tests;
+mod types;
+
+pub use config::ConsensusConfig;
+pub use consensus::Consensus;
+pub use error::{MembershipError, ProposeError, QuorumError};
+pub use machine::{CommittedEntry, SnapshotWriter, StateMachine};
+pub use network::SERVICES;
+pub use status::{Member, Status};
+pub use storage::{create_cluster, read_stopped_node};
+
+/// The largest entry that [`Consensus::propose`] accepts: 64 MiB of content and 1 MiB for its envelope.
+pub const MAX_ENTRY_BYTES: usize = 65 << 20;

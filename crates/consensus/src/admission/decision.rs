@@ -1,0 +1,117 @@
+//! Decides from the peers' reports how a node may take part in Raft. No I/O and no clock.
+
+use std::collections::BTreeSet;
+
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
+
+use crate::types::{LogId, Membership, NO_CANDIDATE, Peer, RaftId, Vote, find_voter_id, is_majority, list_voters};
+
+/// What a node has, whether or not it is admitted. The vote and the log include what is not durable yet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub peer: Peer,
+    /// Differs between two processes of one node.
+    pub process_nonce: u64,
+    pub cluster_id: Option<u64>,
+    /// Whether the node leads and has recently heard from a majority.
+    pub is_leader: bool,
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+    pub membership: Option<Membership>,
+    /// The newest entry that the node is known to have synchronized and lost.
+    pub lost_log_id: Option<LogId>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Decision {
+    /// A majority works without this node: ask its leader to join.
+    Join {
+        leader: Peer,
+    },
+    /// Every voter has reported: resume a voter's id.
+    Recover(Recovery),
+    Wait(Obstacle),
+    /// A majority once held `lost`, and no voter holds it now.
+    RefuseLoss {
+        lost: LogId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Recovery {
+    pub raft_id: RaftId,
+    /// Exceeds every vote that this node can have cast, and deposes a leader that counts on its lost entries.
+    pub vote: Vote,
+    /// The end of the most advanced log, which covers every entry that this node can have acknowledged.
+    pub required_log_id: Option<LogId>,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Obstacle {
+    #[error("no reachable store holds a cluster's data; start the others, or run `epochwall store init` once")]
+    NoCluster,
+    #[error("the reachable stores belong to different clusters: {0:?}")]
+    SeveralClusters(BTreeSet<u64>),
+    #[error("there is no leader, and recovery needs every voter; missing: {}", .0.join(", "))]
+    MissingVoters(Vec<String>),
+    #[error("the disk lists a single voter, but may be old; waiting for the stores at {}", .0.join(", "))]
+    MissingPeers(Vec<String>),
+    #[error("there is no leader, and this node is not a voter")]
+    NotVoter,
+}
+
+/// The cluster that a node with an empty disk belongs to.
+pub fn find_cluster_id(reports: &[Report]) -> Result<u64, Obstacle> {
+    let cluster_ids: BTreeSet<_> = reports.iter().filter_map(|report| report.cluster_id).collect();
+    match (cluster_ids.first(), cluster_ids.len()) {
+        (None, _) => Err(Obstacle::NoCluster),
+        (Some(cluster_id), 1) => Ok(*cluster_id),
+        _ => Err(Obstacle::SeveralClusters(cluster_ids)),
+    }
+}
+
+/// `reports` includes this node's own, and none from another cluster. `silent_addresses` are the configured peers
+/// that did not answer.
+pub fn decide_admission(own_name: &Id, reports: &[Report], silent_addresses: &[String]) -> Decision {
+    let get_term = |report: &&Report| report.vote.map(|vote| vote.leader_id.term);
+    if let Some(leader) = reports.iter().filter(|report| report.is_leader).max_by_key(get_term) {
+        return Decision::Join { leader: leader.peer.clone() };
+    }
+    let logs = || reports.iter().filter_map(|report| Some((report, report.membership.as_ref()?)));
+    let newest = logs().max_by_key(|(report, _)| report.last_log_id);
+    // Only a voter can win an election, so a learner's log cannot be the one that the others must reach.
+    let winner = logs()
+        .filter(|(report, membership)| find_voter_id(membership, &report.peer.name).is_some())
+        .max_by_key(|(report, _)| report.last_log_id);
+    let find_report = |name: &Id| reports.iter().find(|report| report.peer.name == *name);
+
+    let memberships = [newest, winner].into_iter().flatten().map(|(_, membership)| membership);
+    let voter_names: BTreeSet<_> = memberships.flat_map(list_voters).map(|(_, peer)| &peer.name).collect();
+    let missing: Vec<_> =
+        voter_names.iter().filter(|name| find_report(name).is_none()).map(|name| name.to_string()).collect();
+    if !missing.is_empty() {
+        return Decision::Wait(Obstacle::MissingVoters(missing));
+    }
+    let Some((winner, membership)) = winner else { return Decision::Wait(Obstacle::NoCluster) };
+    // No other voter can tell a single voter that its disk predates the cluster's growth.
+    if voter_names.len() == 1 && !silent_addresses.is_empty() {
+        return Decision::Wait(Obstacle::MissingPeers(silent_addresses.to_vec()));
+    }
+    let Some(raft_id) = find_voter_id(membership, own_name) else { return Decision::Wait(Obstacle::NotVoter) };
+
+    let get_loss = |raft_id: RaftId| {
+        let lost_log_id = find_report(&membership.get_node(&raft_id)?.name)?.lost_log_id;
+        lost_log_id.filter(|lost| Some(*lost) > winner.last_log_id)
+    };
+    if membership.get_joint_config().iter().all(|voters| is_majority(voters, |raft_id| get_loss(raft_id).is_some()))
+        && let Some(lost) = membership.voter_ids().filter_map(get_loss).min()
+    {
+        return Decision::RefuseLoss { lost };
+    }
+
+    // Nodes that recover together adopt the same vote instead of outbidding each other.
+    let get_next_term = |vote: Vote| vote.leader_id.term + u64::from(vote.leader_id.voted_for != NO_CANDIDATE);
+    let term = reports.iter().filter_map(|report| report.vote).map(get_next_term).max().unwrap_or(0);
+    Decision::Recover(Recovery { raft_id, vote: Vote::new(term, NO_CANDIDATE), required_log_id: winner.last_log_id })
+}

@@ -1,0 +1,186 @@
+//! Admission of a starting node. An old disk looks like a good one, so the node takes one of three paths:
+//!
+//! 1. The high-water mark proves that the disk has lost nothing: it resumes its Raft id.
+//! 2. There is a leader: it takes a new Raft id, and the leader replaces the old one by a membership change.
+//! 3. There is no leader and every voter answers: it resumes its voter id with the highest vote, and supports only
+//!    candidates whose logs are as advanced as the most advanced one.
+
+mod decision;
+mod survey;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::bail;
+use openraft::storage::RaftLogStorage;
+use tokio::time::{Instant, sleep};
+
+pub(crate) use self::decision::Report;
+use self::decision::{Decision, Obstacle, Recovery, decide_admission, find_cluster_id};
+use self::survey::{Answers, Survey};
+use crate::network::{ClientFactory, Request};
+use crate::node::{Instance, Node};
+use crate::types::{LogId, Peer, Raft, RaftId, generate_raft_id, is_voter};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Admits the node, and repeats that whenever it loses its leader or its place in the membership.
+pub(crate) async fn run_admission(node: Arc<Node>) -> anyhow::Result<()> {
+    if let Some((cluster_id, raft_id)) = node.storage.get_cluster_id().zip(node.storage.proven_raft_id) {
+        tracing::info!(raft_id, "the high-water mark proves that the disk is current");
+        start_instance(&node, cluster_id, raft_id, None).await?;
+    }
+    let mut admission = Admission { node, survey: Survey::default(), previous_reports: Vec::new() };
+    let mut next_warning = Instant::now() + Duration::from_secs(1);
+    loop {
+        admission.finish_recovery().await?;
+        if admission.is_settled() {
+            admission.survey = Survey::default();
+            admission.previous_reports.clear();
+        } else if let Some(obstacle) = admission.run_round().await?
+            && Instant::now() >= next_warning
+        {
+            tracing::warn!("{obstacle}");
+            next_warning = Instant::now() + WARNING_INTERVAL;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+struct Admission {
+    node: Arc<Node>,
+    survey: Survey,
+    previous_reports: Vec<Report>,
+}
+
+impl Admission {
+    /// Whether the node is a voter with current addresses and a leader.
+    fn is_settled(&self) -> bool {
+        let has_leader = matches!(&*self.node.status.borrow(), status if status.is_admitted && status.leader.is_some());
+        let is_listed = |instance: Arc<Instance>| {
+            instance.get_membership().membership().get_node(&instance.raft_id) == Some(&self.node.own_peer)
+        };
+        has_leader && self.node.get_instance().is_some_and(is_listed)
+    }
+
+    /// Ends path 3 once the node's own log is as advanced as the one that it may have lost.
+    async fn finish_recovery(&self) -> anyhow::Result<()> {
+        let Some(instance) = self.node.get_instance() else { return Ok(()) };
+        let required_log_id = *instance.required_log_id.lock();
+        if required_log_id.is_some() && self.node.storage.log.shared.get_position().1 >= required_log_id {
+            enable_instance(&self.node, &instance).await?;
+        }
+        Ok(())
+    }
+
+    async fn run_round(&mut self) -> anyhow::Result<Option<Obstacle>> {
+        let node = Arc::clone(&self.node);
+        let Answers { reports, silent_addresses } = self.survey.collect_reports(&node).await;
+        let cluster_id = match find_cluster_id(&reports) {
+            Ok(cluster_id) => cluster_id,
+            Err(obstacle) => return Ok(Some(obstacle)),
+        };
+        let decision = decide_admission(&node.own_peer.name, &reports, &silent_addresses);
+        // The reports are taken at different times. Two equal rounds show that they all held at one instant.
+        let is_stable = reports == self.previous_reports;
+        self.previous_reports = reports;
+        match decision {
+            Decision::Join { leader } => self.join_leader(cluster_id, &leader).await?,
+            Decision::Wait(obstacle) => return Ok(Some(obstacle)),
+            Decision::Recover(recovery) if is_stable => self.recover(cluster_id, recovery).await?,
+            Decision::RefuseLoss { lost } if is_stable => bail!(
+                "a majority of the voters has lost the log through index {}; restore their disks, or accept the loss \
+                 with `epochwall store init --from-data-directory` or `--from-backup`",
+                lost.index
+            ),
+            Decision::Recover(_) | Decision::RefuseLoss { .. } => {}
+        }
+        Ok(None)
+    }
+
+    async fn join_leader(&mut self, cluster_id: u64, leader: &Peer) -> anyhow::Result<()> {
+        let node = &self.node;
+        let raft_id = match node.get_instance() {
+            Some(instance) => instance.raft_id,
+            None => {
+                let raft_id = generate_raft_id();
+                tracing::info!(raft_id, leader = %leader.name, "joining under a new Raft id");
+                start_instance(node, cluster_id, raft_id, None).await?;
+                raft_id
+            }
+        };
+        let request = Request::Join { cluster_id, raft_id, sender: node.own_peer.clone() };
+        let outcome = if leader.name == node.own_peer.name {
+            node.handle_join(raft_id, node.own_peer.clone()).await.map_err(Into::into)
+        } else {
+            self.survey.call_leader(node, leader, &request).await
+        };
+        if let Err(error) = outcome {
+            tracing::debug!(leader = %leader.name, "the join request failed and will be repeated: {error:#}");
+        }
+        Ok(())
+    }
+
+    async fn recover(&self, cluster_id: u64, recovery: Recovery) -> anyhow::Result<()> {
+        let node = &self.node;
+        if let Some(instance) = node.get_instance() {
+            if instance.raft_id == recovery.raft_id {
+                // The most advanced log may have ended with entries that its node never synchronized and has lost.
+                let mut required_log_id = instance.required_log_id.lock();
+                *required_log_id = required_log_id.and(recovery.required_log_id);
+                return Ok(());
+            }
+            // Path 2 was interrupted before the new id became a voter.
+            node.instance.send_replace(None);
+            instance.raft.shutdown().await?;
+        }
+        tracing::info!(?recovery, "every voter has reported; resuming a voter's Raft id");
+        start_writer(node).await?;
+        let mut log = node.storage.log.clone();
+        log.set_mark_owner(None).await?;
+        // The node's own vote can have advanced since its report, if it ran as a learner.
+        if log.shared.get_position().0.is_none_or(|vote| vote.leader_id.term < recovery.vote.leader_id.term) {
+            log.save_vote(&recovery.vote).await?;
+        }
+        start_instance(node, cluster_id, recovery.raft_id, recovery.required_log_id).await?;
+        self.finish_recovery().await
+    }
+}
+
+async fn start_writer(node: &Arc<Node>) -> anyhow::Result<()> {
+    let node = Arc::clone(node);
+    Ok(tokio::task::spawn_blocking(move || node.storage.start_writer()).await??)
+}
+
+async fn start_instance(
+    node: &Arc<Node>,
+    cluster_id: u64,
+    raft_id: RaftId,
+    required_log_id: Option<LogId>,
+) -> anyhow::Result<()> {
+    node.storage.snapshots.cluster_id.get_or_init(|| cluster_id);
+    start_writer(node).await?;
+    let config = Arc::new(node.config.build_raft_config()?);
+    let network = ClientFactory { connector: Arc::clone(&node.connector), cluster_id };
+    let machine = node.applier.create_adapter().await;
+    let raft = Raft::new(raft_id, config, network, node.storage.log.clone(), machine).await?;
+    let instance = Arc::new(Instance { raft, cluster_id, raft_id, required_log_id: required_log_id.into() });
+    if required_log_id.is_none() {
+        enable_instance(node, &instance).await?;
+    }
+    node.instance.send_replace(Some(instance));
+    Ok(())
+}
+
+/// Creates the mark and allows elections, for an id whose every promise the disk now covers.
+async fn enable_instance(node: &Node, instance: &Instance) -> anyhow::Result<()> {
+    node.storage.log.set_mark_owner(Some((instance.cluster_id, instance.raft_id))).await?;
+    *instance.required_log_id.lock() = None;
+    instance.raft.runtime_config().elect(true);
+    let is_sole_voter = |membership: &_| is_voter(membership, instance.raft_id) && membership.voter_ids().count() == 1;
+    if node.storage.get_membership().as_ref().is_some_and(is_sole_voter) {
+        instance.raft.trigger().elect(false).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,95 @@
+//! Collects the reports of all known stores.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
+
+use epochwall_transport::Link;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::Instant;
+
+use super::Report;
+use crate::network::{Request, call_peer};
+use crate::node::Node;
+use crate::types::Peer;
+
+const FOREIGN_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Answers {
+    /// One per name, ordered by name, including this node's own.
+    pub reports: Vec<Report>,
+    /// The configured peers that did not answer.
+    pub silent_addresses: Vec<String>,
+}
+
+#[derive(Default)]
+pub struct Survey {
+    /// Idle links by address.
+    links: HashMap<String, Link>,
+    /// The members that peers have listed. An old disk and the configuration may both lack some.
+    learned_addresses: BTreeSet<String>,
+    last_foreign_warning: Option<Instant>,
+}
+
+impl Survey {
+    /// Waits for every store's answer or timeout, or for the first answer from a leader.
+    pub async fn collect_reports(&mut self, node: &Node) -> Answers {
+        let own_report = node.create_report();
+        let request = Request::Report { cluster_id: own_report.cluster_id, sender: node.own_peer.clone() };
+        self.learn_addresses(&own_report);
+        let mut addresses: BTreeSet<_> = node.peer_addresses.iter().chain(&self.learned_addresses).cloned().collect();
+        addresses.remove(&node.own_peer.address);
+        let mut silent_addresses: Vec<_> =
+            node.peer_addresses.iter().filter(|address| addresses.contains(*address)).cloned().collect();
+        let mut has_leader = own_report.is_leader;
+        let mut reports = BTreeMap::from([(node.own_peer.name.clone(), own_report)]);
+
+        let mut calls = FuturesUnordered::new();
+        for address in addresses {
+            let (link, request) = (self.links.remove(&address), &request);
+            calls.push(async move {
+                let mut link = match link {
+                    Some(link) => link,
+                    None => node.connector.connect_to_address(&address, None).await?,
+                };
+                let report: Option<Report> = call_peer(&mut link, request).await?;
+                anyhow::Ok((address, link, report))
+            });
+        }
+        while !has_leader && let Some(outcome) = calls.next().await {
+            let Ok((address, link, report)) = outcome else { continue };
+            silent_addresses.retain(|silent_address| *silent_address != address);
+            match report.filter(|report| report.peer.name == link.peer.id) {
+                Some(report) => {
+                    has_leader = report.is_leader;
+                    node.connector.record_peer(&report.peer);
+                    self.learn_addresses(&report);
+                    reports.entry(report.peer.name.clone()).or_insert(report);
+                }
+                None if self.last_foreign_warning.is_none_or(|time| time.elapsed() >= FOREIGN_WARNING_INTERVAL) => {
+                    self.last_foreign_warning = Some(Instant::now());
+                    tracing::warn!(store = %link.peer.id, address, "the store belongs to another cluster");
+                }
+                None => {}
+            }
+            self.links.insert(address, link);
+        }
+        Answers { reports: reports.into_values().collect(), silent_addresses }
+    }
+
+    /// Sends a request whose reply is `()`.
+    pub async fn call_leader(&mut self, node: &Node, leader: &Peer, request: &Request) -> anyhow::Result<()> {
+        let mut link = match self.links.remove(&leader.address) {
+            Some(link) => link,
+            None => node.connector.connect_to_peer(leader).await?,
+        };
+        call_peer::<()>(&mut link, request).await?;
+        self.links.insert(leader.address.clone(), link);
+        Ok(())
+    }
+
+    fn learn_addresses(&mut self, report: &Report) {
+        let members = report.membership.iter().flat_map(|membership| membership.nodes());
+        self.learned_addresses.extend(members.map(|(_, peer)| peer.address.clone()));
+    }
+}

@@ -1,0 +1,269 @@
+//! The handle of a running node, and the thread that runs it.
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use bytes::Bytes;
+use epochwall_policy::Id;
+use epochwall_transport::{Endpoint, Link};
+use openraft::LogIdOptionExt;
+use openraft::errors::{ClientWriteError, RaftError};
+use prometheus_client::registry::Registry;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::machine::Applier;
+use crate::metrics::Metrics;
+use crate::network::{Connector, serve_link};
+use crate::node::{Failure, Node};
+use crate::read_barrier::{ReadIndexReply, run_read_index_requests};
+use crate::storage::Storage;
+use crate::types::{Data, Peer};
+use crate::{
+    ConsensusConfig, MAX_ENTRY_BYTES, MembershipError, ProposeError, QuorumError, StateMachine, Status, admission,
+    maintenance, status,
+};
+
+const QUEUE_CAPACITY: usize = 1 << 16;
+const READ_BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
+const READ_BARRIER_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// A running node. It stops when [`Self::shut_down`] is called or the last clone is dropped.
+pub struct Consensus<M> {
+    pub(crate) node: Arc<Node>,
+    runtime: Handle,
+    detached_proposals: mpsc::Sender<Bytes>,
+    read_index_requests: mpsc::Sender<ReadIndexReply>,
+    /// The Raft thread holds the receiver, and drops it after it has released the data directory.
+    should_stop: watch::Sender<bool>,
+    machine: PhantomData<fn() -> M>,
+}
+
+impl<M> Clone for Consensus<M> {
+    fn clone(&self) -> Self {
+        Self {
+            node: Arc::clone(&self.node),
+            runtime: self.runtime.clone(),
+            detached_proposals: self.detached_proposals.clone(),
+            read_index_requests: self.read_index_requests.clone(),
+            should_stop: self.should_stop.clone(),
+            machine: PhantomData,
+        }
+    }
+}
+
+impl<M: StateMachine> Consensus<M> {
+    /// Opens the data directory, restores its snapshot into `machine`, and returns without waiting for any peer.
+    ///
+    /// `peer_addresses` may include `own_address`. The node's id is the one in the certificate of `endpoint`.
+    pub async fn start(
+        config: ConsensusConfig,
+        endpoint: Endpoint,
+        own_address: String,
+        peer_addresses: Vec<String>,
+        api_url: String,
+        machine: Arc<M>,
+    ) -> anyhow::Result<Self> {
+        let own_peer = Peer { name: endpoint.get_identity().id, address: own_address, api_url };
+        let caller_runtime = Handle::current();
+        let open_node = move || {
+            let failure = Failure::default();
+            let storage = Storage::open(&config, &own_peer.name, failure.clone())?;
+            let applier = Applier::new(machine, caller_runtime, storage.log.clone(), Arc::clone(&storage.snapshots));
+            if let Some(snapshot) = storage.snapshots.get_current() {
+                let restored = applier.restore_snapshot(&snapshot);
+                restored.with_context(|| format!("cannot restore {}", snapshot.file.path.display()))?;
+            }
+            let connector = Connector::new(endpoint);
+            connector.record_peer(&own_peer);
+            anyhow::Ok(Node {
+                config,
+                own_peer,
+                peer_addresses,
+                process_nonce: rand::random(),
+                connector: Arc::new(connector),
+                storage,
+                applier: Arc::new(applier),
+                instance: watch::Sender::new(None),
+                status: watch::Sender::default(),
+                membership_state: Default::default(),
+                metrics: Metrics::new(),
+                failure,
+            })
+        };
+        let node = Arc::new(tokio::task::spawn_blocking(open_node).await??);
+
+        let (detached_proposals, proposal_receiver) = mpsc::channel(QUEUE_CAPACITY);
+        let (read_index_requests, read_index_receiver) = mpsc::channel(QUEUE_CAPACITY);
+        let (should_stop, mut stop_receiver) = watch::channel(false);
+        let (runtime_sender, runtime_receiver) = oneshot::channel();
+        let thread_node = Arc::clone(&node);
+        let run_thread = move || {
+            let node = thread_node;
+            match tokio::runtime::Builder::new_current_thread().enable_all().thread_name("raft-io").build() {
+                Ok(runtime) => {
+                    let _ = runtime_sender.send(Ok(runtime.handle().clone()));
+                    runtime.block_on(run_tasks(&node, proposal_receiver, read_index_receiver, &mut stop_receiver));
+                }
+                Err(error) => drop(runtime_sender.send(Err(error))),
+            }
+            node.instance.send_replace(None);
+            node.status
+                .send_modify(|status| (status.is_leader, status.is_admitted, status.leader) = (false, false, None));
+            node.storage.close();
+        };
+        std::thread::Builder::new().name("raft".to_owned()).spawn(run_thread)?;
+        let runtime = runtime_receiver.await??;
+        Ok(Self { node, runtime, detached_proposals, read_index_requests, should_stop, machine: PhantomData })
+    }
+
+    /// Serves a link of one of [`SERVICES`](crate::SERVICES).
+    pub fn accept_link(&self, link: Link) {
+        self.runtime.spawn(serve_link(Arc::clone(&self.node), link));
+    }
+
+    /// Appends an entry on the leader, and returns its output once it is committed and applied here.
+    pub async fn propose(&self, data: Bytes) -> Result<M::Output, ProposeError> {
+        if data.len() > MAX_ENTRY_BYTES {
+            return Err(ProposeError::TooLarge(data.len()));
+        }
+        let start = Instant::now();
+        let instance = self.node.get_leading_instance().ok_or(ProposeError::NotLeader)?;
+        let wait_until_deposed = async {
+            let _ = self.watch_status().wait_for(|status| !status.is_leader).await;
+            // After a transfer, the successor commits the entry within this time.
+            sleep(self.node.config.get_election_timeout()).await;
+        };
+        let response = tokio::select! {
+            biased;
+            outcome = instance.raft.client_write(Data::Loaded(data)) => outcome.map_err(|error| match error {
+                RaftError::APIError(ClientWriteError::ForwardToLeader(_)) => ProposeError::NotLeader,
+                _ => ProposeError::OutcomeUnknown,
+            })?,
+            () = wait_until_deposed => return Err(ProposeError::OutcomeUnknown),
+        };
+        self.node.metrics.proposal_seconds.observe(start.elapsed().as_secs_f64());
+        let output = response.data.value.into_inner().and_then(|output| output.downcast().ok());
+        Ok(*output.expect("the output has the state machine's type"))
+    }
+
+    /// Proposes an entry from any thread without blocking. The caller learns the outcome only through `apply`, and the
+    /// entry is dropped wherever [`Self::propose`] would fail or 65,536 detached entries are waiting.
+    pub fn propose_detached(&self, data: Bytes) {
+        if data.len() > MAX_ENTRY_BYTES {
+            tracing::error!("dropped a proposal: {}", ProposeError::TooLarge(data.len()));
+        } else if let Err(mpsc::error::TrySendError::Full(_)) = self.detached_proposals.try_send(data) {
+            tracing::warn!("dropped a proposal: {QUEUE_CAPACITY} are waiting");
+        }
+    }
+
+    /// Returns this node's term after a majority has answered a round that began after the call. It waits neither for
+    /// the log nor for the state machine.
+    pub async fn confirm_leadership(&self) -> Result<u64, QuorumError> {
+        Ok(self.node.confirm_leadership().await?.term)
+    }
+
+    /// Waits, on any node and for at most 3 s, until every entry committed before the call is applied here.
+    pub async fn wait_for_read_barrier(&self) -> Result<(), QuorumError> {
+        let deadline = Instant::now() + READ_BARRIER_TIMEOUT;
+        let fetch_read_index = async {
+            loop {
+                let (reply, reply_receiver) = oneshot::channel();
+                self.read_index_requests.send(reply).await.ok()?;
+                match reply_receiver.await {
+                    Ok(read_index) => return Some(read_index),
+                    Err(_) => sleep(READ_BARRIER_RETRY_DELAY).await,
+                }
+            }
+        };
+        let read_index = timeout_at(deadline, fetch_read_index).await.ok().flatten().ok_or(QuorumError::NoQuorum)?;
+        let mut last_applied = self.node.applier.last_applied.subscribe();
+        let is_applied =
+            timeout_at(deadline, last_applied.wait_for(|log_id| log_id.index() >= Some(read_index))).await.is_ok();
+        if is_applied { Ok(()) } else { Err(QuorumError::Lagging(read_index)) }
+    }
+
+    pub fn watch_status(&self) -> watch::Receiver<Status> {
+        self.node.status.subscribe()
+    }
+
+    /// On the leader, makes a running store a voter once it has caught up. Succeeds if it is one already.
+    pub async fn add_voter(&self, id: &Id) -> Result<(), MembershipError> {
+        self.node.add_voter(id).await
+    }
+
+    /// On the leader, removes a store from the cluster. It may be the leader itself.
+    pub async fn remove_voter(&self, id: &Id) -> Result<(), MembershipError> {
+        self.node.remove_voter(id).await
+    }
+
+    /// On the leader, returns once the voter `id` leads.
+    pub async fn transfer_leadership(&self, id: &Id) -> Result<(), MembershipError> {
+        self.node.transfer_leadership(id).await
+    }
+
+    /// Transfers leadership if this node leads, stops the node and releases its data directory.
+    pub async fn shut_down(&self) {
+        if let Some(successor) =
+            self.node.get_leading_instance().and_then(|instance| self.node.find_successor(&instance))
+            && let Err(error) = self.node.transfer_leadership(&successor).await
+        {
+            tracing::warn!(%successor, %error, "stopping without a transfer of leadership");
+        }
+        self.stop().await;
+    }
+
+    pub(crate) async fn stop(&self) {
+        self.should_stop.send_replace(true);
+        self.should_stop.closed().await;
+    }
+
+    /// Returns the error that has stopped the node, such as a failed write. The process should exit.
+    pub async fn wait_for_failure(&self) -> anyhow::Error {
+        anyhow!(self.node.failure.wait_for_message().await)
+    }
+
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.node.metrics.register(&self.node, registry);
+    }
+}
+
+/// Returns when the node is stopped or has failed.
+async fn run_tasks(
+    node: &Arc<Node>,
+    detached_proposals: mpsc::Receiver<Bytes>,
+    read_index_requests: mpsc::Receiver<ReadIndexReply>,
+    should_stop: &mut watch::Receiver<bool>,
+) {
+    let mut tasks = JoinSet::new();
+    tasks.spawn(admission::run_admission(Arc::clone(node)));
+    tasks.spawn(status::run_status_updates(Arc::clone(node)));
+    tasks.spawn(maintenance::run_compaction(Arc::clone(node)));
+    tasks.spawn(maintenance::run_leader_checks(Arc::clone(node)));
+    tasks.spawn(run_read_index_requests(Arc::clone(node), read_index_requests));
+    tasks.spawn(run_detached_proposals(Arc::clone(node), detached_proposals));
+    tokio::select! {
+        biased;
+        _ = should_stop.wait_for(|should_stop| *should_stop) => {}
+        _ = node.failure.wait_for_message() => {}
+        Some(outcome) = tasks.join_next() => {
+            if let Err(error) = outcome.unwrap_or_else(|panic| Err(panic.into())) {
+                node.failure.report(format!("{error:#}"));
+            }
+        }
+    }
+}
+
+async fn run_detached_proposals(node: Arc<Node>, mut proposals: mpsc::Receiver<Bytes>) -> anyhow::Result<()> {
+    while let Some(data) = proposals.recv().await {
+        if let Some(instance) = node.get_instance() {
+            // It fails only if Raft has stopped, which the status task reports.
+            let _ = instance.raft.client_write_ff(Data::Loaded(data), None).await;
+        }
+    }
+    Ok(())
+}

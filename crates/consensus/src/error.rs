@@ -1,0 +1,43 @@
+//! The errors of requests to a running node.
+
+use epochwall_policy::Id;
+
+use crate::MAX_ENTRY_BYTES;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    /// The entry was not appended.
+    #[error("this node is not the leader, or has no contact with a majority of the voters")]
+    NotLeader,
+    #[error("this node lost leadership after it appended the entry, which may or may not be committed")]
+    OutcomeUnknown,
+    /// The entry was not appended.
+    #[error("an entry of {0} bytes exceeds the limit of {MAX_ENTRY_BYTES} bytes")]
+    TooLarge(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum QuorumError {
+    #[error("this node is not the leader")]
+    NotLeader,
+    #[error("no leader was confirmed by a majority of the voters within the timeout")]
+    NoQuorum,
+    #[error("this node has not applied the log through index {0} within the timeout")]
+    Lagging(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MembershipError {
+    #[error("this node is not the leader")]
+    NotLeader,
+    #[error("store {0} has not contacted the leader; start it with the voters' addresses in --stores")]
+    UnknownNode(Id),
+    #[error("store {0} is not a voter")]
+    NotVoter(Id),
+    #[error("store {0} is unreachable or has not caught up with the log; repeat the request when it has")]
+    Lagging(Id),
+    #[error("without store {0}, no majority of the remaining voters would be reachable")]
+    QuorumAtRisk(Id),
+    #[error("the change did not complete within the timeout and may still take effect")]
+    OutcomeUnknown,
+}

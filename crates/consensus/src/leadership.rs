@@ -1,0 +1,107 @@
+//! Confirming, transferring and giving up leadership.
+
+use epochwall_policy::Id;
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::{LinearizableReadError, RaftError};
+use openraft::raft::VoteRequest;
+use openraft::{Instant, LogIdOptionExt, ReadPolicy};
+use tokio::time::timeout;
+
+use crate::node::{Instance, Node};
+use crate::types::{RaftId, Vote, find_voter_id, is_majority};
+use crate::{MembershipError, QuorumError};
+
+pub(crate) struct Confirmation {
+    pub term: u64,
+    /// Every entry that was committed before the round began has at most this index.
+    pub read_index: u64,
+}
+
+impl Node {
+    pub async fn confirm_leadership(&self) -> Result<Confirmation, QuorumError> {
+        let instance = self.get_instance().ok_or(QuorumError::NotLeader)?;
+        // Raft has its own timeout, but cannot apply it while it waits for a stalled disk to save a vote.
+        let round = instance.raft.get_read_linearizer(ReadPolicy::ReadIndex);
+        match timeout(2 * self.config.get_election_timeout(), round).await {
+            Ok(Ok(linearizer)) => {
+                let log_id = *linearizer.read_log_id().log_id();
+                Ok(Confirmation { term: log_id.leader_id.term, read_index: log_id.index })
+            }
+            Ok(Err(RaftError::APIError(LinearizableReadError::QuorumNotEnough(_)))) | Err(_) => {
+                Err(QuorumError::NoQuorum)
+            }
+            Ok(Err(_)) => Err(QuorumError::NotLeader),
+        }
+    }
+
+    /// Whether the leader has heard from `raft_id` within the election timeout. The leader itself is responsive.
+    pub fn is_responsive(&self, instance: &Instance, raft_id: RaftId) -> bool {
+        let metrics = instance.raft.data_metrics();
+        let last_reply = metrics.borrow_watched().heartbeat.as_ref().and_then(|times| *times.get(&raft_id)?);
+        raft_id == instance.raft_id
+            || last_reply.is_some_and(|time| time.elapsed() < self.config.get_election_timeout())
+    }
+
+    /// Waits up to the election timeout until `raft_id` holds everything that is committed now.
+    pub async fn wait_until_caught_up(&self, instance: &Instance, raft_id: RaftId) -> bool {
+        let committed = instance.raft.data_metrics().borrow_watched().local_committed;
+        let wait = instance.raft.wait(Some(self.config.get_election_timeout()));
+        let caught_up = wait.metrics(
+            |metrics| {
+                let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(&raft_id)?);
+                matched.is_some() && matched >= committed
+            },
+            "catch up",
+        );
+        caught_up.await.is_ok() && self.is_responsive(instance, raft_id)
+    }
+
+    pub async fn transfer_leadership(&self, name: &Id) -> Result<(), MembershipError> {
+        let instance = self.get_leading_instance().ok_or(MembershipError::NotLeader)?;
+        let target = find_voter_id(instance.get_membership().membership(), name);
+        let target = target.ok_or_else(|| MembershipError::NotVoter(name.clone()))?;
+        if target == instance.raft_id {
+            return Ok(());
+        }
+        // Writes stop during a transfer, so one that cannot succeed must not start.
+        if !self.wait_until_caught_up(&instance, target).await {
+            return Err(MembershipError::Lagging(name.clone()));
+        }
+        tracing::info!(target = %name, "transferring leadership");
+        let mut status = self.status.subscribe();
+        let transfer = async {
+            instance.raft.trigger().transfer_leader(target).await.ok()?;
+            status.wait_for(|status| status.leader.as_ref() == Some(name)).await.ok().map(drop)
+        };
+        timeout(4 * self.config.get_election_timeout(), transfer)
+            .await
+            .ok()
+            .flatten()
+            .ok_or(MembershipError::OutcomeUnknown)
+    }
+
+    /// The responsive voter with the longest log, provided that the responsive voters can elect it without this node.
+    pub fn find_successor(&self, instance: &Instance) -> Option<Id> {
+        let stored = instance.get_membership();
+        let membership = stored.membership();
+        let is_available = |raft_id| raft_id != instance.raft_id && self.is_responsive(instance, raft_id);
+        if !membership.get_joint_config().iter().all(|voters| is_majority(voters, is_available)) {
+            return None;
+        }
+        let matched = instance.raft.data_metrics().borrow_watched().replication.clone()?;
+        let candidates = membership.voter_ids().filter(|raft_id| is_available(*raft_id));
+        let successor = candidates.max_by_key(|raft_id| matched.get(raft_id).map(LogIdOptionExt::next_index))?;
+        Some(membership.get_node(&successor)?.name.clone())
+    }
+
+    /// Ends the leadership of `term`. openraft has no such call, so the node grants itself a vote in the next term.
+    pub async fn step_down(&self, instance: &Instance, term: u64) {
+        let request = VoteRequest {
+            vote: Vote::new(term + 1, crate::types::NO_CANDIDATE),
+            last_log_id: self.storage.log.shared.get_position().1,
+            leadership_transfer_from: Some(Vote::new_committed(term, instance.raft_id)),
+        };
+        // An error means that Raft has stopped, which the status task reports.
+        let _ = instance.raft.vote(request).await;
+    }
+}

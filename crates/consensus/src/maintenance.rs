@@ -1,0 +1,73 @@
+//! Periodic work: compaction, and the checks by which a leader notices that it should not lead.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::sleep;
+
+use crate::node::Node;
+
+/// A leader steps down after this many heartbeat intervals without a majority. Counting intervals instead of time
+/// keeps a paused process from stepping down before it has tried to reach the others.
+const MAX_INTERVALS_WITHOUT_QUORUM: u32 = 12;
+/// A leader hands over when one write to its log takes this long. The followers commit without it meanwhile, but it
+/// must hold the unwritten entries in memory.
+const MAX_WRITE_DURATION: Duration = Duration::from_secs(2);
+
+pub(crate) async fn run_compaction(node: Arc<Node>) -> anyhow::Result<()> {
+    // Voters apply the same entries, and should not all write their snapshots at the same time.
+    let jitter_factor = rand::random_range(1.0..1.25);
+    let mut purged_snapshot_index = None;
+    loop {
+        sleep(node.config.get_heartbeat_interval()).await;
+        node.metrics.update_gauges(&node);
+        let (Some(instance), Some(snapshot)) = (node.get_instance(), node.storage.snapshots.get_current()) else {
+            continue;
+        };
+        let threshold_bytes = node.config.snapshot_threshold_bytes.max(snapshot.length / 2) as f64 * jitter_factor;
+        // A trigger fails only if Raft has stopped, which the status task reports.
+        if node.applier.bytes_since_snapshot.load(Ordering::Relaxed) as f64 >= threshold_bytes {
+            let _ = instance.raft.trigger().snapshot().await;
+        }
+        let snapshot_index = instance.raft.data_metrics().borrow_watched().snapshot.index();
+        if std::mem::replace(&mut purged_snapshot_index, snapshot_index) != snapshot_index
+            && let Some(snapshot_index) = snapshot_index
+            // A follower that is slightly behind should not need the whole snapshot.
+            && let Some(index) = node.storage.log.find_purge_index(snapshot_index, node.config.snapshot_threshold_bytes)
+        {
+            let _ = instance.raft.trigger().purge_log(index).await;
+        }
+    }
+}
+
+pub(crate) async fn run_leader_checks(node: Arc<Node>) -> anyhow::Result<()> {
+    let mut intervals_without_quorum = 0;
+    loop {
+        sleep(node.config.get_heartbeat_interval()).await;
+        let Some(instance) = node.get_leading_instance() else {
+            intervals_without_quorum = 0;
+            continue;
+        };
+        let has_quorum = instance.get_quorum_age().is_some_and(|age| age < node.config.get_election_timeout());
+        intervals_without_quorum = if has_quorum { 0 } else { intervals_without_quorum + 1 };
+        let write_duration = node.storage.log.get_write_duration();
+        if intervals_without_quorum >= MAX_INTERVALS_WITHOUT_QUORUM {
+            // Its heartbeats may still arrive, and would keep the others from electing a leader.
+            let term = node.status.borrow().term;
+            tracing::warn!(term, "stepping down: no majority of the voters answers");
+            node.step_down(&instance, term).await;
+        } else if write_duration > MAX_WRITE_DURATION
+            && let Some(successor) = node.find_successor(&instance)
+        {
+            tracing::warn!(?write_duration, %successor, "handing over leadership: the disk is stalled");
+            // It times out, because this node cannot save the successor's vote.
+            let _ = node.transfer_leadership(&successor).await;
+        } else if instance.get_membership().membership().get_joint_config().len() > 1 {
+            let node = Arc::clone(&node);
+            tokio::spawn(async move { node.finish_abandoned_change(&instance).await });
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Prometheus metrics.
+
+use openraft::LogIdOptionExt;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::node::Node;
+
+type GaugeDefinition = (&'static str, &'static str, fn(&Node) -> u64);
+
+const GAUGES: [GaugeDefinition; 7] = [
+    ("raft_term", "The current term", |node| node.status.borrow().term),
+    ("raft_is_leader", "1 if this node leads", |node| node.status.borrow().is_leader.into()),
+    ("raft_has_leader", "1 if this node hears from a leader", |node| node.status.borrow().leader.is_some().into()),
+    ("raft_is_admitted", "1 if this node is an admitted voter", |node| node.status.borrow().is_admitted.into()),
+    ("raft_last_index", "The last entry in the log", |node| {
+        node.storage.log.shared.get_position().1.index().unwrap_or(0)
+    }),
+    ("raft_applied_index", "The last applied entry", |node| node.applier.last_applied.borrow().index().unwrap_or(0)),
+    ("raft_snapshot_bytes", "The snapshot's size", |node| {
+        node.storage.snapshots.get_current().map_or(0, |file| file.length)
+    }),
+];
+
+/// Buckets from 100 µs to 6.6 s.
+pub(crate) fn create_latency_histogram() -> Histogram {
+    Histogram::new(exponential_buckets(100e-6, 2.0, 17))
+}
+
+pub(crate) struct Metrics {
+    gauges: [Gauge; GAUGES.len()],
+    pub proposal_seconds: Histogram,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        Self { gauges: Default::default(), proposal_seconds: create_latency_histogram() }
+    }
+
+    pub fn update_gauges(&self, node: &Node) {
+        for (gauge, (_, _, read_value)) in self.gauges.iter().zip(GAUGES) {
+            gauge.set(read_value(node) as i64);
+        }
+    }
+
+    pub fn register(&self, node: &Node, registry: &mut Registry) {
+        for (gauge, (name, help, _)) in self.gauges.iter().zip(GAUGES) {
+            registry.register(name, help, gauge.clone());
+        }
+        let sync_seconds = node.storage.log.shared.sync_seconds.clone();
+        registry.register("raft_log_sync_seconds", "The time to write and synchronize one batch", sync_seconds);
+        registry.register("raft_proposal_seconds", "The time from proposal to output", self.proposal_seconds.clone());
+    }
+}

@@ -1,0 +1,67 @@
+//! Raft's messages over the transport.
+//!
+//! Replication, heartbeats and snapshots each use their own link to a peer, so none queues behind another.
+
+mod append;
+mod client;
+mod server;
+mod snapshot;
+
+use std::time::Duration;
+
+use anyhow::Context;
+use epochwall_transport::{Role, Service};
+use openraft::raft::{TransferLeaderRequest, VoteRequest};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::client::{ClientFactory, Connector, call_peer};
+pub(crate) use self::server::serve_link;
+use crate::MAX_ENTRY_BYTES;
+use crate::types::{Peer, RaftId, Types, Vote};
+
+const RAFT_SERVICE: Service = Service {
+    name: "epochwall/raft/1",
+    client_roles: &[Role::Store],
+    max_client_message_bytes: MAX_ENTRY_BYTES,
+    max_server_message_bytes: 1 << 20,
+};
+
+/// The services whose links belong to [`Consensus::accept_link`](crate::Consensus::accept_link).
+pub const SERVICES: &[Service] = &[RAFT_SERVICE];
+
+/// Limits a connection attempt, and the wait for the reply to a small request.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Answered with an `Option<Report>`, which is `None` between different clusters. An empty node has no id yet.
+    Report { cluster_id: Option<u64>, sender: Peer },
+    /// Asks the leader to bring the membership in line with the sender. Answered with `()` after one step.
+    Join { cluster_id: u64, raft_id: RaftId, sender: Peer },
+    /// Answered with the `Option<u64>` index that a linearizable read must wait for.
+    ReadIndex { cluster_id: u64 },
+    /// Closes the link unless the receiver runs under exactly these ids.
+    Raft { cluster_id: u64, target: RaftId, request: RaftRequest },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum RaftRequest {
+    Vote(VoteRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    TransferLeader(TransferLeaderRequest<Types>),
+    /// The rest of the link carries append requests.
+    OpenAppendStream,
+    /// The file follows in chunks.
+    Snapshot {
+        vote: Vote,
+        length: u64,
+    },
+}
+
+async fn run_with_timeout<T, E: Into<anyhow::Error>>(
+    timeout: Duration,
+    future: impl Future<Output = Result<T, E>>,
+) -> anyhow::Result<T> {
+    let outcome = tokio::time::timeout(timeout, future).await;
+    outcome.with_context(|| format!("no reply within {timeout:?}"))?.map_err(Into::into)
+}

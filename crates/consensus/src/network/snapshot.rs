@@ -1,0 +1,47 @@
+//! Streams a snapshot file. Each side holds one chunk in memory.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_transport::Link;
+use openraft::raft::SnapshotResponse;
+use tokio::task::spawn_blocking;
+
+use super::run_with_timeout;
+use crate::storage::{SnapshotFile, SnapshotStore};
+use crate::types::{Raft, Types, Vote};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(15);
+/// The timeout for verifying and restoring a snapshot grows with its size at this rate.
+const MIN_RESTORED_BYTES_PER_SECOND: u64 = 10 << 20;
+
+pub async fn send_snapshot(mut link: Link, snapshot: SnapshotFile) -> anyhow::Result<SnapshotResponse<Types>> {
+    for offset in (0..snapshot.length).step_by(CHUNK_BYTES as usize) {
+        let (file, length) = (Arc::clone(&snapshot.file), CHUNK_BYTES.min(snapshot.length - offset));
+        let chunk = spawn_blocking(move || file.read_at(offset, length as usize)).await??;
+        run_with_timeout(CHUNK_TIMEOUT, link.sender.wait_until_drained()).await?;
+        link.sender.send_encoded(chunk.into());
+    }
+    let timeout = CHUNK_TIMEOUT + Duration::from_secs(snapshot.length / MIN_RESTORED_BYTES_PER_SECOND);
+    run_with_timeout(timeout, link.receiver.receive()).await
+}
+
+pub async fn receive_snapshot(
+    raft: &Raft,
+    snapshots: Arc<SnapshotStore>,
+    link: &mut Link,
+    vote: Vote,
+    length: u64,
+) -> anyhow::Result<SnapshotResponse<Types>> {
+    let mut partial = spawn_blocking(move || snapshots.create_partial()).await??;
+    let mut received_bytes = 0;
+    while received_bytes < length {
+        let chunk = run_with_timeout(CHUNK_TIMEOUT, link.receiver.receive_encoded()).await?;
+        received_bytes += chunk.len() as u64;
+        partial = spawn_blocking(move || partial.write_all(&chunk).map(|()| partial)).await??;
+    }
+    let snapshot = spawn_blocking(move || partial.finish()).await??;
+    Ok(raft.install_full_snapshot(vote, snapshot.into()).await?)
+}

@@ -1,0 +1,103 @@
+//! The state that a node's tasks share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::Instant;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::admission::Report;
+use crate::machine::Applier;
+use crate::membership::MembershipState;
+use crate::metrics::Metrics;
+use crate::network::Connector;
+use crate::storage::Storage;
+use crate::types::{LogId, Peer, Raft, RaftId, StoredMembership};
+use crate::{ConsensusConfig, Status};
+
+/// The first fatal error.
+#[derive(Clone, Default)]
+pub(crate) struct Failure(watch::Sender<Option<String>>);
+
+impl Failure {
+    pub fn report(&self, message: String) {
+        self.0.send_if_modified(|first| {
+            let is_first = first.is_none();
+            first.get_or_insert(message);
+            is_first
+        });
+    }
+
+    pub async fn wait_for_message(&self) -> String {
+        let mut receiver = self.0.subscribe();
+        receiver.wait_for(Option::is_some).await.ok().and_then(|message| message.clone()).unwrap_or_default()
+    }
+}
+
+/// Raft, running under one id.
+pub(crate) struct Instance {
+    pub raft: Raft,
+    pub cluster_id: u64,
+    pub raft_id: RaftId,
+    /// While it is set, the node has no mark, does not campaign, and ignores candidates whose logs end earlier.
+    pub required_log_id: Mutex<Option<LogId>>,
+}
+
+impl Instance {
+    /// The newest membership, committed or not.
+    pub fn get_membership(&self) -> Arc<StoredMembership> {
+        Arc::clone(&self.raft.server_metrics().borrow_watched().membership_config)
+    }
+
+    /// On a leader, the time since a majority last answered.
+    pub fn get_quorum_age(&self) -> Option<Duration> {
+        if self.get_membership().membership().voter_ids().eq([self.raft_id]) {
+            return Some(Duration::ZERO);
+        }
+        self.raft.data_metrics().borrow_watched().last_quorum_acked.map(|time| time.elapsed())
+    }
+}
+
+pub(crate) struct Node {
+    pub config: ConsensusConfig,
+    pub own_peer: Peer,
+    pub peer_addresses: Vec<String>,
+    pub process_nonce: u64,
+    pub connector: Arc<Connector>,
+    pub storage: Storage,
+    pub applier: Arc<Applier>,
+    /// `None` until admission has chosen a Raft id, and after the node has stopped.
+    pub instance: watch::Sender<Option<Arc<Instance>>>,
+    pub status: watch::Sender<Status>,
+    pub membership_state: MembershipState,
+    pub metrics: Metrics,
+    pub failure: Failure,
+}
+
+impl Node {
+    pub fn get_instance(&self) -> Option<Arc<Instance>> {
+        self.instance.borrow().clone()
+    }
+
+    pub fn get_leading_instance(&self) -> Option<Arc<Instance>> {
+        let is_leader = self.status.borrow().is_leader;
+        self.get_instance().filter(|_| is_leader)
+    }
+
+    pub fn create_report(&self) -> Report {
+        let (vote, last_log_id) = self.storage.log.shared.get_position();
+        let quorum_age = self.get_leading_instance().and_then(|instance| instance.get_quorum_age());
+        Report {
+            peer: self.own_peer.clone(),
+            process_nonce: self.process_nonce,
+            cluster_id: self.storage.get_cluster_id(),
+            is_leader: quorum_age.is_some_and(|age| age < self.config.get_election_timeout()),
+            vote,
+            last_log_id,
+            membership: self.storage.get_membership(),
+            lost_log_id: self.storage.get_lost_log_id(),
+        }
+    }
+}

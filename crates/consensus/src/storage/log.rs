@@ -1,0 +1,302 @@
+//! The log's index and cache in memory, as openraft's log storage. No method blocks its thread on the disk.
+
+use std::collections::VecDeque;
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::type_config::TypeConfigExt;
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::Histogram;
+use tokio::sync::watch;
+
+use super::record::Location;
+use super::writer::{Operation, Request};
+use crate::metrics::create_latency_histogram;
+use crate::node::Failure;
+use crate::types::{Data, Entry, LogId, Membership, RaftId, Types, Vote, get_compaction_bytes, get_data_length};
+
+/// Limits the contents of durable entries that stay in memory.
+const CACHE_BYTES: usize = 32 << 20;
+/// What a cached entry costs besides its content.
+const CACHE_OVERHEAD_BYTES: usize = 128;
+/// An append request ends with the entry that reaches this size.
+const REQUEST_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+struct Index {
+    last_purged: Option<LogId>,
+    /// Contiguous. Includes entries that are not durable yet.
+    entries: VecDeque<Entry>,
+    /// The indexes of the membership entries in `entries`, ascending.
+    membership_indexes: Vec<u64>,
+    /// Durable entries whose contents are still in memory, oldest first.
+    cached: VecDeque<(LogId, Location)>,
+    cached_bytes: usize,
+}
+
+impl Index {
+    fn get_last_log_id(&self) -> Option<LogId> {
+        self.entries.back().map(|entry| entry.log_id).or(self.last_purged)
+    }
+
+    /// The number of entries before `index`.
+    fn count_before(&self, index: u64) -> usize {
+        let first_index = self.entries.front().map_or(0, |entry| entry.log_id.index);
+        index.saturating_sub(first_index).min(self.entries.len() as u64) as usize
+    }
+
+    fn find_entry(&mut self, log_id: LogId) -> Option<&mut Entry> {
+        let position = self.count_before(log_id.index);
+        self.entries.get_mut(position).filter(|entry| entry.log_id == log_id)
+    }
+
+    fn push_entry(&mut self, entry: Entry) -> io::Result<()> {
+        if let Some(last_log_id) = self.get_last_log_id()
+            && entry.log_id.index != last_log_id.index + 1
+        {
+            return Err(io::Error::other(format!("entry {} does not follow entry {last_log_id}", entry.log_id)));
+        }
+        if matches!(entry.payload, EntryPayload::Membership(_)) {
+            self.membership_indexes.push(entry.log_id.index);
+        }
+        self.entries.push_back(entry);
+        Ok(())
+    }
+}
+
+/// The part of the log that its writer also uses.
+pub struct SharedLog {
+    index: Mutex<Index>,
+    /// The newest vote, which may not be durable yet.
+    vote: watch::Sender<Option<Vote>>,
+    /// When the writer began the batch that it is writing.
+    pub batch_start: Mutex<Option<Instant>>,
+    pub sync_seconds: Histogram,
+    pub failure: Failure,
+    #[cfg(test)]
+    pub faults: crate::tests::DiskFaults,
+}
+
+impl SharedLog {
+    /// The vote and the last entry, durable or not.
+    pub fn get_position(&self) -> (Option<Vote>, Option<LogId>) {
+        (*self.vote.borrow(), self.index.lock().get_last_log_id())
+    }
+
+    /// Makes durable entries evictable, and evicts the oldest.
+    pub fn add_locations(&self, locations: impl Iterator<Item = (LogId, Location)>) {
+        // Declared first, so that the contents are freed after the lock is released.
+        let mut evicted_payloads = Vec::new();
+        let mut index = self.index.lock();
+        for (log_id, location) in locations {
+            index.cached_bytes += location.get_length() + CACHE_OVERHEAD_BYTES;
+            index.cached.push_back((log_id, location));
+        }
+        while index.cached_bytes > CACHE_BYTES
+            && let Some((log_id, location)) = index.cached.pop_front()
+        {
+            index.cached_bytes -= location.get_length() + CACHE_OVERHEAD_BYTES;
+            if let Some(entry) = index.find_entry(log_id) {
+                let stored = EntryPayload::Normal(Data::Stored(location));
+                evicted_payloads.push(std::mem::replace(&mut entry.payload, stored));
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Log {
+    pub shared: Arc<SharedLog>,
+    requests: mpsc::Sender<Request>,
+}
+
+impl Log {
+    /// Returns the log and the queue for its writer.
+    pub(super) fn new(
+        vote: Option<Vote>,
+        last_purged: Option<LogId>,
+        entries: VecDeque<Entry>,
+        failure: Failure,
+    ) -> io::Result<(Self, mpsc::Receiver<Request>)> {
+        let mut index = Index { last_purged, ..Default::default() };
+        entries.into_iter().try_for_each(|entry| index.push_entry(entry))?;
+        let shared = SharedLog {
+            index: Mutex::new(index),
+            vote: watch::Sender::new(vote),
+            batch_start: Mutex::new(None),
+            sync_seconds: create_latency_histogram(),
+            failure,
+            #[cfg(test)]
+            faults: Default::default(),
+        };
+        let (requests, request_receiver) = mpsc::channel();
+        Ok((Self { shared: Arc::new(shared), requests }, request_receiver))
+    }
+
+    pub fn watch_vote(&self) -> watch::Receiver<Option<Vote>> {
+        self.shared.vote.subscribe()
+    }
+
+    /// Whether the log holds this entry, or the snapshot covers it.
+    pub fn contains(&self, log_id: LogId) -> bool {
+        let mut index = self.shared.index.lock();
+        Some(log_id.index) <= index.last_purged.index() || index.find_entry(log_id).is_some()
+    }
+
+    pub fn get_last_membership(&self) -> Option<Membership> {
+        let index = self.shared.index.lock();
+        let entry = &index.entries[index.count_before(*index.membership_indexes.last()?)];
+        if let EntryPayload::Membership(membership) = &entry.payload { Some(membership.clone()) } else { None }
+    }
+
+    /// The newest index that can be purged while `retained_bytes` of the entries through `snapshot_index` remain.
+    pub fn find_purge_index(&self, snapshot_index: u64, retained_bytes: u64) -> Option<u64> {
+        let index = self.shared.index.lock();
+        let mut total_bytes = 0;
+        let newest_purged = index.entries.range(..index.count_before(snapshot_index + 1)).rfind(|entry| {
+            total_bytes += get_compaction_bytes(entry);
+            total_bytes > retained_bytes
+        });
+        newest_purged.map(|entry| entry.log_id.index)
+    }
+
+    /// How long the current write has taken so far.
+    pub fn get_write_duration(&self) -> Duration {
+        self.shared.batch_start.lock().map_or(Duration::ZERO, |start| start.elapsed())
+    }
+
+    /// Waits until everything submitted so far is durable.
+    pub async fn flush(&self) -> io::Result<()> {
+        self.execute_operation(Operation::Flush).await
+    }
+
+    /// Extends the mark over an installed snapshot.
+    pub async fn record_snapshot(&self, last_log_id: Option<LogId>) -> io::Result<()> {
+        self.execute_operation(Operation::RecordSnapshot(last_log_id)).await
+    }
+
+    pub async fn set_mark_owner(&self, owner: Option<(u64, RaftId)>) -> io::Result<()> {
+        self.execute_operation(Operation::SetMarkOwner(owner)).await
+    }
+
+    pub(super) fn submit_operation(&self, operation: Operation, callback: IOFlushed<Types>) -> io::Result<()> {
+        self.requests.send(Request { operation, callback }).map_err(|_| create_stopped_error())
+    }
+
+    async fn execute_operation(&self, operation: Operation) -> io::Result<()> {
+        let (sender, receiver) = Types::oneshot();
+        self.submit_operation(operation, IOFlushed::signal(sender))?;
+        receiver.await.map_err(|_| create_stopped_error())?
+    }
+}
+
+fn create_stopped_error() -> io::Error {
+    io::Error::other("the log's writer has stopped")
+}
+
+impl RaftLogReader<Types> for Log {
+    /// Contents that are not in memory are returned as [`Data::Stored`].
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let index = self.shared.index.lock();
+        let start = match range.start_bound() {
+            Bound::Included(start) => *start,
+            Bound::Excluded(start) => start.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let entries = index.entries.range(index.count_before(start)..);
+        Ok(entries.take_while(|entry| range.contains(&entry.log_id.index)).cloned().collect())
+    }
+
+    /// Returns entries with their contents, for replication.
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let (mut entries, mut total_bytes) = (Vec::new(), 0);
+        {
+            let index = self.shared.index.lock();
+            for entry in index.entries.range(index.count_before(start)..) {
+                if entry.log_id.index >= end || total_bytes >= REQUEST_BYTES {
+                    break;
+                }
+                total_bytes += get_data_length(entry);
+                entries.push(entry.clone());
+            }
+        }
+        if !entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Normal(Data::Stored(_)))) {
+            return Ok(entries);
+        }
+        let load_entries = move || {
+            for entry in &mut entries {
+                if let EntryPayload::Normal(data) = &mut entry.payload {
+                    *data = Data::Loaded(data.load()?);
+                }
+            }
+            Ok(entries)
+        };
+        tokio::task::spawn_blocking(load_entries).await?
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(*self.shared.vote.borrow())
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let index = self.shared.index.lock();
+        Ok(LogState { last_purged_log_id: index.last_purged, last_log_id: index.get_last_log_id() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.shared.vote.send_replace(Some(*vote));
+        self.execute_operation(Operation::SaveVote(*vote)).await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let entries: Vec<_> = entries.into_iter().collect();
+        let mut index = self.shared.index.lock();
+        entries.iter().try_for_each(|entry| index.push_entry(entry.clone()))?;
+        drop(index);
+        self.submit_operation(Operation::Append(entries), callback)
+    }
+
+    /// Does not wait: the writer keeps the order, and only a later append is acknowledged.
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        let mut index = self.shared.index.lock();
+        let entry_count = index.count_before(last_log_id.next_index());
+        index.entries.truncate(entry_count);
+        index.membership_indexes.retain(|entry_index| *entry_index < last_log_id.next_index());
+        self.submit_operation(Operation::TruncateAfter(index.get_last_log_id()), IOFlushed::noop())
+    }
+
+    /// Does not wait: a restart purges everything that the snapshot covers.
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        let mut index = self.shared.index.lock();
+        let entry_count = index.count_before(log_id.index + 1);
+        index.entries.drain(..entry_count);
+        index.membership_indexes.retain(|entry_index| *entry_index > log_id.index);
+        // A location keeps its segment's blocks allocated.
+        while let Some((_, location)) = index.cached.pop_front_if(|(cached, _)| cached.index <= log_id.index) {
+            index.cached_bytes -= location.get_length() + CACHE_OVERHEAD_BYTES;
+        }
+        if Some(log_id.index) > index.last_purged.index() {
+            index.last_purged = Some(log_id);
+        }
+        self.submit_operation(Operation::Purge(log_id), IOFlushed::noop())
+    }
+}

@@ -1,0 +1,142 @@
+//! The log's files, and the thread that creates and deletes them.
+//!
+//! Segments are filled with zeros before use. `fdatasync` of a write into allocated and written blocks changes no
+//! metadata, so it does not wait for the file system's journal (journal/raft-log.md).
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use super::file::{DataFile, MAX_DIRTY_BYTES, add_path, sync_directory};
+
+/// Contains the format version.
+const NAME_PREFIX: &str = "log-1-";
+/// The first segments are smaller, so that a small cluster starts quickly.
+const FIRST_SEGMENT_BYTES: u64 = 256 << 10;
+const MAX_DOUBLING_COUNT: u64 = 6;
+/// Limits the bandwidth spent on zeros. A bulk load outruns it and extends its segment instead.
+const ZEROED_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+
+#[derive(Clone, Debug)]
+pub struct Segment {
+    pub number: u64,
+    pub file: Arc<DataFile>,
+    /// The file's length when it was opened or created.
+    pub length: u64,
+}
+
+impl Segment {
+    pub fn create(directory: &Path, number: u64, length: u64) -> io::Result<Self> {
+        let file = DataFile::create(directory.join(format!("{NAME_PREFIX}{number:012}")))?;
+        // Small writes keep the page cache from using large folios, which a later `fdatasync` would write whole.
+        let zeros = [0; 4096];
+        for offset in (0..length).step_by(zeros.len()) {
+            file.write_at(offset, &zeros)?;
+            if offset > 0 && offset.is_multiple_of(MAX_DIRTY_BYTES as u64) {
+                file.sync_data()?;
+            }
+        }
+        file.sync_data()?;
+        sync_directory(directory)?;
+        Ok(Self { number, file: Arc::new(file), length })
+    }
+
+    /// Opens every segment of `directory`, in order.
+    pub fn open_all(directory: &Path) -> io::Result<Vec<Self>> {
+        let mut segments = Vec::new();
+        for directory_entry in fs::read_dir(directory)? {
+            let path = directory_entry?.path();
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            if let Some(number) = name.strip_prefix(NAME_PREFIX).and_then(|digits| digits.parse().ok()) {
+                let file = Arc::new(DataFile::open(path)?);
+                file.sync_and_evict()?;
+                segments.push(Self { number, length: file.get_length()?, file });
+            }
+        }
+        segments.sort_by_key(|segment| segment.number);
+        Ok(segments)
+    }
+}
+
+enum Task {
+    Prepare { number: u64 },
+    Delete(PathBuf),
+}
+
+/// Keeps the next segment ready, so that the log's writer never creates or deletes a file.
+pub struct SegmentAllocator {
+    /// `None` only during `drop`.
+    worker: Option<(mpsc::Sender<Task>, JoinHandle<()>)>,
+    prepared: mpsc::Receiver<Segment>,
+}
+
+impl SegmentAllocator {
+    pub fn start(directory: PathBuf, next_number: u64) -> io::Result<Self> {
+        let (tasks, task_receiver) = mpsc::channel();
+        let (prepared_sender, prepared) = mpsc::channel();
+        let run = move || run_tasks(&directory, &task_receiver, &prepared_sender);
+        let thread = std::thread::Builder::new().name("raft-segments".to_owned()).spawn(run)?;
+        let allocator = Self { worker: Some((tasks, thread)), prepared };
+        allocator.submit_task(Task::Prepare { number: next_number });
+        Ok(allocator)
+    }
+
+    pub fn take_prepared(&self) -> Option<Segment> {
+        let segment = self.prepared.try_recv().ok()?;
+        self.submit_task(Task::Prepare { number: segment.number + 1 });
+        Some(segment)
+    }
+
+    pub fn delete_segment(&self, segment: &Segment) {
+        self.submit_task(Task::Delete(segment.file.path.clone()));
+    }
+
+    fn submit_task(&self, task: Task) {
+        if let Some((tasks, _)) = &self.worker {
+            let _ = tasks.send(task);
+        }
+    }
+}
+
+impl Drop for SegmentAllocator {
+    fn drop(&mut self) {
+        if let Some((tasks, thread)) = self.worker.take() {
+            drop(tasks);
+            let _ = thread.join();
+        }
+    }
+}
+
+fn run_tasks(directory: &Path, tasks: &mpsc::Receiver<Task>, prepared: &mpsc::Sender<Segment>) {
+    let mut requested_number = None;
+    let mut earliest_start = Instant::now();
+    loop {
+        let timeout = requested_number.map(|_| earliest_start.saturating_duration_since(Instant::now()));
+        match (tasks.recv_timeout(timeout.unwrap_or(Duration::MAX)), requested_number) {
+            (Ok(Task::Prepare { number }), _) => requested_number = Some(number),
+            (Ok(Task::Delete(path)), _) => {
+                if let Err(error) = fs::remove_file(&path) {
+                    tracing::warn!(error = %add_path(error, &path), "cannot delete a log segment");
+                }
+            }
+            (Err(mpsc::RecvTimeoutError::Timeout), Some(number)) => {
+                let length = FIRST_SEGMENT_BYTES << number.min(MAX_DOUBLING_COUNT);
+                earliest_start = Instant::now() + Duration::from_secs_f64(length as f64 / ZEROED_BYTES_PER_SECOND);
+                // On a nearly full disk, an empty segment still allows the current one to be deleted later.
+                match Segment::create(directory, number, length).or_else(|_| Segment::create(directory, number, 0)) {
+                    Ok(segment) => {
+                        requested_number = None;
+                        let _ = prepared.send(segment);
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot prepare a log segment");
+                        earliest_start += Duration::from_secs(1);
+                    }
+                }
+            }
+            (Err(_), _) => return,
+        }
+    }
+}

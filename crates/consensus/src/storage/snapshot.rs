@@ -1,0 +1,216 @@
+//! Snapshot files.
+//!
+//! A file holds `MAGIC`, the format version, the header's length, the header, the state, and a CRC-32 of all that
+//! precedes it. The integers are little-endian `u32`. The same bytes are sent to a node that needs the snapshot.
+
+use std::fs;
+use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+
+use bytes::Buf;
+use openraft::LogIdOptionExt;
+use parking_lot::Mutex;
+
+use super::file::{DataFile, MAX_DIRTY_BYTES, RangeReader, add_path, sync_directory};
+use crate::types::{Snapshot, SnapshotMeta};
+
+const MAGIC: &[u8; 8] = b"EWRAFTSN";
+/// The version of the whole data directory.
+const FORMAT_VERSION: u32 = 1;
+const PREFIX_BYTES: u64 = 16;
+const CHECKSUM_BYTES: u64 = 4;
+pub const SNAPSHOT_NAME: &str = "snapshot";
+pub const TEMPORARY_EXTENSION: &str = "partial";
+
+/// Deletes an unpublished file. After publication the path no longer exists.
+#[derive(Debug)]
+struct TemporaryPath(PathBuf);
+
+impl Drop for TemporaryPath {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.0);
+    }
+}
+
+/// A complete and verified snapshot. It stays readable after a newer one has replaced it.
+#[derive(Clone, Debug)]
+pub(crate) struct SnapshotFile {
+    pub cluster_id: u64,
+    pub meta: SnapshotMeta,
+    /// Declared before `file`, so that the blocks are freed when the file is closed, on another thread.
+    temporary_path: Option<Arc<TemporaryPath>>,
+    pub file: Arc<DataFile>,
+    pub length: u64,
+    state_offset: u64,
+}
+
+impl SnapshotFile {
+    /// Fails with [`ErrorKind::InvalidData`] if the file is damaged.
+    pub fn open(path: PathBuf) -> io::Result<Self> {
+        let file = Arc::new(DataFile::open(path)?);
+        file.sync_data()?;
+        Self::verify(file, None)
+    }
+
+    fn verify(file: Arc<DataFile>, temporary_path: Option<Arc<TemporaryPath>>) -> io::Result<Self> {
+        let create_error = |kind, message: String| add_path(io::Error::new(kind, message), &file.path);
+        let length = file.get_length()?;
+        if length < PREFIX_BYTES + CHECKSUM_BYTES {
+            return Err(create_error(ErrorKind::InvalidData, format!("truncated to {length} bytes")));
+        }
+        let mut hasher = crc32fast::Hasher::new();
+        let mut reader = create_reader(&file, 0, length);
+        while let chunk @ [_, ..] = reader.fill_buf()? {
+            hasher.update(chunk);
+            let chunk_length = chunk.len();
+            reader.consume(chunk_length);
+        }
+        let prefix = file.read_at(0, PREFIX_BYTES as usize)?;
+        let checksum = file.read_at(length - CHECKSUM_BYTES, CHECKSUM_BYTES as usize)?;
+        let Some(mut fields) = prefix.strip_prefix(MAGIC).filter(|_| checksum == hasher.finalize().to_le_bytes())
+        else {
+            return Err(create_error(ErrorKind::InvalidData, "checksum mismatch".to_owned()));
+        };
+        let (version, header_length) = (fields.get_u32_le(), fields.get_u32_le());
+        if version != FORMAT_VERSION {
+            let message = format!("format version {version} is not supported; this release reads {FORMAT_VERSION}");
+            return Err(create_error(ErrorKind::Unsupported, message));
+        }
+        let (cluster_id, last_log_id, last_membership) =
+            postcard::from_bytes(&file.read_at(PREFIX_BYTES, header_length as usize)?)
+                .map_err(|error| create_error(ErrorKind::InvalidData, format!("malformed header: {error}")))?;
+        let meta = SnapshotMeta { last_log_id, last_membership };
+        Ok(Self {
+            cluster_id,
+            meta,
+            temporary_path,
+            file,
+            length,
+            state_offset: PREFIX_BYTES + u64::from(header_length),
+        })
+    }
+
+    pub fn create_state_reader(&self) -> impl Read + use<> {
+        create_reader(&self.file, self.state_offset, self.length)
+    }
+}
+
+/// Reads from `offset` up to the checksum.
+fn create_reader(file: &Arc<DataFile>, offset: u64, file_length: u64) -> BufReader<RangeReader> {
+    BufReader::with_capacity(1 << 20, RangeReader { file: Arc::clone(file), offset, end: file_length - CHECKSUM_BYTES })
+}
+
+impl From<SnapshotFile> for Snapshot {
+    fn from(snapshot: SnapshotFile) -> Self {
+        Self { meta: snapshot.meta.clone(), snapshot }
+    }
+}
+
+/// A snapshot file that is being built or received. It never has more than `MAX_DIRTY_BYTES` unsynchronized.
+pub struct PartialSnapshot {
+    temporary_path: Arc<TemporaryPath>,
+    file: Arc<DataFile>,
+    length: u64,
+    hasher: crc32fast::Hasher,
+}
+
+impl PartialSnapshot {
+    /// Verifies the bytes as they are read back, so that a faulty write never replaces a good snapshot.
+    pub fn finish(self) -> io::Result<SnapshotFile> {
+        self.file.sync_data()?;
+        SnapshotFile::verify(self.file, Some(self.temporary_path))
+    }
+}
+
+impl Write for PartialSnapshot {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let remaining_bytes = MAX_DIRTY_BYTES - self.length as usize % MAX_DIRTY_BYTES;
+        let bytes = &bytes[..bytes.len().min(remaining_bytes)];
+        self.file.write_at(self.length, bytes)?;
+        self.hasher.update(bytes);
+        self.length += bytes.len() as u64;
+        if bytes.len() == remaining_bytes {
+            self.file.sync_data()?;
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub struct SnapshotStore {
+    directory: PathBuf,
+    /// Known from the snapshot, or learned from the peers by a node with an empty disk.
+    pub cluster_id: OnceLock<u64>,
+    current: Mutex<Option<SnapshotFile>>,
+    /// Its lock serializes publication without blocking the readers of `current`.
+    is_closed: Mutex<bool>,
+}
+
+impl SnapshotStore {
+    pub fn new(directory: &Path, current: Option<SnapshotFile>) -> Self {
+        Self {
+            directory: directory.to_owned(),
+            cluster_id: current.as_ref().map_or_else(OnceLock::new, |snapshot| snapshot.cluster_id.into()),
+            current: Mutex::new(current),
+            is_closed: Mutex::new(false),
+        }
+    }
+
+    pub fn get_current(&self) -> Option<SnapshotFile> {
+        self.current.lock().clone()
+    }
+
+    /// Keeps a build that is still running from changing a directory that another process may own by then.
+    pub fn close(&self) {
+        *self.is_closed.lock() = true;
+    }
+
+    pub fn create_partial(&self) -> io::Result<PartialSnapshot> {
+        let name = format!("{SNAPSHOT_NAME}-{:016x}.{TEMPORARY_EXTENSION}", rand::random::<u64>());
+        let file = Arc::new(DataFile::create(self.directory.join(name))?);
+        let temporary_path = Arc::new(TemporaryPath(file.path.clone()));
+        Ok(PartialSnapshot { temporary_path, file, length: 0, hasher: crc32fast::Hasher::new() })
+    }
+
+    /// Writes and publishes a snapshot.
+    pub fn build(
+        &self,
+        meta: SnapshotMeta,
+        write_state: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let cluster_id = self.cluster_id.get().ok_or_else(|| io::Error::other("the cluster id is not known"))?;
+        let header = (cluster_id, meta.last_log_id, meta.last_membership);
+        let header = postcard::to_stdvec(&header).map_err(io::Error::other)?;
+        let mut writer = BufWriter::with_capacity(MAX_DIRTY_BYTES, self.create_partial()?);
+        for part in [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &(header.len() as u32).to_le_bytes(), &header] {
+            writer.write_all(part)?;
+        }
+        write_state(&mut writer)?;
+        let mut partial = writer.into_inner()?;
+        partial.write_all(&partial.hasher.clone().finalize().to_le_bytes())?;
+        self.publish(&partial.finish()?)
+    }
+
+    /// Makes `snapshot` the current one durably, unless a newer one was installed while it was being built.
+    pub fn publish(&self, snapshot: &SnapshotFile) -> io::Result<()> {
+        let is_closed = self.is_closed.lock();
+        if *is_closed {
+            return Err(io::Error::other("the node has stopped"));
+        }
+        let is_newer = |current: SnapshotFile| snapshot.meta.last_log_id.index() > current.meta.last_log_id.index();
+        if let Some(temporary_path) = &snapshot.temporary_path
+            && self.get_current().is_none_or(is_newer)
+        {
+            let path = self.directory.join(SNAPSHOT_NAME);
+            fs::rename(&temporary_path.0, &path).map_err(|error| add_path(error, &path))?;
+            sync_directory(&self.directory)?;
+            let file = Arc::new(DataFile::open(path)?);
+            *self.current.lock() = Some(SnapshotFile { temporary_path: None, file, ..snapshot.clone() });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,88 @@
+//! Tests with real sockets and disks. They are inside the crate so that they can inject disk faults.
+
+mod cluster;
+mod proxy;
+mod replication;
+
+use std::io::{self, Read};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::{CommittedEntry, SnapshotWriter, StateMachine};
+
+/// Turns a hang into a failure. No test depends on how long a step takes.
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Consulted by the log's writer before it writes and synchronizes a batch.
+#[derive(Default)]
+pub struct DiskFaults {
+    pub is_stalled: AtomicBool,
+    pub is_full: AtomicBool,
+}
+
+impl DiskFaults {
+    pub fn inject(&self) -> io::Result<()> {
+        while self.is_stalled.load(Ordering::Relaxed) {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        if self.is_full.load(Ordering::Relaxed) { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
+    }
+}
+
+type TermAndData = (u64, Option<Bytes>);
+
+/// Records every entry. An entry's output is its position.
+#[derive(Default)]
+struct History {
+    /// `None` until a snapshot is restored.
+    entries: Mutex<Option<Vec<TermAndData>>>,
+}
+
+impl History {
+    fn get_contents(&self) -> Vec<Bytes> {
+        self.entries.lock().iter().flatten().filter_map(|(_, data)| data.clone()).collect()
+    }
+}
+
+impl StateMachine for History {
+    type Output = usize;
+
+    fn apply(&self, new_entries: Vec<CommittedEntry>) -> Vec<usize> {
+        let mut entries = self.entries.lock();
+        let entries = entries.as_mut().expect("a snapshot must be restored before the first entry");
+        let first_position = entries.len();
+        entries.extend(new_entries.into_iter().map(|entry| (entry.term, entry.data)));
+        (first_position..entries.len()).collect()
+    }
+
+    fn capture_snapshot(&self) -> SnapshotWriter {
+        let entries = self.entries.lock().clone().unwrap_or_default();
+        Box::new(move |writer| writer.write_all(&postcard::to_stdvec(&entries).unwrap()))
+    }
+
+    fn restore_snapshot(&self, reader: &mut dyn Read) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes)?;
+        *self.entries.lock() = Some(postcard::from_bytes(&bytes).map_err(io::Error::other)?);
+        Ok(())
+    }
+}
+
+async fn wait_for_value<T>(description: &str, mut get_value: impl FnMut() -> Option<T>) -> T {
+    let poll = async {
+        loop {
+            match get_value() {
+                Some(value) => return value,
+                None => tokio::time::sleep(Duration::from_millis(5)).await,
+            }
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, poll).await.unwrap_or_else(|_| panic!("timed out waiting until {description}"))
+}
+
+async fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
+    wait_for_value(description, || is_met().then_some(())).await;
+}
