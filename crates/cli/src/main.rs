@@ -24,6 +24,8 @@ enum Command {
     /// Run a benchmark
     #[command(subcommand)]
     Bench(bench::BenchCommand),
+    /// Start a small cluster, filter traffic, change a rule, migrate a VM and cut off a host
+    Demo,
     /// Start and stop clusters for development and benchmarks
     #[command(subcommand)]
     Dev(dev::DevCommand),
@@ -38,6 +40,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Client(command) => command.run(),
         Command::Bench(command) => bench::run_command(command),
+        Command::Demo => epochwall_harness::demo::run_demo(&std::env::current_exe()?),
         Command::Dev(command) => dev::run(command),
         Command::Certificate(command) => epochwall_transport::certificates::run(command),
         Command::Completions { shell } => {

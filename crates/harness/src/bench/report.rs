@@ -286,3 +286,16 @@ impl fmt::Display for Report {
         )
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn percentiles_are_by_nearest_rank() {
+        let summarize = |count| LatencySummary::from_latencies((1..=count).rev().map(Duration::from_millis));
+        assert_eq!(summarize(0), LatencySummary::default());
+        assert_eq!(summarize(3), LatencySummary { count: 3, p50: 2.0, p99: 3.0, max: 3.0 });
+        assert_eq!(summarize(1000), LatencySummary { count: 1000, p50: 500.0, p99: 990.0, max: 1000.0 });
+    }
+}

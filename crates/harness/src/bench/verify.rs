@@ -232,3 +232,6 @@ fn verify_rules(workload: &Workload, open_probes: &[&ProbeRecord], writes: &[Wri
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

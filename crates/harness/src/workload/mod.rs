@@ -70,3 +70,6 @@ pub fn is_wide_change(affected_vm_count: usize, fleet_vm_count: usize) -> bool {
 pub(crate) fn format_id(arguments: std::fmt::Arguments) -> Id {
     arguments.to_string().parse().expect("generated ids use only letters, digits, dots and hyphens")
 }
+
+#[cfg(test)]
+mod tests;

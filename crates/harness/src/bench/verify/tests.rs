@@ -1,0 +1,113 @@
+use std::sync::Arc;
+
+use epochwall_client::types::PolicyPatch;
+use epochwall_policy::{Direction, Rule};
+
+use super::ViolationKind::*;
+use super::*;
+use crate::bench::packets::Packet;
+use crate::probe::ProbeReply;
+use crate::workload::{Policy, Vm};
+
+const FORWARDED: u8 = 0;
+const DROPPED: u8 = 1;
+
+fn parse_id(text: &str) -> Id {
+    text.parse().unwrap()
+}
+
+fn create_write(request: Request, revision: Option<u64>, send_ms: u64, acknowledgement_ms: Option<u64>) -> WriteRecord {
+    WriteRecord {
+        request: Arc::new(request),
+        send_time: Duration::from_millis(send_ms),
+        revision,
+        epoch: Some(2),
+        acknowledgement_time: acknowledgement_ms.map(Duration::from_millis),
+    }
+}
+
+fn create_removal() -> Request {
+    Request::PatchPolicy(parse_id("p"), PolicyPatch { remove: vec![parse_id("allow")], ..PolicyPatch::default() })
+}
+
+fn create_probe(host: &str, send_ms: u64, verdict: u8, epoch: u64, version: u64) -> ProbeRecord {
+    ProbeRecord {
+        vm: parse_id("vm"),
+        host: parse_id(host),
+        packet: Packet::create_default(),
+        send_time: Duration::from_millis(send_ms),
+        receive_time: Duration::from_millis(send_ms + 1),
+        reply: ProbeReply { verdict, epoch, version },
+        is_open_expected: None,
+    }
+}
+
+/// Judges a history of one VM whose one policy starts with a rule that allows all ingress.
+fn verify(writes: Vec<WriteRecord>, probes: &[ProbeRecord]) -> Findings {
+    let rules = RuleSet::from_rules(vec![Rule::new(parse_id("allow"), 1, Direction::Ingress, Action::Allow)]).unwrap();
+    let workload = Workload {
+        policies: vec![Policy { id: parse_id("p"), rules }],
+        vms: vec![Vm { id: parse_id("vm"), tenant: parse_id("t"), host: parse_id("a"), policies: vec![parse_id("p")] }],
+        ..Workload::default()
+    };
+    verify_history(&workload, &History { writes, probes: probes.to_vec(), ..History::default() })
+}
+
+/// The rule is removed at revision 10 (acknowledged at 20 ms), and the VM is cut over to epoch 2 (at 40 ms).
+fn find_violations(probes: &[ProbeRecord]) -> Vec<ViolationKind> {
+    let cutover = create_write(Request::CutOver(parse_id("vm"), 2), Some(11), 30, Some(40));
+    let writes = vec![create_write(create_removal(), Some(10), 10, Some(20)), cutover];
+    verify(writes, probes).violation_counts.into_keys().collect()
+}
+
+#[test]
+fn a_correct_history_has_no_violation() {
+    let probes = [
+        create_probe("a", 0, FORWARDED, 1, 5),
+        create_probe("a", 15, FORWARDED, 1, 5),
+        create_probe("a", 25, DROPPED, 1, 10),
+        create_probe("a", 35, DROPPED, 0, 0),
+        create_probe("b", 45, DROPPED, 2, 10),
+    ];
+    assert_eq!(find_violations(&probes), []);
+}
+
+#[test]
+fn each_kind_of_violation_is_detected() {
+    let expect_gate = |is_open, probe| ProbeRecord { is_open_expected: Some(is_open), ..probe };
+    let cases = [
+        (vec![create_probe("a", 25, FORWARDED, 1, 10)], WrongVerdict),
+        (vec![create_probe("a", 0, DROPPED, 1, 5)], WrongVerdict),
+        (vec![create_probe("a", 0, FORWARDED, 0, 0)], WrongVerdict),
+        (vec![create_probe("a", 25, FORWARDED, 1, 5)], StaleVersion),
+        (vec![create_probe("a", 12, DROPPED, 1, 10), create_probe("a", 15, FORWARDED, 1, 5)], VersionRegression),
+        (vec![create_probe("a", 45, DROPPED, 1, 10)], StaleEpoch),
+        (vec![create_probe("b", 32, DROPPED, 2, 10), create_probe("a", 35, DROPPED, 1, 10)], StaleEpoch),
+        (vec![create_probe("a", 0, FORWARDED, 1, 5), create_probe("b", 5, FORWARDED, 1, 5)], WrongHost),
+        (vec![expect_gate(false, create_probe("b", 25, DROPPED, 2, 10))], WrongHost),
+        (vec![expect_gate(true, create_probe("a", 0, DROPPED, 0, 0))], ClosedGate),
+    ];
+    for (probes, expected) in cases {
+        assert_eq!(find_violations(&probes), [expected], "{probes:?}");
+    }
+}
+
+#[test]
+fn an_open_gate_after_an_acknowledged_delete_is_stale() {
+    let delete = create_write(Request::DeleteVm(parse_id("vm")), Some(10), 10, Some(20));
+    let findings = verify(vec![delete], &[create_probe("a", 25, FORWARDED, 1, 5)]);
+    assert_eq!(findings.violation_counts, [(StaleVersion, 1)].into());
+}
+
+#[test]
+fn removing_a_rule_twice_means_that_the_first_removal_was_lost() {
+    let writes = [10, 11].map(|revision| create_write(create_removal(), Some(revision), revision, Some(20)));
+    assert_eq!(verify(writes.into(), &[]).violation_counts, [(LostChange, 1)].into());
+}
+
+#[test]
+fn a_write_with_an_unknown_outcome_excuses_only_later_verdicts() {
+    let probes = [create_probe("a", 0, DROPPED, 1, 5), create_probe("a", 25, DROPPED, 1, 10)];
+    let findings = verify(vec![create_write(create_removal(), None, 10, None)], &probes);
+    assert_eq!((findings.violation_counts, findings.unverified_probe_count), ([(WrongVerdict, 1)].into(), 1));
+}
