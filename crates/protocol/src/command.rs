@@ -237,6 +237,8 @@ pub enum Refusal {
     AlreadyDecided { vm: Id, epoch: Epoch, decision: Decision },
     #[error("tenant {tenant} would have {count} {resource}; its quota is {limit}")]
     QuotaExceeded { tenant: Id, resource: &'static str, count: u64, limit: u64 },
+    #[error("the request encodes to {0} bytes, which is more than one log entry holds; split it")]
+    TooLarge(usize),
     #[error("the idempotency key was already used for a different request")]
     IdempotencyKeyReused,
     #[error("token {0} already exists")]

@@ -1,0 +1,137 @@
+//! What the API asks of a store node: reads, writes and waits.
+
+use std::time::Duration;
+
+use epochwall_consensus::ProposeError;
+use epochwall_protocol::command::{Outcome, Refusal, Request};
+use epochwall_protocol::leader::{Condition, Leader, WatchId};
+use epochwall_protocol::state::{State, Tables};
+use epochwall_protocol::{HostIndex, Time};
+use epochwall_relay::read_clock;
+use tokio::sync::{Semaphore, oneshot};
+
+use crate::Store;
+use crate::machine::Core;
+
+/// Further writes are refused as overload.
+const UNCOMMITTED_WRITE_LIMIT: usize = 4096;
+/// A write of this size waits its turn, and waits for the relays, so that small writes never queue behind many of them.
+const LARGE_WRITE_BYTES: usize = 64 << 10;
+const CONCURRENT_LARGE_WRITE_LIMIT: usize = 2;
+const RELAY_LAG_LIMIT_BYTES: u64 = 16 << 20;
+const RELAY_LAG_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("this store node is not the leader")]
+    NotLeader,
+    #[error("the leader changed before the write was known to be committed")]
+    OutcomeUnknown,
+    #[error("the store has more than {UNCOMMITTED_WRITE_LIMIT} uncommitted writes")]
+    Overloaded,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+pub(crate) struct Admission {
+    writes: Semaphore,
+    large_writes: Semaphore,
+}
+
+impl Default for Admission {
+    fn default() -> Self {
+        Self {
+            writes: Semaphore::new(UNCOMMITTED_WRITE_LIMIT),
+            large_writes: Semaphore::new(CONCURRENT_LARGE_WRITE_LIMIT),
+        }
+    }
+}
+
+impl Store {
+    /// Reads the local state, which may be stale. `read` holds up the apply path. Returns `None` until it is loaded.
+    pub fn read_state<T>(&self, read: impl FnOnce(&State) -> T) -> Option<T> {
+        self.0.machine.core.lock().replica.as_ref().map(|replica| read(&replica.state))
+    }
+
+    /// Returns a copy of the local tables in constant time.
+    pub fn get_tables(&self) -> Option<Tables> {
+        self.read_state(|state| Tables::clone(state))
+    }
+
+    pub fn read_leader<T>(&self, read: impl FnOnce(&Leader, &State, Time) -> T) -> Result<T, StoreError> {
+        match &*self.0.machine.core.lock() {
+            Core { leader: Some(leader), replica: Some(replica), .. } => Ok(read(leader, &replica.state, read_clock())),
+            _ => Err(StoreError::NotLeader),
+        }
+    }
+
+    /// Returns once the request is committed and applied.
+    pub async fn submit(&self, request: Request) -> Result<Outcome, StoreError> {
+        let admission = &self.0.admission;
+        let _permit = admission.writes.try_acquire().map_err(|_| StoreError::Overloaded)?;
+        let data = request.encode();
+        drop(request);
+        let mut _large_permit = None;
+        if data.len() >= LARGE_WRITE_BYTES {
+            _large_permit = admission.large_writes.acquire().await.ok();
+            while self.get_relay_lag_bytes()? > RELAY_LAG_LIMIT_BYTES {
+                tokio::time::sleep(RELAY_LAG_POLL_INTERVAL).await;
+            }
+        }
+        match self.0.consensus.propose(data).await {
+            Ok(output) => Ok(output?),
+            Err(ProposeError::NotLeader) => Err(StoreError::NotLeader),
+            Err(ProposeError::OutcomeUnknown) => Err(StoreError::OutcomeUnknown),
+            Err(ProposeError::TooLarge(size_bytes)) => Err(Refusal::TooLarge(size_bytes).into()),
+        }
+    }
+
+    /// Returns true once `condition` holds, or false if it never will. Cancel-safe.
+    pub async fn wait_for(&self, condition: Condition) -> Result<bool, StoreError> {
+        let (watcher, result) = oneshot::channel();
+        let id = {
+            let mut guard = self.0.machine.core.lock();
+            let Core { leader: Some(leader), replica: Some(replica), watchers, next_id, .. } = &mut *guard else {
+                return Err(StoreError::NotLeader);
+            };
+            *next_id += 1;
+            let id = *next_id;
+            watchers.insert(id, watcher);
+            leader.watch(&replica.state, id, condition.clone());
+            self.0.machine.perform_actions(guard);
+            id
+        };
+        let mut registration = WatchRegistration { store: self, id, condition: Some(condition) };
+        let result = result.await;
+        registration.condition = None;
+        result.map_err(|_| StoreError::NotLeader)
+    }
+
+    /// See [`Leader::force_expiry`].
+    pub fn force_expiry(&self, host: HostIndex) -> Result<(), StoreError> {
+        let result = self.0.machine.update_leader(|leader, replica, _| leader.force_expiry(&replica.state, host));
+        result.ok_or(StoreError::NotLeader)
+    }
+
+    fn get_relay_lag_bytes(&self) -> Result<u64, StoreError> {
+        let lag = self.0.machine.update_leader(|leader, replica, now| leader.get_relay_lag_bytes(replica, now));
+        lag.ok_or(StoreError::NotLeader)
+    }
+}
+
+/// Removes a watch whose caller has stopped waiting.
+struct WatchRegistration<'a> {
+    store: &'a Store,
+    id: WatchId,
+    /// `None` once the watch is resolved.
+    condition: Option<Condition>,
+}
+
+impl Drop for WatchRegistration<'_> {
+    fn drop(&mut self) {
+        let Some(condition) = &self.condition else { return };
+        let mut core = self.store.0.machine.core.lock();
+        core.watchers.remove(&self.id);
+        core.leader.iter_mut().for_each(|leader| leader.unwatch(self.id, condition));
+    }
+}
