@@ -1,1 +1,62 @@
-//! The Epochwall api crate.
+//! The HTTPS API of a store node.
+//!
+//! A request passes through the modules in this order: [`server`] owns the connection; [`gateway`] authenticates the
+//! caller, applies its [`limits`] and reads the body; [`dispatch`] runs the request on the leader, again after each leader
+//! change; a handler in [`routes`] checks permissions and builds the command; [`write`] commits it and awaits the hosts.
+
+mod access;
+mod call;
+mod dispatch;
+mod error;
+mod gateway;
+mod limits;
+mod metrics;
+mod openapi;
+mod parameters;
+mod routes;
+mod server;
+mod write;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochwall_client::{HttpClient, create_http_client, load_tls_config};
+use epochwall_store::Store;
+use epochwall_transport::Endpoint;
+use tokio::net::TcpListener;
+
+pub use self::access::generate_token;
+pub use self::openapi::generate_openapi_json;
+
+/// What all requests share.
+struct Api {
+    store: Store,
+    /// Connections to the other store nodes.
+    peers: HttpClient,
+    limits: limits::Limits,
+    metrics: metrics::Metrics,
+    operations: openapi::Operations,
+    openapi_json: Bytes,
+}
+
+/// Serves the API until the future is dropped. `ca_file` verifies the leader when a request is forwarded.
+pub async fn serve(listener: TcpListener, store: Store, endpoint: &Endpoint, ca_file: &Path) -> anyhow::Result<()> {
+    let metrics = metrics::Metrics::register(&mut store.get_registry().lock());
+    let api = Arc::new(Api {
+        peers: create_http_client(load_tls_config(ca_file)?),
+        limits: limits::Limits::new(),
+        operations: openapi::Operations::from_document(openapi::build_document()),
+        openapi_json: generate_openapi_json().into(),
+        metrics,
+        store,
+    });
+    let connection_gauge = api.metrics.connections.clone();
+    server::accept_connections(
+        listener,
+        endpoint.create_https_server_config(),
+        routes::create_router(api),
+        connection_gauge,
+    )
+    .await
+}

@@ -1,0 +1,124 @@
+//! Bearer tokens, and what each role may reach.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, StatusCode};
+use epochwall_policy::Id;
+use epochwall_protocol::command::{Command, Refusal};
+use epochwall_protocol::compute_digest;
+use epochwall_protocol::state::{Tables, Token, TokenRole, Vm, get_policy_owner};
+
+use crate::error::{ApiError, Result};
+
+/// Returns a new token's secret, and the command that stores its digest.
+pub fn generate_token(id: Id, role: TokenRole) -> (String, Command) {
+    let [high, low] = rand::random::<[u128; 2]>();
+    let secret = format!("ew_{high:032x}{low:032x}");
+    let token = Token { id, role, created_unix_time_ms: read_unix_time_ms() };
+    let digest = compute_digest(secret.as_bytes());
+    (secret, Command::CreateToken { digest, token })
+}
+
+pub fn read_unix_time_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
+}
+
+/// Returns the digest of the request's bearer token.
+pub fn read_token_digest(headers: &HeaderMap) -> Result<[u8; 32]> {
+    let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    match credentials {
+        Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => Ok(compute_digest(secret.trim().as_bytes())),
+        _ => Err(ApiError::new(
+            StatusCode::UNAUTHORIZED,
+            "unauthorized",
+            "send the header `Authorization: Bearer TOKEN`",
+        )),
+    }
+}
+
+/// A tenant id with a dot would make `<tenant>.*` overlap the policies of another tenant.
+pub fn check_tenant_id(tenant: &Id) -> Result<()> {
+    match tenant.as_str().contains('.') {
+        true => Err(ApiError::invalid(format!("tenant \"{tenant}\": a tenant id may not contain '.'"))),
+        false => Ok(()),
+    }
+}
+
+/// The token of a request.
+#[derive(Clone)]
+pub struct Caller {
+    pub digest: [u8; 32],
+    pub token: Token,
+}
+
+impl Caller {
+    pub fn find(tables: &Tables, digest: [u8; 32]) -> Result<Self> {
+        match tables.tokens.get(&digest) {
+            Some(token) => Ok(Self { digest, token: token.clone() }),
+            None => Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", "the token is unknown or revoked")),
+        }
+    }
+
+    pub fn get_tenant(&self) -> Option<&Id> {
+        match &self.token.role {
+            TokenRole::Tenant(tenant) => Some(tenant),
+            TokenRole::Operator | TokenRole::Orchestrator => None,
+        }
+    }
+
+    pub fn is_operator(&self) -> bool {
+        self.token.role == TokenRole::Operator
+    }
+
+    pub fn require_operator(&self) -> Result<()> {
+        self.require(self.is_operator(), "an operator token")
+    }
+
+    pub fn require_operator_or_orchestrator(&self) -> Result<()> {
+        self.require(self.get_tenant().is_none(), "an operator or orchestrator token")
+    }
+
+    pub fn require_operator_or_tenant(&self) -> Result<()> {
+        self.require(self.token.role != TokenRole::Orchestrator, "an operator or tenant token")
+    }
+
+    /// Refuses a tenant token that names another tenant.
+    pub fn require_tenant_access(&self, tenant: &Id) -> Result<()> {
+        match self.get_tenant() {
+            Some(own) if own != tenant => {
+                Err(ApiError::forbidden(format!("token {} acts for tenant {own}, not {tenant}", self.token.id)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn can_access_policy(&self, policy: &Id) -> bool {
+        self.is_operator() || self.get_tenant().is_some_and(|tenant| get_policy_owner(policy) == Some(tenant.as_str()))
+    }
+
+    /// Depends on the name alone, so it does not reveal whether the policy exists.
+    pub fn require_policy_access(&self, policy: &Id) -> Result<()> {
+        self.require_operator_or_tenant()?;
+        match self.get_tenant() {
+            Some(tenant) if !self.can_access_policy(policy) => Err(ApiError::forbidden(format!(
+                "tenant {tenant} reaches only the policies named {tenant}.*, not {policy}"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Treats another tenant's VM as absent.
+    pub fn find_vm<'a>(&self, tables: &'a Tables, id: &Id) -> Result<&'a Vm> {
+        let vm =
+            tables.get_vm(id.as_str()).filter(|vm| self.get_tenant().is_none_or(|tenant| vm.spec.tenant == *tenant));
+        Ok(vm.ok_or_else(|| Refusal::VmNotFound(id.clone()))?)
+    }
+
+    fn require(&self, is_permitted: bool, required: &str) -> Result<()> {
+        match is_permitted {
+            true => Ok(()),
+            false => Err(ApiError::forbidden(format!("this request needs {required}, which {} is not", self.token.id))),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! An accepted request, and the ways in which a handler reads its input and the state.
+
+use std::sync::Arc;
+
+use axum::http::header::{CONTENT_TYPE, ETAG};
+use axum::http::{HeaderValue, Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use epochwall_protocol::leader::Condition;
+use epochwall_protocol::state::{State, Tables};
+use epochwall_store::StoreError;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Api;
+use crate::access::Caller;
+use crate::error::{ApiError, Result};
+use crate::limits::Admission;
+use crate::parameters::CommonParameters;
+
+/// A larger body is parsed and hashed on a blocking thread.
+const INLINE_BODY_BYTES: usize = 16 << 10;
+
+/// The extractor through which a handler gets its [`Call`].
+pub type CallExtension = axum::Extension<Arc<Call>>;
+
+pub struct Call {
+    pub api: Arc<Api>,
+    pub caller: Caller,
+    /// `None` for the roles that have no limits.
+    pub admission: Option<Admission>,
+    pub parameters: CommonParameters,
+    pub deadline: Instant,
+    pub method: Method,
+    pub uri: Uri,
+    pub body: Bytes,
+}
+
+impl Call {
+    pub fn get_query(&self) -> &str {
+        self.uri.query().unwrap_or_default()
+    }
+
+    pub async fn parse_body<T: DeserializeOwned + Send + 'static>(&self) -> Result<T> {
+        self.process_body(parse_json_object).await?
+    }
+
+    pub async fn process_body<T: Send + 'static>(&self, process: fn(&[u8]) -> T) -> Result<T> {
+        if self.body.len() <= INLINE_BODY_BYTES {
+            return Ok(process(&self.body));
+        }
+        let body = self.body.clone();
+        self.run_blocking(move || Ok(process(&body))).await
+    }
+
+    /// Runs `job` off the async threads, which also carry lease renewals and other callers' writes.
+    pub async fn run_blocking<T: Send + 'static>(&self, job: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+        let permits = timeout_at(self.deadline, self.api.limits.acquire_job_permits(self.admission.as_ref())).await;
+        let permits = permits.map_err(|_| ApiError::from(StoreError::Overloaded))?;
+        let run_job = move || {
+            let _permits = permits;
+            job()
+        };
+        let result = tokio::task::spawn_blocking(run_job).await;
+        result.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", error))?
+    }
+
+    /// Returns whether `condition` was met, or `None` at the deadline.
+    pub async fn wait_for(&self, condition: Condition) -> Result<Option<bool>> {
+        Ok(timeout_at(self.deadline, self.api.store.wait_for(condition)).await.ok().transpose()?)
+    }
+
+    /// Runs `read` on the local state under the apply lock, so it must take only microseconds.
+    pub fn read_local_state<T>(&self, read: impl FnOnce(&State) -> Result<T>) -> Result<T> {
+        let read_if_authorized = |state: &State| Caller::find(state, self.caller.digest).and_then(|_| read(state));
+        self.api.store.read_state(read_if_authorized).unwrap_or_else(|| Err(ApiError::no_leader()))
+    }
+
+    /// Like [`Self::read_local_state`], and linearizable.
+    pub async fn read_state<T>(&self, read: impl FnOnce(&State) -> Result<T>) -> Result<T> {
+        let barrier = timeout_at(self.deadline, self.api.store.get_consensus().wait_for_read_barrier()).await;
+        let barrier =
+            barrier.map_err(|_| ApiError::timeout("a majority of the voters did not confirm the read in time"))?;
+        barrier.map_err(|_| ApiError::no_leader())?;
+        self.read_local_state(read)
+    }
+
+    /// Returns a linearizable copy of the tables, for a long read.
+    pub async fn read_tables(&self) -> Result<Tables> {
+        self.read_state(|state| Ok(Tables::clone(state))).await
+    }
+}
+
+fn parse_json_object<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    // Serde would also fill a struct from an array, by position.
+    if !body.trim_ascii_start().starts_with(b"{") {
+        return Err(ApiError::invalid("the request body must be a JSON object"));
+    }
+    serde_json::from_slice(body).map_err(|error| {
+        // Tracking the path allocates for every field, so only a failed parse pays for it.
+        match serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(body)) {
+            Err(located) if located.path().iter().len() > 0 => ApiError::invalid(located),
+            _ => ApiError::invalid(error),
+        }
+    })
+}
+
+pub fn encode_json(value: &impl Serialize) -> Response {
+    let body = serde_json::to_vec(value).expect("a response has no unserializable field");
+    ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response()
+}
+
+pub fn encode_versioned_json(value: &impl Serialize, version: u64) -> Response {
+    ([(ETAG, format!("\"{version}\""))], encode_json(value)).into_response()
+}

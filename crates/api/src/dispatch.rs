@@ -1,0 +1,151 @@
+//! Runs a request on the leader, and repeats it when the leader changes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::header::{AUTHORIZATION, IF_MATCH};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use epochwall_client::types::ChangeState;
+use epochwall_client::{FAILOVER_HEADER, IDEMPOTENCY_KEY_HEADER};
+use epochwall_consensus::Status;
+use http_body_util::{BodyExt, Full};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::Api;
+use crate::call::Call;
+use crate::error::{ApiError, Result};
+use crate::routes;
+
+/// Marks a forwarded request, and holds the term of the leader that it is meant for. A node that receives it late, after
+/// the sender has moved on to another leader, must neither run nor forward it.
+const FORWARDED_TERM_HEADER: &str = "epochwall-forwarded-term";
+pub const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// How long a request waits for a leader before it is refused.
+const ELECTION_ALLOWANCE: Duration = Duration::from_secs(3);
+/// The same for a client that will try the other nodes.
+const FAILOVER_ELECTION_ALLOWANCE: Duration = Duration::from_millis(500);
+/// How long after the deadline a forwarded request still waits for the leader's 504, which has the details.
+const FORWARDING_GRACE: Duration = Duration::from_millis(500);
+
+pub fn get_election_allowance(headers: &HeaderMap) -> Duration {
+    if headers.contains_key(FAILOVER_HEADER) { FAILOVER_ELECTION_ALLOWANCE } else { ELECTION_ALLOWANCE }
+}
+
+pub fn find_leader_url(api: &Api) -> Option<String> {
+    get_leader_url(&api.store.get_consensus().watch_status().borrow())
+}
+
+fn get_leader_url(status: &Status) -> Option<String> {
+    let leader = status.members.iter().find(|member| Some(&member.id) == status.leader.as_ref());
+    leader.map(|member| member.api_url.clone()).filter(|url| !url.is_empty())
+}
+
+pub async fn dispatch_call(call: Arc<Call>, mut request: Parts, next: Next) -> Response {
+    request.extensions.insert(call.clone());
+    let mut statuses = call.api.store.get_consensus().watch_status();
+    if let Some(term) = request.headers.get(FORWARDED_TERM_HEADER) {
+        let is_addressee = term.to_str().ok().and_then(|term| term.parse().ok()) == Some(statuses.borrow().term);
+        return match is_addressee && statuses.borrow().is_leader {
+            true => next.run(Request::from_parts(request, Body::empty())).await,
+            false => ApiError::no_leader().into_response(),
+        };
+    }
+    let allowance = get_election_allowance(&request.headers);
+    let mut failure = ApiError::no_leader();
+    let mut refusal_time = None;
+    loop {
+        let (term, is_leader, leader_url) = {
+            let status = statuses.borrow_and_update();
+            (status.term, status.is_leader, if status.is_leader { None } else { get_leader_url(&status) })
+        };
+        let attempt_start = Instant::now();
+        let result = match leader_url {
+            _ if is_leader => {
+                let mut response = next.clone().run(Request::from_parts(request.clone(), Body::empty())).await;
+                response.extensions_mut().remove::<ApiError>().map_or(Ok(response), Err)
+            }
+            Some(url) => tokio::select! {
+                biased;
+                result = forward_call(&call, &request, &url, term) => result,
+                _ = statuses.wait_for(|status| status.term != term || status.leader.is_none()) => Err(describe_lost_attempt(&call)),
+            },
+            None => Err(ApiError::no_leader()),
+        };
+        let error = match result {
+            Ok(response) => return response,
+            Err(error) => error,
+        };
+        let may_have_effect = failure.0.state.is_some();
+        failure = match error.0.status {
+            503 => error.with_state_of(&failure),
+            // A refusal must not be the answer to a write that may already have taken effect.
+            429 if may_have_effect => failure,
+            // These did not consult the log, which alone knows whether an earlier attempt took effect.
+            401 | 504 => return error.with_state_of(&failure).into_response(),
+            _ => return error.into_response(),
+        };
+        let now = Instant::now();
+        if now - attempt_start > ELECTION_ALLOWANCE && failure.0.state.is_some() {
+            // A leader held the request for a long time, so this is a new outage.
+            refusal_time = None;
+        }
+        let can_refuse = failure.0.state.is_none() || request.headers.contains_key(FAILOVER_HEADER);
+        if now >= call.deadline || can_refuse && now >= *refusal_time.get_or_insert(now + allowance) {
+            return describe_outage(&call, failure, now);
+        }
+        let _ = timeout(RETRY_DELAY, statuses.changed()).await;
+    }
+}
+
+fn describe_outage(call: &Call, failure: ApiError, now: Instant) -> Response {
+    let detail = match failure.0.state {
+        None => return routes::answer_without_leader(call).unwrap_or_else(|| failure.into_response()),
+        Some(_) if now < call.deadline => return failure.into_response(),
+        Some(ChangeState::Unknown) => "the leader was lost, and the change may or may not be committed",
+        Some(_) => "the change is committed, but the leader was lost before the hosts confirmed it",
+    };
+    ApiError::timeout(detail).with_state_of(&failure).into_response()
+}
+
+/// Describes an attempt that may have reached the leader, and that was not answered.
+fn describe_lost_attempt(call: &Call) -> ApiError {
+    if call.method.is_safe() { ApiError::no_leader() } else { ApiError::no_leader().with_unknown_state() }
+}
+
+async fn forward_call(call: &Call, request: &Parts, leader_url: &str, term: u64) -> Result<Response> {
+    call.api.metrics.forwarded_requests.inc();
+    let timeout_ms = call.deadline.saturating_duration_since(Instant::now()).as_millis();
+    let pairs = form_urlencoded::parse(call.get_query().as_bytes()).filter(|(name, _)| name != "timeout_ms");
+    let query = form_urlencoded::Serializer::new(String::new())
+        .extend_pairs(pairs)
+        .append_pair("timeout_ms", &timeout_ms.to_string())
+        .finish();
+    let uri = format!("{}{}?{query}", leader_url.trim_end_matches('/'), call.uri.path());
+    let mut builder = Request::builder().method(&call.method).uri(uri).header(FORWARDED_TERM_HEADER, term);
+    builder = builder.header(AUTHORIZATION, &request.headers[AUTHORIZATION]);
+    if let Some(key) = &call.parameters.idempotency_key {
+        builder = builder.header(IDEMPOTENCY_KEY_HEADER, &key.0);
+    }
+    if let Some(version) = &call.parameters.expected_version {
+        builder = builder.header(IF_MATCH, version.0);
+    }
+    let forwarded = builder.body(Full::new(call.body.clone())).map_err(|_| ApiError::no_leader())?;
+    let exchange = async {
+        let response = call.api.peers.request(forwarded).await.map_err(|error| {
+            tracing::debug!(?error, leader_url, "cannot forward a request");
+            if error.is_connect() { ApiError::no_leader() } else { describe_lost_attempt(call) }
+        })?;
+        let status = response.status();
+        if status.is_success() || call.method == axum::http::Method::HEAD && status != StatusCode::SERVICE_UNAVAILABLE {
+            return Ok(response.map(Body::new));
+        }
+        let body = response.into_body().collect().await.map_err(|_| describe_lost_attempt(call))?.to_bytes();
+        Err(serde_json::from_slice(&body).map_or_else(|_| describe_lost_attempt(call), ApiError))
+    };
+    timeout_at(call.deadline + FORWARDING_GRACE, exchange).await.unwrap_or_else(|_| Err(describe_lost_attempt(call)))
+}

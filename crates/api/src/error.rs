@@ -1,0 +1,164 @@
+//! RFC 9457 problem details, and the status and code of each failure.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use epochwall_client::types::{Change, ChangeState, Problem};
+use epochwall_protocol::command::Refusal;
+use epochwall_store::StoreError;
+
+pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
+/// A parser's message can quote any amount of the request.
+const MAX_DETAIL_BYTES: usize = 1000;
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub type Result<T> = std::result::Result<T, ApiError>;
+
+/// Its response carries a copy as an extension. A 503 makes [`crate::dispatch`] repeat the request.
+#[derive(Clone, Debug)]
+pub struct ApiError(pub Box<Problem>);
+
+impl ApiError {
+    pub fn new(status: StatusCode, code: &str, detail: impl Display) -> Self {
+        let mut detail = detail.to_string();
+        if detail.len() > MAX_DETAIL_BYTES {
+            detail.truncate(detail.floor_char_boundary(MAX_DETAIL_BYTES));
+            detail.push_str("...");
+        }
+        Self(Box::new(Problem {
+            kind: format!("{}{code}", Problem::KIND_PREFIX),
+            title: status.canonical_reason().unwrap_or_default().to_owned(),
+            status: status.as_u16(),
+            detail,
+            ..Problem::default()
+        }))
+    }
+
+    pub fn invalid(detail: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "invalid-request", detail)
+    }
+
+    pub fn forbidden(detail: impl Display) -> Self {
+        Self::new(StatusCode::FORBIDDEN, "forbidden", detail)
+    }
+
+    pub fn not_found(detail: impl Display) -> Self {
+        Self::new(StatusCode::NOT_FOUND, "not-found", detail)
+    }
+
+    pub fn no_leader() -> Self {
+        let detail = "this node cannot reach a leader; a majority of the store's voters must run and reach each other";
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "no-leader", detail)
+    }
+
+    pub fn timeout(detail: impl Display) -> Self {
+        Self::new(StatusCode::GATEWAY_TIMEOUT, "timeout", detail)
+    }
+
+    pub fn too_many_requests(code: &str, retry_after: Duration, detail: impl Display) -> Self {
+        let mut error = Self::new(StatusCode::TOO_MANY_REQUESTS, code, detail);
+        error.0.retry_after_ms = Some(retry_after.as_micros().div_ceil(1000) as u64);
+        error
+    }
+
+    /// Says that the write may have been appended to the log.
+    pub fn with_unknown_state(mut self) -> Self {
+        self.0.state = Some(ChangeState::Unknown);
+        self
+    }
+
+    /// Says that the write is committed as `change`.
+    pub fn with_change(self, change: Change) -> Self {
+        let Change { revision, state, epoch, host_count, awaited_host_count, awaited_hosts, blocking_witnesses } =
+            change;
+        let (state, revision) = (Some(state), Some(revision));
+        Self(Box::new(Problem {
+            state,
+            revision,
+            epoch,
+            host_count,
+            awaited_host_count,
+            awaited_hosts,
+            blocking_witnesses,
+            ..*self.0
+        }))
+    }
+
+    /// Copies what `earlier`, a failed attempt at the same write, knew about its effect.
+    pub fn with_state_of(mut self, earlier: &Self) -> Self {
+        if self.0.revision.is_none() && earlier.0.state.is_some() {
+            (self.0.state, self.0.revision, self.0.epoch) = (earlier.0.state, earlier.0.revision, earlier.0.epoch);
+        }
+        self
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.status).unwrap_or(StatusCode::BAD_GATEWAY);
+        let body = serde_json::to_vec(&self.0).expect("a problem has no unserializable field");
+        let mut response = (status, [(CONTENT_TYPE, PROBLEM_CONTENT_TYPE)], body).into_response();
+        let headers = response.headers_mut();
+        match status {
+            StatusCode::UNAUTHORIZED => drop(headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))),
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                headers.insert(RETRY_AFTER, self.0.retry_after_ms.unwrap_or(1).div_ceil(1000).max(1).into());
+            }
+            _ => {}
+        }
+        response.extensions_mut().insert(self);
+        response
+    }
+}
+
+impl From<StoreError> for ApiError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::NotLeader => Self::no_leader(),
+            StoreError::OutcomeUnknown => Self::no_leader().with_unknown_state(),
+            StoreError::Overloaded => {
+                let detail = "the store is accepting changes faster than it can distribute them";
+                Self::too_many_requests("overloaded", OVERLOAD_RETRY_DELAY, detail)
+            }
+            StoreError::Refused(refusal) => refusal.into(),
+        }
+    }
+}
+
+impl From<Refusal> for ApiError {
+    fn from(refusal: Refusal) -> Self {
+        use Refusal::*;
+        const CONFLICT: StatusCode = StatusCode::CONFLICT;
+        const UNPROCESSABLE: StatusCode = StatusCode::UNPROCESSABLE_ENTITY;
+        let (status, code) = match refusal {
+            PolicyNotFound(_) | VmNotFound(_) | TokenNotFound(_) => (StatusCode::NOT_FOUND, "not-found"),
+            UnknownVersion { .. } => (StatusCode::NOT_FOUND, "unknown-version"),
+            ForeignPolicy { .. } => (StatusCode::FORBIDDEN, "forbidden"),
+            RepeatedPolicy { .. } | TooManyPolicies { .. } | RepeatedId(_) => {
+                (StatusCode::BAD_REQUEST, "invalid-request")
+            }
+            TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "body-too-large"),
+            VersionMismatch { .. } => (StatusCode::PRECONDITION_FAILED, "version-mismatch"),
+            UnknownHost(_) => (UNPROCESSABLE, "unknown-host"),
+            UnknownPolicy { .. } => (UNPROCESSABLE, "unknown-policy"),
+            InvalidRules(_) => (UNPROCESSABLE, "invalid-patch"),
+            IdempotencyKeyReused => (UNPROCESSABLE, "idempotency-key-reused"),
+            PolicyAttached { .. } => (CONFLICT, "policy-attached"),
+            VmBeingDeleted(_) | Settling(_) => (CONFLICT, "fence-pending"),
+            EpochMismatch { .. } => (CONFLICT, "epoch-mismatch"),
+            NotPlaced(_) => (CONFLICT, "not-placed"),
+            AlreadyPlaced { .. } => (CONFLICT, "already-placed"),
+            MigrationInProgress { .. } => (CONFLICT, "migration-in-progress"),
+            NotStaged { .. } => (CONFLICT, "not-staged"),
+            AlreadyDecided { .. } => (CONFLICT, "already-decided"),
+            QuotaExceeded { .. } => (CONFLICT, "quota-exceeded"),
+            TokenExists(_) => (CONFLICT, "token-exists"),
+            LastOperatorToken(_) => (CONFLICT, "last-operator-token"),
+            SessionLive(_) | Void => (CONFLICT, "conflict"),
+        };
+        Self::new(status, code, refusal)
+    }
+}

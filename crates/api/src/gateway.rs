@@ -1,0 +1,120 @@
+//! What happens to every `/v1` request before its handler, cheapest check first.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use epochwall_client::{LEADER_HEADER, MAX_BODY_BYTES};
+use http_body_util::BodyExt;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::Api;
+use crate::access::{Caller, read_token_digest};
+use crate::call::Call;
+use crate::dispatch::{self, dispatch_call};
+use crate::error::{ApiError, Result};
+use crate::openapi::Operation;
+use crate::parameters::CommonParameters;
+use crate::server::Connection;
+
+/// How long a client may take to send a body, and to send each part of it.
+const BODY_TIMEOUT: Duration = Duration::from_secs(300);
+const BODY_CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long the body of a refused request is read and discarded.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub async fn handle_request(State(api): State<Arc<Api>>, route: MatchedPath, request: Request, next: Next) -> Response {
+    let Some(operation) = api.operations.find(route.as_str(), request.method()) else { return next.run(request).await };
+    let start = Instant::now();
+    let (request, mut body) = request.into_parts();
+    let mut response = match accept_call(&api, operation, &request, &mut body).await {
+        Ok(call) => dispatch_call(Arc::new(call), request, next).await,
+        Err(error) => {
+            discard_body(body);
+            error.into_response()
+        }
+    };
+    if let Some(url) = dispatch::find_leader_url(&api).and_then(|url| url.try_into().ok()) {
+        response.headers_mut().insert(LEADER_HEADER, url);
+    }
+    api.metrics.record_request(&operation.name, response.status(), start.elapsed());
+    response
+}
+
+async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, body: &mut Body) -> Result<Call> {
+    let digest = read_token_digest(&request.headers)?;
+    let parameters = CommonParameters::parse(request, operation)?;
+    let deadline = Instant::now() + parameters.timeout;
+    let refusal_time = Instant::now() + dispatch::get_election_allowance(&request.headers);
+    let (caller, changes_per_second) = authenticate(api, digest, deadline.min(refusal_time)).await?;
+    request.extensions.get::<Arc<Connection>>().inspect(|connection| connection.mark_authenticated());
+    let body_bytes =
+        body.size_hint().upper().map_or(MAX_BODY_BYTES, |size| usize::try_from(size).unwrap_or(usize::MAX));
+    check_body_size(body_bytes)?;
+    let admit = |tenant| api.limits.admit(tenant, changes_per_second, !request.method.is_safe(), body_bytes);
+    let admission = caller.get_tenant().map(admit).transpose()?;
+    let body = timeout(BODY_TIMEOUT, read_body(body)).await.unwrap_or_else(|_| Err(describe_body_timeout()))?;
+    let (method, uri) = (request.method.clone(), request.uri.clone());
+    Ok(Call { api: api.clone(), caller, admission, parameters, deadline, method, uri, body })
+}
+
+/// Returns the caller and its tenant's write rate. The local state may be stale, so a handler checks the token again.
+async fn authenticate(api: &Api, digest: [u8; 32], deadline: Instant) -> Result<(Caller, u32)> {
+    let find_caller = || {
+        let result = api.store.read_state(|state| {
+            let caller = Caller::find(state, digest)?;
+            let rate = caller.get_tenant().map_or(0, |tenant| state.get_quota(tenant.as_str()).changes_per_second);
+            Ok((caller, rate))
+        });
+        result.unwrap_or_else(|| Err(ApiError::no_leader()))
+    };
+    if let Ok(found) = find_caller() {
+        return Ok(found);
+    }
+    // This node may not have applied the token's creation yet.
+    let catch_up = async {
+        while api.store.get_consensus().wait_for_read_barrier().await.is_err() {
+            tokio::time::sleep(dispatch::RETRY_DELAY).await;
+        }
+    };
+    timeout_at(deadline, catch_up).await.map_err(|_| ApiError::no_leader())?;
+    find_caller()
+}
+
+fn check_body_size(size_bytes: usize) -> Result<()> {
+    if size_bytes > MAX_BODY_BYTES {
+        let detail = format!("the request body exceeds the limit of {MAX_BODY_BYTES} bytes");
+        return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body-too-large", detail));
+    }
+    Ok(())
+}
+
+fn describe_body_timeout() -> ApiError {
+    ApiError::new(StatusCode::REQUEST_TIMEOUT, "body-timeout", "the request body arrived too slowly")
+}
+
+async fn read_body(body: &mut Body) -> Result<Bytes> {
+    // The pages of a large allocation are committed only as bytes arrive.
+    let mut bytes = Vec::with_capacity(body.size_hint().lower() as usize);
+    while let Some(frame) = timeout(BODY_CHUNK_TIMEOUT, body.frame()).await.map_err(|_| describe_body_timeout())? {
+        let frame = frame.map_err(|error| ApiError::invalid(format!("cannot read the request body: {error}")))?;
+        let chunk = frame.into_data().unwrap_or_default();
+        check_body_size(bytes.len() + chunk.len())?;
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(bytes.into())
+}
+
+/// An unread body would reset the connection. The client could then miss the refusal, and each refusal would cost the
+/// server a new TLS handshake.
+fn discard_body(mut body: Body) {
+    if !body.is_end_stream() {
+        tokio::spawn(timeout(DISCARD_TIMEOUT, async move { while let Some(Ok(_)) = body.frame().await {} }));
+    }
+}

@@ -1,0 +1,141 @@
+//! Per-tenant limits on request rate, outstanding requests, buffered bodies and blocking work.
+
+use std::collections::HashMap;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use epochwall_client::MAX_BODY_BYTES;
+use epochwall_policy::Id;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::error::{ApiError, Result};
+
+/// A tenant may spend this much of its rate at once.
+const BURST: Duration = Duration::from_secs(1);
+/// A change typically comes with two reads: the current rules, and the change's progress.
+const READS_PER_CHANGE: u32 = 2;
+const MIN_READS_PER_SECOND: u32 = 200;
+/// Each outstanding request holds its body's size, and at least [`MIN_REQUEST_BYTES`], of this budget.
+const OUTSTANDING_BYTES: usize = 2 * MAX_BODY_BYTES;
+const MIN_REQUEST_BYTES: usize = 64 << 10;
+const BUSY_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+pub struct Limits {
+    tenants: Mutex<HashMap<Id, TenantLimits>>,
+    /// Blocking jobs of all tenants. Operators have their own, so that tenants cannot delay them.
+    tenant_jobs: Arc<Semaphore>,
+    operator_jobs: Arc<Semaphore>,
+}
+
+struct TenantLimits {
+    reads: RateLimiter,
+    writes: RateLimiter,
+    outstanding_bytes: Arc<Semaphore>,
+    /// One permit, so that a tenant's jobs queue behind each other and not in front of other tenants' jobs.
+    job: Arc<Semaphore>,
+}
+
+/// Held by a tenant's request until it is answered.
+pub struct Admission {
+    _outstanding_bytes: OwnedSemaphorePermit,
+    job: Arc<Semaphore>,
+}
+
+impl Limits {
+    pub fn new() -> Self {
+        let job_limit = (std::thread::available_parallelism().map_or(1, NonZeroUsize::get) / 4).max(2);
+        let create_jobs = || Arc::new(Semaphore::new(job_limit));
+        Self { tenants: Mutex::default(), tenant_jobs: create_jobs(), operator_jobs: create_jobs() }
+    }
+
+    pub fn admit(&self, tenant: &Id, changes_per_second: u32, is_write: bool, body_bytes: usize) -> Result<Admission> {
+        let now = Instant::now();
+        let mut tenants = self.tenants.lock();
+        let limits = tenants.entry(tenant.clone()).or_insert_with(|| TenantLimits {
+            reads: RateLimiter::new(now),
+            writes: RateLimiter::new(now),
+            outstanding_bytes: Arc::new(Semaphore::new(OUTSTANDING_BYTES)),
+            job: Arc::new(Semaphore::new(1)),
+        });
+        let (limiter, rate, noun) = match is_write {
+            true => (&mut limits.writes, changes_per_second, "changes"),
+            false => (
+                &mut limits.reads,
+                changes_per_second.saturating_mul(READS_PER_CHANGE).max(MIN_READS_PER_SECOND),
+                "reads",
+            ),
+        };
+        limiter.acquire(rate, now).map_err(|delay| {
+            ApiError::too_many_requests(
+                "rate-limited",
+                delay,
+                format!("tenant {tenant} is limited to {rate} {noun} per second"),
+            )
+        })?;
+        let permit = limits.outstanding_bytes.clone().try_acquire_many_owned(body_bytes.max(MIN_REQUEST_BYTES) as u32);
+        let permit = permit.map_err(|_| {
+            let detail = format!("tenant {tenant} has too many or too large requests outstanding");
+            ApiError::too_many_requests("rate-limited", BUSY_RETRY_DELAY, detail)
+        })?;
+        Ok(Admission { _outstanding_bytes: permit, job: limits.job.clone() })
+    }
+
+    /// Waits for the caller's turn to run a blocking job, which must hold the result until it ends.
+    pub async fn acquire_job_permits(&self, admission: Option<&Admission>) -> impl Send + use<> {
+        let acquire = async |semaphore: &Arc<Semaphore>| semaphore.clone().acquire_owned().await.ok();
+        match admission {
+            Some(admission) => (acquire(&admission.job).await, acquire(&self.tenant_jobs).await),
+            None => (None, acquire(&self.operator_jobs).await),
+        }
+    }
+}
+
+/// The generic cell rate algorithm.
+struct RateLimiter {
+    /// When the requests admitted so far would have been sent at exactly the permitted rate.
+    paid_until: Instant,
+}
+
+impl RateLimiter {
+    fn new(now: Instant) -> Self {
+        Self { paid_until: now }
+    }
+
+    /// Admits one request, or returns how long until one would be admitted.
+    fn acquire(&mut self, rate_per_second: u32, now: Instant) -> std::result::Result<(), Duration> {
+        let paid_until = self.paid_until.max(now) + Duration::from_secs(1) / rate_per_second.max(1);
+        if paid_until > now + BURST {
+            return Err(paid_until - (now + BURST));
+        }
+        self.paid_until = paid_until;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rate_limiter_admits_one_burst_and_then_the_rate() {
+        let start = Instant::now();
+        let mut limiter = RateLimiter::new(start);
+        assert_eq!((0..500).filter(|_| limiter.acquire(200, start).is_ok()).count(), 200);
+        assert_eq!(limiter.acquire(200, start), Err(Duration::from_millis(5)));
+        let times = (1..=3000).map(|index| start + Duration::from_secs(1) * index / 3000);
+        assert_eq!(times.filter(|&now| limiter.acquire(200, now).is_ok()).count(), 200);
+    }
+
+    #[test]
+    fn outstanding_bodies_limit_only_their_own_tenant() {
+        let limits = Limits::new();
+        let admit = |tenant: &str| limits.admit(&tenant.parse().unwrap(), 100, true, MAX_BODY_BYTES);
+        let admissions = [admit("acme").unwrap(), admit("acme").unwrap()];
+        assert_eq!(admit("acme").err().map(|error| error.0.status), Some(429));
+        assert!(admit("globex").is_ok());
+        drop(admissions);
+        assert!(admit("acme").is_ok());
+    }
+}

@@ -1,0 +1,117 @@
+//! The OpenAPI document, generated from the routes.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use axum::http::Method;
+use epochwall_client::types::{Change, HostState, Problem};
+use utoipa::openapi::path::{ParameterIn, PathItem};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
+use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa::{IntoParams, IntoResponses, OpenApi};
+
+use crate::error::PROBLEM_CONTENT_TYPE;
+use crate::parameters::{IdempotencyKey, TimeoutQuery};
+use crate::routes;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Epochwall",
+        description = "A distributed per-VM firewall. A write returns 200 only once every affected host enforces it."
+    ),
+    components(schemas(Change, HostState, Problem, epochwall_policy::Direction))
+)]
+struct BaseDocument;
+
+/// The successful responses of a write that hosts must confirm.
+#[derive(IntoResponses)]
+#[expect(dead_code, reason = "only describes the responses")]
+pub enum ChangeResponses {
+    /// The change is enforced.
+    #[response(status = 200)]
+    Enforced(Change),
+    /// With `wait=false`: the change is committed.
+    #[response(status = 202)]
+    Committed(Change),
+}
+
+const PROBLEM_RESPONSES: [(&str, &str); 4] = [
+    ("4XX", "The request was refused and changed nothing, unless the problem has a `state`."),
+    ("429", "The tenant's rate limit is exceeded, or the store is overloaded. Wait for `Retry-After`."),
+    ("503", "No leader is reachable. Nothing changed."),
+    ("504", "`timeout_ms` passed. For a write, `state` is `committed` or `unknown`."),
+];
+
+pub fn generate_openapi_json() -> String {
+    build_document().to_pretty_json().expect("the document has no unserializable field")
+}
+
+/// Adds to each operation what the gateway does for all of them.
+pub fn build_document() -> openapi::OpenApi {
+    let mut document = BaseDocument::openapi().merge_from(routes::create_api_routes().into_openapi());
+    for (method, operation) in document.paths.paths.values_mut().flat_map(list_operations) {
+        let parameters = operation.parameters.get_or_insert_default();
+        parameters.extend(TimeoutQuery::into_params(|| None).into_iter().map(Into::into));
+        if !method.is_safe() {
+            parameters.extend(IdempotencyKey::into_params(|| None).into_iter().map(Into::into));
+        }
+        for (status, description) in PROBLEM_RESPONSES {
+            let content = Content::new(Some(Ref::from_schema_name("Problem")));
+            let response = ResponseBuilder::new().description(description).content(PROBLEM_CONTENT_TYPE, content);
+            operation.responses.responses.insert(status.to_owned(), response.build().into());
+        }
+        operation.security = Some(vec![SecurityRequirement::new("token", Vec::<String>::new())]);
+    }
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    document.merge_from(routes::create_public_routes().into_openapi())
+}
+
+fn list_operations(item: &mut PathItem) -> impl Iterator<Item = (Method, &mut openapi::path::Operation)> {
+    let PathItem { get, put, post, patch, delete, .. } = item;
+    [(Method::GET, get), (Method::PUT, put), (Method::POST, post), (Method::PATCH, patch), (Method::DELETE, delete)]
+        .into_iter()
+        .filter_map(|(method, operation)| Some((method, operation.as_mut()?)))
+}
+
+/// What the gateway needs to know about one documented operation.
+pub struct Operation {
+    method: Method,
+    pub name: Arc<String>,
+    pub query_names: Vec<String>,
+    /// Whether it takes `If-Match`.
+    pub is_conditional: bool,
+}
+
+/// The operations of each route.
+pub struct Operations(HashMap<String, Vec<Operation>>);
+
+impl Operations {
+    pub fn from_document(document: openapi::OpenApi) -> Self {
+        let describe_operation = |(method, operation): (Method, &mut openapi::path::Operation)| {
+            let parameters = operation.parameters.iter().flatten().filter_map(|parameter| match parameter {
+                openapi::RefOr::T(parameter) => Some(parameter),
+                openapi::RefOr::Ref(_) => None,
+            });
+            let queries = parameters.clone().filter(|parameter| parameter.parameter_in == ParameterIn::Query);
+            Operation {
+                method,
+                name: Arc::new(operation.operation_id.clone().unwrap_or_default()),
+                query_names: queries.map(|parameter| parameter.name.clone()).collect(),
+                is_conditional: parameters.clone().any(|parameter| parameter.name == "If-Match"),
+            }
+        };
+        let paths = document.paths.paths.into_iter();
+        Self(
+            paths
+                .map(|(route, mut item)| (route, list_operations(&mut item).map(describe_operation).collect()))
+                .collect(),
+        )
+    }
+
+    pub fn find(&self, route: &str, method: &Method) -> Option<&Operation> {
+        let method = if method == Method::HEAD { &Method::GET } else { method };
+        self.0.get(route)?.iter().find(|operation| operation.method == method)
+    }
+}

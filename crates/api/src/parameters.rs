@@ -1,0 +1,165 @@
+//! The path, query and header parameters that many operations share.
+
+use std::time::Duration;
+
+use axum::extract::{FromRequestParts, Path};
+use axum::http::header::{IF_MATCH, IF_NONE_MATCH};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue};
+use epochwall_client::types::{Page, PageQuery};
+use epochwall_client::{DEFAULT_TIMEOUT_MS, IDEMPOTENCY_KEY_HEADER, MAX_PAGE_SIZE, MAX_TIMEOUT_MS};
+use epochwall_policy::Id;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use utoipa::IntoParams;
+
+use crate::error::{ApiError, Result};
+use crate::openapi::Operation;
+
+const DEFAULT_PAGE_SIZE: usize = 1000;
+const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
+
+#[derive(IntoParams)]
+#[into_params(names("id"), parameter_in = Path)]
+pub struct PathId(pub Id);
+
+impl<S: Send + Sync> FromRequestParts<S> for PathId {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+        let Path(text) = Path::<String>::from_request_parts(parts, state).await.map_err(ApiError::invalid)?;
+        text.parse().map(Self).map_err(ApiError::invalid)
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct TimeoutQuery {
+    /// How long the request may take, including the wait for enforcement. Defaults to 30,000.
+    #[param(maximum = 3600000)]
+    timeout_ms: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WaitQuery {
+    /// If false, the response is 202 as soon as the change is committed. Defaults to true.
+    wait: Option<bool>,
+}
+
+#[derive(IntoParams)]
+#[into_params(names("Idempotency-Key"), parameter_in = Header)]
+pub struct IdempotencyKey(
+    /// Makes a repeat of this request take effect once, and await the same change.
+    #[param(value_type = Option<String>, nullable = false, min_length = 1, max_length = 255)]
+    pub HeaderValue,
+);
+
+#[derive(IntoParams)]
+#[into_params(names("If-Match"), parameter_in = Header)]
+pub struct ExpectedVersion(
+    /// The `version` that the policy or VM must have. `"0"` means that it must not exist.
+    #[param(value_type = Option<String>, nullable = false, pattern = "^\"[0-9]{1,19}\"$")]
+    pub u64,
+);
+
+pub struct CommonParameters {
+    pub timeout: Duration,
+    pub should_wait: bool,
+    pub expected_version: Option<ExpectedVersion>,
+    /// Set for every write. It is generated if the caller sent none, so that a leader change can be retried.
+    pub idempotency_key: Option<IdempotencyKey>,
+}
+
+impl CommonParameters {
+    /// Refuses any query parameter or condition that `operation` does not document: ignoring `dry_run=true` or a
+    /// misspelled filter would do something that the caller did not ask for.
+    pub fn parse(request: &Parts, operation: &Operation) -> Result<Self> {
+        let query = request.uri.query().unwrap_or_default();
+        let is_unknown = |name: &str| !operation.query_names.iter().any(|known| known == name);
+        if let Some((name, _)) = form_urlencoded::parse(query.as_bytes()).find(|(name, _)| is_unknown(name)) {
+            let known = operation.query_names.join(", ");
+            return Err(ApiError::invalid(format!(
+                "unknown query parameter {name:.80?}; this operation takes {known}"
+            )));
+        }
+        let timeout_ms = parse_query::<TimeoutQuery>(query)?.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
+        if timeout_ms > MAX_TIMEOUT_MS {
+            return Err(ApiError::invalid(format!("timeout_ms {timeout_ms}: the limit is {MAX_TIMEOUT_MS}")));
+        }
+        let (mut expected_version, mut idempotency_key) = (None, None);
+        if !request.method.is_safe() {
+            expected_version = parse_expected_version(&request.headers)?;
+            idempotency_key = Some(parse_idempotency_key(&request.headers)?);
+        }
+        if expected_version.is_some() && !operation.is_conditional {
+            return Err(ApiError::invalid("If-Match applies only to writes of one policy or VM"));
+        }
+        let should_wait = parse_query::<WaitQuery>(query)?.wait.unwrap_or(true);
+        Ok(Self { timeout: Duration::from_millis(timeout_ms), should_wait, expected_version, idempotency_key })
+    }
+}
+
+pub fn parse_query<T: DeserializeOwned>(query: &str) -> Result<T> {
+    let deserializer = serde_urlencoded::Deserializer::new(form_urlencoded::parse(query.as_bytes()));
+    serde_path_to_error::deserialize(deserializer).map_err(|error| ApiError::invalid(format!("invalid query: {error}")))
+}
+
+fn parse_expected_version(headers: &HeaderMap) -> Result<Option<ExpectedVersion>> {
+    match (headers.get(IF_MATCH), headers.get(IF_NONE_MATCH)) {
+        (None, None) => Ok(None),
+        (None, Some(value)) if value == "*" => Ok(Some(ExpectedVersion(0))),
+        (_, Some(value)) => {
+            Err(ApiError::invalid(format!("If-None-Match {value:?}: a write takes only *, without If-Match")))
+        }
+        (Some(value), None) => match value.to_str().ok().and_then(|text| text.trim_matches('"').parse().ok()) {
+            Some(version) => Ok(Some(ExpectedVersion(version))),
+            None => Err(ApiError::invalid(format!("If-Match {value:?}: use one version, such as \"42\""))),
+        },
+    }
+}
+
+fn parse_idempotency_key(headers: &HeaderMap) -> Result<IdempotencyKey> {
+    match headers.get(IDEMPOTENCY_KEY_HEADER) {
+        Some(key) if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => Ok(IdempotencyKey(key.clone())),
+        Some(key) => Err(ApiError::invalid(format!(
+            "Idempotency-Key has {} bytes; use 1 to {MAX_IDEMPOTENCY_KEY_BYTES}",
+            key.len()
+        ))),
+        None => {
+            let key = format!("{:032x}", rand::random::<u128>());
+            Ok(IdempotencyKey(key.try_into().expect("hexadecimal digits are a valid header value")))
+        }
+    }
+}
+
+/// A validated [`PageQuery`].
+#[derive(Clone)]
+pub struct Paging {
+    /// Empty for the first page, because every key is greater than that.
+    pub after: String,
+    pub limit: usize,
+}
+
+impl Paging {
+    pub fn parse(query: &str) -> Result<Self> {
+        let PageQuery { after, limit } = parse_query(query)?;
+        match limit.unwrap_or(DEFAULT_PAGE_SIZE) {
+            limit @ 1..=MAX_PAGE_SIZE => Ok(Self { after: after.unwrap_or_default(), limit }),
+            limit => Err(ApiError::invalid(format!("limit {limit}: use 1 to {MAX_PAGE_SIZE}"))),
+        }
+    }
+
+    /// Returns the keys that may be on the page.
+    pub fn get_range(&self) -> (std::ops::Bound<&str>, std::ops::Bound<&str>) {
+        (std::ops::Bound::Excluded(&self.after), std::ops::Bound::Unbounded)
+    }
+
+    /// Takes one page from `items`, which start after `self.after`.
+    pub fn collect_page<T>(&self, items: impl Iterator<Item = T>, get_key: impl Fn(&T) -> String) -> Page<T> {
+        let mut items: Vec<_> = items.take(self.limit + 1).collect();
+        let has_more = items.len() > self.limit;
+        items.truncate(self.limit);
+        Page { next: items.last().filter(|_| has_more).map(get_key), items }
+    }
+}

@@ -1,0 +1,175 @@
+//! Tokens, revoked certificates and quotas.
+
+use axum::Extension;
+use axum::http::StatusCode;
+use axum::response::Response;
+use epochwall_client::types::{
+    Change, ChangeState, CreatedToken, NewToken, Page, PageQuery, Quota, RevokedCertificate, Role, TenantQuota, Token,
+};
+use epochwall_policy::Id;
+use epochwall_protocol::command::Command;
+use epochwall_protocol::compute_digest;
+use epochwall_protocol::state::{self, State, TokenRole};
+use epochwall_transport::normalize_serial;
+
+use crate::access::{check_tenant_id, generate_token};
+use crate::call::{Call, CallExtension, encode_json};
+use crate::error::{ApiError, Result};
+use crate::parameters::{Paging, PathId};
+
+/// Describes the token that the request carries.
+#[utoipa::path(get, path = "/v1/identity", tag = "access", responses((status = 200, description = "The token.", body = Token)))]
+pub async fn get_identity(Extension(call): CallExtension) -> Result<Response> {
+    call.read_state(|_| Ok(())).await?;
+    Ok(encode_json(&describe_token(&call.caller.token)))
+}
+
+/// Creates a token. Only this response contains its secret.
+#[utoipa::path(post, path = "/v1/tokens", tag = "access", request_body = NewToken,
+    responses((status = 200, description = "The token's secret.", body = CreatedToken)))]
+pub async fn create_token(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator()?;
+    let NewToken { id, role, tenant } = call.parse_body().await?;
+    let role = match (role, tenant) {
+        (Role::Tenant, Some(tenant)) => check_tenant_id(&tenant).map(|()| TokenRole::Tenant(tenant))?,
+        (Role::Tenant, None) => return Err(ApiError::invalid("a token with the role tenant needs a tenant")),
+        (Role::Operator, None) => TokenRole::Operator,
+        (Role::Orchestrator, None) => TokenRole::Orchestrator,
+        (_, Some(tenant)) => {
+            return Err(ApiError::invalid(format!("tenant \"{tenant}\": only the role tenant takes a tenant")));
+        }
+    };
+    let (secret, command) = generate_token(id.clone(), role);
+    let revision = call.commit(command).await?.revision;
+    // A repeat returns the first attempt's outcome, but only that attempt knew the secret.
+    if !call.read_local_state(|state| Ok(state.tokens.contains_key(&compute_digest(secret.as_bytes()))))? {
+        let detail = format!(
+            "an earlier attempt created token {id}, and its secret is not stored; revoke it and create it again"
+        );
+        return Err(ApiError::new(StatusCode::CONFLICT, "token-exists", detail));
+    }
+    Ok(encode_json(&CreatedToken { id, secret, revision }))
+}
+
+/// Lists tokens in id order, without their secrets.
+#[utoipa::path(get, path = "/v1/tokens", tag = "access", params(PageQuery),
+    responses((status = 200, description = "One page.", body = Page<Token>)))]
+pub async fn list_tokens(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator()?;
+    let paging = Paging::parse(call.get_query())?;
+    let tables = call.read_tables().await?;
+    call.run_blocking(move || {
+        let mut tokens: Vec<_> =
+            tables.tokens.values().filter(|token| token.id.as_str() > paging.after.as_str()).collect();
+        tokens.sort_unstable_by_key(|token| &token.id);
+        Ok(encode_json(&paging.collect_page(tokens.into_iter().map(describe_token), |token| token.id.to_string())))
+    })
+    .await
+}
+
+/// Revokes a token. No request that starts after the response is served with it.
+#[utoipa::path(delete, path = "/v1/tokens/{id}", tag = "access", params(PathId),
+    responses((status = 200, description = "The token is revoked.", body = Change)))]
+pub async fn revoke_token(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    call.caller.require_operator()?;
+    commit_setting(&call, Command::RevokeToken { id }).await
+}
+
+/// Revokes a node certificate. Each node closes that certificate's connections when it learns of this.
+#[utoipa::path(post, path = "/v1/revoked-certificates", tag = "access", request_body = RevokedCertificate,
+    responses((status = 200, description = "The revocation is stored.", body = Change)))]
+pub async fn revoke_certificate(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator()?;
+    let RevokedCertificate { serial } = call.parse_body().await?;
+    let serial = normalize_serial(&serial).ok_or_else(|| {
+        ApiError::invalid(format!("serial {serial:.80?}: use a positive hexadecimal number of at most 20 bytes"))
+    })?;
+    commit_setting(&call, Command::RevokeCertificate { serial }).await
+}
+
+/// Lists the serial numbers of revoked certificates.
+#[utoipa::path(get, path = "/v1/revoked-certificates", tag = "access", params(PageQuery),
+    responses((status = 200, description = "One page.", body = Page<RevokedCertificate>)))]
+pub async fn list_revoked_certificates(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator()?;
+    let paging = Paging::parse(call.get_query())?;
+    let tables = call.read_tables().await?;
+    call.run_blocking(move || {
+        let serials = tables.revoked_serials.range::<_, str>(paging.get_range());
+        let certificates = serials.map(|serial| RevokedCertificate { serial: serial.clone() });
+        Ok(encode_json(&paging.collect_page(certificates, |certificate| certificate.serial.clone())))
+    })
+    .await
+}
+
+/// Returns a tenant's limits and usage.
+#[utoipa::path(get, path = "/v1/quotas/{id}", tag = "access", params(PathId),
+    responses((status = 200, description = "The quota.", body = TenantQuota)))]
+pub async fn get_quota(Extension(call): CallExtension, PathId(tenant): PathId) -> Result<Response> {
+    call.caller.require_operator_or_tenant()?;
+    call.caller.require_tenant_access(&tenant)?;
+    check_tenant_id(&tenant)?;
+    Ok(encode_json(&call.read_state(|state| Ok(describe_quota(state, &tenant))).await?))
+}
+
+/// Lists the tenants whose quota was set.
+#[utoipa::path(get, path = "/v1/quotas", tag = "access", params(PageQuery),
+    responses((status = 200, description = "One page.", body = Page<TenantQuota>)))]
+pub async fn list_quotas(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator()?;
+    let paging = Paging::parse(call.get_query())?;
+    let (tables, store) = (call.read_tables().await?, call.api.store.clone());
+    call.run_blocking(move || {
+        let tenants = tables.quotas.range::<_, str>(paging.get_range());
+        let quotas = tenants.filter_map(|(tenant, _)| store.read_state(|state| describe_quota(state, tenant)));
+        Ok(encode_json(&paging.collect_page(quotas, |quota| quota.tenant.to_string())))
+    })
+    .await
+}
+
+/// Sets a tenant's limits.
+#[utoipa::path(put, path = "/v1/quotas/{id}", tag = "access", params(PathId), request_body = Quota,
+    responses((status = 200, description = "The quota applies.", body = Change)))]
+pub async fn set_quota(Extension(call): CallExtension, PathId(tenant): PathId) -> Result<Response> {
+    call.caller.require_operator()?;
+    check_tenant_id(&tenant)?;
+    let Quota { max_policies, max_rules, changes_per_second } = call.parse_body().await?;
+    if changes_per_second == 0 {
+        return Err(ApiError::invalid("changes_per_second 0: use at least 1, or revoke the tenant's tokens"));
+    }
+    let quota = Some(state::Quota { max_policies, max_rules, changes_per_second });
+    commit_setting(&call, Command::SetQuota { tenant, quota }).await
+}
+
+/// Restores a tenant's default limits.
+#[utoipa::path(delete, path = "/v1/quotas/{id}", tag = "access", params(PathId),
+    responses((status = 200, description = "The default quota applies.", body = Change)))]
+pub async fn reset_quota(Extension(call): CallExtension, PathId(tenant): PathId) -> Result<Response> {
+    call.caller.require_operator()?;
+    commit_setting(&call, Command::SetQuota { tenant, quota: None }).await
+}
+
+/// Commits a command that no host has to confirm.
+async fn commit_setting(call: &Call, command: Command) -> Result<Response> {
+    Ok(encode_json(&Change::new(call.commit(command).await?.revision, ChangeState::Enforced)))
+}
+
+fn describe_token(token: &state::Token) -> Token {
+    let (role, tenant) = match &token.role {
+        TokenRole::Operator => (Role::Operator, None),
+        TokenRole::Orchestrator => (Role::Orchestrator, None),
+        TokenRole::Tenant(tenant) => (Role::Tenant, Some(tenant.clone())),
+    };
+    Token { id: token.id.clone(), role, tenant, created_unix_time_ms: token.created_unix_time_ms }
+}
+
+fn describe_quota(state: &State, tenant: &Id) -> TenantQuota {
+    let state::Quota { max_policies, max_rules, changes_per_second } = state.get_quota(tenant.as_str());
+    let state::Usage { policy_count, rule_count } = state.get_usage(tenant.as_str());
+    TenantQuota {
+        tenant: tenant.clone(),
+        quota: Quota { max_policies, max_rules, changes_per_second },
+        policy_count,
+        rule_count,
+    }
+}

@@ -1,0 +1,89 @@
+//! The progress of committed changes.
+
+use axum::Extension;
+use axum::extract::Path;
+use axum::extract::rejection::PathRejection;
+use axum::response::Response;
+use epochwall_client::types::{Change, ChangeState, Page, PageQuery};
+use epochwall_policy::Id;
+use epochwall_protocol::Revision;
+use epochwall_protocol::leader::Condition;
+use epochwall_protocol::state::{State, Tables};
+
+use super::policies::list_policies_by_prefix;
+use crate::call::{Call, CallExtension, encode_json};
+use crate::error::{ApiError, Result};
+use crate::openapi::ChangeResponses;
+use crate::parameters::{Paging, WaitQuery};
+use crate::write::{describe_timeout, encode_change, find_progress};
+
+/// Waits until a change is enforced. With `wait=false`, reports its progress at once.
+#[utoipa::path(get, path = "/v1/changes/{revision}", tag = "changes", params(("revision" = u64, Path), WaitQuery),
+    responses(ChangeResponses))]
+pub async fn get_change(
+    Extension(call): CallExtension,
+    revision: std::result::Result<Path<Revision>, PathRejection>,
+) -> Result<Response> {
+    let Path(revision) = revision.map_err(ApiError::invalid)?;
+    let check_revision = |state: &State| match (1..=state.revision).contains(&revision) {
+        true => Ok(()),
+        false => Err(ApiError::not_found(format!("revision {revision} does not exist"))),
+    };
+    // An acknowledgement is permanent, so only a refusal needs to be linearizable.
+    if call.read_local_state(check_revision).is_err() {
+        call.read_state(check_revision).await?;
+    }
+    let store = &call.api.store;
+    let enforced = Change::new(revision, ChangeState::Enforced);
+    if call.parameters.should_wait && call.wait_for(Condition::Acknowledged(revision)).await? == Some(true) {
+        return Ok(encode_change(&enforced));
+    }
+    let Some(mut change) = find_progress(store, revision)? else { return Ok(encode_change(&enforced)) };
+    if let Some(tenant) = call.caller.get_tenant()
+        && !is_change_of_tenant(&call, &change, tenant).await?
+    {
+        change = Change::new(revision, ChangeState::Committed);
+    }
+    if call.parameters.should_wait { Err(describe_timeout(change)) } else { Ok(encode_change(&change)) }
+}
+
+/// Returns whether the change is known to have written one of the tenant's VMs or policies.
+async fn is_change_of_tenant(call: &Call, change: &Change, tenant: &Id) -> Result<bool> {
+    let revision = change.revision;
+    let (tables, vms) = call.read_local_state(|state| {
+        let host = change.awaited_hosts.first().and_then(|id| state.find_host(id.as_str()));
+        Ok((Tables::clone(state), host.map(|host| state.get_host_vms(host).clone()).unwrap_or_default()))
+    })?;
+    let tenant = tenant.clone();
+    call.run_blocking(move || {
+        let prefix = format!("{tenant}.");
+        let mut versions = list_policies_by_prefix(&tables, &prefix, "").flat_map(|(_, policy)| &policy.history);
+        let mut vms = vms.iter().map(|id| &tables.vms[id]);
+        Ok(vms.any(|vm| vm.spec.tenant == tenant && vm.spec_version == revision)
+            || versions.any(|entry| entry.version == revision))
+    })
+    .await
+}
+
+/// Lists the changes that await acknowledgement, oldest first.
+#[utoipa::path(get, path = "/v1/changes", tag = "changes", params(PageQuery),
+    responses((status = 200, description = "One page.", body = Page<Change>)))]
+pub async fn list_changes(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator_or_orchestrator()?;
+    let paging = Paging::parse(call.get_query())?;
+    let after: Revision = match paging.after.as_str() {
+        "" => 0,
+        text => text.parse().map_err(|_| ApiError::invalid(format!("after {text:.80?}: use a revision")))?,
+    };
+    call.read_state(|_| Ok(())).await?;
+    let store = call.api.store.clone();
+    call.run_blocking(move || {
+        let Page { items: revisions, next } = store.read_leader(|leader, _, _| {
+            paging
+                .collect_page(leader.list_pending_revisions().filter(|&revision| revision > after), Revision::to_string)
+        })?;
+        let changes = revisions.into_iter().filter_map(|revision| find_progress(&store, revision).transpose());
+        Ok(encode_json(&Page { items: changes.collect::<Result<_>>()?, next }))
+    })
+    .await
+}

@@ -1,0 +1,185 @@
+//! The cluster's status, membership and backups.
+
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+
+use axum::Extension;
+use axum::body::Body;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use epochwall_client::types::{Cluster, HostState, Leadership, LeaseSettings, Member, Relay, Voters};
+use epochwall_consensus::{MembershipError, Status};
+use epochwall_protocol::state::State;
+use tokio::sync::mpsc;
+use tokio::time::timeout_at;
+
+use super::hosts::scan_hosts;
+use crate::call::{Call, CallExtension, encode_json};
+use crate::error::{ApiError, Result};
+use crate::parameters::{Paging, PathId};
+
+const CLUSTER_PATH: &str = "/v1/cluster";
+/// The number of chunks that a backup may run ahead of its reader.
+const BACKUP_QUEUE_LENGTH: usize = 4;
+
+/// Returns the leader, the members, the relays and the lease settings.
+#[utoipa::path(get, path = CLUSTER_PATH, tag = "cluster", responses((status = 200, description = "The cluster.", body = Cluster)))]
+pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator_or_orchestrator()?;
+    call.read_state(|_| Ok(())).await?;
+    let (store, status) = (call.api.store.clone(), get_status(&call));
+    call.run_blocking(move || {
+        let mut cluster = store.read_leader(|leader, state, now| {
+            let relays = leader.list_relays(state, now).into_iter().map(|relay| Relay {
+                id: relay.id,
+                address: relay.address,
+                failure_domain: relay.failure_domain,
+                host_count: relay.host_count as usize,
+                is_healthy: relay.is_healthy,
+                lag: relay.revision.map(|revision| state.revision.saturating_sub(revision)),
+            });
+            Cluster {
+                leader: Some(store.get_id().clone()),
+                relays: relays.collect(),
+                waiting_change_count: leader.list_pending_revisions().len(),
+                ..describe_cluster(status, state)
+            }
+        })?;
+        cluster.relays.sort_by(|left, right| left.id.cmp(&right.id));
+        scan_hosts(&store, Paging::parse("")?, |host| {
+            cluster.live_host_count += usize::from(host.state == HostState::Live);
+            cluster.silent_host_count += usize::from(host.state == HostState::Silent);
+            true
+        })?;
+        Ok(encode_json(&cluster))
+    })
+    .await
+}
+
+/// Answers a request for the cluster's status from the local state, because an outage is when it is needed most.
+pub fn answer_without_leader(call: &Call) -> Option<Response> {
+    let status = get_status(call);
+    if call.uri.path() != CLUSTER_PATH || call.caller.get_tenant().is_some() || !status.is_admitted {
+        return None;
+    }
+    call.read_local_state(|state| Ok(describe_cluster(status, state))).ok().map(|cluster| encode_json(&cluster))
+}
+
+fn get_status(call: &Call) -> Status {
+    call.api.store.get_consensus().watch_status().borrow().clone()
+}
+
+/// Fills in what any node knows.
+fn describe_cluster(status: Status, state: &State) -> Cluster {
+    let members = status.members.into_iter().map(|member| Member {
+        id: member.id,
+        api_url: member.api_url,
+        peer_address: member.address,
+        is_voter: member.is_voter,
+    });
+    let revoked_vms = state.get_revoked_grants().values().flatten();
+    let deleted_vms: BTreeSet<_> = revoked_vms.filter(|id| state.vms[*id].is_deleted).collect();
+    Cluster {
+        leader: None,
+        term: status.term,
+        revision: state.revision,
+        history_id: state.history,
+        members: members.collect(),
+        relays: Vec::new(),
+        lease: LeaseSettings {
+            duration_ms: state.lease.as_millis() as u64,
+            witnesses: state.get_witness_set().members.iter().map(|witness| witness.id.clone()).collect(),
+        },
+        host_count: state.hosts.len(),
+        live_host_count: 0,
+        silent_host_count: 0,
+        vm_count: state.vms.len() - deleted_vms.len(),
+        policy_count: state.policies.len(),
+        waiting_change_count: state.unacknowledged.len(),
+    }
+}
+
+/// Makes a running store node a voter.
+#[utoipa::path(put, path = "/v1/cluster/voters/{id}", tag = "cluster", params(PathId),
+    responses((status = 200, description = "The voters.", body = Voters)))]
+pub async fn add_voter(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    change_membership(&call, call.api.store.get_consensus().add_voter(&id)).await?;
+    Ok(encode_voters(&call))
+}
+
+/// Removes a store node from the cluster.
+#[utoipa::path(delete, path = "/v1/cluster/voters/{id}", tag = "cluster", params(PathId),
+    responses((status = 200, description = "The voters.", body = Voters)))]
+pub async fn remove_voter(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    change_membership(&call, call.api.store.get_consensus().remove_voter(&id)).await?;
+    Ok(encode_voters(&call))
+}
+
+/// Makes another voter the leader.
+#[utoipa::path(put, path = "/v1/cluster/leader", tag = "cluster", request_body = Leadership,
+    responses((status = 200, description = "The leader.", body = Leadership)))]
+pub async fn transfer_leadership(Extension(call): CallExtension) -> Result<Response> {
+    let leadership: Leadership = call.parse_body().await?;
+    change_membership(&call, call.api.store.get_consensus().transfer_leadership(&leadership.leader)).await?;
+    Ok(encode_json(&leadership))
+}
+
+async fn change_membership(
+    call: &Call,
+    change: impl Future<Output = std::result::Result<(), MembershipError>>,
+) -> Result<()> {
+    call.caller.require_operator()?;
+    call.read_state(|_| Ok(())).await?;
+    match timeout_at(call.deadline, change).await {
+        Ok(Ok(())) => Ok(()),
+        Ok(Err(MembershipError::NotLeader)) => Err(ApiError::no_leader()),
+        Ok(Err(MembershipError::OutcomeUnknown)) | Err(_) => {
+            Err(ApiError::timeout(MembershipError::OutcomeUnknown).with_unknown_state())
+        }
+        Ok(Err(error)) => Err(ApiError::new(StatusCode::CONFLICT, "membership-refused", error)),
+    }
+}
+
+fn encode_voters(call: &Call) -> Response {
+    let voters = get_status(call).members.into_iter().filter(|member| member.is_voter).map(|member| member.id);
+    encode_json(&Voters { voters: voters.collect() })
+}
+
+#[derive(utoipa::ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "only describes the response")]
+struct Backup(Vec<u8>);
+
+/// Streams a consistent copy of the store, for `epochwall store init --from-backup`.
+#[utoipa::path(get, path = "/v1/cluster/backup", tag = "cluster",
+    responses((status = 200, description = "The backup.", body = inline(Backup), content_type = "application/octet-stream")))]
+pub async fn download_backup(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator()?;
+    let tables = call.read_tables().await?;
+    let (sender, mut receiver) = mpsc::channel(BACKUP_QUEUE_LENGTH);
+    // The thread mostly waits for the reader, so it takes no job permit.
+    tokio::task::spawn_blocking(move || {
+        let mut writer = ChannelWriter(sender);
+        if let Err(error) = tables.write_snapshot(&mut writer) {
+            // The error truncates the response, so that the reader cannot take it for a complete backup.
+            let _ = writer.0.blocking_send(Err(error));
+        }
+    });
+    let body = Body::from_stream(futures_util::stream::poll_fn(move |context| receiver.poll_recv(context)));
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], body).into_response())
+}
+
+struct ChannelWriter(mpsc::Sender<io::Result<Bytes>>);
+
+impl Write for ChannelWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.blocking_send(Ok(Bytes::copy_from_slice(bytes))).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,41 @@
+//! Health, readiness, metrics and the OpenAPI document.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use epochwall_client::types::Problem;
+
+use crate::Api;
+use crate::error::{ApiError, Result};
+
+/// Succeeds while the process runs.
+#[utoipa::path(get, path = "/healthz", tag = "node", responses((status = 200, description = "Alive.", body = String)))]
+pub async fn get_health() -> &'static str {
+    "ok\n"
+}
+
+/// Succeeds while this node is an admitted voter and knows a leader.
+#[utoipa::path(get, path = "/readyz", tag = "node", responses(
+    (status = 200, description = "Ready.", body = String),
+    (status = 503, description = "Not ready.", body = Problem, content_type = "application/problem+json")))]
+pub async fn get_readiness(State(api): State<Arc<Api>>) -> Result<&'static str> {
+    api.store.is_ready().then_some("ok\n").ok_or_else(ApiError::no_leader)
+}
+
+/// Returns this node's metrics in the OpenMetrics text format.
+#[utoipa::path(get, path = "/metrics", tag = "node", responses(
+    (status = 200, description = "The metrics.", body = String, content_type = "application/openmetrics-text")))]
+pub async fn get_metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &api.store.get_registry().lock())
+        .expect("writing to a string cannot fail");
+    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}
+
+/// Returns this document.
+#[utoipa::path(get, path = "/openapi.json", tag = "node", responses((status = 200, description = "The document.", body = Object)))]
+pub async fn get_openapi(State(api): State<Arc<Api>>) -> impl IntoResponse {
+    ([(CONTENT_TYPE, "application/json")], api.openapi_json.clone())
+}

@@ -1,0 +1,132 @@
+//! Hosts and their sessions.
+
+use std::time::Duration;
+
+use axum::Extension;
+use axum::http::StatusCode;
+use axum::response::Response;
+use epochwall_client::types::{Change, ChangeState, Fence, Host, HostFilter, HostState, Page, PageQuery};
+use epochwall_policy::Id;
+use epochwall_protocol::leader::Leader;
+use epochwall_protocol::state::State;
+use epochwall_protocol::{HostIndex, Time};
+use epochwall_store::Store;
+use tokio::time::Instant;
+
+use super::ROWS_PER_LOCK;
+use crate::call::{CallExtension, encode_json};
+use crate::error::{ApiError, Result};
+use crate::parameters::{Paging, PathId, parse_query};
+
+const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Returns a host.
+#[utoipa::path(get, path = "/v1/hosts/{id}", tag = "hosts", params(PathId),
+    responses((status = 200, description = "The host.", body = Host)))]
+pub async fn get_host(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    call.caller.require_operator_or_orchestrator()?;
+    let host = call.read_state(|state| find_host(state, &id)).await?;
+    Ok(encode_json(&call.api.store.read_leader(|leader, state, now| describe_host(leader, state, host, now))?))
+}
+
+/// Lists hosts in id order.
+#[utoipa::path(get, path = "/v1/hosts", tag = "hosts", params(HostFilter, PageQuery),
+    responses((status = 200, description = "One page.", body = Page<Host>)))]
+pub async fn list_hosts(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator_or_orchestrator()?;
+    let filter: HostFilter = parse_query(call.get_query())?;
+    let paging = Paging::parse(call.get_query())?;
+    call.read_state(|_| Ok(())).await?;
+    let store = call.api.store.clone();
+    call.run_blocking(move || {
+        let mut hosts = Vec::new();
+        scan_hosts(&store, paging.clone(), |host| {
+            if filter.state.is_none_or(|state| state == host.state)
+                && filter.failure_domain.as_ref().is_none_or(|domain| *domain == host.failure_domain)
+            {
+                hosts.push(host);
+            }
+            hosts.len() <= paging.limit
+        })?;
+        Ok(encode_json(&paging.collect_page(hosts.into_iter(), |host| host.id.to_string())))
+    })
+    .await
+}
+
+/// Passes each host after `paging.after` to `visit` until that returns false. Holds the apply lock only briefly.
+pub fn scan_hosts(store: &Store, mut paging: Paging, mut visit: impl FnMut(Host) -> bool) -> Result<()> {
+    loop {
+        let hosts: Vec<_> = store.read_leader(|leader, state, now| {
+            let indexes = state.get_hosts_by_id().range::<str, _>(paging.get_range()).take(ROWS_PER_LOCK);
+            indexes.map(|(_, &host)| describe_host(leader, state, host, now)).collect()
+        })?;
+        let Some(last) = hosts.last() else { return Ok(()) };
+        paging.after = last.id.to_string();
+        if !hosts.into_iter().all(&mut visit) {
+            return Ok(());
+        }
+    }
+}
+
+/// Expires a stopped host's session after one lease, without its witnesses' confirmation.
+#[utoipa::path(post, path = "/v1/hosts/{id}/fence", tag = "hosts", params(PathId), request_body = Fence,
+    responses((status = 200, description = "The session has ended.", body = Change)))]
+pub async fn fence_host(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    call.caller.require_operator()?;
+    let Fence { session } = call.parse_body().await?;
+    let store = &call.api.store;
+    let host = call.read_state(|state| find_host(state, &id)).await?;
+    let current = store.read_leader(|leader, state, now| describe_host(leader, state, host, now))?;
+    match current.session {
+        Some(other) if other != session => {
+            let detail = format!("host {id} has session {other}, not {session}");
+            return Err(ApiError::new(StatusCode::CONFLICT, "session-mismatch", detail));
+        }
+        Some(_) if current.state == HostState::Live => {
+            let detail = format!("host {id} is still renewing its lease, so it is not stopped");
+            return Err(ApiError::new(StatusCode::CONFLICT, "host-live", detail));
+        }
+        Some(_) => store.force_expiry(host)?,
+        None => {}
+    }
+    loop {
+        let ended_revision =
+            store.read_leader(|_, state, _| (state.get_session_id(host) != Some(session)).then_some(state.revision));
+        match ended_revision.map_err(|error| ApiError::from(error).with_unknown_state())? {
+            Some(revision) => return Ok(encode_json(&Change::new(revision, ChangeState::Enforced))),
+            None if Instant::now() < call.deadline => tokio::time::sleep(FENCE_POLL_INTERVAL).await,
+            None => {
+                return Err(
+                    ApiError::timeout(format!("the lease of host {id} has not yet expired")).with_unknown_state()
+                );
+            }
+        }
+    }
+}
+
+fn find_host(state: &State, id: &Id) -> Result<HostIndex> {
+    state.find_host(id.as_str()).ok_or_else(|| {
+        ApiError::not_found(format!("host {id} does not exist; a host exists once its agent has connected"))
+    })
+}
+
+fn describe_host(leader: &Leader, state: &State, index: HostIndex, now: Time) -> Host {
+    let host = state.get_host(index);
+    let status = leader.get_host_status(state, index, now);
+    let has_reported = status.applied_revision.is_some();
+    Host {
+        id: host.id.clone(),
+        failure_domain: host.failure_domain.clone(),
+        state: match status.silence {
+            None => HostState::Down,
+            Some(silence) if silence < state.lease / 2 && has_reported && !status.is_expiring => HostState::Live,
+            Some(_) => HostState::Silent,
+        },
+        session: state.get_session_id(index),
+        relay: status.relay,
+        applied_revision: status.applied_revision.unwrap_or(0),
+        vm_count: state.get_host_vms(index).len(),
+        closed_gate_count: status.closed_gate_count as u32,
+        dropped_vm_seconds: status.dropped_vm_ms as f64 / 1000.0,
+    }
+}

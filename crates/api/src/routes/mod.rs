@@ -1,0 +1,81 @@
+//! One handler for each operation. Its doc comment and `utoipa::path` attribute become the OpenAPI operation.
+
+mod access;
+mod changes;
+mod cluster;
+mod explain;
+mod health;
+mod hosts;
+mod migrations;
+mod policies;
+mod vms;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::from_fn_with_state;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+pub use self::cluster::answer_without_leader;
+use crate::error::ApiError;
+use crate::{Api, gateway};
+
+/// The number of rows that a list reads each time that it holds the apply lock.
+const ROWS_PER_LOCK: usize = 128;
+
+/// The operations that need a token and run on the leader.
+pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::default()
+        .routes(routes!(policies::list_policies))
+        .routes(routes!(policies::get_policy, policies::put_policy, policies::patch_policy, policies::delete_policy))
+        .routes(routes!(policies::get_policy_history))
+        .routes(routes!(policies::roll_back_policy))
+        .routes(routes!(vms::list_vms))
+        .routes(routes!(vms::get_vm, vms::put_vm, vms::delete_vm))
+        .routes(routes!(vms::load_bulk))
+        .routes(routes!(explain::explain_packet))
+        .routes(routes!(migrations::place_vm))
+        .routes(routes!(migrations::prepare_migration))
+        .routes(routes!(migrations::cut_over_migration))
+        .routes(routes!(migrations::abort_migration))
+        .routes(routes!(changes::list_changes))
+        .routes(routes!(changes::get_change))
+        .routes(routes!(hosts::list_hosts))
+        .routes(routes!(hosts::get_host))
+        .routes(routes!(hosts::fence_host))
+        .routes(routes!(cluster::get_cluster))
+        .routes(routes!(cluster::add_voter, cluster::remove_voter))
+        .routes(routes!(cluster::transfer_leadership))
+        .routes(routes!(cluster::download_backup))
+        .routes(routes!(access::get_identity))
+        .routes(routes!(access::list_tokens, access::create_token))
+        .routes(routes!(access::revoke_token))
+        .routes(routes!(access::list_revoked_certificates, access::revoke_certificate))
+        .routes(routes!(access::list_quotas))
+        .routes(routes!(access::get_quota, access::set_quota, access::reset_quota))
+}
+
+/// The operations that need no token and describe the node that answers.
+pub fn create_public_routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::default()
+        .routes(routes!(health::get_health))
+        .routes(routes!(health::get_readiness))
+        .routes(routes!(health::get_metrics))
+        .routes(routes!(health::get_openapi))
+}
+
+pub fn create_router(api: Arc<Api>) -> Router {
+    Router::from(create_api_routes())
+        .route_layer(from_fn_with_state(api.clone(), gateway::handle_request))
+        .merge(create_public_routes())
+        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
+            let detail = format!("{} does not support {method}", uri.path());
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method-not-allowed", detail)
+        })
+        .fallback(async |uri: Uri| {
+            ApiError::not_found(format!("no operation has the path {}; see /openapi.json", uri.path()))
+        })
+        .with_state(api)
+}

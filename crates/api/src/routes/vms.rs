@@ -1,0 +1,182 @@
+//! VM specifications, and bulk loads.
+
+use axum::Extension;
+use axum::response::Response;
+use epochwall_client::MAX_BULK_VM_COUNT;
+use epochwall_client::types::{BulkLoad, Cutover, Migration, MigrationState, Page, PageQuery, Vm, VmFilter, VmSpec};
+use epochwall_policy::{Id, VmIdentity};
+use epochwall_protocol::command::{BulkVm, Command, Refusal};
+use epochwall_protocol::state::{self, Decision, GrantState, MAX_POLICIES_PER_VM, Tables};
+
+use crate::access::check_tenant_id;
+use crate::call::{CallExtension, encode_json, encode_versioned_json};
+use crate::error::{ApiError, Result};
+use crate::openapi::ChangeResponses;
+use crate::parameters::{ExpectedVersion, Paging, PathId, WaitQuery, parse_query};
+use crate::write::Completion;
+
+const MAX_ADDRESSES_PER_VM: usize = 256;
+
+/// Creates a VM or changes its specification.
+#[utoipa::path(put, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
+    request_body = VmSpec, responses(ChangeResponses))]
+pub async fn put_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    call.caller.require_operator_or_tenant()?;
+    let spec: VmSpec = call.parse_body().await?;
+    check_spec(&id, &spec)?;
+    if call.caller.is_operator() {
+        return call.write(Command::PutVm { id, spec: convert_spec(spec) }, Completion::Acknowledged).await;
+    }
+    call.caller.require_tenant_access(&spec.tenant)?;
+    let check_edit = |state: &state::State| check_operator_fields(&spec, &call.caller.find_vm(state, &id)?.spec);
+    // The command checks ownership again, so only a refusal needs to be linearizable.
+    if call.read_local_state(check_edit).is_err() {
+        call.read_state(check_edit).await?;
+    }
+    call.write(Command::SetVmPolicies { id, tenant: spec.tenant, policies: spec.policies }, Completion::Acknowledged)
+        .await
+}
+
+/// Deletes a VM, and waits until no host forwards for it.
+#[utoipa::path(
+    delete,
+    path = "/v1/vms/{id}",
+    tag = "vms",
+    params(PathId, WaitQuery, ExpectedVersion),
+    responses(ChangeResponses)
+)]
+pub async fn delete_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    call.caller.require_operator()?;
+    call.write(Command::DeleteVm { id }, Completion::Acknowledged).await
+}
+
+/// Puts all policies, then all VMs, or nothing.
+#[utoipa::path(post, path = "/v1/bulk", tag = "vms", params(WaitQuery), request_body = BulkLoad, responses(ChangeResponses))]
+pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator()?;
+    let BulkLoad { policies, vms } = call.parse_body().await?;
+    if vms.len() > MAX_BULK_VM_COUNT {
+        return Err(ApiError::invalid(format!("vms has {} items; the limit is {MAX_BULK_VM_COUNT}", vms.len())));
+    }
+    let vms = vms.into_iter().map(|vm| {
+        let (id, host, spec) = vm.into_parts();
+        check_spec(&id, &spec)?;
+        Ok(BulkVm { id, spec: convert_spec(spec), host })
+    });
+    let policies = policies.into_iter().map(|policy| (policy.id, policy.rules)).collect();
+    call.write(Command::BulkLoad { policies, vms: vms.collect::<Result<_>>()? }, Completion::Acknowledged).await
+}
+
+/// Returns a VM with its placement.
+#[utoipa::path(get, path = "/v1/vms/{id}", tag = "vms", params(PathId),
+    responses((status = 200, description = "The VM.", body = Vm)))]
+pub async fn get_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    let vm = call.read_state(|state| Ok(describe_vm(state, &id, call.caller.find_vm(state, &id)?))).await?;
+    Ok(encode_versioned_json(&vm, vm.version))
+}
+
+/// Lists VMs in id order.
+#[utoipa::path(get, path = "/v1/vms", tag = "vms", params(VmFilter, PageQuery),
+    responses((status = 200, description = "One page.", body = Page<Vm>)))]
+pub async fn list_vms(Extension(call): CallExtension) -> Result<Response> {
+    let mut filter: VmFilter = parse_query(call.get_query())?;
+    filter.tenant.iter().try_for_each(|tenant| call.caller.require_tenant_access(tenant))?;
+    filter.tenant = filter.tenant.or_else(|| call.caller.get_tenant().cloned());
+    let paging = Paging::parse(call.get_query())?;
+    let (tables, host_vms) = call
+        .read_state(|state| {
+            let list_host_vms = |id: &Id| state.find_host(id.as_str()).map(|host| state.get_host_vms(host).clone());
+            Ok((Tables::clone(state), filter.host.as_ref().map(|id| list_host_vms(id).unwrap_or_default())))
+        })
+        .await?;
+    call.run_blocking(move || {
+        let candidates: Box<dyn Iterator<Item = _>> = match &host_vms {
+            Some(ids) => Box::new(ids.range::<str, _>(paging.get_range()).map(|id| (id, &tables.vms[id]))),
+            None => Box::new(tables.vms.range::<_, str>(paging.get_range())),
+        };
+        let vms = candidates
+            .filter(|(_, vm)| matches_filter(&tables, vm, &filter))
+            .map(|(id, vm)| describe_vm(&tables, id, vm));
+        Ok(encode_json(&paging.collect_page(vms, |vm| vm.id.to_string())))
+    })
+    .await
+}
+
+fn matches_filter(tables: &Tables, vm: &state::Vm, filter: &VmFilter) -> bool {
+    let is_placed_on = |host: &Id| vm.get_placement().is_some_and(|grant| tables.get_host(grant.host).id == *host);
+    let is_migrating = || vm.migration.is_some() && vm.get_open_migration().is_some();
+    !vm.is_deleted
+        && filter.tenant.as_ref().is_none_or(|tenant| vm.spec.tenant == *tenant)
+        && filter.migrating.is_none_or(|migrating| migrating == is_migrating())
+        && filter.host.as_ref().is_none_or(is_placed_on)
+        && filter.policy.as_ref().is_none_or(|policy| vm.spec.list_policies().any(|attached| attached == policy))
+}
+
+fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm) -> Vm {
+    let get_host_id = |host| tables.get_host(host).id.clone();
+    let placement = vm.get_placement();
+    let cutover = vm
+        .migration
+        .as_deref()
+        .filter(|migration| matches!(migration.result, Some((Decision::Cutover, _))) && vm.is_settled());
+    Vm {
+        id: id.clone(),
+        tenant: vm.spec.tenant.clone(),
+        policies: vm.spec.policies.clone(),
+        operator_policies: vm.spec.operator_policies.clone(),
+        mac: vm.spec.identity.mac,
+        addresses: vm.spec.identity.addresses.clone(),
+        source_check: vm.spec.identity.source_check,
+        host: placement.map(|grant| get_host_id(grant.host)),
+        epoch: placement.map_or(0, |grant| grant.epoch),
+        latest_epoch: vm.latest_epoch,
+        version: tables.get_vm_version(vm),
+        migration: vm.get_open_migration().map(|migration| Migration {
+            source: get_host_id(migration.source),
+            target: get_host_id(migration.target),
+            epoch: migration.epoch,
+            state: vm.find_grant(GrantState::Active).map_or(MigrationState::SourceLost, |_| MigrationState::Staged),
+        }),
+        last_cutover: cutover.map(|migration| Cutover {
+            epoch: migration.epoch,
+            gap_us: migration.handoff.and_then(|handoff| handoff.gap_us),
+        }),
+    }
+}
+
+/// Keeps an oversized specification out of the log.
+fn check_spec(id: &Id, spec: &VmSpec) -> Result<()> {
+    check_tenant_id(&spec.tenant)?;
+    let count = spec.policies.len().max(spec.operator_policies.as_ref().map_or(0, Vec::len));
+    if count > MAX_POLICIES_PER_VM {
+        return Err(Refusal::TooManyPolicies { vm: id.clone(), count, limit: MAX_POLICIES_PER_VM }.into());
+    }
+    match spec.addresses.as_ref().map_or(0, Vec::len) {
+        ..=MAX_ADDRESSES_PER_VM => Ok(()),
+        count => Err(ApiError::invalid(format!("VM {id} has {count} addresses; the limit is {MAX_ADDRESSES_PER_VM}"))),
+    }
+}
+
+/// Refuses a tenant's request that gives a different value for a field that only the operator sets.
+fn check_operator_fields(requested: &VmSpec, current: &state::VmSpec) -> Result<()> {
+    let differences = [
+        (
+            "operator_policies",
+            requested.operator_policies.as_ref().is_some_and(|ids| *ids != current.operator_policies),
+        ),
+        ("mac", requested.mac.is_some_and(|mac| Some(mac) != current.identity.mac)),
+        ("addresses", requested.addresses.as_ref().is_some_and(|addresses| *addresses != current.identity.addresses)),
+        ("source_check", requested.source_check.is_some_and(|is_checked| is_checked != current.identity.source_check)),
+    ];
+    match differences.iter().find(|(_, is_different)| *is_different) {
+        Some((field, _)) => Err(ApiError::forbidden(format!("only an operator token can change {field}"))),
+        None => Ok(()),
+    }
+}
+
+fn convert_spec(spec: VmSpec) -> state::VmSpec {
+    let VmSpec { tenant, policies, operator_policies, mac, addresses, source_check } = spec;
+    let identity =
+        VmIdentity { mac, addresses: addresses.unwrap_or_default(), source_check: source_check.unwrap_or(true) };
+    state::VmSpec { tenant, operator_policies: operator_policies.unwrap_or_default(), policies, identity }
+}

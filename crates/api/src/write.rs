@@ -1,0 +1,170 @@
+//! Commits a command, and waits until the hosts enforce it.
+
+use std::collections::BTreeSet;
+
+use axum::http::StatusCode;
+use axum::response::Response;
+use epochwall_client::types::{Change, ChangeState};
+use epochwall_policy::Id;
+use epochwall_protocol::command::{Author, Command, Idempotency, Outcome, Refusal, Request};
+use epochwall_protocol::leader::Condition;
+use epochwall_protocol::{Revision, compute_digest};
+use epochwall_store::{Store, StoreError};
+use ring::digest::{Context, SHA256};
+use tokio::time::timeout_at;
+
+use crate::access::read_unix_time_ms;
+use crate::call::{Call, encode_json};
+use crate::error::{ApiError, Result};
+
+/// The greatest number of awaited hosts that a response names.
+const NAMED_HOST_LIMIT: usize = 100;
+/// The greatest number of hosts or witnesses that an error message names.
+const DETAIL_NAME_LIMIT: usize = 5;
+
+/// What a successful response says, besides that the change is committed.
+pub enum Completion {
+    /// Every holder has applied the change or expired.
+    Acknowledged,
+    /// The migration's target is ready for the cutover.
+    Staged(Id),
+    /// The VM's gate is open at the new epoch, and every other host is fenced.
+    Open(Id),
+}
+
+impl Call {
+    pub async fn write(&self, command: Command, completion: Completion) -> Result<Response> {
+        let outcome = self.commit(command).await?;
+        let mut change = Change { epoch: outcome.epoch, ..Change::new(outcome.revision, ChangeState::Committed) };
+        if !self.parameters.should_wait {
+            return Ok(encode_change(&change));
+        }
+        let acknowledged = Condition::Acknowledged(outcome.revision);
+        let epoch = outcome.epoch.unwrap_or_default();
+        let conditions = match completion {
+            Completion::Acknowledged => [Some(acknowledged), None],
+            Completion::Staged(vm) => [Some(Condition::Staged { vm, epoch }), None],
+            Completion::Open(vm) => [Some(Condition::Open { vm, epoch }), Some(acknowledged)],
+        };
+        for condition in conditions.into_iter().flatten() {
+            let error = match self.wait_for(condition.clone()).await {
+                Ok(Some(true)) => continue,
+                Ok(Some(false)) => {
+                    let detail = format!("a later change revoked epoch {epoch} before its host was ready");
+                    ApiError::new(StatusCode::CONFLICT, "superseded", detail)
+                }
+                Err(error) => error,
+                Ok(None) => {
+                    return Err(describe_timeout(describe_unmet_condition(&self.api.store, &condition, change)));
+                }
+            };
+            return Err(error.with_change(change));
+        }
+        change.state = ChangeState::Enforced;
+        Ok(encode_change(&change))
+    }
+
+    /// Returns once the command is stored on a majority and applied here.
+    pub async fn commit(&self, command: Command) -> Result<Outcome> {
+        let request = Request {
+            command,
+            author: Some(Author {
+                name: self.caller.token.id.clone(),
+                is_tenant: self.caller.get_tenant().is_some(),
+                unix_time_ms: read_unix_time_ms(),
+            }),
+            idempotency: self.compute_idempotency().await?,
+            expected_version: self.parameters.expected_version.as_ref().map(|version| version.0),
+        };
+        let store = &self.api.store;
+        loop {
+            // The token may have been revoked while the body arrived, or while the VM settled.
+            self.read_local_state(|_| Ok(()))?;
+            let result = timeout_at(self.deadline, store.submit(request.clone())).await.map_err(|_| {
+                ApiError::timeout("a majority of the voters did not store the change in time; it may yet be committed")
+                    .with_unknown_state()
+            })?;
+            let Err(StoreError::Refused(refusal @ (Refusal::Settling(vm) | Refusal::VmBeingDeleted(vm)))) = &result
+            else {
+                return Ok(result?);
+            };
+            self.wait_for(Condition::Settled { vm: vm.clone() }).await?.ok_or_else(|| refusal.clone())?;
+        }
+    }
+
+    async fn compute_idempotency(&self) -> Result<Option<Idempotency>> {
+        let Some(key) = &self.parameters.idempotency_key else { return Ok(None) };
+        let body_digest = self.process_body(compute_digest).await?;
+        let version = self.parameters.expected_version.as_ref().map(|version| version.0.to_le_bytes());
+        let version = version.as_ref().map_or(&[][..], |bytes| bytes);
+        let request = [&body_digest, self.method.as_str().as_bytes(), self.uri.path().as_bytes(), b" ", version];
+        Ok(Some(Idempotency {
+            key: u128::from_le_bytes(hash_parts(&[&self.caller.digest, key.0.as_bytes()])),
+            fingerprint: u64::from_le_bytes(hash_parts(&request)),
+        }))
+    }
+}
+
+/// Returns the first `N` bytes of the SHA-256 digest of the concatenated `parts`.
+fn hash_parts<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
+    let mut context = Context::new(&SHA256);
+    parts.iter().for_each(|part| context.update(part));
+    *context.finish().as_ref().first_chunk().expect("N is at most 32")
+}
+
+pub fn encode_change(change: &Change) -> Response {
+    let mut response = encode_json(change);
+    if change.state != ChangeState::Enforced {
+        *response.status_mut() = StatusCode::ACCEPTED;
+    }
+    response
+}
+
+/// Returns whom a change waits for, or `None` if it is not awaited.
+pub fn find_progress(store: &Store, revision: Revision) -> Result<Option<Change>> {
+    let status = store.read_leader(|leader, state, now| leader.get_change_status(state, revision, now))?;
+    Ok(status.map(|status| {
+        let witnesses: BTreeSet<_> = status.awaited_hosts.iter().flat_map(|host| &host.blocking_witnesses).collect();
+        Change {
+            host_count: Some(status.holder_count),
+            awaited_host_count: Some(status.awaited_hosts.len()),
+            awaited_hosts: status.awaited_hosts.iter().take(NAMED_HOST_LIMIT).map(|host| host.id.clone()).collect(),
+            blocking_witnesses: witnesses.into_iter().cloned().collect(),
+            ..Change::new(revision, ChangeState::Committed)
+        }
+    }))
+}
+
+fn describe_unmet_condition(store: &Store, condition: &Condition, mut change: Change) -> Change {
+    if let Ok(Some(progress)) = find_progress(store, change.revision) {
+        return Change { epoch: change.epoch, ..progress };
+    }
+    // Every live holder has the change, so the host that the epoch is granted to is down or not yet ready.
+    if let Condition::Staged { vm, epoch } | Condition::Open { vm, epoch } = condition {
+        let host = store.read_state(|state| {
+            let grant = state.vms.get(vm)?.grants.iter().find(|grant| grant.epoch == *epoch)?;
+            Some(state.get_host(grant.host).id.clone())
+        });
+        change.awaited_hosts.extend(host.flatten());
+        change.awaited_host_count = Some(change.awaited_hosts.len());
+    }
+    change
+}
+
+pub fn describe_timeout(change: Change) -> ApiError {
+    let join_names = |ids: &[Id]| {
+        let names: Vec<_> = ids.iter().take(DETAIL_NAME_LIMIT).map(Id::as_str).collect();
+        names.join(", ") + if ids.len() > DETAIL_NAME_LIMIT { ", ..." } else { "" }
+    };
+    let mut detail = format!("revision {} is committed but not yet enforced", change.revision);
+    if !change.awaited_hosts.is_empty() {
+        detail += &format!("; awaited hosts: {}", join_names(&change.awaited_hosts));
+    }
+    if !change.blocking_witnesses.is_empty() {
+        detail += &format!(
+            "; their leases cannot be expired without the witnesses {}",
+            join_names(&change.blocking_witnesses)
+        );
+    }
+    ApiError::timeout(detail).with_change(change)
+}
