@@ -4,6 +4,7 @@
 mod bench;
 mod client;
 mod dev;
+mod node;
 
 use std::process::ExitCode;
 
@@ -21,6 +22,8 @@ struct Cli {
 enum Command {
     #[command(flatten)]
     Client(client::ClientCommand),
+    #[command(flatten)]
+    Node(node::NodeCommand),
     /// Run a benchmark
     #[command(subcommand)]
     Bench(bench::BenchCommand),
@@ -39,6 +42,7 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Client(command) => command.run(),
+        Command::Node(command) => command.run(),
         Command::Bench(command) => bench::run_command(command),
         Command::Demo => epochwall_harness::demo::run_demo(&std::env::current_exe()?),
         Command::Dev(command) => dev::run(command),
@@ -51,7 +55,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    match run_command(Cli::parse().command) {
+    let arguments = node::expand_config_file(std::env::args_os().collect());
+    match arguments.and_then(|arguments| run_command(Cli::parse_from(arguments).command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => client::report_error(&error),
     }

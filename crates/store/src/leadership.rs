@@ -43,12 +43,8 @@ impl Machine {
             let term = status.is_leader.then_some(status.term);
             {
                 let mut core = self.core.lock();
-                if core.leader.as_ref().is_some_and(|leader| leader.get_term() < status.term) {
+                if core.leader.as_ref().map(Leader::get_term) != term {
                     core.stop_leading();
-                }
-                // A leader that has lost its quorum keeps its bars in case it regains it, but its callers look elsewhere.
-                if !status.is_leader {
-                    core.watchers.clear();
                 }
                 if term.is_none() || term > last_elected_term {
                     core.elected_term = term;

@@ -1,0 +1,162 @@
+//! The commands that run one node.
+
+mod agent;
+mod config_file;
+mod monitoring;
+mod relay;
+mod store;
+mod store_init;
+
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand, ValueEnum};
+use epochwall_transport::{Endpoint, Listener, Role, Service, TransportConfig};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+pub use self::config_file::expand_config_file;
+
+const DEFAULT_THREAD_LIMIT: usize = 8;
+
+#[derive(Subcommand)]
+pub enum NodeCommand {
+    /// Run a store node, or create a cluster with `store init`
+    Store(Box<store::StoreCommand>),
+    /// Run a relay, which serves about 1,000 hosts and keeps nothing on disk
+    Relay(Box<relay::RelayArgs>),
+    /// Run a host's agent, which filters the traffic of its VMs
+    Agent(Box<agent::AgentArgs>),
+}
+
+impl NodeCommand {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Store(command) => command.run(),
+            Self::Relay(arguments) => relay::run_relay(*arguments),
+            Self::Agent(arguments) => agent::run_agent(*arguments),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Args)]
+struct CommonArgs {
+    /// TOML file whose keys are flag names. Flags and environment variables take precedence
+    #[arg(long, env = "EPOCHWALL_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    transport: TransportConfig,
+    /// Address for links from other nodes
+    #[arg(long, env = "EPOCHWALL_LISTEN", value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// Address at which other nodes reach this one [default: the listen address]
+    #[arg(long, env = "EPOCHWALL_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_address)]
+    advertise: Option<String>,
+    /// The rack or zone that fails together with this node
+    #[arg(long, env = "EPOCHWALL_FAILURE_DOMAIN", default_value = "default", value_parser = parse_name)]
+    failure_domain: String,
+    /// Serve /metrics, /healthz and /readyz here, over plain HTTP and without a token
+    #[arg(long, env = "EPOCHWALL_METRICS_LISTEN", value_name = "IP:PORT")]
+    metrics_listen: Option<SocketAddr>,
+    #[arg(long, env = "EPOCHWALL_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+    /// off, error, warn, info, debug or trace
+    #[arg(long, env = "EPOCHWALL_LOG_LEVEL", default_value = "info")]
+    log_level: LevelFilter,
+}
+
+#[derive(Args)]
+struct ServerArgs {
+    /// Addresses of the store nodes
+    #[arg(long, env = "EPOCHWALL_STORES", required = true, value_delimiter = ',', value_name = "HOST:PORT")]
+    #[arg(value_parser = parse_address)]
+    stores: Vec<String>,
+    /// Number of threads that read links, and of those that write to agents [default: one per core, up to 8]
+    #[arg(long, env = "EPOCHWALL_THREADS")]
+    threads: Option<NonZero<usize>>,
+}
+
+/// A node that is listening.
+struct Node {
+    endpoint: Endpoint,
+    listener: Listener,
+    advertised_address: String,
+}
+
+impl CommonArgs {
+    async fn start_node(&self, role: Role, services: &[Service]) -> Result<Node> {
+        self.start_logging();
+        let endpoint = Endpoint::new(&self.transport)?;
+        let (identity, certificate) = (endpoint.get_identity(), self.transport.certificate_file.display());
+        ensure!(identity.role == role, "{certificate} is the certificate of {identity}; expected the role {role}");
+        let listener = endpoint.listen(self.listen, services).await?;
+        let advertised_address = match &self.advertise {
+            Some(address) => address.clone(),
+            None => require_reachable(listener.get_local_address(), "--advertise")?.to_string(),
+        };
+        let version = env!("CARGO_PKG_VERSION");
+        tracing::info!(%role, id = %identity.id, address = advertised_address, version, "starting");
+        Ok(Node { endpoint, listener, advertised_address })
+    }
+
+    fn start_logging(&self) {
+        let library_level = if self.log_level > LevelFilter::DEBUG { self.log_level } else { LevelFilter::OFF };
+        let filter = Targets::new().with_target("epochwall", self.log_level).with_default(library_level);
+        let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_target(false);
+        let layer =
+            if self.log_format == LogFormat::Json { layer.json().flatten_event(true).boxed() } else { layer.boxed() };
+        let _ = tracing::subscriber::set_global_default(tracing_subscriber::registry().with(layer).with(filter));
+    }
+}
+
+impl ServerArgs {
+    /// Also raises the soft limit on open files, because a server holds a socket for each of its hosts.
+    fn create_runtime(&self) -> Result<Runtime> {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+            .context("cannot raise the open file limit")?;
+        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let thread_count = self.threads.map_or(core_count.clamp(2, DEFAULT_THREAD_LIMIT), NonZero::get);
+        Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?)
+    }
+}
+
+fn require_reachable(address: SocketAddr, flag: &str) -> Result<SocketAddr> {
+    ensure!(!address.ip().is_unspecified(), "other nodes cannot connect to {address}; set {flag}");
+    Ok(address)
+}
+
+fn parse_name(text: &str) -> Result<String> {
+    let is_valid = (1..=255).contains(&text.len()) && !text.contains(char::is_control);
+    ensure!(is_valid, "expected 1 to 255 bytes without control characters");
+    Ok(text.to_owned())
+}
+
+fn parse_address(text: &str) -> Result<String> {
+    let parts = text.trim().rsplit_once(':').filter(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+    ensure!(parts.is_some(), "expected HOST:PORT, such as store-1.example.com:7400");
+    parse_name(text.trim())
+}
+
+/// Registers for SIGTERM and SIGINT now. The future completes when either arrives.
+fn watch_stop_signals() -> Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping");
+    })
+}

@@ -1,0 +1,102 @@
+//! Metrics that are read from a node at each scrape, and the optional HTTP port that serves them.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use axum::Router;
+use axum::http::{StatusCode, header};
+use axum::routing::get;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub struct MetricWriter<'a, 'b>(&'a mut DescriptorEncoder<'b>);
+
+impl MetricWriter<'_, '_> {
+    pub fn write_gauge(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+        ConstGauge::new(value).encode(self.0.encode_descriptor(name, help, None, MetricType::Gauge)?)
+    }
+
+    pub fn write_counter(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+        ConstCounter::new(value).encode(self.0.encode_descriptor(name, help, None, MetricType::Counter)?)
+    }
+
+    /// Writes one counter for each value of `label`. Label values are not escaped.
+    pub fn write_counters(
+        &mut self,
+        (name, help): (&str, &str),
+        label: &str,
+        values: impl IntoIterator<Item = (String, u64)>,
+    ) -> fmt::Result {
+        let mut encoder = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        (values.into_iter())
+            .try_for_each(|(key, value)| ConstCounter::new(value).encode(encoder.encode_family(&[(label, key)])?))
+    }
+}
+
+type WriteMetrics = Box<dyn Fn(&mut MetricWriter) -> fmt::Result + Send + Sync>;
+
+struct NodeCollector(WriteMetrics);
+
+impl fmt::Debug for NodeCollector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("NodeCollector")
+    }
+}
+
+impl Collector for NodeCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        self.0(&mut MetricWriter(&mut encoder))
+    }
+}
+
+pub fn register_metrics(
+    registry: &mut Registry,
+    write: impl Fn(&mut MetricWriter) -> fmt::Result + Send + Sync + 'static,
+) {
+    registry.register_collector(Box::new(NodeCollector(Box::new(write))));
+}
+
+/// Returns a function that renders the metrics of a node that has no registry of its own.
+pub fn create_renderer(
+    write: impl Fn(&mut MetricWriter) -> fmt::Result + Send + Sync + 'static,
+) -> impl Fn() -> String + Send + Sync {
+    let mut registry = Registry::with_prefix("epochwall");
+    register_metrics(&mut registry, write);
+    move || render_metrics(&registry)
+}
+
+pub fn render_metrics(registry: &Registry) -> String {
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, registry).expect("writing to a string cannot fail");
+    text
+}
+
+/// Does nothing without an address.
+pub async fn serve_monitoring(
+    address: Option<SocketAddr>,
+    render: impl Fn() -> String + Send + Sync + 'static,
+    is_ready: impl Fn() -> bool + Send + Sync + 'static,
+) -> Result<()> {
+    let Some(address) = address else { return Ok(()) };
+    let listener =
+        tokio::net::TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    let (render, is_ready) = (Arc::new(render), Arc::new(is_ready));
+    let get_readiness = async move || match is_ready() {
+        true => (StatusCode::OK, "ready\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    };
+    let router = Router::new()
+        .route("/healthz", get(async || "alive\n"))
+        .route("/readyz", get(get_readiness))
+        .route("/metrics", get(async move || ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], render())));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    Ok(())
+}

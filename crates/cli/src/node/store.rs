@@ -1,0 +1,186 @@
+//! `epochwall store`
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{ArgMatches, Args, Command, FromArgMatches};
+use epochwall_consensus::ConsensusConfig;
+use epochwall_protocol::HostIndex;
+use epochwall_protocol::leader::LeaderConfig;
+use epochwall_store::{Store, StoreConfig};
+use epochwall_transport::Role;
+
+use super::monitoring::{MetricWriter, register_metrics, render_metrics, serve_monitoring};
+use super::relay::write_relay_metrics;
+use super::store_init::{InitArgs, initialize_store};
+use super::{CommonArgs, Node, ServerArgs, require_reachable, watch_stop_signals};
+
+/// How long a stopping leader tries to hand over to another voter.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Derived arguments cannot be optional as a whole when they flatten others, so the subcommand is added by hand.
+pub enum StoreCommand {
+    Run(Box<StoreArgs>),
+    Init(InitArgs),
+}
+
+#[derive(Args)]
+pub struct StoreArgs {
+    /// Address of the HTTPS API
+    #[arg(long, env = "EPOCHWALL_API_LISTEN", value_name = "IP:PORT")]
+    api_listen: SocketAddr,
+    /// URL at which clients and other store nodes reach the API [default: from the API's listen address]
+    #[arg(long, env = "EPOCHWALL_API_ADVERTISE", value_name = "URL")]
+    api_advertise: Option<String>,
+    /// Largest number of relays that renew leases while the store is down. With 0, a store outage of one lease stops all traffic
+    #[arg(long, env = "EPOCHWALL_WITNESSES", default_value = "5")]
+    #[arg(value_parser = PossibleValuesParser::new(["0", "3", "5"]).try_map(|text| text.parse::<usize>()))]
+    witnesses: usize,
+    #[command(flatten)]
+    server: ServerArgs,
+    #[command(flatten)]
+    consensus: ConsensusConfig,
+    #[command(flatten)]
+    common: CommonArgs,
+}
+
+impl Args for StoreCommand {
+    fn augment_args(command: Command) -> Command {
+        let init = InitArgs::augment_args(Command::new("init"));
+        StoreArgs::augment_args(command)
+            .subcommand(init)
+            .args_conflicts_with_subcommands(true)
+            .subcommand_negates_reqs(true)
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        Self::augment_args(command)
+    }
+}
+
+impl FromArgMatches for StoreCommand {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        match matches.subcommand() {
+            Some((_, matches)) => InitArgs::from_arg_matches(matches).map(Self::Init),
+            None => StoreArgs::from_arg_matches(matches).map(Box::new).map(Self::Run),
+        }
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|command| *self = command)
+    }
+}
+
+impl StoreCommand {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Init(arguments) => initialize_store(arguments),
+            Self::Run(arguments) => {
+                let runtime = arguments.server.create_runtime()?;
+                let result = runtime.block_on(run_store(*arguments));
+                // Dropping the runtime would cancel the node's tasks under the threads that still use them.
+                std::mem::forget(runtime);
+                result
+            }
+        }
+    }
+}
+
+async fn run_store(arguments: StoreArgs) -> Result<()> {
+    let StoreArgs { api_listen, api_advertise, witnesses, server, consensus, common } = arguments;
+    let stop_signal = watch_stop_signals()?;
+    let Node { endpoint, mut listener, advertised_address } =
+        common.start_node(Role::Store, &Store::list_services()).await?;
+    let api_listener = tokio::net::TcpListener::bind(api_listen).await;
+    let api_listener = api_listener.with_context(|| format!("cannot listen on {api_listen}"))?;
+    let api_url = match api_advertise {
+        Some(url) => url,
+        None => format!("https://{}", require_reachable(api_listener.local_addr()?, "--api-advertise")?),
+    };
+    let config = StoreConfig {
+        consensus,
+        leader: LeaderConfig { witness_limit: witnesses },
+        address: advertised_address,
+        api_url,
+        failure_domain: common.failure_domain,
+        store_addresses: server.stores,
+    };
+    let store = Store::start(config, endpoint.clone()).await?;
+    let (measured, rendered, checked, accepting) = (store.clone(), store.clone(), store.clone(), store.clone());
+    register_metrics(&mut store.get_registry().lock(), move |writer| write_store_metrics(&measured, writer));
+    let render = move || render_metrics(&rendered.get_registry().lock());
+    serve_monitoring(common.metrics_listen, render, move || checked.is_ready()).await?;
+    tokio::spawn(async move {
+        loop {
+            accepting.accept_link(listener.accept().await);
+        }
+    });
+    let (served, ca_file) = (store.clone(), common.transport.ca_file);
+    let api = tokio::spawn(async move { epochwall_api::serve(api_listener, served, &endpoint, &ca_file).await });
+    tokio::select! {
+        result = api => result?,
+        error = store.get_consensus().wait_for_failure() => Err(error),
+        () = stop_signal => {
+            let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, store.get_consensus().shut_down()).await;
+            Ok(())
+        }
+    }
+}
+
+fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result {
+    write_relay_metrics(store.get_relay(), writer)?;
+    if let Some(tables) = store.get_tables() {
+        writer.write_gauge("store_revision", "Last applied revision", tables.revision as f64)?;
+        writer.write_gauge("store_policies", "Policies", tables.policies.len() as f64)?;
+        writer.write_gauge("store_vms", "VMs", tables.vms.len() as f64)?;
+        writer.write_gauge("store_hosts", "Hosts that have ever connected", tables.hosts.len() as f64)?;
+        writer.write_gauge(
+            "store_witnesses",
+            "Members of the witness set",
+            tables.get_witness_set().members.len() as f64,
+        )?;
+    }
+    let gauges = store.read_leader(|leader, state, now| {
+        let silences = (0..state.hosts.len() as HostIndex).filter_map(|host| leader.get_silence(state, host, now));
+        let silent_count = silences.clone().filter(|&silence| silence > state.lease / 2).count();
+        let relays = leader.list_relays(state, now);
+        let healthy_relays = relays.iter().filter(|relay| relay.is_healthy && !relay.is_store);
+        let lag =
+            relays.iter().filter_map(|relay| relay.revision).map(|revision| state.revision.saturating_sub(revision));
+        let witness_count = healthy_relays.clone().filter(|relay| relay.is_witness).count();
+        [
+            ("leader_sessions", "Hosts with a session", silences.count() as f64),
+            (
+                "leader_silent_hosts",
+                "Hosts whose lease the leader has not renewed for half its duration",
+                silent_count as f64,
+            ),
+            (
+                "leader_healthy_relays",
+                "Dedicated relays that are responsive and current",
+                healthy_relays.count() as f64,
+            ),
+            ("leader_healthy_witnesses", "Witnesses that are responsive and current", witness_count as f64),
+            ("leader_relay_lag_revisions", "Lag of the slowest relay", lag.max().unwrap_or(0) as f64),
+            (
+                "leader_waiting_changes",
+                "Changes that are not yet enforced",
+                leader.list_pending_revisions().len() as f64,
+            ),
+            (
+                "leader_oldest_change_seconds",
+                "Age of the oldest such change",
+                leader.get_longest_wait(now).as_secs_f64(),
+            ),
+        ]
+    });
+    writer.write_gauge(
+        "store_is_leader",
+        "1 on the leader, which alone has the leader metrics",
+        gauges.is_ok().into(),
+    )?;
+    gauges.into_iter().flatten().try_for_each(|(name, help, value)| writer.write_gauge(name, help, value))
+}

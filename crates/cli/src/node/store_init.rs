@@ -1,0 +1,100 @@
+//! `epochwall store init`
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use epochwall_policy::Id;
+use epochwall_protocol::state::{State, Tables, TokenRole};
+use epochwall_store::{create_tables, read_stopped_node, restore_tables};
+
+use super::parse_address;
+
+const DEFAULT_LEASE: Duration = Duration::from_secs(5);
+
+/// Create a cluster, or restore one. Run this once, for one voter; the others start with empty data directories
+#[derive(Args)]
+pub struct InitArgs {
+    /// This voter's data directory, which must be empty
+    #[arg(long, value_name = "DIRECTORY")]
+    data_directory: PathBuf,
+    /// This voter's id, as in its certificate
+    #[arg(long)]
+    id: Id,
+    /// A voter and its advertised address. Repeat it for each voter, this one included
+    #[arg(long = "voter", required = true, value_name = "ID=HOST:PORT", value_parser = parse_voter)]
+    voters: Vec<(Id, String)>,
+    /// New file that receives an operator token. A restore keeps the existing tokens
+    #[arg(long, value_name = "FILE", required_unless_present = "source")]
+    token_file: Option<PathBuf>,
+    /// How long a host may forward without contact, and so how long a silent host delays a change [default: 5000]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(500..=600_000))]
+    lease_ms: Option<u64>,
+    /// Restore this backup as a new history. First stop every store node and relay of the old cluster
+    #[arg(long, group = "source", value_name = "FILE")]
+    from_backup: Option<PathBuf>,
+    /// Like --from-backup, from the data directory of a stopped store node
+    #[arg(long, group = "source", value_name = "DIRECTORY")]
+    from_data_directory: Option<PathBuf>,
+}
+
+fn parse_voter(text: &str) -> Result<(Id, String)> {
+    let (id, address) = text.split_once('=').context("expected ID=HOST:PORT")?;
+    Ok((id.parse()?, parse_address(address)?))
+}
+
+pub fn initialize_store(arguments: InitArgs) -> Result<()> {
+    let InitArgs { data_directory, id, voters, .. } = &arguments;
+    let voter_ids: BTreeSet<_> = voters.iter().map(|(id, _)| id).collect();
+    ensure!(voter_ids.len() == voters.len(), "--voter names an id more than once");
+    ensure!(voter_ids.contains(id), "--id {id} is not among the voters");
+    let mut tables = load_tables(&arguments)?;
+    if let Some(path) = &arguments.token_file {
+        tables = add_operator_token(tables, path)?;
+    }
+    let result = epochwall_consensus::create_cluster(data_directory, tables.history, id, voters, |writer| {
+        tables.write_snapshot(writer)
+    });
+    if let (Err(_), Some(path)) = (&result, &arguments.token_file) {
+        let _ = std::fs::remove_file(path);
+    }
+    result.with_context(|| format!("cannot create a cluster in {}", data_directory.display()))?;
+    let (history, policy_count, vm_count) = (tables.history, tables.policies.len(), tables.vms.len());
+    println!(
+        "Created history {history} with {policy_count} policies and {vm_count} VMs. Start all {} voters.",
+        voters.len()
+    );
+    Ok(())
+}
+
+fn load_tables(arguments: &InitArgs) -> Result<Tables> {
+    let lease = arguments.lease_ms.map(Duration::from_millis);
+    let tables = match (&arguments.from_backup, &arguments.from_data_directory) {
+        (Some(path), _) => {
+            let read_backup = || anyhow::Ok(Tables::read_snapshot(&mut File::open(path)?)?);
+            read_backup().with_context(|| format!("cannot read the backup {}", path.display()))?
+        }
+        (_, Some(directory)) => read_stopped_node(directory)?,
+        (None, None) => return Ok(create_tables(lease.unwrap_or(DEFAULT_LEASE))),
+    };
+    eprintln!("Read revision {}. Waiting {:?} for the old cluster's leases to end.", tables.revision, tables.lease);
+    restore_tables(tables, lease)
+}
+
+fn add_operator_token(tables: Tables, path: &Path) -> Result<Tables> {
+    let id = if tables.tokens.is_empty() { "operator".to_owned() } else { format!("operator-{}", tables.history) };
+    let (secret, command) = epochwall_api::generate_token(id.parse()?, TokenRole::Operator);
+    let mut state = State::from(tables);
+    state.apply(0, Some(command.into())).0?;
+    let write_token = || {
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        writeln!(file, "{secret}").and_then(|()| file.sync_all())
+    };
+    write_token().with_context(|| format!("cannot create the token file {}", path.display()))?;
+    Ok(Tables::clone(&state))
+}
