@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::ServerName;
 use rustls::server::UnbufferedServerConnection;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 
@@ -62,12 +62,18 @@ pub(crate) async fn run_server_handshake(
     let mut config = endpoint.credentials.get_current().server_config.clone();
     config.alpn_protocols = services.iter().map(|service| service.name.into()).collect();
     let mut handshake = Handshake::new(stream, Side::Server(UnbufferedServerConnection::new(Arc::new(config))?));
+    let mut is_first_step = true;
     while handshake.session.is_handshaking() {
         // Peeking rules out spurious readiness, so the permit is not held while a stalled client is awaited.
         handshake.stream.peek(&mut [0]).await?;
         let permit = compute_permits.acquire().await;
         // The runtime polls its sockets and runs established links' tasks before it resumes this one.
         tokio::task::yield_now().await;
+        // A client that timed out in the backlog costs no public-key work, or retries would starve the other clients.
+        // Later steps are not skipped, because they may carry the client's alert.
+        if std::mem::take(&mut is_first_step) && handshake.stream.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(TransportError::PeerClosed);
+        }
         let outcome = handshake.decrypt_input().await;
         drop(permit);
         handshake.write_output(outcome).await?;

@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use contenders::{Contender, Reader, Writer};
-use epochwall_transport::Role;
 use epochwall_transport::certificates::{Authority, CertificateRequest};
+use epochwall_transport::{Backoff, Role};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
@@ -25,6 +25,7 @@ const ROUND_TRIP_COUNT: usize = 20_000;
 const LINK_COUNT: usize = 5000;
 const FAN_OUT_ROUND_COUNT: usize = 20;
 const STORM_THREAD_COUNT: usize = 4;
+const MAX_RETRY_COUNT: usize = 20;
 const BULK_MESSAGE_BYTES: usize = 16 << 20;
 const BULK_MESSAGE_COUNT: usize = 40;
 
@@ -136,8 +137,14 @@ async fn measure_storm(
     for _ in 0..LINK_COUNT {
         let contender = contender.clone();
         let establish_link = async move {
-            let mut link = contender.connect(address).await?;
-            time_round_trip(&mut link).await.map(|_| link)
+            let mut backoff = Backoff::default();
+            for retry_count in 0..MAX_RETRY_COUNT {
+                if let Ok(mut link) = contender.connect(address).await {
+                    return time_round_trip(&mut link).await.map(|_| (link, retry_count));
+                }
+                backoff.wait().await;
+            }
+            anyhow::bail!("no link after {MAX_RETRY_COUNT} attempts")
         };
         connections.spawn_on(establish_link, storm_runtime.handle());
     }
@@ -155,10 +162,10 @@ async fn measure_storm(
     }
     let rate = LINK_COUNT as f64 / start.elapsed().as_secs_f64();
     let cpu_time = (read_server_cpu_time().await? - cpu_start) / LINK_COUNT as u32;
-    let failure_count = storm.await?.iter().filter(|link| link.is_err()).count();
+    let retry_count: usize = storm.await?.into_iter().map(|link| link.map(|link| link.1)).sum::<Result<_>>()?;
     storm_runtime.shutdown_background();
     let longest = samples.iter().max().copied().unwrap_or_default();
-    println!("  storm: {rate:.0} handshakes/s, {failure_count} failed; server CPU per handshake: {cpu_time:.0?}");
+    println!("  storm: {rate:.0} links/s, {retry_count} retries; server CPU per link: {cpu_time:.0?}");
     println!("  round trip during the storm: {} max {longest:.1?}", format_percentiles(samples));
     tokio::time::sleep(Duration::from_millis(300)).await;
     Ok(())

@@ -81,3 +81,26 @@ async fn a_message_sent_right_after_the_handshake_arrives() {
     indexes.sort();
     assert_eq!(indexes, (0..200).collect::<Vec<_>>());
 }
+
+#[tokio::test]
+async fn a_client_that_has_closed_in_the_backlog_gets_no_server_hello() {
+    let fixture = Fixture::new();
+    let (store, listener) = fixture.start_store(&[SERVICE]).await;
+    let builder =
+        rustls::ClientConfig::builder_with_provider(store.create_https_server_config().crypto_provider().clone());
+    let config =
+        builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(rustls::RootCertStore::empty());
+    let config = std::sync::Arc::new(config.with_no_client_auth());
+    for has_closed in [false, true] {
+        // These calls block the only thread, so the listener accepts the connection after all of them.
+        let mut stream = std::net::TcpStream::connect(listener.get_local_address()).unwrap();
+        let mut client = rustls::ClientConnection::new(config.clone(), "store".try_into().unwrap()).unwrap();
+        client.write_tls(&mut stream).unwrap();
+        if has_closed {
+            stream.shutdown(std::net::Shutdown::Write).unwrap();
+        }
+        stream.set_nonblocking(true).unwrap();
+        let reply_length = TcpStream::from_std(stream).unwrap().read(&mut [0]).await.unwrap_or(0);
+        assert_eq!(reply_length, usize::from(!has_closed));
+    }
+}
