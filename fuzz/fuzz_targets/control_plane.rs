@@ -7,12 +7,15 @@ use std::time::Duration;
 use epochwall_policy::{Id, RuleSet, VmIdentity};
 use epochwall_protocol::command::{Command, Request, SessionRequest};
 use epochwall_protocol::leader::{Leader, LeaderAction, LeaderConfig};
-use epochwall_protocol::messages::{AgentToRelay, Entry, RelayToLeader, WitnessRequest};
+use epochwall_protocol::messages::{
+    AgentToRelay, Entry, Hello, RelayToLeader, SessionKey, Subscription, WitnessRequest,
+};
 use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig};
 use epochwall_protocol::replica::Replica;
 use epochwall_protocol::state::{State, Tables, VmSpec};
-use epochwall_protocol::{LinkId, Term, Time};
+use epochwall_protocol::{HistoryId, LinkId, Term, Time};
 
+const HISTORY: HistoryId = 1;
 const TERM: Term = 1;
 const RELAY_LINK: LinkId = 10;
 const FUZZED_RELAY_LINK: LinkId = 11;
@@ -41,7 +44,7 @@ fn create_id(text: &str) -> Id {
 impl Cluster {
     /// Hosts `a` and `b` have sessions 1 and 2, and VM `v` with policy `p` is on `a`.
     fn new() -> Self {
-        let (state, now) = (State::from(Tables::new(1, Duration::from_secs(5))), Time::ZERO);
+        let (state, now) = (State::from(Tables::new(HISTORY, Duration::from_secs(5))), Time::ZERO);
         let config =
             RelayConfig { nonce: 1, address: "r".to_owned(), failure_domain: String::new(), is_embedded: false };
         let mut relay = Relay::new(config, now);
@@ -71,6 +74,16 @@ impl Cluster {
         cluster.commit_command(Command::PlaceVm { id: create_id("v"), host: create_id("a"), expected_epoch: 0 });
         assert!(cluster.replica.state.get_vm("v").unwrap().get_placement().is_some());
         cluster.handle_event(Event::AdvanceMilliseconds(25));
+        // Most messages are ignored before a subscription or a hello, which mutation alone rarely produces.
+        for link in [false, true] {
+            let session = SessionKey { history: HISTORY, id: 1 + u64::from(link) };
+            let subscription = Subscription { session, number: 0, revision: 2, vms: Vec::new(), policies: Vec::new() };
+            cluster.handle_event(Event::Agent(link, AgentToRelay::Subscribe(subscription)));
+        }
+        assert_eq!(cluster.relay.count_subscribers(), 2);
+        let (address, failure_domain) = ("s".to_owned(), "s".to_owned());
+        let hello = Hello { history: HISTORY, nonce: 2, address, failure_domain, stream_after: Some(0) };
+        cluster.handle_event(Event::Relay(RelayToLeader::Hello(hello)));
         cluster
     }
 

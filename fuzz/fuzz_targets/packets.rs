@@ -1,6 +1,7 @@
 //! Frames and connection chunks, through a worker and its probe port on loopback.
 //!
-//! An input is a sequence of records: a kind byte, a length byte, and that many bytes.
+//! An input is a sequence of records: a kind byte, a length byte, and that many bytes. In the kind, bit 0 is the
+//! direction, bits 1-2 select an EtherType or a connection chunk, and bit 3 asks for a valid IP header.
 
 #![no_main]
 
@@ -13,6 +14,33 @@ use epochwall_datapath::{Datapath, DatapathConfig, Gate, read_clock};
 use epochwall_policy::{Action, Direction, Id, Rule, RuleSet, protocol};
 
 const ETHER_TYPES: [[u8; 2]; 3] = [[0x08, 0x00], [0x86, 0xdd], [0x08, 0x06]];
+
+/// Transport protocols and IPv6 extension headers.
+const PROTOCOLS: [u8; 8] = [protocol::TCP, protocol::UDP, protocol::ICMP, protocol::ICMPV6, protocol::SCTP, 0, 44, 60];
+
+/// Wraps `content` in an IP header between two fixed hosts, which mutation alone rarely produces. For IPv4, the first two
+/// bytes of `content` are the fragment field.
+fn build_packet(kind: u8, content: &[u8]) -> Vec<u8> {
+    let number = PROTOCOLS[usize::from(kind >> 5)];
+    let (source, destination) = (1 + (kind & 1), 2 - (kind & 1));
+    if kind & 2 == 0 {
+        let (fragment_field, payload) = content.split_at_checked(2).unwrap_or((&[0, 0], &[]));
+        let length = (20 + payload.len() as u16).to_be_bytes();
+        [
+            &[0x45, 0][..],
+            &length,
+            &[0, 1],
+            fragment_field,
+            &[64, number, 0, 0],
+            &[source; 4],
+            &[destination; 4],
+            payload,
+        ]
+        .concat()
+    } else {
+        [&[0x60, 0, 0, 0, 0, content.len() as u8, number, 255][..], &[source; 16], &[destination; 16], content].concat()
+    }
+}
 
 struct Fixture {
     datapath: Datapath,
@@ -70,7 +98,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             gates.iter().for_each(|gate| drop(gate.connections.import(content)));
             continue;
         };
-        let frame = [&[2; 12][..], ether_type, content].concat();
+        let content = if kind & 8 == 0 { content.to_vec() } else { build_packet(kind, content) };
+        let frame = [&[2; 12][..], ether_type, &content].concat();
         send_frame(b'a', kind & 1, &frame);
         let protocol_offset = [9, 6, usize::MAX][usize::from(kind >> 1 & 3)];
         let is_tcp = content.get(protocol_offset) == Some(&protocol::TCP);
