@@ -6,6 +6,7 @@ mod client;
 mod dev;
 mod node;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -35,6 +36,8 @@ enum Command {
     /// Create a certificate authority, and issue, rotate and inspect node certificates
     #[command(subcommand)]
     Certificate(epochwall_transport::certificates::CertificateCommand),
+    /// Print the OpenAPI document of the HTTP API
+    Openapi,
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -47,9 +50,12 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Demo => epochwall_harness::demo::run_demo(&std::env::current_exe()?),
         Command::Dev(command) => dev::run(command),
         Command::Certificate(command) => epochwall_transport::certificates::run(command),
+        Command::Openapi => Ok(writeln!(std::io::stdout(), "{}", epochwall_api::generate_openapi_json())?),
         Command::Completions { shell } => {
-            clap_complete::generate(shell, &mut Cli::command(), "epochwall", &mut std::io::stdout());
-            Ok(())
+            // `generate` panics on a closed pipe, so it writes to memory.
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "epochwall", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
         }
     }
 }

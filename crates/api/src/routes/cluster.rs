@@ -105,6 +105,7 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
 #[utoipa::path(put, path = "/v1/cluster/voters/{id}", tag = "cluster", params(PathId),
     responses((status = 200, description = "The voters.", body = Voters)))]
 pub async fn add_voter(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    call.caller.require_operator()?;
     change_membership(&call, call.api.store.get_consensus().add_voter(&id)).await?;
     Ok(encode_voters(&call))
 }
@@ -113,6 +114,7 @@ pub async fn add_voter(Extension(call): CallExtension, PathId(id): PathId) -> Re
 #[utoipa::path(delete, path = "/v1/cluster/voters/{id}", tag = "cluster", params(PathId),
     responses((status = 200, description = "The voters.", body = Voters)))]
 pub async fn remove_voter(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    call.caller.require_operator()?;
     change_membership(&call, call.api.store.get_consensus().remove_voter(&id)).await?;
     Ok(encode_voters(&call))
 }
@@ -121,6 +123,7 @@ pub async fn remove_voter(Extension(call): CallExtension, PathId(id): PathId) ->
 #[utoipa::path(put, path = "/v1/cluster/leader", tag = "cluster", request_body = Leadership,
     responses((status = 200, description = "The leader.", body = Leadership)))]
 pub async fn transfer_leadership(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator()?;
     let leadership: Leadership = call.parse_body().await?;
     change_membership(&call, call.api.store.get_consensus().transfer_leadership(&leadership.leader)).await?;
     Ok(encode_json(&leadership))
@@ -130,7 +133,6 @@ async fn change_membership(
     call: &Call,
     change: impl Future<Output = std::result::Result<(), MembershipError>>,
 ) -> Result<()> {
-    call.caller.require_operator()?;
     call.read_state(|_| Ok(())).await?;
     match timeout_at(call.deadline, change).await {
         Ok(Ok(())) => Ok(()),

@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result, bail};
 use clap::Args;
 use epochwall_client::types::{BulkPolicy, Change, Policy, PolicyPatch};
-use epochwall_client::{Client, ClientError, WriteOptions};
+use epochwall_client::{ClientError, WriteOptions};
 use epochwall_policy::{Id, RuleDelta, RuleSet, files};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
 use super::output::{format_count, format_quantity, print_line};
 use super::policy::format_rule;
-use super::progress::{WaitArgs, format_change};
+use super::progress::{WaitArgs, format_change, retry_while_limited};
 
 /// The number of difference lines that are shown without `--full-diff`.
 const DIFF_LINE_LIMIT: usize = 40;
@@ -48,7 +48,7 @@ struct Report<'a> {
 impl ApplyArgs {
     pub async fn apply_file(&self, context: &Context, id: &Id, file: PathBuf) -> Result<()> {
         let parsing = tokio::task::spawn_blocking(move || files::read_policy_file(&file));
-        let current = find_policy(&context.client, id).await;
+        let current = find_policy(context, id).await;
         let rules = parsing.await??;
         self.apply_rules(context, id, current?, &rules).await
     }
@@ -137,8 +137,8 @@ fn format_summary(report: &Report) -> String {
     )
 }
 
-async fn find_policy(client: &Client, id: &Id) -> Result<Option<Policy>, ClientError> {
-    match client.get_policy(id).await {
+async fn find_policy(context: &Context, id: &Id) -> Result<Option<Policy>, ClientError> {
+    match retry_while_limited(context, async || context.client.get_policy(id).await).await {
         Err(error) if error.get_status() == Some(404) => Ok(None),
         result => result.map(Some),
     }
@@ -157,8 +157,13 @@ pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) 
     if let Some(policy) = document.policies.iter().find(|policy| !ids.insert(&policy.id)) {
         bail!("{}: policy {} appears more than once", file.display(), policy.id);
     }
-    for BulkPolicy { id, rules } in document.policies {
-        apply.apply_rules(context, &id, find_policy(&context.client, &id).await?, &rules).await?;
+    // Reading every policy first finds a name that the token cannot reach before anything changes.
+    let mut current_policies = Vec::new();
+    for policy in &document.policies {
+        current_policies.push(find_policy(context, &policy.id).await?);
+    }
+    for (BulkPolicy { id, rules }, current) in document.policies.into_iter().zip(current_policies) {
+        apply.apply_rules(context, &id, current, &rules).await?;
     }
     Ok(())
 }

@@ -62,15 +62,7 @@ impl WaitArgs {
         write: impl AsyncFn(&WriteOptions) -> Result<Change, ClientError>,
     ) -> Result<Change> {
         let options = WriteOptions { if_match, ..WriteOptions::without_waiting() };
-        let deadline = Instant::now() + context.timeout;
-        let change = loop {
-            let result = write(&options).await;
-            let refusal = result.as_ref().err().filter(|error| error.is_definite_refusal());
-            match refusal.and_then(|error| error.get_problem()?.retry_after_ms).map(Duration::from_millis) {
-                Some(delay) if Instant::now() + delay < deadline => tokio::time::sleep(delay).await,
-                _ => break result?,
-            }
-        };
+        let change = retry_while_limited(context, async || write(&options).await).await?;
         if self.no_wait {
             return Ok(change);
         }
@@ -80,10 +72,27 @@ impl WaitArgs {
     }
 }
 
+/// Repeats `call` after each 429, until the timeout.
+pub async fn retry_while_limited<T>(
+    context: &Context,
+    call: impl AsyncFn() -> Result<T, ClientError>,
+) -> Result<T, ClientError> {
+    let deadline = Instant::now() + context.timeout;
+    loop {
+        let result = call().await;
+        let refusal = result.as_ref().err().filter(|error| error.is_definite_refusal());
+        match refusal.and_then(|error| error.get_problem()?.retry_after_ms).map(Duration::from_millis) {
+            Some(delay) if Instant::now() + delay < deadline => tokio::time::sleep(delay).await,
+            _ => return result,
+        }
+    }
+}
+
 pub async fn wait_until_enforced(context: &Context, revision: u64) -> Result<Change, ClientError> {
     let mut progress = Progress::new();
-    let mut enforcement = std::pin::pin!(async { context.client.get_change(revision, &WriteOptions::default()).await });
-    let mut report_progress = std::pin::pin!(async {
+    let enforcement =
+        retry_while_limited(context, async || context.client.get_change(revision, &WriteOptions::default()).await);
+    let report_progress = async {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             let change = context.client.get_change(revision, &WriteOptions::without_waiting()).await;
@@ -98,10 +107,10 @@ pub async fn wait_until_enforced(context: &Context, revision: u64) -> Result<Cha
                 progress.update(done, total, message);
             }
         }
-    });
+    };
     tokio::select! {
-        result = &mut enforcement => result,
-        never = &mut report_progress => never,
+        result = enforcement => result,
+        never = report_progress => never,
     }
 }
 

@@ -144,8 +144,12 @@ impl VmCommand {
                     client.get_host(host).await?;
                 }
                 let spec = fields.apply_to(VmSpec::new(tenant, Vec::new()));
+                let result = client.put_vm(&vm, &spec, &WriteOptions { if_match: Some(0), ..Default::default() }).await;
                 let change =
-                    client.put_vm(&vm, &spec, &WriteOptions { if_match: Some(0), ..Default::default() }).await?;
+                    result.map_err(anyhow::Error::from).map_err(|error| match is_version_mismatch(&error) {
+                        true => error.context(format!("VM {vm} already exists; `vm update` changes it")),
+                        false => error,
+                    })?;
                 match host {
                     Some(host) => place_vm(context, &vm, Placement { host, expected_epoch: None }).await,
                     None => context.print(&change, |_| format!("{vm}: created")),

@@ -1,0 +1,163 @@
+//! Roles, tenant isolation, quotas and rate limits.
+
+use serde_json::Value::Null;
+use serde_json::json;
+
+use super::fixture::{SHARED, User, create_rule, list_fields};
+
+/// Returns every documented operation that needs a token, on resources of the tenant `victim`.
+fn list_requests(user: &User) -> Vec<String> {
+    let document = user.get("/openapi.json");
+    let paths = document["paths"].as_object().unwrap().iter().filter(|(path, _)| path.starts_with("/v1/"));
+    let requests = paths.flat_map(|(path, item)| {
+        let id = match path.split('/').nth(2).unwrap() {
+            "policies" => "victim.web",
+            "vms" => "victim-vm",
+            "hosts" => "host-0",
+            _ => "victim",
+        };
+        let query = "/explain?direction=ingress&protocol=47&source=10.0.0.1&destination=10.0.0.2";
+        let path = path.replace("{id}", id).replace("{revision}", "1").replace("/explain", query);
+        item.as_object().unwrap().keys().map(move |method| format!("{} {path}", method.to_uppercase()))
+    });
+    requests.collect()
+}
+
+#[test]
+fn each_operation_refuses_the_roles_that_it_is_not_for() {
+    SHARED.create_vm("victim", "host-0");
+    let (operator, victim, tenant) =
+        (SHARED.get_operator(), SHARED.create_tenant("victim"), SHARED.create_tenant("victi"));
+    let orchestrator = SHARED.create_user(json!({"id": "scheduler", "role": "orchestrator"}));
+    let mut anonymous = operator.clone();
+    anonymous.token = "ew_0".into();
+    let read_resources =
+        || [victim.get("/v1/policies/victim.web"), victim.get("/v1/vms/victim-vm"), victim.get("/v1/quotas/victim")];
+    let before = read_resources();
+    // Only the requests that pass the role check parse this body.
+    let body = json!({"tenant": "victi", "policies": []});
+    let list_permitted = |user: &User| -> Vec<_> {
+        let replies =
+            list_requests(user).into_iter().map(|request| (user.send(&request, body.clone()).status, request));
+        let permitted = replies.filter(|(status, _)| ![401, 403].contains(status));
+        permitted.map(|(status, request)| format!("{} {status}", request.split('?').next().unwrap())).collect()
+    };
+    assert_eq!(list_permitted(&anonymous), Vec::<String>::new());
+    assert_eq!(
+        list_permitted(&tenant),
+        [
+            "GET /v1/changes/1 200",
+            "GET /v1/identity 200",
+            "GET /v1/policies 200",
+            "GET /v1/vms 200",
+            "GET /v1/vms/victim-vm 404",
+            "PUT /v1/vms/victim-vm 404",
+            "GET /v1/vms/victim-vm/explain 404",
+        ]
+    );
+    assert_eq!(
+        list_permitted(&orchestrator),
+        [
+            "GET /v1/changes 200",
+            "GET /v1/changes/1 200",
+            "GET /v1/cluster 200",
+            "GET /v1/hosts 200",
+            "GET /v1/hosts/host-0 200",
+            "GET /v1/identity 200",
+            "GET /v1/vms 200",
+            "GET /v1/vms/victim-vm 200",
+            "POST /v1/vms/victim-vm/migration 400",
+            "POST /v1/vms/victim-vm/migration/abort 400",
+            "POST /v1/vms/victim-vm/migration/cutover 400",
+        ]
+    );
+    for path in ["/v1/policies", "/v1/vms", "/v1/vms?host=host-0", "/v1/vms?policy=victim.web"] {
+        assert_eq!(tenant.get(path)["items"], json!([]), "{path}");
+    }
+    tenant.send("GET /v1/vms?tenant=victim", Null).expect(403);
+    tenant.send("GET /v1/policies?tenant=victim", Null).expect(403);
+    assert_eq!(list_fields(&victim.get("/v1/policies")["items"], "id"), ["victim.web"]);
+    assert_eq!(read_resources(), before);
+}
+
+#[test]
+fn tenant_changes_only_the_policy_list_of_its_vm() {
+    SHARED.create_vm("editor", "host-2");
+    let (operator, tenant) = (SHARED.get_operator(), SHARED.create_tenant("editor"));
+    let mut rule = create_rule(25);
+    rule["action"] = "deny".into();
+    operator.send("PUT /v1/policies/no-mail", json!({"rules": [rule]})).expect(200);
+    operator.run("vm update editor-vm --operator-policies no-mail").expect(0, "enforced");
+    let put_vm = |field: &str, value| {
+        let mut spec = json!({"tenant": "editor", "policies": []});
+        spec[field] = value;
+        tenant.send("PUT /v1/vms/editor-vm", spec)
+    };
+    put_vm("operator_policies", json!([])).expect_problem(403, "operator_policies");
+    put_vm("source_check", json!(false)).expect_problem(403, "source_check");
+    put_vm("addresses", json!(["0.0.0.0/0"])).expect_problem(403, "addresses");
+    put_vm("mac", json!("52:54:00:00:00:01")).expect_problem(403, "mac");
+    put_vm("tenant", json!("other")).expect(403);
+    put_vm("policies", json!(["no-mail"])).expect_problem(403, "no-mail");
+    tenant.send("PUT /v1/vms/editor-new", json!({"tenant": "editor", "policies": []})).expect(404);
+
+    tenant.send("PUT /v1/policies/editor.mail", json!({"rules": [create_rule(25), create_rule(587)]})).expect(200);
+    put_vm("policies", json!(["editor.mail"])).expect(200);
+    assert_eq!([80, 25, 587].map(|port| SHARED.is_forwarded("host-2", "editor-vm", port)), [false, false, true]);
+    let explain = "vm explain editor-vm --source 203.0.113.9 --destination 10.0.0.5 --destination-port 25 --json";
+    let explanation = tenant.run(explain).expect_json();
+    assert_eq!(
+        [&explanation["verdict"], &explanation["policy"], &explanation["rule"]],
+        [&json!("drop"), &json!("no-mail"), &Null]
+    );
+    assert_eq!(operator.run(explain).expect_json()["rule"]["id"], "port-25");
+    tenant.run("vm update editor-vm --policies editor.web").expect(0, "enforced");
+    assert!(SHARED.is_forwarded("host-2", "editor-vm", 80));
+}
+
+#[test]
+fn revoked_token_is_refused_by_every_store() {
+    let operator = SHARED.get_operator();
+    operator.run("token create dotted --tenant a.b").expect(4, "'.'");
+    let mut tenant = operator.clone();
+    tenant.token = operator.run("token create temporary --tenant revoked").expect(0, "ew_").stdout.trim().to_owned();
+    tenant.run("token whoami").expect(0, "temporary");
+    assert!(!operator.run("token list --json").expect(0, "temporary").stdout.contains(&tenant.token));
+    let backup = operator.send("GET /v1/cluster/backup", Null).text;
+    assert!(backup.contains("temporary") && !backup.contains(&tenant.token));
+    operator.run("token revoke temporary").expect(0, "revoked");
+    for store in ["store-0", "store-1", "store-2"] {
+        tenant.with_store(store).send("PUT /v1/policies/revoked.web", json!({"rules": []})).expect(401);
+        tenant.with_store(store).send("GET /v1/policies", Null).expect(401);
+    }
+    tenant.run("policy list").expect(5, "revoked");
+    let own_id = operator.get("/v1/identity")["id"].as_str().unwrap().to_owned();
+    operator.run(&format!("token revoke {own_id}")).expect(4, "last operator token");
+}
+
+#[test]
+fn quotas_limit_size_and_rate_of_one_tenant() {
+    let (operator, tenant, neighbor) =
+        (SHARED.get_operator(), SHARED.create_tenant("small"), SHARED.create_tenant("large"));
+    operator.run("quota set small --max-policies 1 --max-rules 2").expect(0, "0 of 2");
+    let put_rules = |policy: &str, count| {
+        tenant
+            .send(&format!("PUT /v1/policies/{policy}"), json!({"rules": Vec::from_iter((1..=count).map(create_rule))}))
+    };
+    put_rules("small.a", 3).expect_problem(409, "3 rules");
+    put_rules("small.a", 2).expect(200);
+    put_rules("small.b", 0).expect_problem(409, "2 policies");
+    tenant.run("quota get small").expect(0, "2 of 2");
+    tenant.run("quota reset small").expect(5, "operator");
+
+    operator.run("quota set small --changes-per-second 1").expect(0, "small");
+    let refusal = (0..100).map(|_| put_rules("small.a", 1)).find(|reply| reply.status != 200).unwrap();
+    refusal.expect_problem(429, "1 changes per second");
+    assert!(refusal.headers["retry-after"].to_str().unwrap().parse::<u64>().unwrap() >= 1);
+    neighbor.send("PUT /v1/policies/large.a", json!({"rules": []})).expect(200);
+    operator.send("PUT /v1/policies/small.b", json!({"rules": []})).expect(200);
+    // The command waits for the rate limit.
+    tenant.run("policy delete small.b").expect(0, "deleted");
+    operator.run("quota list").expect(0, "small");
+    operator.run("quota reset small").expect(0, "1 of 10000");
+}

@@ -1,0 +1,114 @@
+//! What callers see while hosts and store nodes fail.
+
+use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
+use serde_json::Value::Null;
+use serde_json::json;
+
+use super::fixture::{TestCluster, assert_contains, create_rule, list_fields, wait_until};
+
+#[test]
+fn timeout_and_status_name_the_awaited_host() {
+    // The lease outlasts the test, so the change waits for as long as the host is paused.
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 3).with_lease_ms(60_000));
+    cluster.create_vm("acme", "host-0");
+    let (operator, tenant, neighbor) =
+        (cluster.get_operator(), cluster.create_tenant("acme"), cluster.create_tenant("globex"));
+    operator.run("vm migrate acme-vm --to host-1 --prepare").expect(0, "staged");
+    cluster.create_vm("globex", "host-2");
+    cluster.pause_node("host-1").unwrap();
+
+    let problem = tenant
+        .send("PATCH /v1/policies/acme.web?timeout_ms=1000", json!({"add": [create_rule(22)]}))
+        .expect_problem(504, "host-1");
+    assert_eq!(
+        [&problem["state"], &problem["awaited_hosts"], &problem["host_count"]],
+        [&json!("committed"), &json!(["host-1"]), &json!(2)]
+    );
+    let path = format!("/v1/changes/{}", problem["revision"]);
+    assert_eq!(tenant.send(&format!("GET {path}?wait=false"), Null).expect(202)["awaited_hosts"], json!(["host-1"]));
+    assert_eq!(
+        neighbor.send(&format!("GET {path}?wait=false"), Null).expect(202),
+        json!({"revision": problem["revision"], "state": "committed"})
+    );
+    neighbor.send("PATCH /v1/policies/globex.web", json!({"add": [create_rule(22)]})).expect(200);
+
+    let run = tenant.run("policy patch acme.web --remove port-80 --timeout-ms 1000");
+    run.expect(6, "of 2 hosts; waiting for").expect(6, "epochwall cluster wait");
+    let status = operator.run("cluster status --json").expect_json();
+    assert_eq!(status["waiting_changes"]["items"][0]["awaited_hosts"], json!(["host-1"]));
+    assert_eq!(list_fields(&status["migrating_vms"]["items"], "id"), ["acme-vm"]);
+    let top = operator.run("cluster top --count 2 --interval-ms 50");
+    assert_eq!(top.expect(0, "WAITING CHANGE").stdout.matches("store-0 (term").count(), 2);
+    operator.run("host fence host-2 --confirm-stopped").expect(4, "still renewing");
+
+    cluster.resume_node("host-1").unwrap();
+    tenant.run(&format!("cluster wait {}", problem["revision"])).expect(0, "enforced");
+}
+
+#[test]
+fn blocking_witnesses_are_named_and_fencing_unblocks_the_change() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 3, 1).with_lease_ms(1000));
+    cluster.create_vm("acme", "host-0");
+    let operator = cluster.get_operator();
+    wait_until("there are witnesses", || {
+        operator.get("/v1/cluster")["lease"]["witnesses"].as_array().unwrap().len() >= 3
+    });
+    for node in ["host-0", "relay-0", "relay-1", "relay-2"] {
+        cluster.kill_node(node).unwrap();
+    }
+    let change = operator.send("PUT /v1/policies/acme.web?wait=false", json!({"rules": []})).expect(202);
+    let get_problem =
+        || operator.send(&format!("GET /v1/changes/{}?timeout_ms=100", change["revision"]), Null).expect(504);
+    wait_until("the expiry is blocked", || get_problem().get("blocking_witnesses").is_some());
+    assert_contains(
+        get_problem()["detail"].as_str().unwrap(),
+        "host-0; their leases cannot be expired without the witnesses relay-",
+    );
+    operator.run("cluster status").expect(0, "SILENT HOST").expect(0, "BLOCKING WITNESSES");
+    operator.run("host fence host-0").expect(2, "--confirm-stopped");
+    operator.run("host fence host-0 --confirm-stopped").expect(0, "fenced");
+    operator.run(&format!("cluster wait {}", change["revision"])).expect(0, "enforced");
+}
+
+#[test]
+fn write_survives_a_leader_change_and_is_refused_without_a_majority() {
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 1).with_lease_ms(60_000));
+    cluster.create_vm("acme", "host-0");
+    let (first_leader, follower) = cluster.find_leader_and_follower();
+    let operator = cluster.get_operator().with_store(&follower);
+    let get_version = || operator.get("/v1/policies/acme.web")["version"].clone();
+
+    // The patch is committed and waiting when its leader dies. Applying it twice would be refused as a duplicate id.
+    cluster.pause_node("host-0").unwrap();
+    let old_version = get_version();
+    let change = std::thread::scope(|scope| {
+        let write = scope.spawn(|| operator.send("PATCH /v1/policies/acme.web", json!({"add": [create_rule(22)]})));
+        wait_until("the patch is committed", || get_version() != old_version);
+        cluster.kill_node(&first_leader).unwrap();
+        cluster.resume_node("host-0").unwrap();
+        write.join().unwrap().expect(200)
+    });
+    assert_eq!(change["revision"], get_version());
+    assert!(cluster.is_forwarded("host-0", "acme-vm", 22));
+    operator.run("policy patch acme.web --remove port-22").expect(0, "enforced");
+
+    let version = get_version();
+    let third =
+        ["store-0", "store-1", "store-2"].into_iter().find(|id| *id != first_leader && *id != follower).unwrap();
+    cluster.kill_node(third).unwrap();
+    wait_until("the last node is not ready", || operator.send("GET /readyz", Null).status == 503);
+    let problem =
+        operator.send("PUT /v1/policies/acme.web?timeout_ms=300", json!({"rules": []})).expect_problem(503, "majority");
+    assert!(problem.get("state").is_none(), "{problem}");
+    operator.run("policy delete acme.web --timeout-ms 300").expect(7, "majority");
+    operator.run("cluster status").expect(7, "no leader");
+
+    cluster.restart_node(&first_leader, RestartDisk::Current).unwrap();
+    cluster.restart_node(third, RestartDisk::Current).unwrap();
+    cluster.wait_until_ready().unwrap();
+    assert_eq!(get_version(), version);
+    operator.run(&format!("cluster transfer-leadership {third}")).expect(0, third);
+    assert_eq!(operator.get("/v1/cluster")["leader"], third);
+    let voters = operator.run(&format!("cluster remove-voter {first_leader} --json")).expect_json();
+    assert_eq!(voters["voters"].as_array().unwrap().len(), 2);
+}
