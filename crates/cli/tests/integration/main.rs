@@ -1,3 +1,4 @@
 //! End-to-end tests of the `epochwall` binary.
 
 mod client;
+mod offline_commands;

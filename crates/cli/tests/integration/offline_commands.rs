@@ -1,0 +1,54 @@
+//! The commands that need no cluster: `policy convert` and `certificate`.
+
+use std::path::Path;
+use std::process::{Command, Output};
+
+use serde_json::{Value, json};
+
+fn run_binary(directory: &Path, arguments: &str) -> Output {
+    Command::new(env!("CARGO_BIN_EXE_epochwall")).current_dir(directory).args(arguments.split(' ')).output().unwrap()
+}
+
+fn parse_output(output: &Output) -> Value {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[test]
+fn convert_prints_policies_and_keeps_warnings_apart() {
+    let directory = tempfile::tempdir().unwrap();
+    let filter = "@10.0.0.0/8 0.0.0.0/0 0 : 65535 80 : 80 0x06/0xFF 0x1000/0x1000\n";
+    std::fs::write(directory.path().join("Edge(1).txt"), filter).unwrap();
+    let output = run_binary(directory.path(), "policy convert --from classbench --tenant acme Edge(1).txt");
+    let rule = json!({"id": "r0", "priority": 0, "direction": "ingress", "action": "allow", "protocol": "tcp",
+        "source": "10.0.0.0/8", "destination": "0.0.0.0/0", "destination_ports": "80"});
+    assert_eq!(parse_output(&output), json!({"policies": [{"id": "acme.edge-1", "rules": [rule]}]}));
+    assert!(output.stderr.starts_with(b"warning: flags"));
+}
+
+#[test]
+fn convert_prints_no_policy_until_members_are_supplied() {
+    let directory = tempfile::tempdir().unwrap();
+    let permission = json!({"IpProtocol": "-1", "UserIdGroupPairs": [{"GroupId": "sg-2"}]});
+    let export = json!({"SecurityGroups": [{"GroupId": "sg-1", "IpPermissions": [permission]}]});
+    std::fs::write(directory.path().join("aws.json"), export.to_string()).unwrap();
+    std::fs::write(directory.path().join("members.json"), r#"{"sg-2": ["10.0.0.5"]}"#).unwrap();
+    let refusal = run_binary(directory.path(), "policy convert --from aws aws.json");
+    assert!(!refusal.status.success() && refusal.stdout.is_empty());
+    let message = String::from_utf8_lossy(&refusal.stderr);
+    assert!(message.contains("aws.json") && message.contains("sg-2"), "{message}");
+    let output = run_binary(directory.path(), "policy convert --from aws --members members.json aws.json");
+    assert_eq!(parse_output(&output)["policies"][0]["rules"][0]["source"], "10.0.0.5/32");
+}
+
+#[test]
+fn a_certificate_is_issued_rotated_and_shown() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_command = |arguments| parse_output(&run_binary(directory.path(), &format!("certificate {arguments}")));
+    run_command("create-authority --authority-directory ca");
+    let issued = run_command("issue --authority-directory ca --output-directory nodes --role agent host-0");
+    let rotated = run_command("rotate --authority-directory ca --output-directory nodes host-0");
+    assert_eq!(run_command("show nodes/host-0.pem"), rotated);
+    assert_eq!((&rotated["role"], &rotated["id"]), (&json!("agent"), &json!("host-0")));
+    assert_ne!(issued["serial"], rotated["serial"]);
+}
