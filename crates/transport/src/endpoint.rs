@@ -1,11 +1,14 @@
 //! A node's entry point to the network.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
 
 use crate::certificates::{AUTHORITY_NAME, get_certificate_path, get_key_path};
 use crate::credentials::CredentialStore;
@@ -60,6 +63,8 @@ pub struct Service {
 pub struct Endpoint {
     pub(crate) credentials: Arc<CredentialStore>,
     pub(crate) registry: LinkRegistry,
+    /// Keyed by service name.
+    pub(crate) service_runtimes: Arc<Mutex<HashMap<&'static str, Handle>>>,
     source_address: Option<IpAddr>,
 }
 
@@ -69,6 +74,7 @@ impl Endpoint {
         Ok(Self {
             credentials: Arc::new(CredentialStore::load(config)?),
             registry: LinkRegistry::default(),
+            service_runtimes: Arc::default(),
             source_address: config.source_address,
         })
     }
@@ -95,6 +101,12 @@ impl Endpoint {
 
     pub async fn listen(&self, address: SocketAddr, services: &[Service]) -> io::Result<Listener> {
         Listener::bind(self.clone(), address, services)
+    }
+
+    /// Registers later links of `service` with `runtime`, so that their I/O does not depend on the runtime that
+    /// accepted or opened them. It applies to every clone of this endpoint.
+    pub fn set_service_runtime(&self, service: Service, runtime: Handle) {
+        self.service_runtimes.lock().insert(service.name, runtime);
     }
 
     /// Replaces the set of revoked hexadecimal serial numbers, closes their links and refuses their handshakes.

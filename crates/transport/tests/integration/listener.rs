@@ -104,3 +104,18 @@ async fn a_client_that_has_closed_in_the_backlog_gets_no_server_hello() {
         assert_eq!(reply_length, usize::from(!has_closed));
     }
 }
+
+#[test]
+fn a_link_with_a_service_runtime_outlives_the_accepting_runtime() {
+    let [accepting, serving] =
+        [(); 2].map(|()| tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());
+    let fixture = Fixture::new();
+    let (store, mut listener) = accepting.block_on(fixture.start_store(&[SERVICE]));
+    store.set_service_runtime(SERVICE, serving.handle().clone());
+    let client =
+        serving.block_on(connect_to_store(&fixture.create_endpoint(Role::Agent, "host-0"), &listener)).unwrap();
+    let mut server = accepting.block_on(listener.accept());
+    drop(accepting);
+    client.sender.send(&5u8);
+    assert_eq!(serving.block_on(server.receiver.receive::<u8>()).unwrap(), 5);
+}
