@@ -1,4 +1,5 @@
 //! End-to-end tests of the `epochwall` binary.
 
 mod client;
+mod fleet;
 mod offline_commands;

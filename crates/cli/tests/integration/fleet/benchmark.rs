@@ -1,0 +1,158 @@
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use epochwall_client::WriteOptions;
+use epochwall_harness::cluster::{ClusterConfig, LocalCluster};
+use epochwall_policy::RuleSet;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use super::{BINARY, run_successfully};
+
+fn create_rule(port: u16) -> Value {
+    json!({"id": format!("port-{port}"), "priority": 1, "direction": "ingress", "action": "allow", "protocol": "tcp",
+           "destination_ports": port.to_string()})
+}
+
+/// Writes a workload of four hosts in two racks. Host `hN` has the VM `vN` with the policy `t.pN`.
+fn write_workload(mut events: Vec<Value>) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |name: &str, records: Vec<Value>| {
+        std::fs::write(
+            directory.path().join(name),
+            records.iter().map(|record| format!("{record}\n")).collect::<String>(),
+        )
+        .unwrap();
+    };
+    let create_records = |create: fn(u16) -> Value| (0..4).map(create).collect();
+    write_file(
+        "hosts.jsonl",
+        create_records(|index| json!({"id": format!("h{index}"), "rack": format!("r{}", index / 2), "extra": 1})),
+    );
+    write_file(
+        "policies.jsonl",
+        create_records(|index| json!({"id": format!("t.p{index}"), "rules": [create_rule(443)]})),
+    );
+    write_file(
+        "vms.jsonl",
+        create_records(
+            |index| json!({"id": format!("v{index}"), "tenant": "t", "host": format!("h{index}"), "policies": [format!("t.p{index}")]}),
+        ),
+    );
+    events.sort_by_key(|event| event["time_ms"].as_u64());
+    for (index, event) in events.iter_mut().enumerate() {
+        event.as_object_mut().unwrap().entry("id").or_insert(index.into());
+    }
+    write_file("events.jsonl", events);
+    directory
+}
+
+/// Adds one rule to `policy` every 100 ms.
+fn create_additions(policy: &str, count: u16) -> Vec<Value> {
+    let create_event = |index: u16| json!({"time_ms": index * 100, "label": policy, "type": "add_rules", "policy": policy, "rules": [create_rule(1000 + index)]});
+    (0..count).map(create_event).collect()
+}
+
+#[track_caller]
+fn run_clean_benchmark(options: &str, arguments: &[&Path]) -> Value {
+    let report: Value =
+        serde_json::from_str(&run_successfully(&format!("bench fleet --json {options}"), arguments)).unwrap();
+    for name in ["failed_operations", "promise_violations", "unverified_probe_count"] {
+        assert_eq!(report[name], 0, "{name} in {report}");
+    }
+    report
+}
+
+#[test]
+fn a_short_storm_has_no_violation_and_no_failure() {
+    let samples = tempfile::NamedTempFile::new().unwrap();
+    let report = run_clean_benchmark("--scenario storm --hosts 8 --duration 2 --window 1 --samples", &[samples.path()]);
+    let get_count = |name: &str| report[name]["count"].as_u64().unwrap();
+    assert!(
+        get_count("narrow_ack_ms") > 500 && get_count("wide_ack_ms") == 1 && get_count("stage_ms") >= 10,
+        "{report}"
+    );
+    assert_eq!([get_count("cutover_ms"), get_count("cutover_gap_ms")], [get_count("stage_ms"); 2]);
+    assert!(report["probe_count"].as_u64().unwrap() > get_count("narrow_ack_ms"));
+    assert_eq!(
+        (&report["dropped_vm_seconds"], &report["windows"][1]["start_seconds"]),
+        (&json!(0.0), &json!(1)),
+        "{report}"
+    );
+    let sample_count = std::fs::read_to_string(samples.path()).unwrap().lines().count() as u64;
+    assert_eq!(sample_count, get_count("narrow_ack_ms") + 1 + 3 * get_count("stage_ms"));
+}
+
+#[test]
+fn simultaneous_events_keep_their_order_and_cancelled_cutovers_are_no_failure() {
+    let mut events = Vec::new();
+    for _ in 0..10 {
+        events.push(json!({"time_ms": 0, "type": "add_rules", "policy": "t.p0", "rules": [create_rule(22)]}));
+        events.push(json!({"time_ms": 0, "type": "remove_rules", "policy": "t.p0", "rule_ids": ["port-22"]}));
+    }
+    let create_vm =
+        json!({"time_ms": 0, "type": "create_vm", "vm": "new", "tenant": "t", "host": "h0", "policies": ["t.new"]});
+    events.extend([
+        json!({"time_ms": 0, "type": "replace_policy", "policy": "t.new", "rules": [create_rule(80)]}),
+        create_vm.clone(),
+        json!({"time_ms": 0, "type": "set_vm_policies", "vm": "new", "policies": ["t.p0", "t.new"]}),
+        json!({"time_ms": 0, "type": "migrate", "vm": "new", "target_host": "h1", "precopy_ms": 600_000}),
+        json!({"time_ms": 0, "type": "delete_vm", "vm": "new"}),
+        create_vm,
+        json!({"id": "aborted", "time_ms": 0, "type": "migrate", "vm": "v1", "target_host": "h2", "precopy_ms": 600_000}),
+        json!({"time_ms": 0, "type": "abort_migration", "vm": "v1", "migration": "aborted"}),
+        json!({"time_ms": 0, "label": "last", "type": "migrate", "vm": "v1", "target_host": "h3", "precopy_ms": 0}),
+    ]);
+    let report =
+        run_clean_benchmark("--stores 1 --relays 0 --lease-ms 2000 --workload", &[write_workload(events).path()]);
+    assert_eq!([&report["cutover_ms"]["count"], &report["labels"]["last"]["cutover_ms"]["count"]], [1, 1], "{report}");
+    assert_eq!(report["labels"][""]["create_vm_ms"]["count"], 2);
+}
+
+#[test]
+fn fault_events_take_effect_and_break_no_promise() {
+    let mut events = [create_additions("t.p0", 50), create_additions("t.p3", 10)].concat();
+    events.extend([
+        json!({"time_ms": 200, "type": "partition", "target": "rack", "name": "r1", "direction": "inbound", "duration_ms": 4500}),
+        json!({"id": "leader", "time_ms": 500, "type": "kill", "target": "store_leader", "name": "current"}),
+        json!({"time_ms": 2000, "type": "restart", "kill": "leader", "disk": "old", "snapshot_time_ms": 100}),
+        json!({"id": "host", "time_ms": 2500, "type": "kill", "target": "host", "name": "h1"}),
+        json!({"time_ms": 2600, "type": "restart", "kill": "host", "disk": "empty"}),
+        json!({"time_ms": 3000, "type": "pause", "target": "relay", "name": "any", "duration_ms": 1000}),
+    ]);
+    let report = run_clean_benchmark("--lease-ms 3000 --workload", &[write_workload(events).path()]);
+    // A lower bound: the change cannot be acknowledged while the partitioned host's lease may last.
+    assert!(report["labels"]["t.p3"]["wide_ack_ms"]["max"].as_f64().unwrap() > 2000.0, "{report}");
+    assert_eq!(report["dropped_vm_seconds"], 0.0, "{report}");
+}
+
+#[tokio::test]
+async fn the_violation_counter_fires_when_rules_change_behind_the_benchmark() {
+    let mut config = ClusterConfig::new(1, 0, 4).with_lease_ms(2000);
+    for (index, host) in config.hosts.iter_mut().enumerate() {
+        host.id = format!("h{index}").parse().unwrap();
+    }
+    let cluster = LocalCluster::start(BINARY, &config).unwrap();
+    let workload = write_workload(create_additions("t.p0", 20));
+    let mut command = Command::new(BINARY);
+    command
+        .args(["bench", "fleet", "--json", "--cluster"])
+        .arg(cluster.get_directory())
+        .arg("--workload")
+        .arg(workload.path());
+    let mut benchmark = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let client = cluster.create_client().unwrap();
+    let deny_all = json!([{"id": "deny", "priority": 0, "direction": "ingress", "action": "deny"}]);
+    let deny_all = RuleSet::from_rules(serde_json::from_value(deny_all).unwrap()).unwrap();
+    while !client.get_policy("t.p0").await.is_ok_and(|policy| policy.rules.len() > 1) {
+        assert!(benchmark.try_wait().unwrap().is_none(), "the benchmark ended before its first change");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    client.put_policy("t.p0", &deny_all, &WriteOptions::default()).await.unwrap();
+    let output = benchmark.wait_with_output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(!output.status.success() && report["promise_violations"].as_u64().unwrap() > 1, "{report}");
+    assert!(report["violations"]["wrong_verdict"].as_u64().unwrap() > 0, "{report}");
+    assert_eq!(report["violations"]["lost_change"], 1);
+}
