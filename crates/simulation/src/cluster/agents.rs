@@ -1,0 +1,245 @@
+//! The runtime of an agent. The oracle stands in for its datapath.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochwall_policy::{Id, RuleSet};
+use epochwall_protocol::agent::{Admission, Agent, AgentAction, AgentConfig, ReleaseError};
+use epochwall_protocol::command::SessionSecret;
+use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent};
+use epochwall_protocol::{Epoch, LinkId, Time};
+use rand::Rng;
+
+use super::network::{CLIENT, Message, SERVER, Service};
+use super::{Cluster, Exit, Fault, Input, NodeId};
+use crate::workload::LinearIndex;
+
+/// How often a held index build checks whether its fault has ended.
+const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Debug, Default)]
+pub(super) struct AgentNode {
+    process: Option<AgentProcess>,
+    /// These last until the machine loses power.
+    secrets: Vec<SessionSecret>,
+    /// The encoded state and the connection tables that a graceful restart passes on.
+    saved: Option<(Vec<u8>, BTreeMap<Id, BTreeSet<Epoch>>)>,
+}
+
+#[derive(Debug)]
+struct AgentProcess {
+    agent: Agent<LinearIndex>,
+    /// The network's id for each of the agent's link ids.
+    links: BTreeMap<LinkId, LinkId>,
+    /// The relay of the last subscription.
+    primary: Option<NodeId>,
+    addresses: BTreeMap<LinkId, NodeId>,
+    timeout_at: Option<Time>,
+    /// Every handoff that has arrived, with its sender. The index is the link id.
+    handoffs: Vec<(NodeId, Handoff, BTreeSet<Epoch>)>,
+    /// The handoffs that are ahead of the agent's view.
+    early_handoffs: Vec<usize>,
+}
+
+impl Cluster {
+    pub(super) fn start_agent(&mut self, node: NodeId) {
+        let config = AgentConfig {
+            host: self.get_identity(node).clone(),
+            failure_domain: "rack-0".to_owned(),
+            handoff_address: self.nodes[node].name.to_string(),
+            seed_addresses: self.nodes[..self.relays.len()].iter().map(|node| node.name.to_string()).collect(),
+            random_seed: self.random.random(),
+        };
+        let (host, now) = (config.host.clone(), self.read_clock(node));
+        let machine = self.get_agent_node(node);
+        let (agent, tables) = match machine.saved.take() {
+            Some((bytes, tables)) => {
+                (Agent::resume(config, postcard::from_bytes(&bytes).expect("a saved agent decodes"), now), tables)
+            }
+            None => (Agent::new(config, machine.secrets.clone(), now), BTreeMap::new()),
+        };
+        let (links, addresses, handoffs, early_handoffs) = Default::default();
+        let process =
+            AgentProcess { agent, links, addresses, primary: None, timeout_at: None, handoffs, early_handoffs };
+        machine.process = Some(process);
+        self.oracle.record_start(node, host, tables);
+        self.drive_agent(node, |_, _| {});
+    }
+
+    pub(super) fn stop_agent(&mut self, node: NodeId, exit: Exit) {
+        if exit == Exit::Shutdown && !self.nodes[node].is_paused {
+            self.drive_agent(node, Agent::shut_down);
+        }
+        let tables = self.oracle.record_exit(node);
+        let machine = self.get_agent_node(node);
+        let agent = machine.process.take().expect("the node is running").agent;
+        match exit {
+            Exit::Upgrade => machine.saved = Some((postcard::to_stdvec(&agent.save()).expect("it encodes"), tables)),
+            Exit::PowerLoss => machine.secrets.clear(),
+            Exit::Crash | Exit::Shutdown => {}
+        }
+    }
+
+    /// Returns `None` unless the node is running.
+    pub fn find_agent(&self, node: NodeId) -> Option<&Agent<LinearIndex>> {
+        self.agents[&node].process.as_ref().map(|process| &process.agent)
+    }
+
+    /// Returns whether the host has no process, and no session that a successor could resume.
+    pub fn is_host_stopped(&self, host: NodeId) -> bool {
+        let machines = [host, host + self.config.host_count].map(|node| &self.agents[&node]);
+        machines.iter().all(|machine| machine.process.is_none() && machine.saved.is_none())
+    }
+
+    /// Returns the relay to which the agent last subscribed.
+    pub fn find_primary_relay(&self, node: NodeId) -> Option<NodeId> {
+        self.agents[&node].process.as_ref()?.primary
+    }
+
+    /// The hypervisor's local call at a cutover. An agent that is stopped or paused does not answer.
+    pub fn release_vm(&mut self, node: NodeId, vm: &Id, epoch: Epoch) -> Option<Result<(), ReleaseError>> {
+        if !self.is_responsive(node) {
+            return None;
+        }
+        let now = self.read_clock(node);
+        let result = self.get_process(node).agent.release_for_cutover(vm, epoch, now);
+        self.trace(node, format_args!("RELEASE {vm} to epoch {epoch}: {result:?}"));
+        if result.is_ok() {
+            self.count("hypervisor releases");
+            self.oracle.record_release(node, vm, epoch);
+        }
+        self.drive_agent(node, |_, _| {});
+        Some(result)
+    }
+
+    /// `None` means that the link has closed.
+    pub(super) fn handle_uplink_event(&mut self, node: NodeId, link: LinkId, message: Option<RelayToAgent>) {
+        let links = &self.get_process(node).links;
+        let Some((&link, _)) = links.iter().find(|(_, global)| **global == link) else { return };
+        self.drive_agent(node, |agent, now| match message {
+            Some(message) => agent.handle_relay_message(link, message, now),
+            None => agent.handle_link_closed(link, now),
+        });
+        for index in std::mem::take(&mut self.get_process(node).early_handoffs) {
+            self.offer_handoff(node, index);
+        }
+    }
+
+    pub(super) fn handle_agent_timeout(&mut self, node: NodeId) {
+        let now = self.now;
+        if self.get_process(node).timeout_at.take_if(|time| *time <= now).is_none() {
+            return;
+        }
+        let mut is_spinning = false;
+        self.drive_agent(node, |agent, now| {
+            agent.handle_timeout(now);
+            is_spinning = agent.get_next_deadline().is_some_and(|deadline| deadline <= now);
+        });
+        if is_spinning {
+            self.oracle.record_result(Err(format!("liveness: the timer of {} is always due", self.nodes[node].name)));
+        }
+    }
+
+    pub(super) fn finish_build(&mut self, node: NodeId, build: u64, rules: RuleSet) {
+        if self.has_fault(Fault::StalledBuilds(node)) {
+            return self.schedule(node, BUILD_POLL_INTERVAL, Input::IndexBuilt(build, rules));
+        }
+        self.drive_agent(node, |agent, now| agent.handle_index_built(build, LinearIndex(rules), now));
+    }
+
+    pub(super) fn receive_handoff(&mut self, node: NodeId, sender: NodeId, handoff: Handoff, table: BTreeSet<Epoch>) {
+        let handoffs = &mut self.get_process(node).handoffs;
+        handoffs.push((sender, handoff, table));
+        let index = handoffs.len() - 1;
+        self.offer_handoff(node, index);
+    }
+
+    fn offer_handoff(&mut self, node: NodeId, index: usize) {
+        let (sender, handoff, table) = self.get_process(node).handoffs[index].clone();
+        let sender = self.get_identity(sender).clone();
+        match self.get_process(node).agent.admit_sender(&sender, handoff.history, &handoff.vm, handoff.epoch) {
+            Admission::Early => return self.get_process(node).early_handoffs.push(index),
+            Admission::Refused => return self.count("refused handoffs"),
+            Admission::Accepted => self.count("admitted handoffs"),
+        }
+        self.oracle.get_tables(node).entry(handoff.vm.clone()).and_modify(|own| own.extend(table));
+        self.drive_agent(node, |agent, now| _ = agent.handle_handoff(index as LinkId, &sender, &handoff, now));
+    }
+
+    pub(super) fn drive_agent(&mut self, node: NodeId, handle: impl FnOnce(&mut Agent<LinearIndex>, Time)) {
+        let (clock, now) = (self.nodes[node].clock, self.now);
+        handle(&mut self.get_process(node).agent, clock.read(now));
+        while let Some(action) = self.get_process(node).agent.poll_action() {
+            self.perform_action(node, action);
+        }
+        let process = self.get_process(node);
+        let due_at = process.agent.get_next_deadline().map(|deadline| clock.find_time(deadline).max(now));
+        if let Some(due_at) = due_at.filter(|&due_at| process.timeout_at.is_none_or(|time| due_at < time)) {
+            process.timeout_at = Some(due_at);
+            self.schedule(node, due_at - now, Input::AgentTimeout);
+        }
+    }
+
+    fn perform_action(&mut self, node: NodeId, action: AgentAction<LinearIndex>) {
+        if !matches!(action, AgentAction::Send(..) | AgentAction::StoreSecrets(_)) {
+            self.trace(node, format_args!("{action:?}"));
+        }
+        let (clock, session) = (self.nodes[node].clock, self.get_process(node).agent.get_session_key());
+        match action {
+            AgentAction::Connect { link, address } => {
+                let relay = self.find_node(&address);
+                let global = self.connect(node, relay, Service::Relay);
+                self.count("agent connections");
+                self.get_process(node).links.insert(link, global);
+                self.get_process(node).addresses.insert(link, relay);
+            }
+            AgentAction::Disconnect(link) => {
+                let global = self.get_process(node).links.remove(&link).expect("the agent opened the link");
+                self.close_link(global, CLIENT);
+            }
+            AgentAction::Send(link, message) => {
+                self.oracle.record_message(node, &message);
+                let process = self.get_process(node);
+                let global = process.links[&link];
+                match message {
+                    AgentToRelay::Subscribe(_) => process.primary = Some(process.addresses[&link]),
+                    AgentToRelay::Fetch { .. } => self.count("policy fetches"),
+                    _ => {}
+                }
+                self.send(global, SERVER, Message::FromAgent(message));
+            }
+            AgentAction::StoreSecrets(secrets) => self.get_agent_node(node).secrets = secrets,
+            AgentAction::BuildIndex { build, rules } => {
+                let delay = self.config.build_duration + self.generate_latency();
+                self.schedule(node, delay, Input::IndexBuilt(build, rules));
+            }
+            AgentAction::CreateTable(vm) => drop(self.oracle.get_tables(node).insert(vm, BTreeSet::new())),
+            AgentAction::DropTable(vm) => drop(self.oracle.get_tables(node).remove(&vm)),
+            AgentAction::SetGates { lease_deadline, gates } => {
+                self.oracle.record_gates(node, session, clock.find_time(lease_deadline), gates, self.now);
+            }
+            AgentAction::ExtendLease(deadline) => {
+                self.oracle.record_gates(node, session, clock.find_time(deadline), Vec::new(), self.now);
+            }
+            AgentAction::StartTransfer { vm, epoch, .. } => self.schedule_soon(node, Input::PeerContacted(vm, epoch)),
+            AgentAction::SendHandoff { peer, handoff } => {
+                self.oracle.record_handoff(node, &handoff);
+                let table = self.oracle.get_tables(node).get(&handoff.vm).cloned().unwrap_or_default();
+                self.send_unlinked(node, self.find_node(&peer.handoff_address), Message::Handoff(handoff, table));
+            }
+            AgentAction::ConfirmHandoff(link) => {
+                let (source, Handoff { vm, epoch, .. }, _) = self.get_process(node).handoffs[link as usize].clone();
+                self.send_unlinked(node, source, Message::HandoffConfirmed(vm, epoch));
+            }
+            AgentAction::CancelTransfer(_) | AgentAction::SetRevokedSerials(_) => {}
+        }
+    }
+
+    fn get_agent_node(&mut self, node: NodeId) -> &mut AgentNode {
+        self.agents.get_mut(&node).expect("the node is an agent")
+    }
+
+    fn get_process(&mut self, node: NodeId) -> &mut AgentProcess {
+        self.get_agent_node(node).process.as_mut().expect("only a running node gets events")
+    }
+}

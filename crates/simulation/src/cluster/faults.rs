@@ -1,0 +1,149 @@
+//! Starts and stops nodes, and injects faults.
+
+use rand::seq::SliceRandom;
+
+use super::{Clock, Cluster, Input, NodeId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Exit {
+    /// The process is killed.
+    Crash,
+    /// Connections vanish silently, the clock restarts, and an agent's secrets are lost.
+    PowerLoss,
+    /// An agent closes its gates and asks to end its session. It does not wait for the answer.
+    Shutdown,
+    /// An agent passes its session to the next process.
+    Upgrade,
+}
+
+/// A condition that lasts until it is repaired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    Stopped(NodeId, Exit),
+    /// The node handles no event. An agent's workers still forward under the gates that it last published.
+    Paused(NodeId),
+    /// Nothing that the first node sends reaches the second.
+    Blocked(NodeId, NodeId),
+    /// The node neither sends nor receives.
+    Isolated(NodeId),
+    /// The nodes in the bit mask and the others cannot reach each other.
+    Partitioned(u32),
+    /// A leader commits nothing. Its quorum rounds still succeed.
+    StalledDisk(NodeId),
+    /// A store node applies nothing.
+    StalledApply(NodeId),
+    /// A store node's proposals wait before they reach its log, possibly until a later term.
+    StalledProposals(NodeId),
+    StalledBuilds(NodeId),
+    /// A second agent runs with this host's certificate, on another machine.
+    Duplicated(NodeId),
+}
+
+impl Cluster {
+    pub fn inject(&mut self, fault: Fault) {
+        self.trace(0, format_args!("FAULT {fault:?}"));
+        self.faults.insert(fault);
+        match fault {
+            Fault::Stopped(node, exit) => self.stop_node(node, exit),
+            Fault::Paused(node) => self.nodes[node].is_paused = self.nodes[node].is_running,
+            Fault::Duplicated(host) => self.start_node(host + self.config.host_count),
+            _ => self.update_reachability(),
+        }
+    }
+
+    pub fn repair(&mut self, fault: Fault) {
+        if !self.faults.remove(&fault) {
+            return;
+        }
+        self.trace(0, format_args!("REPAIR {fault:?}"));
+        match fault {
+            Fault::Stopped(node, _) if node < self.list_hosts().end => self.start_node(node),
+            Fault::Stopped(node, _) if self.has_fault(Fault::Duplicated(node - self.config.host_count)) => {
+                self.start_node(node);
+            }
+            Fault::Paused(node) => self.nodes[node].is_paused = false,
+            Fault::Duplicated(host) => self.stop_node(host + self.config.host_count, Exit::Crash),
+            _ => self.update_reachability(),
+        }
+        self.release_held_events();
+    }
+
+    pub fn repair_all(&mut self) {
+        self.faults.clone().into_iter().for_each(|fault| self.repair(fault));
+    }
+
+    pub fn restart_node(&mut self, node: NodeId, exit: Exit) {
+        self.inject(Fault::Stopped(node, exit));
+        self.repair(Fault::Stopped(node, exit));
+    }
+
+    pub(super) fn has_fault(&self, fault: Fault) -> bool {
+        self.faults.contains(&fault)
+    }
+
+    pub(super) fn is_responsive(&self, node: NodeId) -> bool {
+        self.nodes[node].is_running && !self.nodes[node].is_paused
+    }
+
+    pub(super) fn can_send(&self, sender: NodeId, receiver: NodeId) -> bool {
+        self.nodes[sender].blocked_mask & (1 << receiver) == 0
+    }
+
+    fn update_reachability(&mut self) {
+        for sender in self.list_nodes() {
+            let get_mask = |fault: &Fault| match *fault {
+                Fault::Blocked(from, to) if from == sender => 1 << to,
+                Fault::Isolated(node) if node == sender => u32::MAX,
+                Fault::Isolated(node) => 1 << node,
+                Fault::Partitioned(mask) if mask & (1 << sender) != 0 => !mask,
+                Fault::Partitioned(mask) => mask,
+                _ => 0,
+            };
+            let mask = self.faults.iter().map(get_mask).fold(0, |mask, other| mask | other);
+            self.nodes[sender].blocked_mask = mask & !(1 << sender);
+        }
+    }
+
+    /// Each sender's packets stay in order. The senders, and the node's own timers, come in a random order.
+    fn release_held_events(&mut self) {
+        let mut ranks: Vec<_> = (0..=self.nodes.len()).collect();
+        ranks.shuffle(&mut self.random);
+        let mut events = std::mem::take(&mut self.held_events);
+        events.sort_by_key(|event| match &*event.input {
+            Input::Receive(packet) => ranks[packet.sender + 1],
+            _ => ranks[0],
+        });
+        events.into_iter().for_each(|event| self.dispatch(event));
+    }
+
+    pub(super) fn start_node(&mut self, node: NodeId) {
+        if std::mem::replace(&mut self.nodes[node].is_running, true) {
+            return;
+        }
+        self.nodes[node].incarnation += 1;
+        if node >= self.relays.len() {
+            return self.start_agent(node);
+        }
+        self.start_relay(node);
+        if self.list_stores().contains(&node) {
+            self.start_store(node);
+        }
+    }
+
+    fn stop_node(&mut self, node: NodeId, exit: Exit) {
+        if !self.nodes[node].is_running {
+            return;
+        }
+        match self.relays.get_mut(node) {
+            Some(relay) => *relay = None,
+            None => self.stop_agent(node, exit),
+        }
+        self.stores.get_mut(node).into_iter().for_each(|store| store.stop());
+        self.close_links(node, exit == Exit::PowerLoss);
+        let machine = &mut self.nodes[node];
+        (machine.is_running, machine.is_paused, machine.incarnation) = (false, false, machine.incarnation + 1);
+        if exit == Exit::PowerLoss {
+            machine.clock = Clock::generate(&mut self.random, self.now);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Raft as its guarantees: one committed log, terms, and an uncommitted tail of which any prefix survives an election.
+//! A deposed leader keeps running until it hears of its successor, and can lead again in a later term.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use epochwall_protocol::command::Request;
+use epochwall_protocol::messages::Entry;
+use epochwall_protocol::state::{State, Tables};
+use epochwall_protocol::{Revision, Term, Time};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::{Cluster, Fault, Input, NodeId};
+
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(50);
+const ELECTION_TIMEOUT: Duration = Duration::from_millis(400);
+
+#[derive(Debug)]
+pub(super) struct Raft {
+    /// The result of the committed entries.
+    pub state: State,
+    pub supervise_at: Time,
+    /// The revision before the first entry.
+    base_revision: Revision,
+    committed: Vec<Entry>,
+    tail: VecDeque<Entry>,
+    term: Term,
+    leader: Option<NodeId>,
+    elect_at: Time,
+}
+
+impl Raft {
+    pub fn new(tables: &Tables, now: Time) -> Self {
+        Self {
+            state: tables.clone().into(),
+            supervise_at: now,
+            base_revision: tables.revision,
+            committed: Vec::new(),
+            tail: VecDeque::new(),
+            term: 0,
+            leader: None,
+            elect_at: now,
+        }
+    }
+
+    pub fn get_entry(&self, revision: Revision) -> &Entry {
+        &self.committed[(revision - self.base_revision - 1) as usize]
+    }
+}
+
+impl Cluster {
+    /// Returns the leader of the newest term, unless it has exited.
+    pub fn get_leader(&self) -> Option<NodeId> {
+        self.raft.leader.filter(|&node| self.stores[node].term == Some(self.raft.term))
+    }
+
+    pub(super) fn supervise_raft(&mut self) {
+        self.raft.supervise_at = self.now + SUPERVISION_INTERVAL;
+        if let Some(leader) = self.get_leader().filter(|&leader| self.has_quorum(leader)) {
+            self.raft.elect_at = self.now + ELECTION_TIMEOUT;
+            for node in self.list_stores().filter(|&node| node != leader) {
+                if self.stores[node].term.is_some()
+                    && self.is_responsive(node)
+                    && self.can_send(leader, node)
+                    && self.random.random_bool(self.config.step_down_probability)
+                {
+                    self.step_down(node);
+                }
+            }
+            self.commit_entries(leader);
+        } else if self.now >= self.raft.elect_at {
+            let candidates: Vec<_> = self.list_stores().filter(|&node| self.has_quorum(node)).collect();
+            candidates.choose(&mut self.random).into_iter().for_each(|&node| self.elect_leader(node));
+        }
+    }
+
+    /// Starts a new term, as after a transfer or a spurious timeout. Does nothing if `node` lacks a quorum.
+    pub fn elect_leader(&mut self, node: NodeId) {
+        if !self.has_quorum(node) {
+            return;
+        }
+        let raft = &mut self.raft;
+        raft.tail.truncate(self.random.random_range(0..=raft.tail.len()));
+        (raft.term, raft.leader, raft.elect_at) = (raft.term + 1, Some(node), self.now + ELECTION_TIMEOUT);
+        raft.tail.push_back(Entry { term: raft.term, data: None });
+        self.step_down(node);
+        self.stores[node].term = Some(self.raft.term);
+        self.count("elections");
+        self.trace(node, format_args!("ELECTED in term {}", self.raft.term));
+        self.schedule_soon(node, Input::Commit);
+    }
+
+    /// The entry gets the term in which the node leads now, which may be later than the one that proposed it.
+    pub(super) fn append_entry(&mut self, node: NodeId, request: Request) {
+        if self.get_leader() == Some(node) && !self.random.random_bool(self.config.loss_probability) {
+            self.raft.tail.push_back(Entry { term: self.raft.term, data: Some(request.encode()) });
+            self.schedule_soon(node, Input::Commit);
+        }
+    }
+
+    pub(super) fn commit_entries(&mut self, leader: NodeId) {
+        if self.get_leader() != Some(leader) || !self.has_quorum(leader) {
+            return;
+        }
+        while !self.has_fault(Fault::StalledDisk(leader))
+            && let Some(entry) = self.raft.tail.pop_front()
+        {
+            let request = entry.decode_request();
+            let (result, _) = self.raft.state.apply(entry.term, request.clone());
+            self.trace(leader, format_args!("COMMIT {}: {request:?} {result:?}", self.raft.state.revision));
+            self.raft.committed.push(entry);
+            request.into_iter().for_each(|request| self.record_commit(&request, &result));
+        }
+        for node in self.list_stores() {
+            let is_behind = self.stores[node].get_revision().is_some_and(|applied| applied < self.raft.state.revision);
+            if is_behind && self.is_responsive(node) && self.can_send(leader, node) {
+                self.stores[node].commit_revision = self.raft.state.revision;
+                self.schedule_soon(node, Input::Apply);
+            }
+        }
+    }
+
+    /// The voters answer now. The result may reach the leader's state machine after it has been deposed.
+    pub(super) fn poll_voters(&mut self, node: NodeId, term: Term, round: u64) {
+        if self.raft.term == term && self.has_quorum(node) {
+            self.schedule_soon(node, Input::ConfirmRound(term, round));
+        }
+    }
+
+    fn has_quorum(&self, node: NodeId) -> bool {
+        let is_voting =
+            |&other: &NodeId| self.is_responsive(other) && self.can_send(node, other) && self.can_send(other, node);
+        self.is_responsive(node) && self.list_stores().filter(is_voting).count() > self.config.store_count / 2
+    }
+}

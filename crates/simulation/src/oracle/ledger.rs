@@ -1,0 +1,195 @@
+//! What the accepted commands mean, derived without the protocol's own state.
+
+use std::collections::BTreeMap;
+
+use epochwall_policy::{Id, RuleSet};
+use epochwall_protocol::command::{Command, Outcome, Request};
+use epochwall_protocol::state::{Decision, GrantState, Tables};
+use epochwall_protocol::{Epoch, HistoryId, Revision, SessionId};
+
+/// Each policy with its version and rules, in evaluation order.
+pub type Rules = Vec<(Id, Revision, RuleSet)>;
+
+#[derive(Clone, Debug, Default)]
+pub struct VmRecord {
+    /// `None` once the VM is deleted.
+    pub policies: Option<Vec<Id>>,
+    spec_version: Revision,
+    /// The revision at which each VM of this id was created.
+    pub creations: Vec<Revision>,
+    /// A deletion is a version without rules.
+    pub versions: BTreeMap<Revision, Option<Rules>>,
+    pub epoch_hosts: BTreeMap<Epoch, Id>,
+    pub placement: Option<(Epoch, Id)>,
+    pub staged: Option<(Epoch, Id)>,
+    /// The host of each placement, or `None` for a deletion.
+    pub moves: BTreeMap<Revision, Option<Id>>,
+    /// The revision that decided each migration.
+    decisions: BTreeMap<Epoch, Revision>,
+}
+
+impl VmRecord {
+    pub fn get_latest_epoch(&self) -> Epoch {
+        self.staged.as_ref().or(self.placement.as_ref()).map_or(0, |(epoch, _)| *epoch)
+    }
+
+    pub fn get_version_at(&self, revision: Revision) -> Revision {
+        self.versions.range(..=revision).next_back().map_or(0, |(version, _)| *version)
+    }
+}
+
+/// A lower bound that every forwarding gate meets once a change is acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Subject {
+    PolicyVersion(Id),
+    VmVersion(Id),
+    VmEpoch(Id),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Ledger {
+    pub history: HistoryId,
+    pub policies: BTreeMap<Id, (Revision, RuleSet)>,
+    pub vms: BTreeMap<Id, VmRecord>,
+    pub sessions: BTreeMap<Id, SessionId>,
+    /// What the acknowledgement of the request at each revision promises.
+    pub obligations: BTreeMap<Revision, Vec<(Subject, u64)>>,
+    idempotency_keys: BTreeMap<u128, Revision>,
+}
+
+impl Ledger {
+    /// Records a request that was accepted at `revision`. Fails if it should have been refused.
+    pub(super) fn record(&mut self, revision: Revision, request: &Request, outcome: Outcome) -> Result<(), String> {
+        if let Some(idempotency) = request.idempotency {
+            let first = *self.idempotency_keys.entry(idempotency.key).or_insert(revision);
+            if first != revision {
+                return self.repeat_obligations(revision, first);
+            }
+        }
+        match &request.command {
+            Command::PutPolicy { id, rules } => match self.policies.get(id) {
+                Some((version, old)) if old == rules => return self.repeat_obligations(revision, *version),
+                _ => self.put_policy(revision, id, rules),
+            },
+            Command::DeletePolicy { id } => {
+                self.policies.remove(id);
+                self.oblige(revision, Subject::PolicyVersion(id.clone()), revision);
+            }
+            Command::PutVm { id, spec } => {
+                let vm = self.vms.entry(id.clone()).or_default();
+                let policies = Some(spec.list_policies().cloned().collect());
+                if vm.policies == policies {
+                    let version = vm.spec_version;
+                    return self.repeat_obligations(revision, version);
+                }
+                vm.creations.extend(vm.policies.is_none().then_some(revision));
+                (vm.policies, vm.spec_version) = (policies, revision);
+                self.add_version(revision, id);
+            }
+            Command::DeleteVm { id } => {
+                let vm = self.get_vm(id);
+                (vm.policies, vm.placement, vm.staged) = (None, None, None);
+                vm.moves.insert(revision, None);
+                self.add_version(revision, id);
+            }
+            Command::PrepareMigration { id, target } => {
+                self.get_vm(id).staged = Some((self.issue_epoch(id, target, outcome)?, target.clone()));
+            }
+            Command::PlaceVm { id, host, expected_epoch } => {
+                if self.get_vm(id).get_latest_epoch() != *expected_epoch {
+                    return Err(format!(
+                        "a placement of {id} with the stale expected_epoch {expected_epoch} was accepted"
+                    ));
+                }
+                return self.place_vm(revision, id, host.clone(), outcome);
+            }
+            Command::FinishMigration { id, epoch, decision } => {
+                let vm = self.get_vm(id);
+                if let Some(&first) = vm.decisions.get(epoch) {
+                    return self.repeat_obligations(revision, first);
+                }
+                let grant = if *decision == Decision::Cutover { &vm.staged } else { &vm.placement };
+                let grant = grant.clone().filter(|_| vm.staged.as_ref().is_some_and(|(staged, _)| staged == epoch));
+                let (_, host) =
+                    grant.ok_or(format!("{decision} of {id} at the unstaged epoch {epoch} was accepted"))?;
+                return self.place_vm(revision, id, host, outcome);
+            }
+            Command::OpenSession { host, .. } => drop(self.sessions.insert(host.clone(), revision)),
+            Command::EndSession { session, .. } => self.sessions.retain(|_, live| live != session),
+            Command::ExpireSessions { sessions, .. } => {
+                self.sessions.retain(|_, live| sessions.iter().all(|(_, expired)| expired != live));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Only the renumbered epochs are read from `tables`.
+    pub(super) fn start_history(&mut self, tables: &Tables) {
+        self.history = tables.history;
+        self.sessions.clear();
+        for (id, restored) in &tables.vms {
+            let vm = self.get_vm(id);
+            vm.spec_version = tables.revision;
+            vm.epoch_hosts.clear();
+            for grant in &restored.grants {
+                let host = tables.get_host(grant.host).id.clone();
+                vm.epoch_hosts.insert(grant.epoch, host.clone());
+                *if grant.state == GrantState::Staged { &mut vm.staged } else { &mut vm.placement } =
+                    Some((grant.epoch, host));
+            }
+            self.add_version(tables.revision, id);
+        }
+    }
+
+    fn put_policy(&mut self, revision: Revision, id: &Id, rules: &RuleSet) {
+        self.policies.insert(id.clone(), (revision, rules.clone()));
+        self.oblige(revision, Subject::PolicyVersion(id.clone()), revision);
+        let attached = self.vms.iter().filter(|(_, vm)| vm.policies.iter().flatten().any(|policy| policy == id));
+        for vm in attached.map(|(vm, _)| vm.clone()).collect::<Vec<_>>() {
+            self.add_version(revision, &vm);
+        }
+    }
+
+    fn add_version(&mut self, revision: Revision, id: &Id) {
+        let describe = |id: &Id| (id.clone(), self.policies[id].0, self.policies[id].1.clone());
+        let rules = self.vms[id].policies.as_ref().map(|policies| policies.iter().map(describe).collect());
+        self.get_vm(id).versions.insert(revision, rules);
+        self.oblige(revision, Subject::VmVersion(id.clone()), revision);
+    }
+
+    fn place_vm(&mut self, revision: Revision, id: &Id, host: Id, outcome: Outcome) -> Result<(), String> {
+        let staged = self.get_vm(id).staged.take();
+        self.get_vm(id).decisions.extend(staged.as_ref().map(|(epoch, _)| (*epoch, revision)));
+        let epoch = match staged {
+            Some((epoch, target)) if target == host => epoch,
+            _ => self.issue_epoch(id, &host, outcome)?,
+        };
+        let vm = self.get_vm(id);
+        vm.moves.insert(revision, Some(host.clone()));
+        vm.placement = Some((epoch, host));
+        self.oblige(revision, Subject::VmEpoch(id.clone()), epoch);
+        Ok(())
+    }
+
+    fn issue_epoch(&mut self, id: &Id, host: &Id, outcome: Outcome) -> Result<Epoch, String> {
+        let epoch_hosts = &mut self.get_vm(id).epoch_hosts;
+        let epoch = outcome.epoch.filter(|epoch| epoch_hosts.keys().all(|old| old < epoch));
+        let epoch = epoch.ok_or(format!("{outcome:?} does not give {id} a new epoch"))?;
+        epoch_hosts.insert(epoch, host.clone());
+        Ok(epoch)
+    }
+
+    fn repeat_obligations(&mut self, revision: Revision, first: Revision) -> Result<(), String> {
+        self.obligations.insert(revision, self.obligations.get(&first).cloned().unwrap_or_default());
+        Ok(())
+    }
+
+    fn oblige(&mut self, revision: Revision, subject: Subject, floor: u64) {
+        self.obligations.entry(revision).or_default().push((subject, floor));
+    }
+
+    fn get_vm(&mut self, id: &Id) -> &mut VmRecord {
+        self.vms.get_mut(id).expect("only a command for a known VM is accepted")
+    }
+}

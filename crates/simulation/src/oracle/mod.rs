@@ -1,0 +1,275 @@
+//! Checks the promises from what can be observed outside the state machines: accepted commands, acknowledgements, the
+//! gates and leases that agents publish, and the messages that they send.
+//!
+//! Time alone can only stop a gate from forwarding, so checking at each of those events checks every instant.
+
+mod ledger;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochwall_policy::Id;
+use epochwall_protocol::agent::Gate;
+use epochwall_protocol::command::{Outcome, Request};
+use epochwall_protocol::messages::{AgentToRelay, Handoff, SessionKey};
+use epochwall_protocol::state::Tables;
+use epochwall_protocol::{Epoch, Revision, Time};
+
+pub use self::ledger::Ledger;
+use self::ledger::Subject;
+use crate::workload::LinearIndex;
+
+/// Identifies an agent process. A host can have two.
+pub type ProcessId = usize;
+
+#[derive(Clone, Debug)]
+struct PublishedGate {
+    gate: Gate<LinearIndex>,
+    session: Option<SessionKey>,
+    has_forwarded: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Datapath {
+    host: Id,
+    lease_deadline: Time,
+    gates: BTreeMap<Id, PublishedGate>,
+    /// For each connection table, the epochs under which its connections were opened.
+    tables: BTreeMap<Id, BTreeSet<Epoch>>,
+    /// The session, received revision and applied revision of the last report.
+    reported: Option<(SessionKey, Revision, Revision)>,
+}
+
+/// All times are on the simulation's clock.
+#[derive(Clone, Debug, Default)]
+pub struct Oracle {
+    pub ledger: Ledger,
+    /// The hosts for which P6 is checked.
+    pub healthy_hosts: BTreeSet<Id>,
+    /// The first violation.
+    pub violation: Option<String>,
+    datapaths: BTreeMap<ProcessId, Datapath>,
+    acknowledged: BTreeMap<Subject, u64>,
+    /// The greatest version and epoch that each VM has forwarded under.
+    forwarded: BTreeMap<Id, (Revision, Epoch)>,
+    forwarded_epochs: BTreeSet<(Id, Epoch)>,
+    /// The epochs that a hypervisor has released.
+    released_epochs: BTreeSet<(Id, Epoch)>,
+}
+
+/// Returns a formatted violation unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($format:tt)+) => {
+        if !$condition {
+            return Err(format!($($format)+));
+        }
+    };
+}
+
+impl Oracle {
+    pub fn record_result(&mut self, result: Result<(), String>) {
+        self.violation = self.violation.take().or(result.err());
+    }
+
+    pub fn record_accepted(&mut self, revision: Revision, request: &Request, outcome: Outcome, now: Time) {
+        let result = self.ledger.record(revision, request, outcome);
+        self.record_result(result.map_err(|error| format!("P3: {error}")));
+        self.check_gates(now);
+    }
+
+    /// The caller of the request that was committed at `revision` has been told that it is enforced.
+    pub fn record_acknowledgement(&mut self, revision: Revision, now: Time) {
+        for (subject, floor) in self.ledger.obligations.get(&revision).into_iter().flatten() {
+            let acknowledged = self.acknowledged.entry(subject.clone()).or_default();
+            *acknowledged = (*acknowledged).max(*floor);
+        }
+        self.check_gates(now);
+    }
+
+    /// A restore loses the changes after `backup` by design, but no epoch or version may repeat.
+    pub fn record_restore(&mut self, backup: Ledger, tables: &Tables, now: Time) {
+        self.ledger = backup;
+        self.ledger.start_history(tables);
+        self.acknowledged.clear();
+        self.check_gates(now);
+    }
+
+    pub fn record_start(&mut self, process: ProcessId, host: Id, tables: BTreeMap<Id, BTreeSet<Epoch>>) {
+        let datapath = Datapath { host, lease_deadline: Time::ZERO, gates: BTreeMap::new(), tables, reported: None };
+        self.datapaths.insert(process, datapath);
+    }
+
+    /// Returns the process's connection tables.
+    pub fn record_exit(&mut self, process: ProcessId) -> BTreeMap<Id, BTreeSet<Epoch>> {
+        self.datapaths.remove(&process).map(|datapath| datapath.tables).unwrap_or_default()
+    }
+
+    pub fn get_tables(&mut self, process: ProcessId) -> &mut BTreeMap<Id, BTreeSet<Epoch>> {
+        &mut self.datapaths.get_mut(&process).expect("the process is running").tables
+    }
+
+    /// Call this before the agent's actions, which close the gate.
+    pub fn record_release(&mut self, process: ProcessId, vm: &Id, staged_epoch: Epoch) {
+        let epoch = self.datapaths[&process].gates.get(vm).map(|published| published.gate.epoch);
+        self.released_epochs.extend(epoch.filter(|&epoch| epoch < staged_epoch).map(|epoch| (vm.clone(), epoch)));
+    }
+
+    pub fn record_gates(
+        &mut self,
+        process: ProcessId,
+        session: Option<SessionKey>,
+        lease_deadline: Time,
+        gates: Vec<(Id, Option<Gate<LinearIndex>>)>,
+        now: Time,
+    ) {
+        self.check_leases(now);
+        for (vm, gate) in gates {
+            let result = match &gate {
+                Some(gate) => self.check_contents(process, &vm, gate),
+                None => self.check_interruption(process, &vm, "closed the gate"),
+            };
+            self.record_result(result);
+            let gates = &mut self.datapaths.get_mut(&process).expect("the process is running").gates;
+            let has_forwarded = gates.remove(&vm).is_some_and(|old| old.has_forwarded);
+            gates.extend(gate.map(|gate| (vm, PublishedGate { gate, session, has_forwarded })));
+        }
+        self.datapaths.entry(process).and_modify(|datapath| datapath.lease_deadline = lease_deadline);
+        self.check_gates(now);
+    }
+
+    pub fn record_message(&mut self, process: ProcessId, message: &AgentToRelay) {
+        let result = self.check_message(process, message);
+        self.record_result(result);
+    }
+
+    pub fn record_handoff(&mut self, process: ProcessId, handoff: &Handoff) {
+        let Datapath { host, gates, .. } = &self.datapaths[&process];
+        if gates.contains_key(&handoff.vm) {
+            self.record_result(Err(format!("P3: {host} sent {handoff:?} before it closed the gate")));
+        }
+    }
+
+    /// Returns the host that forwards the VM's traffic, with its gate.
+    pub fn find_forwarder(&self, vm: &str, now: Time) -> Option<(&Id, &Gate<LinearIndex>)> {
+        let mut leased = self.datapaths.values().filter(|datapath| now < datapath.lease_deadline);
+        leased.find_map(|datapath| Some((&datapath.host, &datapath.gates.get(vm)?.gate)))
+    }
+
+    pub fn has_forwarded(&self, vm: &Id, epoch: Epoch) -> bool {
+        self.forwarded_epochs.contains(&(vm.clone(), epoch))
+    }
+
+    /// Fails unless each placed VM forwards on its host under its latest rules, and no other VM forwards.
+    pub fn check_convergence(&self, now: Time) -> Result<(), String> {
+        for (id, vm) in self.ledger.vms.iter().filter(|(_, vm)| vm.staged.is_none()) {
+            let expected = vm.placement.as_ref().map(|(epoch, host)| (host, *epoch, vm.get_version_at(Revision::MAX)));
+            let actual = self.find_forwarder(id.as_str(), now).map(|(host, gate)| (host, gate.epoch, gate.version));
+            require!(actual == expected, "{id} has (host, epoch, version) {actual:?}; expected {expected:?}");
+        }
+        Ok(())
+    }
+
+    /// Checks that no healthy host has let its lease lapse.
+    pub fn check_leases(&mut self, now: Time) {
+        let lapsed = self.datapaths.iter().filter(|(_, datapath)| now >= datapath.lease_deadline);
+        let mut gates = lapsed.flat_map(|(&process, datapath)| datapath.gates.keys().map(move |vm| (process, vm)));
+        let result = gates.try_for_each(|(process, vm)| self.check_interruption(process, vm, "lost the lease"));
+        self.record_result(result);
+    }
+
+    fn check_interruption(&self, process: ProcessId, vm: &Id, cause: &str) -> Result<(), String> {
+        let Datapath { host, gates, .. } = &self.datapaths[&process];
+        let published = gates.get(vm).filter(|published| published.has_forwarded && self.healthy_hosts.contains(host));
+        let Some(epoch) = published.map(|published| published.gate.epoch) else { return Ok(()) };
+        let has_left = self.ledger.vms[vm].moves.range(epoch + 1..).any(|(_, next)| next.as_ref() != Some(host));
+        let is_released = self.released_epochs.contains(&(vm.clone(), epoch));
+        require!(has_left || is_released, "P6: the healthy {host} {cause} of {vm} at epoch {epoch}");
+        Ok(())
+    }
+
+    fn check_contents(&self, process: ProcessId, vm: &Id, gate: &Gate<LinearIndex>) -> Result<(), String> {
+        let Gate { epoch, version, .. } = gate;
+        let Datapath { host, gates, .. } = &self.datapaths[&process];
+        let previous = gates.get(vm).map_or(0, |published| published.gate.version);
+        require!(*version >= previous, "P4: {host} took {vm} from version {previous} back to {version}");
+        if *epoch.max(version) < self.ledger.history {
+            // The ledger no longer has that history. Such a gate is a violation as soon as it forwards.
+            return Ok(());
+        }
+        let record = &self.ledger.vms[vm];
+        require!(record.epoch_hosts.get(epoch) == Some(host), "P3: {host} opened {vm} at the foreign epoch {epoch}");
+        let expected = record.versions.get(version).and_then(Option::as_ref);
+        let actual = gate.policies.iter().map(|(id, index)| (id, &index.0));
+        let is_exact = expected.is_some_and(|rules| rules.iter().map(|(id, _, rules)| (id, rules)).eq(actual));
+        require!(is_exact, "P2: {host} opened {vm} with rules that are not those of version {version}");
+        Ok(())
+    }
+
+    fn check_message(&mut self, process: ProcessId, message: &AgentToRelay) -> Result<(), String> {
+        let Datapath { host, gates, reported, .. } = self.datapaths.get_mut(&process).expect("the process is running");
+        match message {
+            AgentToRelay::Open(_) | AgentToRelay::End(_) => {
+                require!(gates.is_empty(), "P3: {host} gave up its session before it closed its gates");
+            }
+            AgentToRelay::Report { report, .. } | AgentToRelay::Renew { report, .. } => {
+                let (received, applied) = (report.received, report.applied);
+                let previous = reported.replace((report.session, received, applied));
+                let is_monotonic =
+                    previous.is_none_or(|old| old.0 != report.session || old.1 <= received && old.2 <= applied);
+                require!(is_monotonic, "P4: {host} reported {previous:?}, then received {received}, applied {applied}");
+                for (vm, published) in gates.iter().filter(|_| report.session.history == self.ledger.history) {
+                    let (actual, expected) = (published.gate.version, self.ledger.vms[vm].get_version_at(applied));
+                    require!(actual >= expected, "P1: {host} reported {applied} applied with {vm} at version {actual}");
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_gates(&mut self, now: Time) {
+        let leased = self.datapaths.iter().filter(|(_, datapath)| now < datapath.lease_deadline);
+        let gates = leased.flat_map(|(&process, datapath)| datapath.gates.keys().map(move |vm| (vm.clone(), process)));
+        let mut forwarders = BTreeMap::new();
+        for (vm, process) in gates.collect::<Vec<_>>() {
+            let result = self.check_forwarding(process, &vm, forwarders.insert(vm.clone(), process));
+            self.record_result(result);
+        }
+    }
+
+    fn check_forwarding(&mut self, process: ProcessId, vm: &Id, other: Option<ProcessId>) -> Result<(), String> {
+        let other_host = other.map(|other| self.datapaths[&other].host.clone());
+        let Datapath { host, gates, tables, .. } = self.datapaths.get_mut(&process).expect("the process is running");
+        let PublishedGate { gate: Gate { epoch, version, .. }, session, has_forwarded } =
+            gates.get_mut(vm).expect("the caller found the gate");
+        let (epoch, version) = (*epoch, *version);
+        *has_forwarded = true;
+        let prefix = format_args!("{host} forwards {vm} at epoch {epoch}, version {version}");
+
+        require!(other_host.is_none(), "P3: {prefix}, and so does {other_host:?}");
+        let live = self.ledger.sessions.get(host).map(|&id| SessionKey { history: self.ledger.history, id });
+        require!(live.is_some() && *session == live, "P5: {prefix} in {session:?}, but the live session is {live:?}");
+        require!(!self.released_epochs.contains(&(vm.clone(), epoch)), "P3: {prefix} after releasing that epoch");
+
+        let newest = self.forwarded.entry(vm.clone()).or_default();
+        require!(version >= newest.0, "P4: {prefix} after version {} has forwarded", newest.0);
+        require!(epoch >= newest.1, "P3: {prefix} after epoch {} has forwarded", newest.1);
+        *newest = (version, epoch);
+        self.forwarded_epochs.insert((vm.clone(), epoch));
+
+        let record = &self.ledger.vms[vm];
+        let rules = record.versions.get(&version).into_iter().flatten().flatten();
+        let actual = rules.map(|(policy, version, _)| (Subject::PolicyVersion(policy.clone()), *version));
+        for (subject, actual) in
+            actual.chain([(Subject::VmVersion(vm.clone()), version), (Subject::VmEpoch(vm.clone()), epoch)])
+        {
+            let floor = self.acknowledged.get(&subject).copied().unwrap_or(0);
+            require!(actual >= floor, "P2: {prefix} after {subject:?} {floor} was acknowledged");
+        }
+
+        let table = tables.get_mut(vm).ok_or_else(|| format!("P5: {prefix} without a connection table"))?;
+        let created = record.creations.iter().rfind(|&&created| created <= epoch).copied().unwrap_or(0);
+        require!(table.iter().all(|&old| old >= created), "P5: {prefix} with a deleted VM's connections {table:?}");
+        table.insert(epoch);
+        Ok(())
+    }
+}

@@ -1,0 +1,178 @@
+//! Chooses the faults of a run.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::{Profile, Run, choose};
+use crate::cluster::{Exit, Fault, NodeId};
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    StopAgent,
+    StopRelay,
+    StopLeader,
+    RestartWitnesses,
+    StoreOutage,
+    Pause,
+    Block,
+    IsolateHost,
+    IsolateNode,
+    Partition,
+    /// A host and some relays lose the rest of the cluster, so that only witnesses can renew its lease.
+    PartitionFromStore,
+    /// A host and the leader lose the rest of the cluster.
+    PartitionWithLeader,
+    StallStore,
+    StallBuilds,
+    Duplicate,
+    Elect,
+    BreakLink,
+    Replay,
+    ForceExpiry,
+    Restore,
+}
+
+const KINDS: [Kind; KIND_COUNT] = {
+    use Kind::*;
+    [
+        StopAgent,
+        StopRelay,
+        StopLeader,
+        RestartWitnesses,
+        StoreOutage,
+        Pause,
+        Block,
+        IsolateHost,
+        IsolateNode,
+        Partition,
+        PartitionFromStore,
+        PartitionWithLeader,
+        StallStore,
+        StallBuilds,
+        Duplicate,
+        Elect,
+        BreakLink,
+        Replay,
+        ForceExpiry,
+        Restore,
+    ]
+};
+pub(super) const KIND_COUNT: usize = 20;
+const EXITS: [Exit; 4] = [Exit::Crash, Exit::PowerLoss, Exit::Shutdown, Exit::Upgrade];
+/// The time that the tolerable profile leaves between the repair of one control-plane fault and the next fault.
+const QUIET_PERIOD: Duration = Duration::from_secs(7);
+
+impl Run {
+    pub(super) fn inject_fault(&mut self) -> Result<(), String> {
+        let weighted: Vec<_> = KINDS.into_iter().zip(&self.fault_weights).collect();
+        let kind = weighted.choose_weighted(&mut self.cluster.random, |(_, weight)| **weight);
+        match (self.profile, kind) {
+            (Profile::Unrestricted, Ok(&(kind, _))) => return self.inject_unrestricted_fault(kind),
+            _ => self.inject_tolerable_fault(),
+        }
+        Ok(())
+    }
+
+    fn inject_unrestricted_fault(&mut self, kind: Kind) -> Result<(), String> {
+        let cluster = &mut self.cluster;
+        let (stores, relays, hosts) = (cluster.list_stores(), cluster.list_dedicated_relays(), cluster.list_hosts());
+        let ranges = [stores.clone(), 0..relays.end, hosts.clone(), 0..hosts.end, 0..hosts.end];
+        let [store, relay, host, node, other] = ranges.map(|range| cluster.random.random_range(range));
+        let (leader, exit) = (cluster.get_leader().unwrap_or(store), choose(&mut cluster.random, &EXITS));
+        let relay_mask =
+            relays.clone().filter(|_| cluster.random.random_bool(0.7)).fold(0, |mask, node| mask | 1 << node);
+        let agent = host + if cluster.random.random_bool(0.2) { hosts.len() } else { 0 };
+        let faults = match kind {
+            Kind::StopAgent => vec![Fault::Stopped(agent, exit)],
+            Kind::StopRelay => vec![Fault::Stopped(relay, exit)],
+            Kind::StopLeader => vec![Fault::Stopped(leader, exit)],
+            Kind::StoreOutage => stores.map(|store| Fault::Stopped(store, exit)).collect(),
+            Kind::Pause => vec![Fault::Paused(choose(&mut cluster.random, &[node, host, leader]))],
+            Kind::Block => vec![Fault::Blocked(choose(&mut cluster.random, &[node, leader]), other)],
+            Kind::IsolateHost => vec![Fault::Isolated(host)],
+            Kind::IsolateNode => vec![Fault::Isolated(choose(&mut cluster.random, &[node, leader]))],
+            Kind::Partition => vec![Fault::Partitioned(cluster.random.random())],
+            Kind::PartitionFromStore => vec![Fault::Partitioned(1 << host | relay_mask)],
+            Kind::PartitionWithLeader => {
+                vec![Fault::Partitioned(1 << host | 1 << leader | choose(&mut cluster.random, &[0, relay_mask]))]
+            }
+            Kind::StallStore => {
+                let stall =
+                    choose(&mut cluster.random, &[Fault::StalledDisk, Fault::StalledApply, Fault::StalledProposals]);
+                vec![stall(choose(&mut cluster.random, &[store, leader]))]
+            }
+            Kind::StallBuilds => vec![Fault::StalledBuilds(host)],
+            Kind::Duplicate => vec![Fault::Duplicated(host)],
+            Kind::RestartWitnesses => {
+                relays.filter(|node| relay_mask & 1 << node != 0).for_each(|node| cluster.restart_node(node, exit));
+                Vec::new()
+            }
+            Kind::Elect | Kind::BreakLink | Kind::Replay | Kind::ForceExpiry | Kind::Restore => {
+                return self.inject_instant_fault(kind, store, host, node);
+            }
+        };
+        self.inject_for_random_duration(faults);
+        Ok(())
+    }
+
+    fn inject_instant_fault(&mut self, kind: Kind, store: NodeId, host: NodeId, node: NodeId) -> Result<(), String> {
+        let cluster = &mut self.cluster;
+        match kind {
+            Kind::Elect => cluster.elect_leader(store),
+            Kind::BreakLink => cluster.break_random_link(node),
+            Kind::Replay => {
+                let count = cluster.count_replayable_messages();
+                let first = count.saturating_sub(choose(&mut cluster.random, &[30, 300, count]));
+                for _ in 0..count.min(50) {
+                    let index = cluster.random.random_range(first..count);
+                    cluster.replay_message(index);
+                }
+            }
+            Kind::ForceExpiry if cluster.is_host_stopped(host) => cluster.force_expiry(host),
+            Kind::Restore => match self.backup.take() {
+                Some(backup) => cluster.restore_backup(backup)?,
+                None => self.backup = Some(cluster.take_backup()),
+            },
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn inject_tolerable_fault(&mut self) {
+        let cluster = &mut self.cluster;
+        let (stores, host, exit) =
+            (cluster.list_stores(), cluster.list_hosts().start, choose(&mut cluster.random, &EXITS));
+        let list_failures = |node| [Fault::Stopped(node, exit), Fault::Paused(node), Fault::Isolated(node)];
+        if cluster.get_time() < self.quiet_until {
+            let faults = [&list_failures(host)[..], &[Fault::StalledBuilds(host), Fault::Duplicated(host)]].concat();
+            let fault = choose(&mut cluster.random, &faults);
+            return drop(self.inject_for_random_duration(vec![fault]));
+        }
+        let has_witnesses = !cluster.get_state().get_witness_set().members.is_empty();
+        let relay = cluster.random.random_range(0..cluster.list_dedicated_relays().end);
+        let (leader, variant) = (cluster.get_leader().unwrap_or(0), cluster.random.random_range(0..3));
+        let faults = match cluster.random.random_range(0..5) {
+            0 if has_witnesses => stores.map(|store| list_failures(store)[variant]).collect(),
+            0 | 1 => vec![list_failures(leader)[variant]],
+            2 => cluster.find_primary_relay(host + 1).map(|relay| list_failures(relay)[variant]).into_iter().collect(),
+            3 => vec![list_failures(relay)[variant]],
+            _ => return cluster.elect_leader((leader + 1) % stores.end),
+        };
+        self.quiet_until = self.inject_for_random_duration(faults) + QUIET_PERIOD;
+    }
+
+    /// Returns the time of the repair.
+    fn inject_for_random_duration(&mut self, faults: Vec<Fault>) -> Duration {
+        let lease = self.cluster.config.lease;
+        let limits = [Duration::from_millis(20), lease / 2, lease * 2, lease * 4, Duration::from_secs(20)];
+        let limit = choose(&mut self.cluster.random, &limits);
+        let repair_at = self.cluster.get_time() + self.cluster.generate_duration(limit);
+        for fault in faults {
+            self.cluster.inject(fault);
+            self.repairs.push((repair_at, fault));
+        }
+        repair_at
+    }
+}

@@ -1,0 +1,156 @@
+//! One seeded run: a random cluster, random operations and faults, then recovery.
+
+mod faults;
+mod operations;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochwall_protocol::Time;
+use epochwall_protocol::command::Request;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::cluster::{Backup, Cluster, Config, Fault};
+
+/// The time that the cluster has to converge once the faults have ended. Witness replacement alone waits 10 s.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Profile {
+    /// Any fault, in any number. P6 is not checked.
+    Unrestricted,
+    /// One failure of the control plane at a time, and any fault on the first host. The other hosts must drop nothing.
+    Tolerable,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub simulated_time: Duration,
+    pub counts: BTreeMap<&'static str, u64>,
+}
+
+impl Summary {
+    pub fn add(&mut self, other: Self) {
+        self.simulated_time += other.simulated_time;
+        other.counts.into_iter().for_each(|(name, count)| *self.counts.entry(name).or_default() += count);
+    }
+}
+
+struct Run {
+    cluster: Cluster,
+    profile: Profile,
+    /// The relative frequency of each kind of fault. Each run omits some kinds, so that the others pile up.
+    fault_weights: Vec<u32>,
+    repairs: Vec<(Time, Fault)>,
+    /// No control-plane fault of the tolerable profile starts before this time.
+    quiet_until: Time,
+    requests: Vec<Request>,
+    backup: Option<Backup>,
+}
+
+/// Fails with the first violation of a promise, or if the cluster does not recover.
+pub fn run_seed(seed: u64, is_traced: bool) -> Result<Summary, String> {
+    let mut random = SmallRng::seed_from_u64(!seed);
+    let profile = if random.random_bool(0.2) { Profile::Tolerable } else { Profile::Unrestricted };
+    let config = Config { is_traced, ..generate_config(&mut random, profile) };
+    if is_traced {
+        println!("{profile:?} {config:?}");
+    }
+    let mut run = Run {
+        cluster: Cluster::new(config, seed),
+        profile,
+        fault_weights: (0..faults::KIND_COUNT).map(|_| choose(&mut random, &[0, 0, 1, 1, 4])).collect(),
+        repairs: Vec::new(),
+        quiet_until: Time::ZERO,
+        requests: Vec::new(),
+        backup: None,
+    };
+    run.populate()?;
+    run.run_faults(choose(&mut random, &[0.1, 0.3, 0.5]))?;
+    run.recover()?;
+    Ok(Summary { simulated_time: run.cluster.get_time(), counts: run.cluster.counts })
+}
+
+fn choose<T: Clone>(random: &mut SmallRng, values: &[T]) -> T {
+    values.choose(random).expect("values is not empty").clone()
+}
+
+fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
+    let config = Config {
+        relay_count: choose(random, &[0, 2, 3, 3, 4, 5]),
+        host_count: choose(random, &[2, 3, 3]),
+        witness_limit: choose(random, &[0, 3, 3, 5]),
+        backlog_limit_bytes: choose(random, &[200, 2_000, 1 << 20]),
+        build_duration: Duration::from_millis(choose(random, &[0, 5, 100])),
+        latency: Duration::from_micros(choose(random, &[200, 2_000, 10_000])),
+        ..Config::default()
+    };
+    match profile {
+        Profile::Tolerable => config,
+        Profile::Unrestricted => Config {
+            store_count: choose(random, &[1, 3, 3, 3, 3]),
+            lease: Duration::from_millis(choose(random, &[1_000, 1_000, 2_000, 5_000])),
+            long_latency_probability: choose(random, &[0.0, 0.002, 0.02]),
+            long_latency: Duration::from_millis(choose(random, &[50, 300, 2_000])),
+            loss_probability: choose(random, &[0.0, 0.02, 0.3]),
+            step_down_probability: choose(random, &[1.0, 0.2, 0.01]),
+            ..config
+        },
+    }
+}
+
+impl Run {
+    fn populate(&mut self) -> Result<(), String> {
+        let cluster = &mut self.cluster;
+        if self.profile == Profile::Tolerable {
+            let hosts = cluster.list_hosts().skip(1).map(|node| cluster.get_identity(node).clone()).collect();
+            cluster.oracle.healthy_hosts = hosts;
+        }
+        cluster.run_for(Duration::from_secs(1))?;
+        for command in self.list_initial_commands() {
+            self.cluster.submit(command.into());
+            self.cluster.run_for(Duration::from_millis(25))?;
+        }
+        self.cluster.run_for(Duration::from_millis(300))
+    }
+
+    /// Steps come in bursts, so that a fault often hits an operation in flight.
+    fn run_faults(&mut self, fault_probability: f64) -> Result<(), String> {
+        let Config { lease, latency, .. } = self.cluster.config;
+        for _ in 0..self.cluster.random.random_range(20..100) {
+            if self.cluster.random.random_bool(fault_probability) {
+                self.inject_fault()?;
+            } else {
+                self.perform_operation();
+            }
+            let limit = choose(&mut self.cluster.random, &[latency, latency * 4, latency * 20, lease / 10, lease / 2]);
+            let deadline = self.cluster.get_time() + self.cluster.generate_duration(limit);
+            self.repairs.sort_by_key(|&repair| std::cmp::Reverse(repair));
+            while let Some((time, fault)) = self.repairs.pop_if(|(time, _)| *time <= deadline) {
+                self.cluster.run_for(time.saturating_sub(self.cluster.get_time()))?;
+                self.cluster.repair(fault);
+            }
+            self.cluster.run_for(deadline - self.cluster.get_time())?;
+        }
+        Ok(())
+    }
+
+    /// The cluster must converge with no help, and then carry out a rule change and a migration of every VM.
+    fn recover(&mut self) -> Result<(), String> {
+        let config = &mut self.cluster.config;
+        (config.long_latency_probability, config.loss_probability) = (0.0, 0.0);
+        self.cluster.repair_all();
+        self.cluster.run_for(self.cluster.config.long_latency)?;
+        self.cluster.run_until_converged(RECOVERY_TIMEOUT)?;
+        for list_commands in [Self::list_cutovers, Self::list_final_commands, Self::list_cutovers] {
+            for command in list_commands(self) {
+                let result = self.cluster.execute(command.clone(), RECOVERY_TIMEOUT)?;
+                result.map_err(|refusal| format!("liveness: {command:?} is refused after recovery: {refusal}"))?;
+            }
+            self.cluster.run_until_converged(RECOVERY_TIMEOUT)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,99 @@
+//! The tenants, the orchestrator and the hypervisors.
+
+use epochwall_protocol::command::{Command, Idempotency, Request};
+use epochwall_protocol::state::Decision;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::{Run, choose};
+use crate::workload::{Edit, parse_id, put_policy, put_vm};
+
+const POLICIES: [&str; 3] = ["policy-0", "policy-1", "policy-2"];
+const VMS: [&str; 3] = ["vm-0", "vm-1", "vm-2"];
+
+impl Run {
+    pub(super) fn list_initial_commands(&self) -> Vec<Command> {
+        let mut commands: Vec<_> = POLICIES.map(|id| put_policy(id, Edit::Patch, 0)).into();
+        for ((index, vm), host) in VMS.into_iter().enumerate().zip(self.cluster.list_hosts().cycle()) {
+            commands.push(put_vm(vm, &POLICIES[index / 2..=index]));
+            let host = self.cluster.get_identity(host).clone();
+            commands.push(Command::PlaceVm { id: parse_id(vm), host, expected_epoch: 0 });
+        }
+        commands
+    }
+
+    pub(super) fn list_cutovers(&self) -> Vec<Command> {
+        let staged =
+            self.cluster.oracle.ledger.vms.iter().filter_map(|(id, vm)| Some((id.clone(), vm.staged.as_ref()?.0)));
+        staged.map(|(id, epoch)| Command::FinishMigration { id, epoch, decision: Decision::Cutover }).collect()
+    }
+
+    pub(super) fn list_final_commands(&self) -> Vec<Command> {
+        let mut commands: Vec<_> = POLICIES.map(|id| put_policy(id, Edit::Patch, u64::MAX)).into();
+        for (id, vm) in &self.cluster.oracle.ledger.vms {
+            let Some((_, source)) = &vm.placement else { continue };
+            let target = self.cluster.get_state().get_hosts_by_id().keys().find(|host| *host != source);
+            commands.extend(target.map(|target| Command::PrepareMigration { id: id.clone(), target: target.clone() }));
+        }
+        commands
+    }
+
+    pub(super) fn perform_operation(&mut self) {
+        let serial = self.requests.len() as u64 + 1;
+        let random = &mut self.cluster.random;
+        // The first VM and the first policy are the busiest, so that operations on them overlap.
+        let [policy, vm] = [POLICIES, VMS].map(|ids| ids[choose(random, &[0, 0, 0, 1, 1, 2])]);
+        let command = match random.random_range(0..20) {
+            0..5 => {
+                let edits = [(Edit::Patch, 10), (Edit::PatchAndRebuild, 3), (Edit::Build, 6), (Edit::Fetch, 1)];
+                put_policy(policy, edits.choose_weighted(random, |(_, weight)| *weight).expect("valid").0, serial)
+            }
+            5 | 6 => {
+                let policy_count = random.random_range(0..3);
+                put_vm(vm, &POLICIES.choose_multiple(random, policy_count).copied().collect::<Vec<_>>())
+            }
+            7 if random.random_bool(0.4) => Command::DeletePolicy { id: parse_id(policy) },
+            7 => Command::DeleteVm { id: parse_id(vm) },
+            8 | 9 => return self.repeat_request(),
+            _ => match self.advance_placement(vm, policy) {
+                Some(command) => command,
+                None => return,
+            },
+        };
+        let idempotency = Idempotency { key: serial.into(), fingerprint: 0 };
+        let request =
+            Request { idempotency: self.cluster.random.random_bool(0.3).then_some(idempotency), ..command.into() };
+        self.requests.push(request.clone());
+        self.cluster.submit(request);
+    }
+
+    /// A retry, usually of a recent request.
+    fn repeat_request(&mut self) {
+        let age_limit = choose(&mut self.cluster.random, &[1, 3, 100]);
+        let recent = &self.requests[self.requests.len().saturating_sub(age_limit)..];
+        if let Some(request) = recent.choose(&mut self.cluster.random) {
+            self.cluster.submit(request.clone());
+        }
+    }
+
+    /// Returns the next step in the life of the VM, unless that step is the hypervisor's local call.
+    fn advance_placement(&mut self, vm: &str, policy: &str) -> Option<Command> {
+        let cluster = &mut self.cluster;
+        let Some(record) = cluster.oracle.ledger.vms.get(vm).filter(|record| record.policies.is_some()).cloned() else {
+            return Some(put_vm(vm, &[policy]));
+        };
+        let (id, hosts) = (parse_id(vm), cluster.list_hosts());
+        let host = cluster.random.random_range(hosts.clone());
+        let host = cluster.get_identity(host).clone();
+        match (&record.placement, &record.staged, cluster.random.random_range(0..10)) {
+            (_, Some((epoch, _)), 0..4) => {
+                (hosts.start..cluster.list_nodes().end).for_each(|node| _ = cluster.release_vm(node, &id, *epoch));
+                None
+            }
+            (_, &Some((epoch, _)), 4..7) => Some(Command::FinishMigration { id, epoch, decision: Decision::Cutover }),
+            (_, &Some((epoch, _)), 7..9) => Some(Command::FinishMigration { id, epoch, decision: Decision::Abort }),
+            (Some(_), None, 0..8) => Some(Command::PrepareMigration { id, target: host }),
+            _ => Some(Command::PlaceVm { id, host, expected_epoch: record.get_latest_epoch() }),
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Shorthands for commands, and the rule index of simulated agents.
+
+use std::sync::LazyLock;
+
+use epochwall_policy::{Action, Direction, Id, Rule, RuleDelta, RulePatch, RuleSet, VmIdentity};
+use epochwall_protocol::agent::RuleIndex;
+use epochwall_protocol::command::Command;
+use epochwall_protocol::state::VmSpec;
+
+/// An index that is its own rules, so that the oracle can read what a gate enforces.
+#[derive(Clone, Debug)]
+pub struct LinearIndex(pub RuleSet);
+
+impl RuleIndex for LinearIndex {
+    /// An edit that adds three rules or more needs a build.
+    fn apply_delta(&self, delta: &RuleDelta) -> Option<Self> {
+        (delta.added.len() < 3).then(|| Self(self.0.apply_delta(delta).expect("the delta has the index as its base")))
+    }
+
+    fn needs_rebuild(&self) -> bool {
+        self.0.len() == 2
+    }
+}
+
+/// How a policy's new rules reach a gate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Edit {
+    /// As a delta that patches the index.
+    Patch,
+    /// As a delta that patches the index, which is then rebuilt.
+    PatchAndRebuild,
+    /// As a delta that needs an index build.
+    Build,
+    /// As a whole policy, because the delta is too large for the ordered stream.
+    Fetch,
+}
+
+pub fn parse_id(text: &str) -> Id {
+    text.parse().expect("the simulation uses only valid ids")
+}
+
+fn build_rules(prefix: &str, rule_count: u32) -> RuleSet {
+    let build_rule = |n| Rule::new(parse_id(&format!("{prefix}-{n}")), n, Direction::Ingress, Action::Allow);
+    RuleSet::from_rules((0..rule_count).map(build_rule).collect()).expect("the rules have distinct ids")
+}
+
+/// The rules differ for each `serial`.
+pub fn put_policy(id: &str, edit: Edit, serial: u64) -> Command {
+    static LARGE_SETS: LazyLock<[RuleSet; 2]> =
+        LazyLock::new(|| ["a", "b"].map(|text| build_rules(&text.repeat(58), 1000)));
+    let build_marker = |rule_count| build_rules(&format!("r{serial}"), rule_count);
+    let rules = match edit {
+        Edit::Patch => build_marker(1),
+        Edit::PatchAndRebuild => build_marker(2),
+        Edit::Build => build_marker(3),
+        Edit::Fetch => (LARGE_SETS[serial as usize % 2]
+            .apply_patch(&RulePatch { add: build_marker(1), remove: Vec::new() }))
+        .expect("the marker has a new id"),
+    };
+    Command::PutPolicy { id: parse_id(id), rules }
+}
+
+pub fn put_vm(id: &str, policies: &[&str]) -> Command {
+    let (tenant, policies) = (parse_id("tenant"), policies.iter().copied().map(parse_id).collect());
+    let spec = VmSpec { tenant, operator_policies: Vec::new(), policies, identity: VmIdentity::default() };
+    Command::PutVm { id: parse_id(id), spec }
+}
