@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use epochwall_policy::{Action, Direction, Id, Rule, RuleDelta, RulePatch, RuleSet, VmIdentity};
 use epochwall_protocol::agent::RuleIndex;
-use epochwall_protocol::command::Command;
+use epochwall_protocol::command::{BulkVm, Command};
 use epochwall_protocol::state::VmSpec;
 
 /// An index that is its own rules, so that the oracle can read what a gate enforces.
@@ -60,8 +60,27 @@ pub fn put_policy(id: &str, edit: Edit, serial: u64) -> Command {
     Command::PutPolicy { id: parse_id(id), rules }
 }
 
+/// Unlike a replacement, this edit also applies to other versions of the policy.
+pub fn add_rule(id: &str, serial: u64) -> Command {
+    let patch = RulePatch { add: build_rules(&format!("r{serial}"), 1), remove: Vec::new() };
+    Command::PatchPolicy { id: parse_id(id), patch }
+}
+
 pub fn put_vm(id: &str, policies: &[&str]) -> Command {
     let (tenant, policies) = (parse_id("tenant"), policies.iter().copied().map(parse_id).collect());
     let spec = VmSpec { tenant, operator_policies: Vec::new(), policies, identity: VmIdentity::default() };
     Command::PutVm { id: parse_id(id), spec }
+}
+
+/// Combines `PutPolicy` and `PutVm` commands. Each VM is placed on `host` if that is given.
+pub fn load_bulk(commands: impl IntoIterator<Item = Command>, host: Option<&Id>) -> Command {
+    let (mut policies, mut vms) = (Vec::new(), Vec::new());
+    for command in commands {
+        match command {
+            Command::PutPolicy { id, rules } => policies.push((id, rules)),
+            Command::PutVm { id, spec } => vms.push(BulkVm { id, spec, host: host.cloned() }),
+            _ => panic!("{command:?} cannot be part of a bulk load"),
+        }
+    }
+    Command::BulkLoad { policies, vms }
 }

@@ -12,6 +12,7 @@ use rand::Rng;
 
 use super::network::{CLIENT, Message, SERVER, Service};
 use super::{Cluster, Exit, Fault, Input, NodeId};
+use crate::oracle::ConnectionTables;
 use crate::workload::LinearIndex;
 
 /// How often a held index build checks whether its fault has ended.
@@ -23,7 +24,7 @@ pub(super) struct AgentNode {
     /// These last until the machine loses power.
     secrets: Vec<SessionSecret>,
     /// The encoded state and the connection tables that a graceful restart passes on.
-    saved: Option<(Vec<u8>, BTreeMap<Id, BTreeSet<Epoch>>)>,
+    saved: Option<(Vec<u8>, ConnectionTables)>,
 }
 
 #[derive(Debug)]
@@ -221,10 +222,13 @@ impl Cluster {
             AgentAction::ExtendLease(deadline) => {
                 self.oracle.record_gates(node, session, clock.find_time(deadline), Vec::new(), self.now);
             }
-            AgentAction::StartTransfer { vm, epoch, .. } => self.schedule_soon(node, Input::PeerContacted(vm, epoch)),
+            AgentAction::StartTransfer { vm, epoch, .. } => {
+                assert!(self.oracle.get_tables(node).contains_key(&vm), "a transfer of {vm} has no connection table");
+                self.schedule_soon(node, Input::PeerContacted(vm, epoch));
+            }
             AgentAction::SendHandoff { peer, handoff } => {
                 self.oracle.record_handoff(node, &handoff);
-                let table = self.oracle.get_tables(node).get(&handoff.vm).cloned().unwrap_or_default();
+                let table = self.oracle.get_tables(node)[&handoff.vm].clone();
                 self.send_unlinked(node, self.find_node(&peer.handoff_address), Message::Handoff(handoff, table));
             }
             AgentAction::ConfirmHandoff(link) => {

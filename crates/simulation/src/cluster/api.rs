@@ -85,9 +85,13 @@ impl Cluster {
         Backup(Tables::clone(self.get_state()), self.oracle.ledger.clone())
     }
 
-    /// The documented procedure: stop every store node and relay, wait out the leases, then start a new history.
+    /// Stops every store node and witness, waits out the leases, then starts a new history. Other relays keep running.
     pub fn restore_backup(&mut self, Backup(tables, ledger): Backup) -> Result<(), String> {
-        let outage: Vec<_> = (0..self.relays.len()).map(|node| Fault::Stopped(node, Exit::Crash)).collect();
+        let witnesses = self.get_state().witness_sets.iter().flat_map(|set| &set.members);
+        let nodes: Vec<_> =
+            self.list_stores().chain(witnesses.map(|witness| self.find_node(&witness.address))).collect();
+        self.repairs.retain(|(_, fault)| !matches!(fault, Fault::Stopped(node, _) if nodes.contains(node)));
+        let outage: Vec<_> = nodes.into_iter().map(|node| Fault::Stopped(node, Exit::Crash)).collect();
         outage.iter().for_each(|&fault| self.inject(fault));
         self.run_for(add_drift_margin(self.config.lease))?;
         let history = (self.get_state().revision / HISTORY_SPACING + 1) * HISTORY_SPACING;
@@ -105,7 +109,15 @@ impl Cluster {
     /// Fails unless every call has returned, the log holds nothing unfinished, and each VM forwards where it should.
     pub fn check_convergence(&self) -> Result<(), String> {
         let state = self.get_state();
-        if let Some(watch) = self.api.watches.values().next() {
+        if !self.is_log_committed() {
+            return Err("the log has no leader, or has uncommitted entries".to_owned());
+        }
+        // A hypervisor can release an epoch before the leader sees it open. The cutover or abort then ends the wait.
+        let is_migrating = |vm| self.oracle.ledger.vms[vm].staged.is_some();
+        let mut watches = self.api.watches.values();
+        if let Some(watch) =
+            watches.find(|watch| !matches!(&watch.condition, Condition::Open { vm, .. } if is_migrating(vm)))
+        {
             return Err(format!("a caller still waits for {:?}", watch.condition));
         }
         if let Some((id, vm)) = state.vms.iter().find(|(_, vm)| !vm.is_settled()) {
@@ -143,8 +155,10 @@ impl Cluster {
             (Command::PlaceVm { id, .. } | Command::FinishMigration { id, .. }, Some(epoch)) => {
                 vec![acknowledged, Condition::Open { vm: id.clone(), epoch }, Condition::Settled { vm: id }]
             }
-            (Command::PutPolicy { .. } | Command::DeletePolicy { .. }, _) => vec![acknowledged],
-            (Command::PutVm { .. } | Command::DeleteVm { .. }, _) => vec![acknowledged],
+            (Command::PutPolicy { .. } | Command::PatchPolicy { .. } | Command::DeletePolicy { .. }, _) => {
+                vec![acknowledged]
+            }
+            (Command::PutVm { .. } | Command::DeleteVm { .. } | Command::BulkLoad { .. }, _) => vec![acknowledged],
             (Command::ExpireSessions { .. }, _) => return self.count("expiries"),
             (Command::OpenSession { .. }, _) => return self.count("sessions"),
             (Command::RetireWitnesses { .. }, _) => return self.count("witness retirements"),

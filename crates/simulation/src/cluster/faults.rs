@@ -1,5 +1,7 @@
 //! Starts and stops nodes, and injects faults.
 
+use std::time::Duration;
+
 use rand::seq::SliceRandom;
 
 use super::{Clock, Cluster, Input, NodeId};
@@ -27,7 +29,7 @@ pub enum Fault {
     /// The node neither sends nor receives.
     Isolated(NodeId),
     /// The nodes in the bit mask and the others cannot reach each other.
-    Partitioned(u32),
+    Partitioned(u64),
     /// A leader commits nothing. Its quorum rounds still succeed.
     StalledDisk(NodeId),
     /// A store node applies nothing.
@@ -51,6 +53,11 @@ impl Cluster {
         }
     }
 
+    pub fn inject_for(&mut self, fault: Fault, duration: Duration) {
+        self.inject(fault);
+        self.repairs.insert((self.now + duration, fault));
+    }
+
     pub fn repair(&mut self, fault: Fault) {
         if !self.faults.remove(&fault) {
             return;
@@ -69,6 +76,7 @@ impl Cluster {
     }
 
     pub fn repair_all(&mut self) {
+        self.repairs.clear();
         self.faults.clone().into_iter().for_each(|fault| self.repair(fault));
     }
 
@@ -93,7 +101,7 @@ impl Cluster {
         for sender in self.list_nodes() {
             let get_mask = |fault: &Fault| match *fault {
                 Fault::Blocked(from, to) if from == sender => 1 << to,
-                Fault::Isolated(node) if node == sender => u32::MAX,
+                Fault::Isolated(node) if node == sender => u64::MAX,
                 Fault::Isolated(node) => 1 << node,
                 Fault::Partitioned(mask) if mask & (1 << sender) != 0 => !mask,
                 Fault::Partitioned(mask) => mask,

@@ -109,7 +109,7 @@ struct Node {
     is_running: bool,
     is_paused: bool,
     /// The nodes that this one cannot send to.
-    blocked_mask: u32,
+    blocked_mask: u64,
 }
 
 #[derive(Debug)]
@@ -117,6 +117,7 @@ enum Input {
     Receive(network::Packet),
     LeaderTick,
     RelayTick,
+    WriteUpdates,
     AgentTimeout,
     ConnectToStore(NodeId),
     RequestSnapshot,
@@ -151,6 +152,7 @@ pub struct Cluster {
     held_events: Vec<Event>,
     nodes: Vec<Node>,
     faults: BTreeSet<Fault>,
+    repairs: BTreeSet<(Time, Fault)>,
     network: network::Network,
     raft: raft::Raft,
     api: api::Api,
@@ -181,6 +183,7 @@ impl Cluster {
             event_count: 0,
             held_events: Vec::new(),
             faults: BTreeSet::new(),
+            repairs: BTreeSet::new(),
             network: network::Network::default(),
             raft: raft::Raft::new(&tables, Time::ZERO),
             api: api::Api::default(),
@@ -252,7 +255,8 @@ impl Cluster {
 
     /// Returns false once the time has reached `deadline`.
     fn run_next_event(&mut self, deadline: Time) -> bool {
-        let limit = deadline.min(self.raft.supervise_at);
+        let repair_at = self.repairs.first().map_or(Time::MAX, |(time, _)| *time);
+        let limit = deadline.min(self.raft.supervise_at).min(repair_at);
         if let Some(entry) = self.events.last_entry().filter(|entry| entry.key().0.0 <= limit) {
             let (Reverse((time, _)), event) = entry.remove_entry();
             self.now = time;
@@ -260,11 +264,14 @@ impl Cluster {
             return true;
         }
         self.now = limit;
-        let is_supervision_due = limit == self.raft.supervise_at;
-        if is_supervision_due {
+        if limit == self.raft.supervise_at {
             self.supervise_raft();
+        } else if limit == repair_at {
+            self.repairs.pop_first().into_iter().for_each(|(_, fault)| self.repair(fault));
+        } else {
+            return false;
         }
-        is_supervision_due
+        true
     }
 
     fn dispatch(&mut self, event: Event) {
@@ -280,6 +287,7 @@ impl Cluster {
             Input::Receive(packet) => self.receive(node, packet),
             Input::LeaderTick => self.tick_leader(node),
             Input::RelayTick => self.tick_relay(node),
+            Input::WriteUpdates => self.drive_relay(node, |_, _| {}),
             Input::AgentTimeout => self.handle_agent_timeout(node),
             Input::ConnectToStore(store) => drop(self.connect(node, store, network::Service::Store)),
             Input::RequestSnapshot => self.request_snapshot(node),

@@ -53,7 +53,7 @@ impl Message {
     /// A relay sends from several threads, so a later message can overtake these.
     fn is_unordered(&self) -> bool {
         match self {
-            Self::ToAgent(message) => !matches!(message, RelayToAgent::Directory(_)),
+            Self::ToAgent(_) => true,
             Self::ToLeader(message) => !matches!(message, RelayToLeader::Hello(_)),
             _ => false,
         }
@@ -175,12 +175,15 @@ impl Cluster {
 
     /// After a power loss, packets in flight are lost and the peers notice late.
     pub(super) fn close_links(&mut self, node: NodeId, is_silent: bool) {
-        for (id, end) in self.list_link_ends(node) {
-            if is_silent {
-                self.break_link(id, KEEPALIVE_TIMEOUT);
-            }
-            self.close_link(id, end);
+        if is_silent {
+            self.break_links(node, KEEPALIVE_TIMEOUT);
         }
+        self.list_link_ends(node).into_iter().for_each(|(id, end)| self.close_link(id, end));
+    }
+
+    /// Each end notices within `timeout`.
+    pub fn break_links(&mut self, node: NodeId, timeout: Duration) {
+        self.list_link_ends(node).into_iter().for_each(|(id, _)| self.break_link(id, timeout));
     }
 
     pub fn break_random_link(&mut self, node: NodeId) {
@@ -191,7 +194,6 @@ impl Cluster {
         }
     }
 
-    /// Each end notices within `timeout`.
     fn break_link(&mut self, id: LinkId, timeout: Duration) {
         self.network.links[id as usize].is_broken = true;
         for end in [CLIENT, SERVER] {

@@ -55,6 +55,10 @@ impl Cluster {
         self.raft.leader.filter(|&node| self.stores[node].term == Some(self.raft.term))
     }
 
+    pub(super) fn is_log_committed(&self) -> bool {
+        self.get_leader().is_some() && self.raft.tail.is_empty()
+    }
+
     pub(super) fn supervise_raft(&mut self) {
         self.raft.supervise_at = self.now + SUPERVISION_INTERVAL;
         if let Some(leader) = self.get_leader().filter(|&leader| self.has_quorum(leader)) {

@@ -75,6 +75,10 @@ impl Cluster {
                 RelayAction::SetRevokedSerials(_) => {}
             }
         }
+        // Writer threads may build the updates later.
+        if self.get_relay(node).count_queued_updates() > 0 && self.random.random_bool(0.3) {
+            return self.schedule_soon(node, Input::WriteUpdates);
+        }
         while let Some((link, messages)) = self.get_relay(node).poll_update() {
             messages.into_iter().for_each(|message| self.send(link, CLIENT, Message::ToAgent(message)));
         }

@@ -11,6 +11,9 @@ use rand::Rng;
 use super::network::{CLIENT, Message};
 use super::{Cluster, Fault, Input, NodeId};
 
+/// A follower that is further behind may be sent a snapshot.
+const SNAPSHOT_LAG: Revision = 5;
+
 #[derive(Debug)]
 pub(super) struct Store {
     /// The state from which the node restarts.
@@ -41,10 +44,14 @@ impl Store {
 
 impl Cluster {
     pub(super) fn start_store(&mut self, node: NodeId) {
+        self.load_snapshot(node);
+        self.schedule_soon(node, Input::LeaderTick);
+    }
+
+    fn load_snapshot(&mut self, node: NodeId) {
         let replica = Replica::new(self.stores[node].snapshot.clone().into(), self.config.backlog_limit_bytes);
         self.drive_relay(node, |relay, _| relay.handle_snapshot(replica.state.clone()));
         self.stores[node].replica = Some(replica);
-        self.schedule_soon(node, Input::LeaderTick);
     }
 
     pub(super) fn step_down(&mut self, node: NodeId) {
@@ -81,6 +88,12 @@ impl Cluster {
         let applied = self.stores[node].get_revision().expect("a running store has a replica");
         if self.has_fault(Fault::StalledApply(node)) || applied >= self.stores[node].commit_revision {
             return;
+        }
+        let is_follower = self.get_leader().is_some_and(|leader| leader != node);
+        if is_follower && applied + SNAPSHOT_LAG < self.stores[node].commit_revision && self.random.random_bool(0.3) {
+            self.step_down(node);
+            self.stores[node].snapshot = Tables::clone(self.get_state());
+            return self.load_snapshot(node);
         }
         let last = self.random.random_range(applied + 1..=self.stores[node].commit_revision);
         (applied + 1..=last).for_each(|revision| self.apply_entry(node, revision));

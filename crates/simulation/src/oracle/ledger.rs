@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use epochwall_policy::{Id, RuleSet};
-use epochwall_protocol::command::{Command, Outcome, Request};
-use epochwall_protocol::state::{Decision, GrantState, Tables};
+use epochwall_protocol::command::{BulkVm, Command, Outcome, Request};
+use epochwall_protocol::state::{Decision, GrantState, Tables, VmSpec};
 use epochwall_protocol::{Epoch, HistoryId, Revision, SessionId};
 
 /// Each policy with its version and rules, in evaluation order.
@@ -63,28 +63,29 @@ impl Ledger {
         if let Some(idempotency) = request.idempotency {
             let first = *self.idempotency_keys.entry(idempotency.key).or_insert(revision);
             if first != revision {
-                return self.repeat_obligations(revision, first);
+                self.repeat_obligations(revision, first);
+                return Ok(());
             }
         }
         match &request.command {
-            Command::PutPolicy { id, rules } => match self.policies.get(id) {
-                Some((version, old)) if old == rules => return self.repeat_obligations(revision, *version),
-                _ => self.put_policy(revision, id, rules),
-            },
+            Command::PutPolicy { id, rules } => self.put_policy(revision, id, rules),
+            Command::PatchPolicy { id, patch } => {
+                let rules = self.policies[id].1.apply_patch(patch).map_err(|error| error.to_string())?;
+                self.put_policy(revision, id, &rules);
+            }
             Command::DeletePolicy { id } => {
                 self.policies.remove(id);
                 self.oblige(revision, Subject::PolicyVersion(id.clone()), revision);
             }
-            Command::PutVm { id, spec } => {
-                let vm = self.vms.entry(id.clone()).or_default();
-                let policies = Some(spec.list_policies().cloned().collect());
-                if vm.policies == policies {
-                    let version = vm.spec_version;
-                    return self.repeat_obligations(revision, version);
+            Command::PutVm { id, spec } => self.put_vm(revision, id, spec),
+            Command::BulkLoad { policies, vms } => {
+                policies.iter().for_each(|(id, rules)| self.put_policy(revision, id, rules));
+                for BulkVm { id, spec, host } in vms {
+                    self.put_vm(revision, id, spec);
+                    if let Some(host) = host.clone().filter(|_| self.vms[id].placement.is_none()) {
+                        self.place_vm(revision, id, host, Outcome { revision, epoch: Some(revision) })?;
+                    }
                 }
-                vm.creations.extend(vm.policies.is_none().then_some(revision));
-                (vm.policies, vm.spec_version) = (policies, revision);
-                self.add_version(revision, id);
             }
             Command::DeleteVm { id } => {
                 let vm = self.get_vm(id);
@@ -106,7 +107,8 @@ impl Ledger {
             Command::FinishMigration { id, epoch, decision } => {
                 let vm = self.get_vm(id);
                 if let Some(&first) = vm.decisions.get(epoch) {
-                    return self.repeat_obligations(revision, first);
+                    self.repeat_obligations(revision, first);
+                    return Ok(());
                 }
                 let grant = if *decision == Decision::Cutover { &vm.staged } else { &vm.placement };
                 let grant = grant.clone().filter(|_| vm.staged.as_ref().is_some_and(|(staged, _)| staged == epoch));
@@ -143,12 +145,27 @@ impl Ledger {
     }
 
     fn put_policy(&mut self, revision: Revision, id: &Id, rules: &RuleSet) {
+        if let Some((version, _)) = self.policies.get(id).filter(|(_, old)| old == rules) {
+            return self.repeat_obligations(revision, *version);
+        }
         self.policies.insert(id.clone(), (revision, rules.clone()));
         self.oblige(revision, Subject::PolicyVersion(id.clone()), revision);
         let attached = self.vms.iter().filter(|(_, vm)| vm.policies.iter().flatten().any(|policy| policy == id));
         for vm in attached.map(|(vm, _)| vm.clone()).collect::<Vec<_>>() {
             self.add_version(revision, &vm);
         }
+    }
+
+    fn put_vm(&mut self, revision: Revision, id: &Id, spec: &VmSpec) {
+        let vm = self.vms.entry(id.clone()).or_default();
+        let policies = Some(spec.list_policies().cloned().collect());
+        if vm.policies == policies {
+            let version = vm.spec_version;
+            return self.oblige(revision, Subject::VmVersion(id.clone()), version);
+        }
+        vm.creations.extend(vm.policies.is_none().then_some(revision));
+        (vm.policies, vm.spec_version) = (policies, revision);
+        self.add_version(revision, id);
     }
 
     fn add_version(&mut self, revision: Revision, id: &Id) {
@@ -180,9 +197,9 @@ impl Ledger {
         Ok(epoch)
     }
 
-    fn repeat_obligations(&mut self, revision: Revision, first: Revision) -> Result<(), String> {
-        self.obligations.insert(revision, self.obligations.get(&first).cloned().unwrap_or_default());
-        Ok(())
+    fn repeat_obligations(&mut self, revision: Revision, first: Revision) {
+        let obligations = self.obligations.get(&first).cloned().unwrap_or_default();
+        self.obligations.entry(revision).or_default().extend(obligations);
     }
 
     fn oblige(&mut self, revision: Revision, subject: Subject, floor: u64) {

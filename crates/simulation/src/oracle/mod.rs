@@ -20,6 +20,8 @@ use crate::workload::LinearIndex;
 
 /// Identifies an agent process. A host can have two.
 pub type ProcessId = usize;
+/// For each VM, the epochs under which the connections in its table were opened.
+pub type ConnectionTables = BTreeMap<Id, BTreeSet<Epoch>>;
 
 #[derive(Clone, Debug)]
 struct PublishedGate {
@@ -33,8 +35,7 @@ struct Datapath {
     host: Id,
     lease_deadline: Time,
     gates: BTreeMap<Id, PublishedGate>,
-    /// For each connection table, the epochs under which its connections were opened.
-    tables: BTreeMap<Id, BTreeSet<Epoch>>,
+    tables: ConnectionTables,
     /// The session, received revision and applied revision of the last report.
     reported: Option<(SessionKey, Revision, Revision)>,
 }
@@ -93,17 +94,17 @@ impl Oracle {
         self.check_gates(now);
     }
 
-    pub fn record_start(&mut self, process: ProcessId, host: Id, tables: BTreeMap<Id, BTreeSet<Epoch>>) {
+    pub fn record_start(&mut self, process: ProcessId, host: Id, tables: ConnectionTables) {
         let datapath = Datapath { host, lease_deadline: Time::ZERO, gates: BTreeMap::new(), tables, reported: None };
         self.datapaths.insert(process, datapath);
     }
 
     /// Returns the process's connection tables.
-    pub fn record_exit(&mut self, process: ProcessId) -> BTreeMap<Id, BTreeSet<Epoch>> {
+    pub fn record_exit(&mut self, process: ProcessId) -> ConnectionTables {
         self.datapaths.remove(&process).map(|datapath| datapath.tables).unwrap_or_default()
     }
 
-    pub fn get_tables(&mut self, process: ProcessId) -> &mut BTreeMap<Id, BTreeSet<Epoch>> {
+    pub fn get_tables(&mut self, process: ProcessId) -> &mut ConnectionTables {
         &mut self.datapaths.get_mut(&process).expect("the process is running").tables
     }
 
@@ -188,7 +189,8 @@ impl Oracle {
 
     fn check_contents(&self, process: ProcessId, vm: &Id, gate: &Gate<LinearIndex>) -> Result<(), String> {
         let Gate { epoch, version, .. } = gate;
-        let Datapath { host, gates, .. } = &self.datapaths[&process];
+        let Datapath { host, gates, tables, .. } = &self.datapaths[&process];
+        require!(tables.contains_key(vm), "P5: {host} opened {vm} without a connection table");
         let previous = gates.get(vm).map_or(0, |published| published.gate.version);
         require!(*version >= previous, "P4: {host} took {vm} from version {previous} back to {version}");
         if *epoch.max(version) < self.ledger.history {

@@ -148,7 +148,8 @@ impl Run {
         if cluster.get_time() < self.quiet_until {
             let faults = [&list_failures(host)[..], &[Fault::StalledBuilds(host), Fault::Duplicated(host)]].concat();
             let fault = choose(&mut cluster.random, &faults);
-            return drop(self.inject_for_random_duration(vec![fault]));
+            self.inject_for_random_duration(vec![fault]);
+            return;
         }
         let has_witnesses = !cluster.get_state().get_witness_set().members.is_empty();
         let relay = cluster.random.random_range(0..cluster.list_dedicated_relays().end);
@@ -168,11 +169,8 @@ impl Run {
         let lease = self.cluster.config.lease;
         let limits = [Duration::from_millis(20), lease / 2, lease * 2, lease * 4, Duration::from_secs(20)];
         let limit = choose(&mut self.cluster.random, &limits);
-        let repair_at = self.cluster.get_time() + self.cluster.generate_duration(limit);
-        for fault in faults {
-            self.cluster.inject(fault);
-            self.repairs.push((repair_at, fault));
-        }
-        repair_at
+        let duration = self.cluster.generate_duration(limit);
+        faults.into_iter().for_each(|fault| self.cluster.inject_for(fault, duration));
+        self.cluster.get_time() + duration
     }
 }

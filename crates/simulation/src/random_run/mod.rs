@@ -12,7 +12,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{Backup, Cluster, Config, Fault};
+use crate::cluster::{Backup, Cluster, Config};
 
 /// The time that the cluster has to converge once the faults have ended. Witness replacement alone waits 10 s.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
@@ -43,7 +43,6 @@ struct Run {
     profile: Profile,
     /// The relative frequency of each kind of fault. Each run omits some kinds, so that the others pile up.
     fault_weights: Vec<u32>,
-    repairs: Vec<(Time, Fault)>,
     /// No control-plane fault of the tolerable profile starts before this time.
     quiet_until: Time,
     requests: Vec<Request>,
@@ -62,7 +61,6 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Result<Summary, String> {
         cluster: Cluster::new(config, seed),
         profile,
         fault_weights: (0..faults::KIND_COUNT).map(|_| choose(&mut random, &[0, 0, 1, 1, 4])).collect(),
-        repairs: Vec::new(),
         quiet_until: Time::ZERO,
         requests: Vec::new(),
         backup: None,
@@ -79,8 +77,9 @@ fn choose<T: Clone>(random: &mut SmallRng, values: &[T]) -> T {
 
 fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
     let config = Config {
-        relay_count: choose(random, &[0, 2, 3, 3, 4, 5]),
-        host_count: choose(random, &[2, 3, 3]),
+        relay_count: choose(random, &[0, 1, 3, 3, 4, 5]),
+        // A relay batches the reports of a change that affects 16 of its hosts.
+        host_count: if random.random_bool(0.02) { 24 } else { choose(random, &[2, 3, 3]) },
         witness_limit: choose(random, &[0, 3, 3, 5]),
         backlog_limit_bytes: choose(random, &[200, 2_000, 1 << 20]),
         build_duration: Duration::from_millis(choose(random, &[0, 5, 100])),
@@ -126,13 +125,8 @@ impl Run {
                 self.perform_operation();
             }
             let limit = choose(&mut self.cluster.random, &[latency, latency * 4, latency * 20, lease / 10, lease / 2]);
-            let deadline = self.cluster.get_time() + self.cluster.generate_duration(limit);
-            self.repairs.sort_by_key(|&repair| std::cmp::Reverse(repair));
-            while let Some((time, fault)) = self.repairs.pop_if(|(time, _)| *time <= deadline) {
-                self.cluster.run_for(time.saturating_sub(self.cluster.get_time()))?;
-                self.cluster.repair(fault);
-            }
-            self.cluster.run_for(deadline - self.cluster.get_time())?;
+            let gap = self.cluster.generate_duration(limit);
+            self.cluster.run_for(gap)?;
         }
         Ok(())
     }

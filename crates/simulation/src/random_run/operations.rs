@@ -6,7 +6,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::{Run, choose};
-use crate::workload::{Edit, parse_id, put_policy, put_vm};
+use crate::workload::{Edit, add_rule, load_bulk, parse_id, put_policy, put_vm};
 
 const POLICIES: [&str; 3] = ["policy-0", "policy-1", "policy-2"];
 const VMS: [&str; 3] = ["vm-0", "vm-1", "vm-2"];
@@ -18,6 +18,9 @@ impl Run {
             commands.push(put_vm(vm, &POLICIES[index / 2..=index]));
             let host = self.cluster.get_identity(host).clone();
             commands.push(Command::PlaceVm { id: parse_id(vm), host, expected_epoch: 0 });
+        }
+        for host in self.cluster.list_hosts().skip(VMS.len()).map(|node| self.cluster.get_identity(node)) {
+            commands.push(load_bulk([put_vm(&format!("vm-on-{host}"), &POLICIES[..1])], Some(host)));
         }
         commands
     }
@@ -44,8 +47,9 @@ impl Run {
         // The first VM and the first policy are the busiest, so that operations on them overlap.
         let [policy, vm] = [POLICIES, VMS].map(|ids| ids[choose(random, &[0, 0, 0, 1, 1, 2])]);
         let command = match random.random_range(0..20) {
-            0..5 => {
-                let edits = [(Edit::Patch, 10), (Edit::PatchAndRebuild, 3), (Edit::Build, 6), (Edit::Fetch, 1)];
+            0 | 1 => add_rule(policy, serial),
+            2..5 => {
+                let edits = [(Edit::Patch, 4), (Edit::PatchAndRebuild, 3), (Edit::Build, 6), (Edit::Fetch, 1)];
                 put_policy(policy, edits.choose_weighted(random, |(_, weight)| *weight).expect("valid").0, serial)
             }
             5 | 6 => {
@@ -55,6 +59,12 @@ impl Run {
             7 if random.random_bool(0.4) => Command::DeletePolicy { id: parse_id(policy) },
             7 => Command::DeleteVm { id: parse_id(vm) },
             8 | 9 => return self.repeat_request(),
+            10 => {
+                // A policy is unchanged if it was last loaded with the same serial.
+                let policies = POLICIES.map(|id| put_policy(id, Edit::Patch, choose(random, &[0, 0, serial])));
+                let host = random.random_bool(0.5).then(|| parse_id("host-0"));
+                load_bulk(policies.into_iter().chain([put_vm(vm, &[policy])]), host.as_ref())
+            }
             _ => match self.advance_placement(vm, policy) {
                 Some(command) => command,
                 None => return,

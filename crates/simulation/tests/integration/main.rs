@@ -1,0 +1,9 @@
+//! Model checks, random seeds and scripted scenarios. Every duration here is simulated time.
+
+mod known_faults;
+mod lease_model;
+mod migrations;
+mod outages;
+mod random_runs;
+mod scenario;
+mod sessions;

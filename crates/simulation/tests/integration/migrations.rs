@@ -1,0 +1,179 @@
+//! Migrations under failures.
+
+use epochwall_protocol::agent::ReleaseError;
+use epochwall_protocol::leader::Condition;
+use epochwall_protocol::state::Decision::{self, Abort, Cutover};
+use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
+use epochwall_simulation::workload::{Edit, parse_id};
+
+use crate::scenario::*;
+
+const STEP_COUNT: usize = 7;
+type FindVictim = fn(&Scenario) -> Option<NodeId>;
+type BuildFault = fn(NodeId) -> Fault;
+
+/// Injects the fault before step `failing_step`, for two leases. The caller carries on, as a retrying one would.
+fn run_failing_migration(
+    scenario: &mut Scenario,
+    failing_step: usize,
+    fault: Fault,
+    decision: Decision,
+    has_release: bool,
+) {
+    let (source, target, third, vm) = (scenario.source, scenario.target, scenario.third, parse_id("vm"));
+    let mut epoch = 0;
+    scenario.require_availability(&[third]);
+    for step in 0..STEP_COUNT {
+        if step == failing_step {
+            scenario.inject_for(fault, LEASE * 2);
+        }
+        match step {
+            0 => epoch = scenario.prepare(target),
+            // The caller's timeout may pass. It then carries on without the hypervisor's release.
+            1 => {
+                _ = scenario
+                    .run_until(LEASE, |cluster| cluster.is_resolved(&Condition::Staged { vm: vm.clone(), epoch }))
+            }
+            2 => _ = scenario.change_policy("web", Edit::Patch),
+            3 if has_release => _ = scenario.release_vm(source, &vm, epoch),
+            4 => scenario.wait(millis(2)),
+            5 => _ = scenario.finish(epoch, decision),
+            _ => scenario.wait(millis(has_release.into()) + millis(1) / 2),
+        }
+    }
+    scenario.wait(LEASE * 2);
+    scenario.converge();
+    let (winner, loser) = if decision == Cutover { (target, source) } else { (source, target) };
+    assert_eq!(find_host(scenario, "vm"), Some(winner));
+    scenario
+        .run_until(TIMEOUT, |cluster| cluster.find_agent(loser).unwrap().get_policy_rules(&parse_id("web")).is_none())
+        .unwrap();
+    scenario.migrate(winner, third);
+}
+
+#[test]
+fn any_node_can_fail_at_any_step() {
+    let victims: [FindVictim; 5] = [
+        |scenario| scenario.get_leader(),
+        |scenario| Some(scenario.source),
+        |scenario| Some(scenario.target),
+        |scenario| scenario.find_primary_relay(scenario.source),
+        |scenario| scenario.find_primary_relay(scenario.target),
+    ];
+    let faults: [BuildFault; 4] =
+        [|node| Fault::Stopped(node, Exit::Crash), Fault::Paused, Fault::Isolated, Fault::StalledDisk];
+    let mut seeds = 0..;
+    for (victim_index, find_victim) in victims.into_iter().enumerate() {
+        // Only the leader has a disk that matters.
+        for build_fault in &faults[..if victim_index == 0 { 4 } else { 3 }] {
+            for (decision, has_release) in [(Cutover, true), (Cutover, false), (Abort, true), (Abort, false)] {
+                for (step, seed) in (0..STEP_COUNT).zip(&mut seeds) {
+                    run_scenario_once(Config::default(), seed, |scenario| {
+                        let fault = build_fault(find_victim(scenario).unwrap());
+                        println!("{fault:?} at step {step}, {decision}, has_release: {has_release}");
+                        run_failing_migration(scenario, step, fault, decision, has_release);
+                    });
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn paused_source_that_wakes_after_the_target_opened_forwards_nothing() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        // A renewal's answer waits for the source while it is paused.
+        let relay = scenario.find_primary_relay(source).unwrap();
+        scenario.inject(Fault::Blocked(relay, source));
+        scenario.wait(millis(1_200));
+        scenario.inject(Fault::Paused(source));
+        scenario.repair(Fault::Blocked(relay, source));
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_gate(LEASE + millis(500), target);
+        scenario.repair_all();
+        scenario.wait(LEASE);
+        assert_eq!(find_host(scenario, "vm"), Some(target));
+    });
+}
+
+#[test]
+fn cutover_by_the_log_hands_off_before_the_source_is_retired() {
+    run_scenario(Config::default(), |scenario| {
+        let target = scenario.target;
+        let epoch = scenario.stage(target);
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_gate(millis(10), target);
+        assert!(!scenario.get_state().vms["vm"].is_settled());
+        scenario.converge();
+        let handoff = scenario.get_state().vms["vm"].migration.as_ref().unwrap().handoff.unwrap();
+        assert!(handoff.gap_us.is_some_and(|gap_us| gap_us < 10_000), "{handoff:?}");
+    });
+}
+
+#[test]
+fn lost_handoff_falls_back_to_the_log() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let (first_epoch, _) = scenario.get_gate("vm").unwrap();
+        let epoch = scenario.stage(target);
+        scenario.inject(Fault::Blocked(source, target));
+        scenario.finish(epoch, Cutover);
+        assert!(scenario.wait_for_gate(millis(500), target) > millis(200));
+        scenario.converge();
+        scenario.repair_all();
+        assert!(scenario.oracle.get_tables(target)["vm"].contains(&first_epoch), "the late table is not merged");
+    });
+}
+
+#[test]
+fn abort_has_no_gap_even_with_a_dead_target() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        scenario.require_availability(&[source]);
+        let epoch = scenario.stage(target);
+        scenario.inject(Fault::Stopped(target, Exit::PowerLoss));
+        let opened = scenario.finish(epoch, Abort).epoch;
+        scenario.wait(millis(100));
+        assert_eq!(scenario.get_gate("vm").map(|(epoch, _)| epoch), opened);
+    });
+}
+
+#[test]
+fn release_is_refused_unless_the_view_shows_the_staged_epoch() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, vm) = (scenario.source, scenario.target, parse_id("vm"));
+        scenario.require_availability(&[source]);
+        assert!(matches!(scenario.release_vm(source, &vm, 99), Some(Err(ReleaseError::NotStaged { .. }))));
+        let aborted = scenario.stage(target);
+        assert!(matches!(scenario.release_vm(target, &vm, aborted), Some(Err(ReleaseError::NotActive(_)))));
+        scenario.finish(aborted, Abort);
+        scenario.converge();
+        scenario.stage(target);
+        assert!(matches!(scenario.release_vm(source, &vm, aborted), Some(Err(ReleaseError::NotStaged { .. }))));
+    });
+}
+
+#[test]
+fn staging_waits_for_the_source_to_contact_the_target() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        scenario.inject(Fault::Paused(source));
+        let staged = Condition::Staged { vm: parse_id("vm"), epoch: scenario.prepare(target) };
+        scenario.wait(millis(1_000));
+        assert!(!scenario.is_resolved(&staged));
+    });
+}
+
+#[test]
+fn staging_a_slow_vm_delays_no_other_change() {
+    run_scenario(Config::default(), |scenario| {
+        let third = scenario.third;
+        scenario.inject(Fault::StalledBuilds(third));
+        scenario.prepare(third);
+        scenario.wait(millis(100));
+        scenario.enforce_change("web", millis(50));
+        scenario.enforce_change("db", millis(50));
+    });
+}

@@ -1,0 +1,140 @@
+//! Failures of the store, the relays and the witnesses.
+
+use std::time::Duration;
+
+use epochwall_protocol::leader::Condition;
+use epochwall_protocol::state::Decision;
+use epochwall_simulation::cluster::{Config, Exit, Fault};
+use epochwall_simulation::workload::Edit;
+
+use crate::scenario::*;
+
+#[test]
+fn traffic_survives_ten_minutes_without_the_store_and_one_relay() {
+    for (relay_count, exit) in [(3, Exit::Crash), (3, Exit::PowerLoss), (5, Exit::PowerLoss)] {
+        run_scenario_once(Config { relay_count, ..Config::default() }, relay_count as u64, |scenario| {
+            let (source, target, third) = (scenario.source, scenario.target, scenario.third);
+            scenario.require_availability(&[source, target, third]);
+            let epoch = scenario.stage(target);
+            let names = ["sessions", "policy fetches", "expiries"];
+            let before = names.map(|name| scenario.get_count(name));
+            scenario.list_stores().for_each(|store| scenario.inject(Fault::Stopped(store, exit)));
+            scenario.wait(Duration::from_secs(200));
+            let relay = scenario.find_primary_relay(third).unwrap();
+            scenario.inject(Fault::Stopped(relay, exit));
+            scenario.wait(Duration::from_secs(200));
+            scenario.release(source, epoch);
+            scenario.wait_for_gate(millis(2), target);
+            scenario.wait(Duration::from_secs(200));
+            scenario.list_stores().for_each(|store| scenario.repair(Fault::Stopped(store, exit)));
+            scenario.enforce_change("shared", Duration::from_secs(5));
+            scenario.finish(epoch, Decision::Cutover);
+            scenario.wait(LEASE * 4);
+            assert_eq!(names.map(|name| scenario.get_count(name)), before);
+        });
+    }
+}
+
+#[test]
+fn without_witnesses_traffic_stops_within_a_lease_and_resumes_in_the_same_session() {
+    run_scenario(Config { witness_limit: 0, ..Config::default() }, |scenario| {
+        let (source, session_count) = (scenario.source, scenario.get_count("sessions"));
+        scenario.list_stores().for_each(|store| scenario.inject(Fault::Stopped(store, Exit::Crash)));
+        scenario.wait(LEASE + millis(30));
+        assert_eq!(scenario.get_gate("vm"), None);
+        scenario.wait(LEASE * 10);
+        scenario.repair_all();
+        scenario.wait_for_gate(millis(2_000), source);
+        assert_eq!(scenario.get_count("sessions"), session_count);
+    });
+}
+
+#[test]
+fn traffic_survives_the_loss_of_every_dedicated_relay() {
+    run_scenario(Config::default(), |scenario| {
+        let hosts: Vec<_> = scenario.list_hosts().collect();
+        scenario.require_availability(&hosts);
+        scenario.list_dedicated_relays().for_each(|relay| scenario.inject(Fault::Stopped(relay, Exit::Crash)));
+        scenario.enforce_change("shared", millis(500));
+        scenario.wait(LEASE * 4);
+    });
+}
+
+#[test]
+fn changes_resume_soon_after_the_leader_or_a_relay_fails() {
+    for fault in [|node| Fault::Stopped(node, Exit::Crash), Fault::Paused, Fault::Isolated] {
+        run_scenario(Config::default(), |scenario| {
+            let hosts: Vec<_> = scenario.list_hosts().collect();
+            scenario.require_availability(&hosts);
+            let relay = scenario.find_primary_relay(hosts[0]).unwrap();
+            scenario.inject(fault(relay));
+            scenario.enforce_change("web", millis(500));
+            scenario.repair_all();
+            scenario.wait(LEASE * 2);
+            let leader = scenario.get_leader().unwrap();
+            scenario.inject(fault(leader));
+            scenario.enforce_change("web", millis(1_000));
+            scenario.wait(LEASE * 2);
+        });
+    }
+}
+
+#[test]
+fn host_that_loses_its_relay_renews_through_another() {
+    run_scenario(Config::default(), |scenario| {
+        let source = scenario.source;
+        scenario.require_availability(&[source]);
+        let relay = scenario.find_primary_relay(source).unwrap();
+        scenario.inject(Fault::Blocked(source, relay));
+        scenario.wait(LEASE * 4);
+        scenario.enforce_change("web", millis(2_000));
+    });
+}
+
+#[test]
+fn dead_witness_is_replaced_and_the_new_set_renews() {
+    run_scenario(Config { relay_count: 5, witness_limit: 3, ..Config::default() }, |scenario| {
+        let hosts: Vec<_> = scenario.list_hosts().collect();
+        scenario.require_availability(&hosts);
+        for member in scenario.get_state().get_witness_set().members.clone().into_iter().take(2) {
+            let witness = scenario.find_node(&member.address);
+            scenario.inject(Fault::Stopped(witness, Exit::PowerLoss));
+            scenario.wait(LEASE * 3);
+            assert!(!scenario.get_state().get_witness_set().members.contains(&member));
+        }
+        scenario.list_stores().for_each(|store| scenario.inject(Fault::Stopped(store, Exit::Crash)));
+        scenario.wait(LEASE * 4);
+    });
+}
+
+#[test]
+fn change_blocked_by_witnesses_names_them_and_the_operator_can_force_it() {
+    run_scenario(Config::default(), |scenario| {
+        let source = scenario.source;
+        let relays: Vec<_> = scenario.list_dedicated_relays().take(2).collect();
+        scenario.inject(Fault::Partitioned(1 << source | 1 << relays[0] | 1 << relays[1]));
+        let revision = scenario.change_policy("web", Edit::Patch);
+        scenario.wait(LEASE * 6);
+        assert_eq!(find_host(scenario, "vm"), Some(source));
+        let awaited_hosts = scenario.get_change_status(revision).unwrap().awaited_hosts;
+        let names: Vec<_> =
+            awaited_hosts.iter().flat_map(|host| [&host.id].into_iter().chain(&host.blocking_witnesses)).collect();
+        assert_eq!(names, [source, relays[0], relays[1]].map(|node| scenario.get_identity(node)));
+        scenario.inject(Fault::Stopped(source, Exit::PowerLoss));
+        scenario.force_expiry(source);
+        scenario.wait_for(millis(500), Condition::Acknowledged(revision));
+    });
+}
+
+#[test]
+fn restore_fences_a_host_that_still_holds_a_later_epoch() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let backup = scenario.take_backup();
+        scenario.migrate(source, target);
+        let revision = scenario.enforce_change("web", TIMEOUT);
+        scenario.restore_backup(backup).unwrap();
+        scenario.wait_for_gate(TIMEOUT, source);
+        assert!(scenario.get_gate("vm").is_some_and(|(epoch, version)| epoch.min(version) > revision));
+    });
+}

@@ -1,0 +1,23 @@
+//! The short form of the `simulate` example.
+
+use epochwall_simulation::random_run::{Summary, run_seed};
+
+#[test]
+fn random_runs_keep_every_promise_and_recover() {
+    let mut total = Summary::default();
+    for seed in 0..500 {
+        total.add(run_seed(seed, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
+    }
+    let paths =
+        ["expiries", "restores", "witness replies", "witness retirements", "admitted handoffs", "refused handoffs"];
+    for path in paths {
+        assert!(total.counts.get(path).is_some_and(|&count| count >= 20), "too few {path}: {total:?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..10 {
+        assert_eq!(run_seed(seed, false), run_seed(seed, false));
+    }
+}

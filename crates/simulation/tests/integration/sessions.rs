@@ -1,0 +1,126 @@
+//! When sessions expire, and when they must not.
+
+use epochwall_protocol::command::Command;
+use epochwall_protocol::leader::Condition;
+use epochwall_simulation::cluster::{Config, Exit, Fault};
+use epochwall_simulation::workload::{Edit, parse_id, put_vm};
+
+use crate::scenario::*;
+
+#[test]
+fn silent_host_stops_within_a_lease_and_delays_only_its_own_changes() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, third, start) = (scenario.source, scenario.third, scenario.get_time());
+        scenario.require_availability(&[third]);
+        scenario.inject(Fault::Isolated(source));
+        let revision = scenario.change_policy("web", Edit::Patch);
+        scenario.enforce_change("db", millis(50));
+        scenario.wait_for(LEASE + millis(500), Condition::Acknowledged(revision));
+        assert!(scenario.get_time() <= start + LEASE + millis(500));
+        assert_eq!(scenario.get_gate("vm"), None);
+    });
+}
+
+#[test]
+fn silent_session_that_nothing_waits_on_resumes() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, session_count) = (scenario.source, scenario.get_count("sessions"));
+        scenario.inject(Fault::Isolated(source));
+        scenario.wait(LEASE * 3);
+        scenario.enforce_change("db", millis(50));
+        scenario.repair_all();
+        scenario.wait_for_gate(LEASE, source);
+        assert_eq!(scenario.get_count("sessions"), session_count);
+    });
+}
+
+#[test]
+fn idle_host_advances_its_revision_with_each_renewal() {
+    run_scenario(Config::default(), |scenario| {
+        let revision = scenario.enforce_change("db", TIMEOUT);
+        scenario.wait(LEASE / 2);
+        assert!(scenario.find_agent(scenario.source).unwrap().get_applied_revision() >= revision);
+    });
+}
+
+#[test]
+fn host_that_renews_but_applies_nothing_is_expired() {
+    run_scenario(Config { relay_count: 0, ..Config::default() }, |scenario| {
+        let (source, follower) = (scenario.source, (scenario.get_leader().unwrap() + 1) % 3);
+        scenario
+            .list_stores()
+            .filter(|&store| store != follower)
+            .for_each(|store| scenario.inject(Fault::Blocked(source, store)));
+        scenario.wait(LEASE * 2);
+        scenario.wait_for_gate(TIMEOUT, source);
+        scenario.inject(Fault::StalledApply(follower));
+        scenario.enforce_change("web", LEASE * 2 + millis(500));
+    });
+}
+
+#[test]
+fn stalled_build_closes_only_its_own_gate_after_half_a_lease() {
+    run_scenario(Config::default(), |scenario| {
+        let source = scenario.source;
+        scenario.place("bystander", source);
+        scenario.converge();
+        scenario.inject(Fault::StalledBuilds(source));
+        let revision = scenario.change_policy("web", Edit::Build);
+        assert!(
+            scenario.wait_for(LEASE / 2 + millis(100), Condition::Acknowledged(revision)) > LEASE / 2 - millis(100)
+        );
+        assert_eq!((find_host(scenario, "vm"), find_host(scenario, "bystander")), (None, Some(source)));
+    });
+}
+
+#[test]
+fn policy_change_waits_for_a_host_that_missed_its_detachment() {
+    for detachment in [put_vm("vm", &["shared"]), Command::DeleteVm { id: parse_id("vm") }] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, follower) = (scenario.source, (scenario.get_leader().unwrap() + 1) % 3);
+            scenario.inject(Fault::Isolated(source));
+            scenario.accept(detachment.clone());
+            let revision = scenario.change_policy("web", Edit::Patch);
+            scenario.elect_leader(follower);
+            assert!(scenario.wait_for(TIMEOUT, Condition::Acknowledged(revision)) > LEASE);
+        });
+    }
+}
+
+#[test]
+fn restarted_agent_reopens_its_gates_without_waiting_for_the_lease() {
+    for exit in [Exit::Crash, Exit::Shutdown, Exit::Upgrade] {
+        run_scenario(Config::default(), |scenario| {
+            let source = scenario.source;
+            scenario.restart_node(source, exit);
+            scenario.wait_for_gate(millis(500), source);
+        });
+    }
+}
+
+#[test]
+fn nothing_waits_for_an_agent_that_shut_down() {
+    run_scenario(Config::default(), |scenario| {
+        let source = scenario.source;
+        scenario.inject(Fault::Stopped(source, Exit::Shutdown));
+        scenario.enforce_change("web", millis(100));
+    });
+}
+
+#[test]
+fn duplicate_agent_gets_a_session_only_after_the_first_has_expired() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, session_count) = (scenario.source, scenario.get_count("sessions"));
+        scenario.require_availability(&[source]);
+        scenario.inject(Fault::Duplicated(source));
+        scenario.wait(LEASE * 4);
+        assert_eq!(scenario.get_count("sessions"), session_count);
+        scenario.require_availability(&[]);
+        scenario.inject(Fault::Paused(source));
+        scenario.wait(LEASE * 2);
+        assert_eq!((find_host(scenario, "vm"), scenario.get_count("sessions")), (Some(source), session_count + 1));
+        scenario.repair(Fault::Paused(source));
+        scenario.wait(LEASE * 2);
+        assert_eq!(scenario.get_count("sessions"), session_count + 1);
+    });
+}
