@@ -19,6 +19,8 @@ mod ports;
 mod publication;
 mod statistics;
 mod synchronization;
+#[cfg(test)]
+mod tests;
 mod verdict;
 mod worker;
 

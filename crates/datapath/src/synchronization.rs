@@ -1,4 +1,4 @@
-//! The primitives of [`crate::publication`]. The model check in `tests/publication_model.rs` substitutes loom's.
+//! The primitives of [`crate::publication`]. The model check in `tests/integration` substitutes loom's.
 
 pub(crate) use std::sync::atomic::{AtomicU64, fence};
 use std::time::Duration;

@@ -70,12 +70,12 @@ fn get_dhcp_ports(is_ipv6: bool) -> [u16; 2] {
     if is_ipv6 { [546, 547] } else { [68, 67] }
 }
 
-/// Whether `datagram` is UDP from a DHCP port.
+/// Whether `datagram` is UDP to a DHCP port.
 #[inline(always)]
 pub(super) fn may_be_dhcp(datagram: &Datagram<'_>) -> bool {
-    let source_port = datagram.payload.first_chunk().map_or(0, |port| u16::from_be_bytes(*port));
+    let port = datagram.payload.first_chunk::<4>().map_or(0, |ports| u16::from_be_bytes([ports[2], ports[3]]));
     let [client_port, server_port] = get_dhcp_ports(datagram.is_ipv6);
-    (datagram.protocol == protocol::UDP) & ((source_port == client_port) | (source_port == server_port))
+    (datagram.protocol == protocol::UDP) & ((port == client_port) | (port == server_port))
 }
 
 /// Returns whether `datagram` is a control message that passes without a rule. Its transport header must be valid.
@@ -88,11 +88,11 @@ pub(super) fn check_control_message(
     if may_be_dhcp(datagram) {
         let ports = [0, 2].map(|offset| u16::from_be_bytes(read_array(datagram.payload, offset)));
         let [client_port, server_port] = get_dhcp_ports(datagram.is_ipv6);
-        let is_reply = ports == [server_port, client_port];
         return match direction {
-            Direction::Egress if is_reply => Err(DropReason::GuestServerMessage),
+            // A client accepts a reply from any source port.
+            Direction::Egress if ports[1] == client_port => Err(DropReason::GuestServerMessage),
             Direction::Egress => Ok(ports == [client_port, server_port]),
-            Direction::Ingress => Ok(is_reply),
+            Direction::Ingress => Ok(ports == [server_port, client_port]),
         };
     }
     if !datagram.is_ipv6 || !datagram.is_icmp() {

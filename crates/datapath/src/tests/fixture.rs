@@ -1,0 +1,132 @@
+//! One VM behind a pipeline that the test's thread runs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_classifier::PolicyIndex;
+use epochwall_policy::{Action, Direction, Id, MacAddress, PortRange, Rule, RuleSet, VmIdentity};
+
+use super::frames::{FAMILIES, Packet, VM_MAC};
+use crate::filter::{Batch, PortKind};
+use crate::flow::tcp_flag::{ACK, SYN};
+use crate::gate::Gates;
+use crate::pipeline::{Pipeline, SharedState};
+use crate::publication::Snapshot;
+use crate::verdict::Verdict;
+use crate::{ConnectionConfig, ConnectionTable, DatapathConfig, DropReason, Gate};
+
+pub fn create_id(text: &str) -> Id {
+    Id::new(text).unwrap()
+}
+
+/// A rule for any protocol. `port` 0 matches any destination port.
+pub fn create_rule(direction: Direction, action: Action, port: u16) -> Rule {
+    let id = create_id(&format!("{}-{}-{port}", direction.as_str(), action.as_str()));
+    let destination_ports = if port == 0 { PortRange::ANY } else { PortRange::single(port) };
+    Rule { destination_ports, ..Rule::new(id, 100, direction, action) }
+}
+
+pub fn allow_port(direction: Direction, port: u16) -> Rule {
+    create_rule(direction, Action::Allow, port)
+}
+
+pub fn create_identity() -> VmIdentity {
+    let addresses = FAMILIES.map(|ends| ends[0].parse::<std::net::IpAddr>().unwrap().into()).to_vec();
+    VmIdentity { mac: Some(MacAddress(VM_MAC)), addresses, source_check: true }
+}
+
+pub struct TestVm {
+    pub gate: Gate,
+    pub port_kind: PortKind,
+    shared: Arc<SharedState>,
+    pipeline: Pipeline,
+}
+
+impl TestVm {
+    pub fn new(rules: &[Rule]) -> Self {
+        Self::with_config(rules, DatapathConfig::default().connections)
+    }
+
+    pub fn with_limit(rules: &[Rule], max_connections: u32) -> Self {
+        Self::with_config(rules, ConnectionConfig { max_connections, ..DatapathConfig::default().connections })
+    }
+
+    pub fn with_config(rules: &[Rule], config: ConnectionConfig) -> Self {
+        let (shared, connections) = (Arc::new(SharedState::new(1)), Arc::new(ConnectionTable::new(config)));
+        let identity = Arc::new(create_identity());
+        let gate = Gate { vm: create_id("vm"), epoch: 1, version: 0, identity, policies: vec![], connections };
+        let mut vm = Self { gate, port_kind: PortKind::Test, pipeline: Pipeline::new(shared.clone(), 0), shared };
+        vm.set_rules(rules);
+        vm
+    }
+
+    pub fn allow_everything() -> Self {
+        Self::new(&Direction::ALL.map(|direction| allow_port(direction, 0)))
+    }
+
+    pub fn set_rules(&mut self, rules: &[Rule]) {
+        let index = PolicyIndex::build(&RuleSet::from_rules(rules.to_vec()).unwrap());
+        self.gate.policies = vec![(create_id("policy"), Arc::new(index))];
+        self.publish_gate();
+    }
+
+    pub fn set_identity(&mut self, identity: VmIdentity) {
+        self.gate.identity = Arc::new(identity);
+        self.publish_gate();
+    }
+
+    pub fn publish_gate(&mut self) {
+        self.gate.version += 1;
+        let gates = Arc::new(Gates::new(vec![self.gate.clone()]));
+        self.shared.publication.replace(Snapshot { lease_deadline: Duration::MAX, gates });
+    }
+
+    pub fn advance_seconds(&mut self, seconds: u64) {
+        self.pipeline.now += Duration::from_secs(seconds);
+    }
+
+    pub fn send_batch(&mut self, direction: Direction, frames: &[&[u8]]) -> Vec<Verdict> {
+        let batch = Batch { direction, frames, port_kind: self.port_kind, can_hold: true };
+        self.pipeline.process_batch("vm", &batch).verdicts.to_vec()
+    }
+
+    pub fn send_frame(&mut self, direction: Direction, frame: &[u8]) -> Verdict {
+        self.send_batch(direction, &[frame])[0]
+    }
+
+    pub fn send_packet(&mut self, packet: &Packet) -> Verdict {
+        self.send_frame(packet.direction, &packet.to_frame())
+    }
+
+    #[track_caller]
+    pub fn assert_forwarded(&mut self, packet: &Packet) {
+        assert_eq!(self.send_packet(packet), Verdict::Forward);
+    }
+
+    #[track_caller]
+    pub fn assert_dropped(&mut self, packet: &Packet, reason: DropReason) {
+        self.assert_frame_dropped(packet.direction, &packet.to_frame(), reason);
+    }
+
+    /// Also checks that the drop is counted under `reason`.
+    #[track_caller]
+    pub fn assert_frame_dropped(&mut self, direction: Direction, frame: &[u8], reason: DropReason) {
+        let get_drop_count = |vm: &Self| {
+            let counters = vm.gate.connections.get_counters();
+            if direction == Direction::Ingress { counters.ingress } else { counters.egress }.get_drop_count(reason)
+        };
+        let previous_count = get_drop_count(self);
+        assert_eq!(self.send_frame(direction, frame), Verdict::Drop(reason));
+        assert_eq!(get_drop_count(self), previous_count + 1);
+    }
+
+    /// Completes a TCP handshake. Returns a midstream segment in the opening direction, and one in the other.
+    #[track_caller]
+    pub fn connect(&mut self, ends: [&'static str; 2], direction: Direction, ports: [u16; 2]) -> [Packet; 2] {
+        let segment = Packet::create_tcp(ends, direction, ports, ACK);
+        self.assert_forwarded(&segment.with_flags(SYN));
+        self.assert_forwarded(&segment.to_reply().with_flags(SYN | ACK));
+        self.assert_forwarded(&segment);
+        [segment.clone(), segment.to_reply()]
+    }
+}

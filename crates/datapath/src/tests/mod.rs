@@ -1,0 +1,11 @@
+//! The packet semantics, tested through the pipeline with a controlled clock.
+
+mod changes;
+mod control;
+mod fixture;
+mod fragments;
+mod frames;
+mod parsing;
+mod statistics;
+mod tracking;
+mod transfer;

@@ -1,0 +1,43 @@
+use epochwall_policy::Direction::Ingress;
+use epochwall_policy::{Action, RuleSet};
+
+use super::fixture::{TestVm, allow_port, create_id, create_rule};
+use super::frames::{FAMILIES, Packet};
+use crate::DropReason::*;
+
+#[test]
+fn rule_hits_count_decisions_in_both_families_and_survive_changes() {
+    let rules = [allow_port(Ingress, 22), create_rule(Ingress, Action::Deny, 23), allow_port(Ingress, 80)];
+    let mut vm = TestVm::new(&rules[..2]);
+    for ends in FAMILIES {
+        let [segment, _] = vm.connect(ends, Ingress, [9, 22]);
+        (0..3).for_each(|_| vm.assert_dropped(&Packet::create_udp(ends, Ingress, [9, 23], 0), DeniedByRule));
+        vm.set_rules(&rules);
+        vm.assert_forwarded(&segment);
+    }
+    let hits = vm.gate.connections.get_rule_hits(&create_id("policy"), &RuleSet::from_rules(rules.to_vec()).unwrap());
+    assert_eq!(hits, [(rules[0].id.clone(), 2), (rules[1].id.clone(), 6)]);
+    let counters = vm.gate.connections.get_counters();
+    assert_eq!((counters.ingress.forwarded, counters.egress.forwarded, counters.created_connections), (6, 2, 2));
+}
+
+#[test]
+fn the_drop_log_names_the_packet_and_rule_at_a_bounded_rate() {
+    let rule = create_rule(Ingress, Action::Deny, 23);
+    let mut vm = TestVm::new(std::slice::from_ref(&rule));
+    for _ in 0..20 {
+        (0..100).for_each(|port| {
+            vm.assert_dropped(&Packet::create_udp(FAMILIES[0], Ingress, [1000 + port, 23], 0), DeniedByRule)
+        });
+        vm.advance_seconds(1);
+    }
+    let log = vm.gate.connections.get_drop_log();
+    assert_eq!(log.iter().map(|record| record.sequence).collect::<Vec<_>>(), (73..=200).collect::<Vec<_>>());
+    let (record, header) = (&log[127], log[127].header.unwrap());
+    assert_eq!(
+        (header.source.to_string().as_str(), header.source_port, header.destination_port),
+        (FAMILIES[0][1], 1009, 23)
+    );
+    assert_eq!((record.reason, record.policy.clone()), (DeniedByRule, Some(create_id("policy"))));
+    assert_eq!(record.rule_fingerprint, epochwall_classifier::iter_fingerprints(&rule).next());
+}

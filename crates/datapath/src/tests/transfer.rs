@@ -1,0 +1,122 @@
+use bytes::Bytes;
+use epochwall_policy::Direction::{Egress, Ingress};
+
+use super::fixture::{TestVm, allow_port};
+use super::frames::{FAMILIES, Packet};
+use crate::DropReason::*;
+use crate::ImportError;
+use crate::flow::tcp_flag::{RST, SYN};
+
+const IPV4: [&str; 2] = FAMILIES[0];
+const IPV4_RECORD_LENGTH: usize = 23;
+
+fn import_chunks(target: &TestVm, chunks: &[Bytes]) {
+    chunks.iter().for_each(|chunk| target.gate.connections.import(chunk).unwrap());
+}
+
+#[test]
+fn outbound_connections_survive_two_migrations_under_ingress_default_deny() {
+    let rules = [allow_port(Egress, 0)];
+    let (mut source, mut replies) = (TestVm::new(&rules), Vec::new());
+    for (ends, echo_types) in FAMILIES.into_iter().zip([[8, 0], [128, 129]]) {
+        source.assert_forwarded(&Packet::create_icmp(ends, Egress, echo_types[0], &[0, 7, 0, 1]));
+        replies.push(Packet::create_icmp(ends, Ingress, echo_types[1], &[0, 7, 0, 1]));
+        replies.extend((0..3000).map(|port| source.connect(ends, Egress, [port, 443])[1].clone()));
+    }
+    for late_port in [5000, 5001] {
+        let mut target = TestVm::new(&rules);
+        let chunks = source.gate.connections.export_all();
+        assert!(chunks.len() > 2 && chunks.iter().all(|chunk| chunk.len() <= 64 * 1024));
+        import_chunks(&target, &chunks);
+        replies.iter().for_each(|reply| source.assert_forwarded(reply));
+        source
+            .gate
+            .connections
+            .export_changes()
+            .iter()
+            .for_each(|chunk| target.gate.connections.import(chunk).unwrap());
+
+        // Traffic on known connections is no change.
+        replies.iter().for_each(|reply| source.assert_forwarded(reply));
+        replies.push(source.connect(IPV4, Egress, [late_port, 443])[1].clone());
+        let changes = source.gate.connections.export_changes();
+        assert_eq!(changes.concat().len(), 1 + IPV4_RECORD_LENGTH);
+        import_chunks(&target, &changes);
+        replies.iter().for_each(|reply| target.assert_forwarded(reply));
+        source = target;
+    }
+}
+
+#[test]
+fn a_rule_revoked_between_staging_and_cutover_cuts_the_imported_connection() {
+    let rules = [allow_port(Ingress, 22), allow_port(Egress, 0)];
+    let (mut source, mut target) = (TestVm::new(&rules), TestVm::new(&rules));
+    let segments = source.connect(IPV4, Ingress, [9, 22]);
+    import_chunks(&target, &source.gate.connections.export_changes());
+    target.set_rules(&rules[1..]);
+    segments.iter().rev().for_each(|segment| target.assert_dropped(segment, ConnectionRevoked));
+}
+
+#[test]
+fn a_late_record_corrects_the_direction_of_a_connection() {
+    let rules = [allow_port(Ingress, 53), allow_port(Egress, 0)];
+    let (mut source, mut target) = (TestVm::new(&rules), TestVm::new(&rules));
+    let request = Packet::create_udp(IPV4, Ingress, [9, 53], 0);
+    source.assert_forwarded(&request);
+    target.assert_forwarded(&request.to_reply());
+    let [_, own_reply] = target.connect(IPV4, Egress, [9, 443]);
+    target.set_rules(&rules[1..]);
+    target.assert_forwarded(&request);
+    import_chunks(&target, &source.gate.connections.export_all());
+    target.assert_dropped(&request, ConnectionRevoked);
+    target.assert_forwarded(&own_reply);
+}
+
+#[test]
+fn a_flow_that_stays_active_during_a_long_precopy_is_exported_again() {
+    let mut source = TestVm::new(&[allow_port(Egress, 0)]);
+    let datagram = Packet::create_udp(IPV4, Egress, [9, 53], 0);
+    source.assert_forwarded(&datagram);
+    source.gate.connections.export_all();
+    assert!(source.gate.connections.export_changes().is_empty());
+    source.advance_seconds(4);
+    source.assert_forwarded(&datagram);
+    let chunks = source.gate.connections.export_changes();
+    for (idle_time, is_forwarded) in [(29, true), (35, false)] {
+        let mut target = TestVm::new(&[allow_port(Egress, 0)]);
+        import_chunks(&target, &chunks);
+        target.advance_seconds(idle_time);
+        assert_eq!(target.send_packet(&datagram.to_reply()) == crate::verdict::Verdict::Forward, is_forwarded);
+    }
+}
+
+#[test]
+fn a_connection_that_ended_after_staging_is_removed_unless_it_was_reopened() {
+    let rules = [allow_port(Egress, 0)];
+    let (mut source, mut target) = (TestVm::with_limit(&rules, 2), TestVm::new(&rules));
+    let [ended, reopened] = [1, 2].map(|port| source.connect(IPV4, Egress, [port, 443]));
+    import_chunks(&target, &source.gate.connections.export_all());
+    source.assert_forwarded(&reopened[0].with_flags(RST));
+    source.connect(IPV4, Egress, [2, 443]);
+    source.assert_forwarded(&ended[0].with_flags(RST));
+    source.assert_forwarded(&Packet::create_tcp(IPV4, Egress, [3, 443], SYN));
+    import_chunks(&target, &source.gate.connections.export_changes());
+    target.assert_dropped(&ended[1], NoMatchingRule);
+    target.advance_seconds(3600);
+    target.assert_forwarded(&reopened[1]);
+}
+
+#[test]
+fn bad_chunks_are_refused_whole_and_a_full_table_reports_its_loss() {
+    let (mut source, target) = (TestVm::allow_everything(), TestVm::with_limit(&[], 2));
+    (0..3).for_each(|port| drop(source.connect(IPV4, Egress, [port, 443])));
+    let (chunk, table) = (source.gate.connections.export_all().concat(), &target.gate.connections);
+    assert_eq!(table.import(&[]), Err(ImportError::Malformed(0)));
+    assert_eq!(table.import(&[&[2], &chunk[1..]].concat()), Err(ImportError::UnknownVersion(2)));
+    assert_eq!(table.import(&chunk[..chunk.len() - 1]), Err(ImportError::Malformed(1 + 2 * IPV4_RECORD_LENGTH)));
+    assert_eq!(table.get_counters().connections, 0);
+    for _ in 0..2 {
+        assert_eq!(table.import(&chunk), Err(ImportError::TableFull { rejected_count: 1, limit: 2 }));
+        assert_eq!(table.get_counters().connections, 2);
+    }
+}

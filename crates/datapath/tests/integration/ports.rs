@@ -1,0 +1,141 @@
+//! Real ports, with Unix datagram sockets in place of the devices, which would need root.
+
+use std::io::ErrorKind;
+use std::os::unix::net::UnixDatagram;
+
+use epochwall_datapath::{Datapath, DatapathConfig, DeviceKind, DropReason, PortDevice, PortDevices};
+use epochwall_policy::Direction::{Egress, Ingress};
+
+use crate::fixture::{TIMEOUT, VALID_LEASE, build_fragments, build_frame, create_gate, create_id, wait_until};
+
+/// The far end of a device.
+struct Peer(UnixDatagram);
+
+impl Peer {
+    fn create_device(kind: DeviceKind) -> (Self, PortDevice) {
+        let (peer, device) = UnixDatagram::pair().unwrap();
+        peer.set_read_timeout(Some(TIMEOUT)).unwrap();
+        device.set_nonblocking(true).unwrap();
+        (Self(peer), PortDevice { kind, descriptor: device.into() })
+    }
+
+    fn send_frame(&self, frame: &[u8]) {
+        self.0.send(&[&[0; 10], frame].concat()).unwrap();
+    }
+
+    fn receive_message(&self) -> Vec<u8> {
+        let mut buffer = vec![0; 70_000];
+        let length = self.0.recv(&mut buffer).unwrap();
+        buffer[..length].to_vec()
+    }
+
+    #[track_caller]
+    fn assert_next_frame(&self, expected: &[u8]) {
+        assert_eq!(&self.receive_message()[10..], expected);
+    }
+}
+
+/// Returns the guest's and the uplink's far ends.
+fn attach_port(datapath: &Datapath, kind: DeviceKind) -> (Peer, Peer) {
+    let [(guest_peer, guest), (uplink_peer, uplink)] = [DeviceKind::PacketSocket, kind].map(Peer::create_device);
+    datapath.attach_port(create_id("a"), PortDevices { guest, uplink }).unwrap();
+    (guest_peer, uplink_peer)
+}
+
+fn start_with_open_gate() -> Datapath {
+    let datapath = Datapath::start(&DatapathConfig::default()).unwrap();
+    datapath.publish(VALID_LEASE, vec![create_gate(&datapath, "a", 1, 53)]);
+    datapath
+}
+
+#[test]
+fn permitted_frames_cross_in_order_with_their_virtio_headers() {
+    for kind in [DeviceKind::PacketSocket, DeviceKind::Tap] {
+        let datapath = start_with_open_gate();
+        let (guest, uplink) = attach_port(&datapath, kind);
+        let [first, last] = build_fragments(53, 1);
+        for frame in [&build_frame(Ingress, 22, &[]), &last, &first] {
+            uplink.send_frame(frame);
+        }
+        guest.assert_next_frame(&first);
+        guest.assert_next_frame(&last);
+
+        let header = [&[1, 5][..], &[42, 1400, 34, 6].map(u16::to_ne_bytes).concat()].concat();
+        let offloaded = [header, build_frame(Egress, 53, &[7; 65_507])].concat();
+        guest.send_frame(&build_frame(Egress, 54, &[]));
+        guest.0.send(&offloaded).unwrap();
+        assert_eq!(uplink.receive_message(), offloaded);
+        let counters = datapath.list_ports()[0].1;
+        assert_eq!((counters.received, counters.transmitted, counters.transmit_errors), (5, 3, 0));
+    }
+}
+
+#[test]
+fn frames_from_before_the_gate_opened_are_never_delivered() {
+    let datapath = Datapath::start(&DatapathConfig::default()).unwrap();
+    let (guest, uplink) = attach_port(&datapath, DeviceKind::PacketSocket);
+    let gate = create_gate(&datapath, "a", 1, 53);
+    for round in 0..300u16 {
+        let is_lease_lapse = round % 2 == 0;
+        match is_lease_lapse {
+            true => datapath.publish(Default::default(), vec![gate.clone()]),
+            false => datapath.publish(VALID_LEASE, vec![]),
+        }
+        (0..5).for_each(|_| uplink.send_frame(&build_frame(Ingress, 53, b"closed")));
+        match is_lease_lapse {
+            true => datapath.extend_lease(VALID_LEASE),
+            false => datapath.publish(VALID_LEASE, vec![gate.clone()]),
+        }
+        let frame = build_frame(Ingress, 53, &round.to_be_bytes());
+        uplink.send_frame(&frame);
+        guest.assert_next_frame(&frame);
+    }
+    let counters = datapath.get_counters();
+    let dropped_count =
+        counters.get_drop_count(DropReason::GateClosed) + counters.get_drop_count(DropReason::LeaseExpired);
+    assert_eq!(dropped_count + datapath.list_ports()[0].1.discarded, 1500);
+}
+
+#[test]
+fn a_guest_that_stops_reading_costs_only_its_own_frames() {
+    let datapath = start_with_open_gate();
+    let (guest, uplink) = attach_port(&datapath, DeviceKind::PacketSocket);
+    (0..3000).for_each(|_| uplink.send_frame(&build_frame(Ingress, 53, &[0; 1000])));
+    wait_until(|| datapath.list_ports()[0].1.received == 3000);
+    assert!(datapath.list_ports()[0].1.transmit_errors > 0);
+    guest.send_frame(&build_frame(Egress, 53, &[]));
+    uplink.assert_next_frame(&build_frame(Egress, 53, &[]));
+}
+
+#[test]
+fn a_port_is_attached_once_and_closed_by_detaching() {
+    let datapath = start_with_open_gate();
+    let (_guest, uplink) = attach_port(&datapath, DeviceKind::PacketSocket);
+    let [guest_device, uplink_device] = [DeviceKind::Tap; 2].map(|kind| Peer::create_device(kind).1);
+    let error =
+        datapath.attach_port(create_id("a"), PortDevices { guest: guest_device, uplink: uplink_device }).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::AlreadyExists);
+    assert!(datapath.detach_port("a") && !datapath.detach_port("a"));
+    assert_eq!(uplink.0.send(&[0]).unwrap_err().kind(), ErrorKind::ConnectionRefused);
+    assert!(PortDevice::open_interface("no-such-link").unwrap_err().to_string().contains("no-such-link"));
+}
+
+#[test]
+fn a_successor_keeps_the_port_its_queued_frames_and_its_connections() {
+    let predecessor = start_with_open_gate();
+    let (guest, uplink) = attach_port(&predecessor, DeviceKind::PacketSocket);
+    uplink.send_frame(&build_frame(Ingress, 53, &[]));
+    guest.receive_message();
+    let descriptors = predecessor.suspend();
+    guest.send_frame(&build_frame(Egress, 53, b"queued"));
+
+    let successor = Datapath::start_suspended(&DatapathConfig::default()).unwrap();
+    let gate = create_gate(&successor, "a", 1, 53);
+    for chunk in predecessor.get_gate("a").unwrap().connections.export_all() {
+        gate.connections.import(&chunk).unwrap();
+    }
+    successor.publish(VALID_LEASE, vec![gate]);
+    successor.resume(descriptors).unwrap();
+    uplink.assert_next_frame(&build_frame(Egress, 53, b"queued"));
+    assert_eq!(predecessor.get_counters().get_total(), 1);
+}
