@@ -11,13 +11,12 @@ import json
 import os
 import socket
 import statistics
-import subprocess
 import time
 from collections import defaultdict
 from pathlib import Path
 
-from testbed.classbench import convert_to_box, format_indexed_rule_set, generate_frames
-from testbed.cluster import Cluster, Rule, add_binary_option, create_rule
+from testbed.classbench import convert_to_box, format_indexed_rule_set, generate_frames, load_rules
+from testbed.cluster import Cluster, add_binary_option, create_rule
 from testbed.filters import VM_ADDRESSES, FilteredLink, create_agent_link, create_bridge_link, translate_rules
 from testbed.generator import FrameGenerator
 from testbed.namespaces import Namespace, open_testbed, wait_until
@@ -25,15 +24,6 @@ from testbed.namespaces import Namespace, open_testbed, wait_until
 NEW_FLOW_COUNT = 1_000_000
 STEP_DURATION_S, RATE_FACTOR, FIRST_RATE = 0.5, 1.25, 5000
 IPERF_RULE = create_rule("iperf", "ingress", "tcp", destination_ports="5201", priority=2**32 - 1)
-
-
-def load_rules(binary: Path, classbench_file: Path, rule_count: int, directory: Path) -> list[Rule]:
-    """Takes evenly spaced lines, because ClassBench orders rules from specific to general."""
-    lines = classbench_file.read_text().splitlines(keepends=True)
-    sample_file = directory / "rules"
-    sample_file.write_text("".join(lines[index * len(lines) // rule_count] for index in range(rule_count)))
-    output = subprocess.check_output([binary, "policy", "convert", "--from", "classbench", sample_file])
-    return list(json.loads(output)["policies"][0]["rules"])
 
 
 def steer_packets(namespace: Namespace, interface: str, core: int) -> None:

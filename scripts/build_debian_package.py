@@ -20,7 +20,7 @@ Package: epochwall
 Version: {version}
 Architecture: {architecture}
 Maintainer: Epochwall <epochwall@localhost>
-Depends: adduser, {libraries}
+Depends: adduser, iproute2, {libraries}
 Section: net
 Priority: optional
 Description: distributed per-VM firewall

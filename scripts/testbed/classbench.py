@@ -1,9 +1,12 @@
 """Derives traffic and an indexed nftables rule set from converted ClassBench rules, which all allow ingress."""
 
 import ipaddress
+import json
 import math
 import random
+import subprocess
 from collections import defaultdict
+from pathlib import Path
 
 from .cluster import Rule
 from .filters import VM_MAC, format_rule_set
@@ -12,6 +15,15 @@ from .frames import TCP, UDP, build_frame
 PROTOCOL_NUMBERS = {"icmp": 1, "tcp": TCP, "udp": UDP, "icmpv6": 58, "sctp": 132}
 # The ranges of source, destination, protocol, source port and destination port.
 Box = tuple[range, ...]
+
+
+def load_rules(binary: Path, classbench_file: Path, rule_count: int, directory: Path) -> list[Rule]:
+    """Takes evenly spaced lines, because ClassBench orders rules from specific to general."""
+    lines = classbench_file.read_text().splitlines(keepends=True)
+    sample_file = directory / "rules"
+    sample_file.write_text("".join(lines[index * len(lines) // rule_count] for index in range(rule_count)))
+    output = subprocess.check_output([binary, "policy", "convert", "--from", "classbench", sample_file])
+    return list(json.loads(output)["policies"][0]["rules"])
 
 
 def convert_to_box(rule: Rule) -> Box:

@@ -50,9 +50,13 @@ class Host:
     def start_agent(self) -> None:
         self.namespace.start_process(self.id, *self.agent_command)
 
+    def try_local_command(self, *arguments: Argument) -> subprocess.CompletedProcess[str]:
+        return self.namespace.try_command(self.binary, *arguments, "--data-directory", self.data_directory, "--json")
+
     def run_local_command(self, *arguments: Argument) -> Any:
-        output = self.namespace.run_command(self.binary, *arguments, "--data-directory", self.data_directory, "--json")
-        return json.loads(output)
+        result = self.try_local_command(*arguments)
+        check_condition(result.returncode == 0, f"{arguments} failed on {self.id}: {result.stderr}")
+        return json.loads(result.stdout)
 
     def get_process_id(self) -> int:
         return int(self.run_local_command("local", "status")["process_id"])

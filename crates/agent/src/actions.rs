@@ -33,7 +33,7 @@ impl AgentNode {
         result
     }
 
-    fn perform_action(self: &Arc<Self>, core: &mut Core, action: AgentAction<Index>) {
+    pub(crate) fn perform_action(self: &Arc<Self>, core: &mut Core, action: AgentAction<Index>) {
         match action {
             AgentAction::Connect { link, address } => {
                 core.relay_links.insert(link, RelayLink::connect(self, link, address));
@@ -42,7 +42,7 @@ impl AgentNode {
             AgentAction::Send(link, message) => {
                 core.relay_links.get(&link).into_iter().for_each(|to| to.send(&message))
             }
-            AgentAction::StoreSecrets(secrets) => self.lock.write_secrets(secrets),
+            AgentAction::StoreSecrets(secrets) => self.resources.lock.write_secrets(secrets),
             AgentAction::SetRevokedSerials(serials) => self.endpoint.set_revoked_serials(serials.into_iter().collect()),
             AgentAction::BuildIndex { build, rules } => drop(tokio::spawn(self.clone().build_index(build, rules))),
             AgentAction::CreateTable(vm) => drop(core.tables.insert(vm, self.datapath.create_connection_table())),

@@ -4,17 +4,22 @@
 
 mod actions;
 mod indexing;
+mod local;
 mod lock;
 mod relay_links;
+mod takeover;
 mod transfer_source;
 mod transfer_target;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::os::unix::net::UnixListener;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use epochwall_client::local::AGENT_SOCKET_NAME;
 use epochwall_datapath::{ConnectionTable, Datapath, DatapathConfig, Gate, read_clock};
 use epochwall_policy::Id;
 use epochwall_protocol::agent::{Agent, AgentConfig};
@@ -24,6 +29,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 pub use self::indexing::Index;
+pub use self::lock::DirectoryLock;
+pub use self::takeover::{TAKE_OVER_VARIABLE, Takeover};
 
 /// How long a stopping agent waits for its session to end. Otherwise the session has to expire.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,15 +38,40 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct AgentNodeConfig {
     pub data_directory: PathBuf,
     pub failure_domain: String,
-    pub handoff_address: String,
     pub seed_addresses: Vec<String>,
     pub datapath: DatapathConfig,
+    /// Describes the settings that a takeover cannot change.
+    pub fixed_settings: String,
+}
+
+impl AgentNodeConfig {
+    fn create_agent_config(&self, endpoint: &Endpoint, handoff_address: &str) -> AgentConfig {
+        AgentConfig {
+            host: endpoint.get_identity().id,
+            failure_domain: self.failure_domain.clone(),
+            handoff_address: handoff_address.to_owned(),
+            seed_addresses: self.seed_addresses.clone(),
+            random_seed: rand::random(),
+        }
+    }
+}
+
+/// What a first process creates, and a successor inherits.
+struct Resources {
+    lock: DirectoryLock,
+    api_listener: UnixListener,
+    takeover_listener: UnixListener,
+    listen_address: SocketAddr,
+    handoff_address: String,
 }
 
 pub struct AgentNode {
     endpoint: Endpoint,
     datapath: Datapath,
-    lock: lock::DirectoryLock,
+    resources: Resources,
+    ports: local::PortRegistry,
+    launcher: takeover::SuccessorLauncher,
+    fixed_settings: String,
     core: Mutex<Core>,
     deadline_changed: Notify,
     state_changed: Notify,
@@ -59,30 +91,61 @@ struct Core {
 }
 
 impl AgentNode {
-    /// `listener` accepts the [handoff](epochwall_transport::services::HANDOFF) service.
-    pub fn start(config: AgentNodeConfig, endpoint: Endpoint, listener: Listener) -> anyhow::Result<Arc<Self>> {
-        let lock = lock::DirectoryLock::acquire(&config.data_directory)?;
-        let agent_config = AgentConfig {
-            host: endpoint.get_identity().id,
-            failure_domain: config.failure_domain,
-            handoff_address: config.handoff_address,
-            seed_addresses: config.seed_addresses,
-            random_seed: rand::random(),
-        };
+    /// Starts without a session. `listener` accepts the [handoff](epochwall_transport::services::HANDOFF) service.
+    pub async fn start(
+        config: &AgentNodeConfig,
+        lock: DirectoryLock,
+        endpoint: Endpoint,
+        listener: Listener,
+        handoff_address: String,
+    ) -> anyhow::Result<Arc<Self>> {
+        let agent_config = config.create_agent_config(&endpoint, &handoff_address);
         let agent = Agent::new(agent_config, lock.read_secrets(), read_clock());
-        let (gates, tables, relay_links, source_links, transfers) = Default::default();
-        let node = Arc::new(Self {
-            endpoint,
-            datapath: Datapath::start(&config.datapath).context("cannot start the datapath")?,
+        let resources = Resources {
             lock,
+            api_listener: local::bind_private_socket(&config.data_directory.join(AGENT_SOCKET_NAME))?,
+            takeover_listener: local::bind_private_socket(&config.data_directory.join(takeover::SOCKET_NAME))?,
+            listen_address: listener.get_local_address(),
+            handoff_address,
+        };
+        let datapath = Datapath::start(&config.datapath).context("cannot start the datapath")?;
+        let node = Self::assemble(config, endpoint, agent, datapath, resources)?;
+        node.update(|_, _| ());
+        node.ports.reattach_ports(&node.datapath).await;
+        node.spawn_tasks();
+        tokio::spawn(node.clone().accept_sources(listener));
+        Ok(node)
+    }
+
+    fn assemble(
+        config: &AgentNodeConfig,
+        endpoint: Endpoint,
+        agent: Agent<Index>,
+        datapath: Datapath,
+        resources: Resources,
+    ) -> anyhow::Result<Arc<Self>> {
+        let (gates, tables, relay_links, source_links, transfers) = Default::default();
+        Ok(Arc::new(Self {
+            endpoint,
+            datapath,
+            ports: local::PortRegistry::load(&config.data_directory, resources.lock.get_boot_id())?,
+            resources,
+            launcher: takeover::SuccessorLauncher::new().context("cannot find this executable")?,
+            fixed_settings: config.fixed_settings.clone(),
             core: Mutex::new(Core { agent, gates, tables, relay_links, source_links, transfers, deadline: None }),
             deadline_changed: Notify::new(),
             state_changed: Notify::new(),
+        }))
+    }
+
+    fn spawn_tasks(self: &Arc<Self>) {
+        let node = self.clone();
+        tokio::spawn(self.clone().run_timer());
+        tokio::spawn(async move {
+            if let Err(error) = tokio::try_join!(node.clone().serve_local_api(), node.accept_successors()) {
+                tracing::error!(%error, "the local sockets are no longer served");
+            }
         });
-        node.update(|_, _| ());
-        tokio::spawn(node.clone().run_timer());
-        tokio::spawn(node.clone().accept_sources(listener));
-        Ok(node)
     }
 
     /// Closes every gate, and ends the session so that no change waits for this host.

@@ -22,8 +22,8 @@ struct LockIdentity {
     inode: u64,
 }
 
-pub(crate) struct DirectoryLock {
-    file: File,
+pub struct DirectoryLock {
+    pub(crate) file: File,
     identity: LockIdentity,
 }
 
@@ -42,7 +42,8 @@ impl DirectoryLock {
         }
     }
 
-    fn from_locked_file(file: File) -> anyhow::Result<Self> {
+    /// A descriptor that a predecessor passed shares its lock, which is therefore never free in between.
+    pub(crate) fn from_locked_file(file: File) -> anyhow::Result<Self> {
         let boot_id = fs::read_to_string(BOOT_ID_PATH).with_context(|| format!("cannot read {BOOT_ID_PATH}"))?;
         let metadata = file.metadata()?;
         let identity =
@@ -50,8 +51,12 @@ impl DirectoryLock {
         Ok(Self { file, identity })
     }
 
+    pub(crate) fn get_boot_id(&self) -> &str {
+        self.identity.boot_id.trim()
+    }
+
     /// Returns the secrets that an earlier holder of this very lock wrote.
-    pub fn read_secrets(&self) -> Vec<SessionSecret> {
+    pub(crate) fn read_secrets(&self) -> Vec<SessionSecret> {
         let mut bytes = Vec::new();
         let record = (&self.file).read_to_end(&mut bytes).ok().and_then(|_| postcard::from_bytes(&bytes).ok());
         record
@@ -60,7 +65,7 @@ impl DirectoryLock {
     }
 
     /// The secrets are of no use after a reboot, so they are not synced.
-    pub fn write_secrets(&self, secrets: Vec<SessionSecret>) {
+    pub(crate) fn write_secrets(&self, secrets: Vec<SessionSecret>) {
         let bytes = postcard::to_stdvec(&(&self.identity, secrets)).expect("the record has no unserializable field");
         if let Err(error) = self.file.write_all_at(&bytes, 0) {
             tracing::warn!(%error, "cannot write {FILE_NAME}; after a crash, the next agent will wait for one lease");

@@ -70,6 +70,10 @@ impl Transfer {
         (&self.channel.peer, &self.channel.destination) == (peer, destination)
     }
 
+    pub fn resend_table(&self) {
+        self.channel.send_table(ConnectionTable::export_all);
+    }
+
     pub fn cancel(self) {
         self.task.abort();
     }

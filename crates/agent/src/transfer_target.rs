@@ -17,7 +17,8 @@ use crate::transfer_source::{Destination, TransferMessage};
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl AgentNode {
-    pub(crate) async fn accept_sources(self: Arc<Self>, mut listener: Listener) {
+    /// `listener` accepts the [handoff](epochwall_transport::services::HANDOFF) service.
+    pub async fn accept_sources(self: Arc<Self>, mut listener: Listener) {
         for id in 0.. {
             let Link { peer, sender, receiver, .. } = listener.accept().await;
             self.core.lock().source_links.insert(id, sender);

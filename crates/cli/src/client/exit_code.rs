@@ -41,7 +41,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     ExitCode::from(match error.downcast_ref::<ClientError>() {
         _ if error.is::<UnconfirmedChange>() => 6,
         Some(ClientError::Problem(problem)) => get_problem_exit_code(problem),
-        Some(ClientError::Unreachable(_)) => 7,
+        Some(ClientError::Unreachable(_) | ClientError::AgentUnreachable { .. }) => 7,
         None if error.is::<UsageError>() => 2,
         _ => 1,
     })

@@ -6,6 +6,7 @@ mod connection;
 mod evacuate;
 mod exit_code;
 mod host;
+mod local;
 mod migrate;
 mod migrate_qemu;
 mod output;
@@ -36,6 +37,10 @@ pub enum ClientCommand {
     Token(Group<access::TokenCommand>),
     /// Show and set tenants' limits
     Quota(Group<access::QuotaCommand>),
+    /// Attach VMs' interfaces to this host's agent, and replay captures
+    Port(local::LocalGroup<local::PortCommand>),
+    /// Inspect and restart this host's agent, and release a VM at a cutover
+    Local(local::LocalGroup<local::LocalCommand>),
 }
 
 /// A family of commands with the connection and output options.
@@ -55,6 +60,8 @@ impl ClientCommand {
             Self::Host(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Cluster(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Token(Group { command, context }) => context.run(async |context| command.run(context).await),
+            Self::Port(group) => group.run(),
+            Self::Local(group) => group.run(),
             Self::Quota(Group { command, context }) => context.run(async |context| command.run(context).await),
         }
     }

@@ -130,7 +130,7 @@ pub struct ExplainArgs {
     icmp_code: Option<u8>,
 }
 
-fn parse_direction(text: &str) -> Result<Direction, &'static str> {
+pub(super) fn parse_direction(text: &str) -> Result<Direction, &'static str> {
     Direction::ALL.into_iter().find(|direction| direction.as_str() == text).ok_or("use ingress or egress")
 }
 

@@ -1,16 +1,22 @@
 //! `epochwall agent`
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Args;
-use epochwall_agent::{AgentNode, AgentNodeConfig};
+use epochwall_agent::{AgentNode, AgentNodeConfig, DirectoryLock, TAKE_OVER_VARIABLE, Takeover};
 use epochwall_datapath::{DatapathConfig, DropReason};
-use epochwall_transport::{Role, services};
+use epochwall_transport::{Endpoint, Role, services};
 
 use super::monitoring::{MetricWriter, create_renderer, serve_monitoring};
 use super::{CommonArgs, Node, parse_address, watch_stop_signals};
+
+const PREDECESSOR_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Args)]
 pub struct AgentArgs {
@@ -21,36 +27,82 @@ pub struct AgentArgs {
     #[arg(long, env = "EPOCHWALL_RELAYS", required = true, value_delimiter = ',', value_name = "HOST:PORT")]
     #[arg(value_parser = parse_address)]
     relays: Vec<String>,
+    /// Take the session, ports and connections over from the agent that runs in the data directory, if there is one
+    #[arg(long, env = TAKE_OVER_VARIABLE)]
+    take_over: bool,
     #[command(flatten)]
     common: CommonArgs,
     #[command(flatten)]
     datapath: DatapathConfig,
 }
 
-pub fn run_agent(AgentArgs { data_directory, relays, common, datapath }: AgentArgs) -> Result<()> {
+pub fn run_agent(arguments: AgentArgs) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {
         let stop_signal = watch_stop_signals()?;
-        let Node { endpoint, listener, advertised_address } =
-            common.start_node(Role::Agent, &[services::HANDOFF]).await?;
-        let config = AgentNodeConfig {
-            data_directory,
-            failure_domain: common.failure_domain,
-            handoff_address: advertised_address,
-            seed_addresses: relays,
-            datapath,
+        let agent = arguments.start_agent().await?;
+        let start_monitoring = async || {
+            let (measured, checked) = (agent.clone(), agent.clone());
+            let render = create_renderer(move |writer| write_agent_metrics(&measured, writer));
+            let is_ready = move || checked.read(|agent, now| agent.has_lease(now));
+            serve_monitoring(arguments.common.metrics_listen, render, is_ready).await
         };
-        let agent = AgentNode::start(config, endpoint, listener)?;
-        let (measured, checked) = (agent.clone(), agent.clone());
-        let render = create_renderer(move |writer| write_agent_metrics(&measured, writer));
-        serve_monitoring(common.metrics_listen, render, move || checked.read(|agent, now| agent.has_lease(now)))
-            .await?;
+        arguments.retry_while_predecessor_exits(start_monitoring).await?;
         stop_signal.await;
         agent.shut_down().await;
         Ok(())
     });
     runtime.shutdown_background();
     result
+}
+
+impl AgentArgs {
+    async fn start_agent(&self) -> Result<Arc<AgentNode>> {
+        let endpoint = self.common.create_endpoint(Role::Agent)?;
+        let config = AgentNodeConfig {
+            data_directory: self.data_directory.clone(),
+            failure_domain: self.common.failure_domain.clone(),
+            seed_addresses: self.relays.clone(),
+            datapath: self.datapath.clone(),
+            fixed_settings: self.describe_fixed_settings(&endpoint),
+        };
+        if self.take_over
+            && let Takeover::Complete { node, listen_address } = AgentNode::take_over(&config, &endpoint)?
+        {
+            let listen = async || Ok(endpoint.listen(listen_address, &[services::HANDOFF]).await?);
+            tokio::spawn(node.clone().accept_sources(self.retry_while_predecessor_exits(listen).await?));
+            return Ok(node);
+        }
+        let lock = self.retry_while_predecessor_exits(async || DirectoryLock::acquire(&self.data_directory)).await?;
+        let listen = async || self.common.start_listening(endpoint.clone(), &[services::HANDOFF]).await;
+        let Node { endpoint, listener, advertised_address } = self.retry_while_predecessor_exits(listen).await?;
+        AgentNode::start(&config, lock, endpoint, listener, advertised_address).await
+    }
+
+    /// The session records some of these, and a new address could fail to bind once the predecessor is gone.
+    fn describe_fixed_settings(&self, endpoint: &Endpoint) -> String {
+        let CommonArgs { listen, advertise, failure_domain, metrics_listen, .. } = &self.common;
+        let format_address =
+            |address: Option<SocketAddr>| address.map(|address| address.to_string()).unwrap_or_default();
+        format!(
+            "host={} listen={listen} advertise={} failure-domain={failure_domain} metrics-listen={} probe-address={}",
+            endpoint.get_identity().id,
+            advertise.as_deref().unwrap_or_default(),
+            format_address(*metrics_listen),
+            format_address(self.datapath.probe_address),
+        )
+    }
+
+    /// An exiting process releases its lock and its addresses one by one.
+    async fn retry_while_predecessor_exits<T>(&self, acquire: impl AsyncFn() -> Result<T>) -> Result<T> {
+        let deadline = Instant::now() + PREDECESSOR_EXIT_TIMEOUT;
+        loop {
+            match acquire().await {
+                Err(_) if self.take_over && Instant::now() < deadline => tokio::time::sleep(RETRY_INTERVAL).await,
+                result => return result,
+            }
+        }
+    }
 }
 
 fn write_agent_metrics(node: &AgentNode, writer: &mut MetricWriter) -> fmt::Result {

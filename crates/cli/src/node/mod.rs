@@ -96,17 +96,25 @@ struct Node {
 
 impl CommonArgs {
     async fn start_node(&self, role: Role, services: &[Service]) -> Result<Node> {
+        self.start_listening(self.create_endpoint(role)?, services).await
+    }
+
+    fn create_endpoint(&self, role: Role) -> Result<Endpoint> {
         self.start_logging();
         let endpoint = Endpoint::new(&self.transport)?;
         let (identity, certificate) = (endpoint.get_identity(), self.transport.certificate_file.display());
         ensure!(identity.role == role, "{certificate} is the certificate of {identity}; expected the role {role}");
+        Ok(endpoint)
+    }
+
+    async fn start_listening(&self, endpoint: Endpoint, services: &[Service]) -> Result<Node> {
         let listener = endpoint.listen(self.listen, services).await?;
         let advertised_address = match &self.advertise {
             Some(address) => address.clone(),
             None => require_reachable(listener.get_local_address(), "--advertise")?.to_string(),
         };
-        let version = env!("CARGO_PKG_VERSION");
-        tracing::info!(%role, id = %identity.id, address = advertised_address, version, "starting");
+        let (identity, version) = (endpoint.get_identity(), env!("CARGO_PKG_VERSION"));
+        tracing::info!(role = %identity.role, id = %identity.id, address = advertised_address, version, "starting");
         Ok(Node { endpoint, listener, advertised_address })
     }
 

@@ -2,4 +2,5 @@
 
 mod client;
 mod fleet;
+mod local;
 mod offline_commands;

@@ -1,10 +1,11 @@
 //! The client of an agent's local API: HTTP and JSON over a Unix socket.
 
+mod socket_path;
 mod types;
 
 use std::error::Error;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochwall_policy::Id;
@@ -16,6 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::UnixStream;
 
+pub use self::socket_path::SocketPath;
 pub use self::types::*;
 use crate::ClientError;
 use crate::types::StagedEpoch;
@@ -26,6 +28,9 @@ type Result<T> = std::result::Result<T, ClientError>;
 pub const AGENT_SOCKET_NAME: &str = "agent.sock";
 /// How long the agent may take, apart from a wait that the caller asks for.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a restart or a replay may take.
+const LONG_OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
+const RESTART_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug)]
 pub struct AgentClient {
@@ -68,6 +73,40 @@ impl AgentClient {
         self.send_json(Method::DELETE, &format!("/v1/ports/{vm}"), &()).await
     }
 
+    pub async fn get_counters(&self, vm: &Id) -> Result<VmCounters> {
+        self.send_json(Method::GET, &format!("/v1/vms/{vm}/counters"), &()).await
+    }
+
+    /// Returns a sample of the VM's recent drops, oldest first.
+    pub async fn list_drops(&self, vm: &Id) -> Result<Vec<DroppedPacket>> {
+        self.send_json(Method::GET, &format!("/v1/vms/{vm}/drops"), &()).await
+    }
+
+    /// Returns the verdict on each frame of a pcap or pcapng file. Nothing is transmitted.
+    pub async fn replay_capture(&self, vm: &Id, query: &ReplayQuery, capture: Vec<u8>) -> Result<Vec<FrameVerdict>> {
+        let query = serde_urlencoded::to_string(query).expect("the query has only scalar fields");
+        self.send_request(Method::POST, &format!("/v1/vms/{vm}/replay?{query}"), capture, LONG_OPERATION_TIMEOUT).await
+    }
+
+    /// Has the agent replaced by a new process of the installed binary, and returns that one's status.
+    pub async fn restart_agent(&self) -> Result<AgentStatus> {
+        let previous_id = self.get_status().await?.process_id;
+        // The old process answers only if the takeover fails.
+        match self.send_request::<()>(Method::POST, "/v1/restart", Vec::new(), LONG_OPERATION_TIMEOUT).await {
+            Ok(()) | Err(ClientError::AgentUnreachable { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        let deadline = Instant::now() + RESPONSE_TIMEOUT;
+        loop {
+            match self.get_status().await {
+                Ok(status) if status.process_id != previous_id => return Ok(status),
+                _ if Instant::now() < deadline => tokio::time::sleep(RESTART_POLL_INTERVAL).await,
+                Ok(_) => return Err(ClientError::InvalidResponse(format!("process {previous_id} was not replaced"))),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
     /// Sends `body` only with POST and PUT.
     async fn send_json<T: DeserializeOwned>(&self, method: Method, path: &str, body: &impl Serialize) -> Result<T> {
         let body = match method {
@@ -102,7 +141,8 @@ impl AgentClient {
         &self,
         request: Request<Full<Bytes>>,
     ) -> std::result::Result<(StatusCode, Bytes), Box<dyn Error + Send + Sync>> {
-        let stream = TokioIo::new(UnixStream::connect(&self.socket).await?);
+        let path = SocketPath::open(&self.socket)?;
+        let stream = TokioIo::new(UnixStream::connect(path.get_short_path()).await?);
         let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
         tokio::spawn(connection);
         let response = sender.send_request(request).await?;

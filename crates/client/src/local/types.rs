@@ -1,6 +1,8 @@
 //! The JSON types of an agent's local API.
 
-use epochwall_policy::Id;
+use std::collections::BTreeMap;
+
+use epochwall_policy::{Direction, Id, PacketHeader};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,4 +62,67 @@ pub struct Port {
     pub vm: Id,
     pub tap: String,
     pub uplink: String,
+    /// Frames in both directions, counted by this agent process.
+    pub received: u64,
+    pub transmitted: u64,
+    /// Frames that passed the filter, and that an interface refused because it was down or full.
+    pub transmit_errors: u64,
+}
+
+/// What this agent process has counted for one VM since its epoch began.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VmCounters {
+    pub ingress: PacketCounts,
+    pub egress: PacketCounts,
+    /// Includes expired connections whose entries have not been reused.
+    pub connections: u64,
+    pub created_connections: u64,
+    pub evicted_connections: u64,
+    /// The current rules that have any hits.
+    pub rules: Vec<RuleHits>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PacketCounts {
+    pub forwarded: u64,
+    /// By drop reason.
+    pub dropped: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RuleHits {
+    pub policy: Id,
+    pub rule: Id,
+    /// New connections, and packets that belong to no tracked connection.
+    pub hits: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DroppedPacket {
+    /// Counts the VM's logged drops from 1.
+    pub sequence: u64,
+    pub unix_time_ms: u64,
+    pub version: u64,
+    pub direction: Direction,
+    pub reason: String,
+    /// Null if the frame has no readable transport header.
+    pub header: Option<PacketHeader>,
+    /// The policy whose `deny` rule matched.
+    pub policy: Option<Id>,
+    /// That rule, unless it has since been changed or removed.
+    pub rule: Option<Id>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplayQuery {
+    /// By default, a frame from the VM's `mac` is egress and any other is ingress.
+    pub direction: Option<Direction>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FrameVerdict {
+    pub direction: Direction,
+    /// Null if the frame would be forwarded.
+    pub drop_reason: Option<String>,
 }

@@ -49,6 +49,11 @@ impl<I: RuleIndex> Agent<I> {
         self.vms.iter().map(move |(id, vm)| vm.describe(id, has_lease))
     }
 
+    /// Returns the state of this host's newest grant on `vm`.
+    pub fn get_grant_state(&self, vm: &Id) -> Option<GrantState> {
+        self.vms.get(vm)?.view.get_newest_own_grant().map(|grant| grant.state)
+    }
+
     /// Call this before the lease or a gate changes.
     pub(super) fn measure_outage(&mut self, now: Time) {
         let lease_deadline = self.get_lease_deadline();

@@ -76,7 +76,7 @@ impl<I: RuleIndex> Agent<I> {
         now < self.get_lease_deadline()
     }
 
-    pub(super) fn get_lease_deadline(&self) -> Time {
+    pub fn get_lease_deadline(&self) -> Time {
         self.session.as_ref().map_or(Time::ZERO, |session| session.deadline)
     }
 

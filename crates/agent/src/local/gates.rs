@@ -1,0 +1,77 @@
+//! The state of the gates, and the hypervisor's release at a cutover. None of it needs the store.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use epochwall_client::DEFAULT_TIMEOUT_MS;
+use epochwall_client::local::{AgentStatus, GateStatus, GrantState, OpenQuery};
+use epochwall_client::types::StagedEpoch;
+use epochwall_policy::Id;
+use epochwall_protocol::agent::Agent;
+use epochwall_protocol::{Time, state};
+
+use super::NodeState;
+use super::problem::{LocalError, Result};
+use crate::{AgentNode, Index};
+
+impl AgentNode {
+    fn list_gates(&self, agent: &Agent<Index>, now: Time) -> impl Iterator<Item = GateStatus> {
+        agent.list_vm_statuses(now).filter_map(|status| {
+            let grant = match agent.get_grant_state(&status.vm)? {
+                state::GrantState::Staged => GrantState::Staged,
+                state::GrantState::Pending => GrantState::Pending,
+                state::GrantState::Active => GrantState::Active,
+                state::GrantState::Revoked => GrantState::Revoked,
+            };
+            let version =
+                self.datapath.get_gate(status.vm.as_str()).filter(|_| status.is_open).map(|gate| gate.version);
+            let (vm, epoch, is_ready, is_open) = (status.vm, status.epoch, status.is_ready, status.is_open);
+            Some(GateStatus { vm, epoch, grant, is_ready, is_open, version })
+        })
+    }
+
+    fn find_gate(&self, vm: &Id) -> Result<Json<GateStatus>> {
+        let gate = self.read(|agent, now| self.list_gates(agent, now).find(|gate| gate.vm == *vm));
+        gate.map(Json).ok_or_else(|| LocalError::describe_unknown_vm(vm))
+    }
+}
+
+pub(super) async fn get_status(State(node): NodeState) -> Json<AgentStatus> {
+    Json(node.read(|agent, now| AgentStatus {
+        host: node.endpoint.get_identity().id,
+        process_id: std::process::id(),
+        session: agent.get_session_key().map(|key| key.id),
+        lease_remaining_ms: agent.get_lease_deadline().saturating_sub(now).as_millis() as u64,
+        gates: node.list_gates(agent, now).collect(),
+    }))
+}
+
+pub(super) async fn get_gate(State(node): NodeState, Path(vm): Path<Id>) -> Result<Json<GateStatus>> {
+    node.find_gate(&vm)
+}
+
+pub(super) async fn wait_until_open(
+    State(node): NodeState,
+    Path(vm): Path<Id>,
+    Query(OpenQuery { epoch, timeout_ms }): Query<OpenQuery>,
+) -> Result<Json<GateStatus>> {
+    let timeout = Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS));
+    let is_awaited = |gate: &GateStatus| gate.vm == vm && gate.is_open && gate.epoch >= epoch;
+    let opening = node.wait_until(|agent, now| node.list_gates(agent, now).find(is_awaited));
+    tokio::time::timeout(timeout, opening).await.map(Json).map_err(|_| {
+        let detail = format!("the gate of VM {vm} did not open at epoch {epoch} or later within {timeout:?}");
+        LocalError::new(StatusCode::GATEWAY_TIMEOUT, detail)
+    })
+}
+
+pub(super) async fn release_vm(
+    State(node): NodeState,
+    Path(vm): Path<Id>,
+    Json(StagedEpoch { epoch }): Json<StagedEpoch>,
+) -> Result<Json<GateStatus>> {
+    let release = node.update(|agent, now| agent.release_for_cutover(&vm, epoch, now));
+    release.map_err(|error| LocalError::new(StatusCode::CONFLICT, error))?;
+    node.find_gate(&vm)
+}

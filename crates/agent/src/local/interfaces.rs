@@ -1,0 +1,105 @@
+//! Inspects a port's interfaces, and disconnects them from the host's own network stack.
+//!
+//! A packet socket only copies frames. Without these filters the host would also receive, answer and route what a VM
+//! sends, and could send to the VM, whatever the gate says and even while no agent runs.
+
+use std::io;
+
+use anyhow::{Context, Result, ensure};
+use epochwall_datapath::PortDevice;
+use serde::Deserialize;
+use socket2::SockRef;
+use tokio::process::Command;
+
+/// Marks the frames that the agent sends to a VM.
+const AGENT_MARK: u32 = 0x4557_4c4c;
+/// Classic BPF in `tc`'s notation: return TC_ACT_SHOT. Packet sockets see a frame before the ingress filter does.
+const DROP_ALL_PROGRAM: &str = "1,6 0 0 2";
+/// SKF_AD_OFF + SKF_AD_MARK.
+const MARK_OFFSET: u32 = 0xffff_f014;
+
+/// The fields of `ip -json -details address show` that matter here.
+#[derive(Deserialize)]
+pub(super) struct Interface {
+    ifname: String,
+    pub ifindex: u32,
+    link_type: String,
+    master: Option<String>,
+    #[serde(default)]
+    linkinfo: LinkInfo,
+    addr_info: Vec<Address>,
+}
+
+#[derive(Default, Deserialize)]
+struct LinkInfo {
+    info_kind: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Address {
+    local: String,
+    scope: String,
+}
+
+impl Interface {
+    pub async fn inspect(name: &str) -> Result<Self> {
+        let output = run_program("ip", &["-json", "-details", "address", "show", "dev", name]).await?;
+        let [interface]: [Self; 1] = serde_json::from_slice(&output).context("cannot parse the output of `ip`")?;
+        ensure!(interface.link_type == "ether", "interface {name} is of type {}, not Ethernet", interface.link_type);
+        Ok(interface)
+    }
+
+    /// The agent is the process behind an uplink that is a TAP, so its host side is the network.
+    pub fn is_tap(&self) -> bool {
+        self.linkinfo.info_kind.as_deref() == Some("tun")
+    }
+
+    /// Refuses an interface that the host itself uses.
+    pub fn require_unused(&self) -> Result<()> {
+        let name = &self.ifname;
+        ensure!(self.master.is_none(), "interface {name} belongs to {}", self.master.as_deref().unwrap_or_default());
+        match self.addr_info.iter().find(|address| address.scope != "link") {
+            Some(address) => anyhow::bail!("interface {name} has the host's address {}", address.local),
+            None => Ok(()),
+        }
+    }
+
+    pub async fn open_as_guest(&self) -> Result<PortDevice> {
+        let device = self.open_isolated().await?;
+        SockRef::from(&device.descriptor).set_mark(AGENT_MARK).map_err(describe_error)?;
+        // Returns TC_ACT_OK for a frame with the agent's mark, and TC_ACT_SHOT for any other.
+        self.install_filter("egress", &format!("4,32 0 0 {MARK_OFFSET},21 0 1 {AGENT_MARK},6 0 0 0,6 0 0 2")).await?;
+        Ok(device)
+    }
+
+    pub async fn open_as_uplink(&self) -> Result<PortDevice> {
+        match self.is_tap() {
+            true => PortDevice::open_tap(&self.ifname).map_err(describe_error),
+            false => self.open_isolated().await,
+        }
+    }
+
+    async fn open_isolated(&self) -> Result<PortDevice> {
+        let device = PortDevice::open_interface(&self.ifname).map_err(describe_error)?;
+        run_program("tc", &["qdisc", "replace", "dev", &self.ifname, "clsact"]).await?;
+        self.install_filter("ingress", DROP_ALL_PROGRAM).await?;
+        Ok(device)
+    }
+
+    async fn install_filter(&self, direction: &str, program: &str) -> Result<()> {
+        let location = ["filter", "replace", "dev", &self.ifname, direction, "pref", "1", "handle", "1"];
+        run_program("tc", &[&location[..], &["bpf", "direct-action", "bytecode", program]].concat()).await.map(drop)
+    }
+}
+
+fn describe_error(error: io::Error) -> anyhow::Error {
+    let is_denied = error.kind() == io::ErrorKind::PermissionDenied;
+    anyhow::anyhow!("{error}{}", if is_denied { "; the agent needs CAP_NET_RAW and CAP_NET_ADMIN" } else { "" })
+}
+
+async fn run_program(program: &str, arguments: &[&str]) -> Result<Vec<u8>> {
+    let output = Command::new(program).args(arguments).output().await;
+    let output = output.with_context(|| format!("cannot run `{program}`, which is part of iproute2"))?;
+    ensure!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(output.stdout)
+}

@@ -1,0 +1,81 @@
+//! The local API: HTTP and JSON on a Unix socket that only the agent's user can open.
+
+mod gates;
+mod interfaces;
+mod ports;
+mod problem;
+mod statistics;
+
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixListener;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context;
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::{StatusCode, Uri};
+use axum::routing::{get, post, put};
+use epochwall_client::MAX_BODY_BYTES;
+use epochwall_client::local::SocketPath;
+use socket2::{Domain, SockAddr, Socket, Type};
+
+pub(crate) use self::ports::PortRegistry;
+use self::problem::LocalError;
+use crate::AgentNode;
+
+const LISTEN_BACKLOG: i32 = 128;
+
+type NodeState = State<Arc<AgentNode>>;
+
+/// The caller holds the directory's lock, so a socket at `path` is one that a dead agent left.
+pub(crate) fn bind_private_socket(path: &Path) -> anyhow::Result<UnixListener> {
+    let bind_socket = || {
+        fs::remove_file(path)
+            .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
+        let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
+        socket.bind(&SockAddr::unix(SocketPath::open(path)?.get_short_path())?)?;
+        // Nobody can connect before `listen`.
+        fs::set_permissions(path, Permissions::from_mode(0o600))?;
+        socket.listen(LISTEN_BACKLOG)?;
+        io::Result::Ok(OwnedFd::from(socket).into())
+    };
+    bind_socket().with_context(|| format!("cannot listen on {}", path.display()))
+}
+
+impl AgentNode {
+    pub(crate) async fn serve_local_api(self: Arc<Self>) -> io::Result<()> {
+        // The router costs memory, which an agent that nobody calls does not spend.
+        // A listener is readable when a client connects, and tokio offers that wait only on its stream type.
+        let readiness = OwnedFd::from(self.resources.api_listener.try_clone()?);
+        tokio::net::UnixStream::from_std(readiness.into())?.readable().await?;
+        let listener = tokio::net::UnixListener::from_std(self.resources.api_listener.try_clone()?)?;
+        Box::pin(axum::serve(listener, create_router().with_state(self)).into_future()).await
+    }
+}
+
+fn create_router() -> Router<Arc<AgentNode>> {
+    Router::new()
+        .route("/v1/status", get(gates::get_status))
+        .route("/v1/restart", post(restart_agent))
+        .route("/v1/vms/{vm}", get(gates::get_gate))
+        .route("/v1/vms/{vm}/open", get(gates::wait_until_open))
+        .route("/v1/vms/{vm}/release", post(gates::release_vm))
+        .route("/v1/vms/{vm}/counters", get(statistics::get_counters))
+        .route("/v1/vms/{vm}/drops", get(statistics::list_drops))
+        .route("/v1/vms/{vm}/replay", post(statistics::replay_capture))
+        .route("/v1/ports", get(ports::list_ports))
+        .route("/v1/ports/{vm}", put(ports::attach_port).delete(ports::detach_port))
+        .fallback(async |uri: Uri| LocalError::new(StatusCode::NOT_FOUND, format!("{} does not exist", uri.path())))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(axum::middleware::map_response(problem::convert_rejection))
+}
+
+/// After a successful takeover this process exits, so only a failure has a response.
+async fn restart_agent(State(node): NodeState) -> LocalError {
+    let Err(error) = node.run_successor().await;
+    LocalError::new(StatusCode::CONFLICT, format!("{error:#}; the running agent continues"))
+}

@@ -1,0 +1,169 @@
+//! Attaches and detaches ports, and records them so that the next agent process attaches them again.
+
+use std::collections::BTreeMap;
+use std::path::{Path as FilePath, PathBuf};
+use std::{fs, io};
+
+use anyhow::{Context, bail, ensure};
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use epochwall_client::local::{Port, PortSpec};
+use epochwall_datapath::{Datapath, PortCounters, PortDevices};
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+
+use super::NodeState;
+use super::interfaces::Interface;
+use super::problem::{LocalError, Result};
+use crate::AgentNode;
+
+const FILE_NAME: &str = "ports.json";
+const FORMAT_VERSION: u32 = 1;
+
+/// A name can pass to another VM's interface. Within one boot, an interface index does not.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct PortRecord {
+    spec: PortSpec,
+    interface_indexes: [u32; 2],
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct PortFile {
+    format_version: u32,
+    boot_id: String,
+    ports: BTreeMap<Id, PortRecord>,
+}
+
+pub(crate) struct PortRegistry {
+    path: PathBuf,
+    /// Held throughout each change.
+    file: Mutex<PortFile>,
+}
+
+impl PortRegistry {
+    pub fn load(data_directory: &FilePath, boot_id: &str) -> anyhow::Result<Self> {
+        let path = data_directory.join(FILE_NAME);
+        let mut file = PortFile { format_version: FORMAT_VERSION, boot_id: boot_id.to_owned(), ports: BTreeMap::new() };
+        match fs::read(&path).map(|bytes| serde_json::from_slice::<PortFile>(&bytes)) {
+            Ok(Ok(saved)) if saved.boot_id != boot_id => {}
+            Ok(Ok(saved)) if saved.format_version == FORMAT_VERSION => file = saved,
+            // The file is not synced, because it is of no use after a reboot. A power loss can therefore truncate it.
+            Ok(_) => tracing::warn!("{} is damaged or of another format; attach the ports again", path.display()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
+        }
+        Ok(Self { path, file: Mutex::new(file) })
+    }
+
+    /// Attaches each recorded port whose interfaces still exist, and forgets the others.
+    pub async fn reattach_ports(&self, datapath: &Datapath) {
+        let mut file = self.file.lock().await;
+        for (vm, record) in std::mem::take(&mut file.ports) {
+            let reattach_port = async {
+                let (current_record, interfaces) = inspect_interfaces(record.spec.clone()).await?;
+                ensure!(current_record == record, "its interfaces have been replaced");
+                Ok(datapath.attach_port(vm.clone(), open_devices(&interfaces).await?)?)
+            };
+            match reattach_port.await {
+                Ok(()) => drop(file.ports.insert(vm, record)),
+                Err(error) => tracing::warn!(%vm, "the port was not attached again: {error:#}"),
+            }
+        }
+    }
+
+    async fn attach_port(&self, datapath: &Datapath, vm: &Id, spec: PortSpec) -> anyhow::Result<()> {
+        let mut file = self.file.lock().await;
+        let (record, interfaces) = inspect_interfaces(spec).await?;
+        let is_shared =
+            |other: &PortRecord| other.interface_indexes.iter().any(|index| record.interface_indexes.contains(index));
+        if let Some((other_vm, PortRecord { spec, .. })) =
+            file.ports.iter().find(|(id, other)| *id != vm && is_shared(other))
+        {
+            bail!("VM {other_vm} has the interfaces {} and {}; ports cannot share one", spec.tap, spec.uplink);
+        }
+        match file.ports.get(vm) {
+            Some(existing) if *existing == record => return Ok(()),
+            // QEMU creates its TAP anew each time that it starts.
+            Some(existing) if existing.spec == record.spec => self.detach_port(datapath, &mut file, vm)?,
+            Some(PortRecord { spec, .. }) => {
+                bail!("VM {vm} is attached to {} and {}; detach it first", spec.tap, spec.uplink)
+            }
+            None => {}
+        }
+        datapath.attach_port(vm.clone(), open_devices(&interfaces).await?)?;
+        self.write_record(&mut file, vm, Some(record)).inspect_err(|_| {
+            datapath.detach_port(vm.as_str());
+        })
+    }
+
+    fn detach_port(&self, datapath: &Datapath, file: &mut PortFile, vm: &Id) -> anyhow::Result<()> {
+        self.write_record(file, vm, None)?;
+        datapath.detach_port(vm.as_str());
+        Ok(())
+    }
+
+    /// Changes `file` only if the change was written.
+    fn write_record(&self, file: &mut PortFile, vm: &Id, record: Option<PortRecord>) -> anyhow::Result<()> {
+        let mut changed = file.clone();
+        changed.ports.remove(vm);
+        changed.ports.extend(record.map(|record| (vm.clone(), record)));
+        let temporary_path = self.path.with_extension("new");
+        let result = fs::write(&temporary_path, serde_json::to_vec(&changed)?);
+        let result = result.and_then(|()| fs::rename(&temporary_path, &self.path));
+        result.with_context(|| format!("cannot write {}", self.path.display()))?;
+        *file = changed;
+        Ok(())
+    }
+}
+
+async fn inspect_interfaces(spec: PortSpec) -> anyhow::Result<(PortRecord, [Interface; 2])> {
+    let (tap, uplink) = (Interface::inspect(&spec.tap).await?, Interface::inspect(&spec.uplink).await?);
+    ensure!(tap.ifindex != uplink.ifindex, "tap and uplink are both {}", spec.tap);
+    tap.require_unused().context("the agent must be the only path to the VM")?;
+    if !uplink.is_tap() {
+        uplink.require_unused().context("an uplink serves one VM alone")?;
+    }
+    Ok((PortRecord { spec, interface_indexes: [tap.ifindex, uplink.ifindex] }, [tap, uplink]))
+}
+
+async fn open_devices([tap, uplink]: &[Interface; 2]) -> anyhow::Result<PortDevices> {
+    Ok(PortDevices { guest: tap.open_as_guest().await?, uplink: uplink.open_as_uplink().await? })
+}
+
+fn describe_port(datapath: &Datapath, vm: Id, PortSpec { tap, uplink }: PortSpec) -> Port {
+    let counters = datapath.list_ports().into_iter().find_map(|(id, counters)| (id == vm).then_some(counters));
+    let PortCounters { received, transmitted, transmit_errors, .. } = counters.unwrap_or_default();
+    Port { vm, tap, uplink, received, transmitted, transmit_errors }
+}
+
+fn describe_refusal(error: anyhow::Error) -> LocalError {
+    LocalError::new(StatusCode::CONFLICT, format!("{error:#}"))
+}
+
+pub(super) async fn list_ports(State(node): NodeState) -> Json<Vec<Port>> {
+    let file = node.ports.file.lock().await;
+    Json(file.ports.iter().map(|(vm, record)| describe_port(&node.datapath, vm.clone(), record.spec.clone())).collect())
+}
+
+pub(super) async fn attach_port(
+    State(node): NodeState,
+    Path(vm): Path<Id>,
+    Json(spec): Json<PortSpec>,
+) -> Result<Json<Port>> {
+    let AgentNode { ports, datapath, .. } = &*node;
+    ports.attach_port(datapath, &vm, spec.clone()).await.map_err(describe_refusal)?;
+    tracing::info!(%vm, spec.tap, spec.uplink, "port attached");
+    Ok(Json(describe_port(datapath, vm, spec)))
+}
+
+pub(super) async fn detach_port(State(node): NodeState, Path(vm): Path<Id>) -> Result<Json<Port>> {
+    let mut file = node.ports.file.lock().await;
+    let record = file.ports.get(&vm).cloned();
+    let record = record.ok_or_else(|| LocalError::new(StatusCode::NOT_FOUND, format!("VM {vm} has no port")))?;
+    let port = describe_port(&node.datapath, vm.clone(), record.spec);
+    node.ports.detach_port(&node.datapath, &mut file, &vm).map_err(describe_refusal)?;
+    tracing::info!(%vm, "port detached");
+    Ok(Json(port))
+}

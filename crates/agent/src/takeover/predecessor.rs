@@ -1,0 +1,133 @@
+//! The running agent's side of a takeover.
+
+use std::convert::Infallible;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use epochwall_datapath::{ConnectionTable, Descriptors};
+use sd_notify::NotifyState;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::process::Command;
+
+use super::channel::Channel;
+use super::{Answer, FORMAT_VERSION, Remainder, Request, Snapshot, TAKE_OVER_VARIABLE, TableChunks};
+use crate::{AgentNode, Core};
+
+/// How long a new process may take to ask for the takeover and, after a failure, to exit.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(20);
+/// The timeout of a takeover while there is no lease to protect.
+const UNLEASED_TIMEOUT: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct SuccessorLauncher {
+    /// Resolved at the start, because `/proc/self/exe` keeps naming the old file after an upgrade.
+    executable: PathBuf,
+    /// Held while a successor runs.
+    attempt: tokio::sync::Mutex<()>,
+}
+
+impl SuccessorLauncher {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self { executable: std::env::current_exe()?, attempt: tokio::sync::Mutex::new(()) })
+    }
+}
+
+impl AgentNode {
+    /// Runs the installed binary with this process's arguments. If its takeover succeeds, this process exits.
+    pub(crate) async fn run_successor(&self) -> Result<Infallible> {
+        let _attempt = self.launcher.attempt.try_lock().context("a restart is already in progress")?;
+        let mut command = Command::new(&self.launcher.executable);
+        command.args(std::env::args_os().skip(1)).env(TAKE_OVER_VARIABLE, "true").kill_on_drop(true);
+        let mut child =
+            command.spawn().with_context(|| format!("cannot run {}", self.launcher.executable.display()))?;
+        let status = tokio::time::timeout(SUCCESSOR_TIMEOUT, child.wait()).await;
+        let status = status.with_context(|| format!("the successor did not take over within {SUCCESSOR_TIMEOUT:?}"))?;
+        bail!("the successor ended with {}, and the agent's log says why", status?)
+    }
+
+    pub(crate) async fn accept_successors(self: Arc<Self>) -> io::Result<()> {
+        let listener = UnixListener::from_std(self.resources.takeover_listener.try_clone()?)?;
+        loop {
+            let Ok((stream, _)) = listener.accept().await else {
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            };
+            let Err(error) = Box::pin(self.serve_successor(stream)).await;
+            tracing::warn!("the takeover failed, and this process continues: {error:#}");
+        }
+    }
+
+    /// Blocks the event loop from the request on, so that the state cannot change.
+    async fn serve_successor(self: &Arc<Self>, stream: UnixStream) -> Result<Infallible> {
+        let successor_id = stream.peer_cred()?.pid().unwrap_or_default();
+        tokio::time::timeout(SUCCESSOR_TIMEOUT, stream.readable()).await??;
+        // No renewal is sent meanwhile, so the takeover may use half of the lease that is left.
+        let remaining_lease = self.read(|agent, now| agent.get_lease_deadline().saturating_sub(now));
+        let timeout = if remaining_lease.is_zero() { UNLEASED_TIMEOUT } else { remaining_lease / 2 };
+        let mut channel = Channel::new(stream.into_std()?, timeout)?;
+        let Request { format_version, fixed_settings } = channel.receive_message()?;
+        if format_version != FORMAT_VERSION {
+            tracing::warn!("the successor reads takeover format {format_version}, not {FORMAT_VERSION}; shutting down");
+            channel.send_message(&Answer::ShuttingDown)?;
+            self.shut_down().await;
+        } else if fixed_settings != self.fixed_settings {
+            let reason = format!("only a full restart can change `{}` to `{fixed_settings}`", self.fixed_settings);
+            channel.send_message(&Answer::Refused(reason.clone()))?;
+            bail!(reason);
+        } else {
+            channel.send_message(&Answer::Accepted)?;
+            let core = self.core.lock();
+            // The exports have consumed changes that the targets of staged migrations still need.
+            self.send_state(&core, &mut channel)
+                .inspect_err(|_| core.transfers.values().for_each(|to| to.resend_table()))?;
+            std::mem::forget(core);
+        }
+        tracing::info!(successor_id, "a successor has taken over");
+        if let Err(error) = sd_notify::notify(&[NotifyState::MainPid(successor_id as u32)]) {
+            tracing::warn!(%error, "cannot tell systemd of the successor");
+        }
+        std::process::exit(0)
+    }
+
+    fn send_state(&self, core: &Core, channel: &mut Channel) -> Result<()> {
+        channel.send_message(&Snapshot {
+            agent: core.agent.save(),
+            tables: export_tables(core, ConnectionTable::export_all),
+            listen_address: self.resources.listen_address,
+            handoff_address: self.resources.handoff_address.clone(),
+        })?;
+        channel.send_descriptor(&self.resources.lock.file)?;
+        channel.send_descriptor(&self.resources.api_listener)?;
+        channel.send_descriptor(&self.resources.takeover_listener)?;
+        channel.receive_message::<()>().context("the successor did not load the state")?;
+        let descriptors = self.datapath.suspend();
+        let result = send_remainder(core, &descriptors, channel).and_then(|()| channel.receive_commit());
+        if result.is_err() {
+            self.datapath.resume(descriptors).context("cannot resume the ports")?;
+        }
+        result.context("the successor did not adopt the ports")
+    }
+}
+
+fn export_tables(core: &Core, export: fn(&ConnectionTable) -> Vec<Bytes>) -> TableChunks {
+    core.tables.iter().map(|(vm, table)| (vm.clone(), export(table))).collect()
+}
+
+fn send_remainder(
+    core: &Core,
+    Descriptors { probe_socket, ports }: &Descriptors,
+    channel: &mut Channel,
+) -> io::Result<()> {
+    channel.send_message(&Remainder {
+        table_changes: export_tables(core, ConnectionTable::export_changes),
+        has_probe_socket: probe_socket.is_some(),
+        ports: ports.iter().map(|(vm, devices)| (vm.clone(), [devices.guest.kind, devices.uplink.kind])).collect(),
+    })?;
+    let port_descriptors =
+        ports.iter().flat_map(|(_, devices)| [&devices.guest.descriptor, &devices.uplink.descriptor]);
+    probe_socket.iter().chain(port_descriptors).try_for_each(|descriptor| channel.send_descriptor(descriptor))
+}

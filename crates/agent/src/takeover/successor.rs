@@ -1,0 +1,112 @@
+//! The new process's side of a takeover.
+
+use std::io::{self, Read};
+use std::net::SocketAddr;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use epochwall_classifier::PolicyIndex;
+use epochwall_client::local::SocketPath;
+use epochwall_datapath::{Datapath, Descriptors, ImportError, PortDevice, PortDevices, read_clock};
+use epochwall_protocol::agent::{Agent, AgentAction};
+use epochwall_transport::Endpoint;
+
+use super::channel::Channel;
+use super::{Answer, FORMAT_VERSION, Remainder, Request, SOCKET_NAME, Snapshot, TableChunks};
+use crate::lock::DirectoryLock;
+use crate::{AgentNode, AgentNodeConfig, Index, Resources};
+
+/// The predecessor applies the timeout that protects its lease. This one only guards against a stopped predecessor.
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub enum Takeover {
+    /// The node forwards. It needs a listener on `listen_address`, which is free once the predecessor has exited.
+    Complete { node: Arc<AgentNode>, listen_address: SocketAddr },
+    /// No agent was running, or it had another format and is exiting.
+    NoPredecessor,
+}
+
+impl AgentNode {
+    /// Blocks the calling thread. The runtime must be single-threaded, so that no task acts before the commit point.
+    pub fn take_over(config: &AgentNodeConfig, endpoint: &Endpoint) -> Result<Takeover> {
+        let path = config.data_directory.join(SOCKET_NAME);
+        let stream = match SocketPath::open(&path).and_then(|path| UnixStream::connect(path.get_short_path())) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused) => {
+                return Ok(Takeover::NoPredecessor);
+            }
+            result => result.with_context(|| format!("cannot connect to {}", path.display()))?,
+        };
+        let mut channel = Channel::new(stream, PREDECESSOR_TIMEOUT)?;
+        channel
+            .send_message(&Request { format_version: FORMAT_VERSION, fixed_settings: config.fixed_settings.clone() })?;
+        match channel.receive_message().context("the running agent did not answer")? {
+            Answer::Accepted => Self::adopt_state(config, endpoint, &mut channel).context("the takeover failed"),
+            Answer::ShuttingDown => {
+                channel.read_to_end(&mut Vec::new()).context("the running agent did not exit")?;
+                Ok(Takeover::NoPredecessor)
+            }
+            Answer::Refused(reason) => bail!("the running agent refused the takeover: {reason}"),
+        }
+    }
+
+    fn adopt_state(config: &AgentNodeConfig, endpoint: &Endpoint, channel: &mut Channel) -> Result<Takeover> {
+        let started_at = Instant::now();
+        let Snapshot { agent, tables, listen_address, handoff_address } = channel.receive_message()?;
+        let now = read_clock();
+        let agent = Agent::resume(config.create_agent_config(endpoint, &handoff_address), agent, now);
+        let resources = Resources {
+            lock: DirectoryLock::from_locked_file(channel.receive_descriptor()?.into())?,
+            api_listener: channel.receive_descriptor()?.into(),
+            takeover_listener: channel.receive_descriptor()?.into(),
+            listen_address,
+            handoff_address,
+        };
+        let datapath = Datapath::start_suspended(&config.datapath).context("cannot start the datapath")?;
+        let node = Self::assemble(config, endpoint.clone(), agent, datapath, resources)?;
+        node.import_tables(tables)?;
+        {
+            let mut core = node.core.lock();
+            while let Some(action) = core.agent.poll_action() {
+                match action {
+                    AgentAction::BuildIndex { build, rules } => {
+                        core.agent.handle_index_built(build, Index(Arc::new(PolicyIndex::build(&rules))), now);
+                    }
+                    action => node.perform_action(&mut core, action),
+                }
+            }
+        }
+        let loaded_at = Instant::now();
+        channel.send_message(&())?;
+        let descriptors = node.receive_remainder(channel)?;
+        channel.send_message(&())?;
+        node.datapath.resume(descriptors).context("cannot resume the ports")?;
+        let (load_us, pause_us) = ((loaded_at - started_at).as_micros(), loaded_at.elapsed().as_micros());
+        tracing::info!(load_us, pause_us, "took over from the previous process");
+        node.update(|_, _| ());
+        node.spawn_tasks();
+        Ok(Takeover::Complete { node, listen_address })
+    }
+
+    fn receive_remainder(&self, channel: &mut Channel) -> Result<Descriptors> {
+        let Remainder { table_changes, has_probe_socket, ports } = channel.receive_message()?;
+        self.import_tables(table_changes)?;
+        let probe_socket = has_probe_socket.then(|| channel.receive_descriptor()).transpose()?;
+        let mut receive_device = |kind| channel.receive_descriptor().map(|descriptor| PortDevice { kind, descriptor });
+        let ports = ports.into_iter().map(|(vm, [guest_kind, uplink_kind])| {
+            Ok((vm, PortDevices { guest: receive_device(guest_kind)?, uplink: receive_device(uplink_kind)? }))
+        });
+        Ok(Descriptors { probe_socket, ports: ports.collect::<io::Result<_>>()? })
+    }
+
+    /// Fails rather than lose a connection, as a lower `--max-connections` could.
+    fn import_tables(&self, tables: TableChunks) -> Result<()> {
+        let mut core = self.core.lock();
+        tables.into_iter().try_for_each(|(vm, chunks)| {
+            let table = core.tables.entry(vm.clone()).or_insert_with(|| self.datapath.create_connection_table());
+            let result: Result<(), ImportError> = chunks.iter().try_for_each(|chunk| table.import(chunk));
+            result.with_context(|| format!("cannot import the connections of VM {vm}"))
+        })
+    }
+}

@@ -1,0 +1,233 @@
+//! `epochwall port` and `epochwall local`, which call the agent of this host.
+
+use std::fs::File;
+use std::io::Read;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use clap::{Args, Subcommand};
+use epochwall_client::local::{
+    AGENT_SOCKET_NAME, AgentClient, AgentStatus, DroppedPacket, FrameVerdict, GateStatus, PacketCounts, Port, PortSpec,
+    ReplayQuery, VmCounters,
+};
+use epochwall_client::{DEFAULT_TIMEOUT_MS, MAX_BODY_BYTES, MAX_TIMEOUT_MS};
+use epochwall_policy::{Direction, Id, PacketHeader};
+use serde::Serialize;
+
+use super::output::{format_fields, format_list, format_optional, format_table, format_time, print_line};
+
+#[derive(Subcommand)]
+pub enum PortCommand {
+    /// Filter a VM's traffic between two interfaces, and disconnect both from the host's own network stack
+    Attach {
+        vm: Id,
+        /// The VM's TAP, which must not be in a bridge
+        #[arg(long, value_name = "INTERFACE")]
+        tap: String,
+        /// This VM's own way to the network: one end of a veth pair, or a TAP in a bridge
+        #[arg(long, value_name = "INTERFACE")]
+        uplink: String,
+    },
+    /// Stop forwarding between a VM's interfaces
+    Detach { vm: Id },
+    /// List the attached ports
+    List,
+    /// Judge the frames of a pcap or pcapng file by a VM's current rules; nothing is transmitted
+    Replay {
+        vm: Id,
+        file: PathBuf,
+        /// ingress or egress [default: egress for frames from the VM's MAC address, otherwise ingress]
+        #[arg(long, value_parser = super::vm::parse_direction)]
+        direction: Option<Direction>,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum LocalCommand {
+    /// Show the session, the lease and every gate
+    Status,
+    /// Close the gate of a paused VM and hand it off to the staged target; needs no store
+    Release {
+        vm: Id,
+        /// The staged epoch
+        #[arg(long)]
+        epoch: u64,
+    },
+    /// Wait until a VM's gate is open
+    Wait {
+        vm: Id,
+        /// The lowest epoch that counts
+        #[arg(long, default_value_t = 0)]
+        epoch: u64,
+        #[arg(long, default_value_t = DEFAULT_TIMEOUT_MS, value_name = "MS")]
+        #[arg(value_parser = clap::value_parser!(u64).range(..=MAX_TIMEOUT_MS))]
+        timeout_ms: u64,
+    },
+    /// Show a VM's packet counters and the hits of each rule
+    Counters { vm: Id },
+    /// Show a sample of a VM's recent drops
+    Drops { vm: Id },
+    /// Replace the agent by a new process of the installed binary, keeping its session, ports and connections
+    Restart,
+}
+
+/// A family of commands with the options that find the agent.
+#[derive(Args)]
+pub struct LocalGroup<C: Subcommand> {
+    #[command(subcommand)]
+    command: C,
+    /// The agent's data directory
+    #[arg(long, global = true, env = "EPOCHWALL_DATA_DIRECTORY", default_value = "/var/lib/epochwall/agent")]
+    data_directory: PathBuf,
+    /// Print JSON for scripts
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+impl<C: Subcommand> LocalGroup<C> {
+    fn call_agent<T: Serialize>(
+        &self,
+        call: impl AsyncFnOnce(AgentClient) -> Result<T, epochwall_client::ClientError>,
+        format_text: impl FnOnce(&T) -> String,
+    ) -> Result<()> {
+        let agent = AgentClient::new(self.data_directory.join(AGENT_SOCKET_NAME));
+        let value = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(call(agent))?;
+        print_line(&if self.json { serde_json::to_string(&value)? } else { format_text(&value) })
+    }
+}
+
+impl LocalGroup<PortCommand> {
+    pub fn run(&self) -> Result<()> {
+        match &self.command {
+            PortCommand::Attach { vm, tap, uplink } => {
+                let spec = PortSpec { tap: tap.clone(), uplink: uplink.clone() };
+                self.call_agent(async |agent| agent.attach_port(vm, &spec).await, |_| format!("{vm}: attached"))
+            }
+            PortCommand::Detach { vm } => {
+                self.call_agent(async |agent| agent.detach_port(vm).await, |_| format!("{vm}: detached"))
+            }
+            PortCommand::List => self.call_agent(async |agent| agent.list_ports().await, |ports| format_ports(ports)),
+            PortCommand::Replay { vm, file, direction } => {
+                let capture = read_capture_file(file).with_context(|| format!("cannot read {}", file.display()))?;
+                let query = ReplayQuery { direction: *direction };
+                let replay = async |agent: AgentClient| agent.replay_capture(vm, &query, capture).await;
+                self.call_agent(replay, |verdicts| format_verdicts(verdicts))
+            }
+        }
+    }
+}
+
+impl LocalGroup<LocalCommand> {
+    pub fn run(&self) -> Result<()> {
+        let format_gate = |gate: &GateStatus| format_gates(std::slice::from_ref(gate));
+        match &self.command {
+            LocalCommand::Status => self.call_agent(async |agent| agent.get_status().await, format_status),
+            LocalCommand::Release { vm, epoch } => {
+                self.call_agent(async |agent| agent.release_vm(vm, *epoch).await, format_gate)
+            }
+            LocalCommand::Wait { vm, epoch, timeout_ms } => {
+                let timeout = Duration::from_millis(*timeout_ms);
+                self.call_agent(async |agent| agent.wait_until_open(vm, *epoch, timeout).await, format_gate)
+            }
+            LocalCommand::Counters { vm } => {
+                self.call_agent(async |agent| agent.get_counters(vm).await, format_counters)
+            }
+            LocalCommand::Drops { vm } => {
+                self.call_agent(async |agent| agent.list_drops(vm).await, |drops| format_drops(drops))
+            }
+            LocalCommand::Restart => self.call_agent(async |agent| agent.restart_agent().await, format_status),
+        }
+    }
+}
+
+fn read_capture_file(path: &Path) -> Result<Vec<u8>> {
+    let mut capture = Vec::new();
+    File::open(path)?.take(MAX_BODY_BYTES as u64 + 1).read_to_end(&mut capture)?;
+    ensure!(capture.len() <= MAX_BODY_BYTES, "it exceeds {} MiB; split it with `editcap -c`", MAX_BODY_BYTES >> 20);
+    Ok(capture)
+}
+
+fn format_ports(ports: &[Port]) -> String {
+    let rows = ports.iter().map(|port| {
+        let [received, transmitted, errors] =
+            [port.received, port.transmitted, port.transmit_errors].map(|count| count.to_string());
+        [port.vm.to_string(), port.tap.clone(), port.uplink.clone(), received, transmitted, errors]
+    });
+    format_table(["VM", "TAP", "UPLINK", "RECEIVED", "TRANSMITTED", "TRANSMIT ERRORS"], rows)
+}
+
+/// Frames are numbered from 1, as in Wireshark.
+fn format_verdicts(verdicts: &[FrameVerdict]) -> String {
+    let rows = verdicts.iter().zip(1..).map(|(FrameVerdict { direction, drop_reason }, number): (_, u64)| {
+        [number.to_string(), direction.to_string(), drop_reason.as_deref().unwrap_or("forwarded").to_owned()]
+    });
+    format_table(["FRAME", "DIRECTION", "VERDICT"], rows)
+}
+
+fn format_status(status: &AgentStatus) -> String {
+    let fields = format_fields([
+        ("host", status.host.to_string()),
+        ("process", status.process_id.to_string()),
+        ("session", format_optional(status.session)),
+        ("lease", format!("{} ms left", status.lease_remaining_ms)),
+    ]);
+    format!("{fields}\n\n{}", format_gates(&status.gates))
+}
+
+fn format_gates(gates: &[GateStatus]) -> String {
+    let rows = gates.iter().map(|gate| {
+        [
+            gate.vm.to_string(),
+            gate.epoch.to_string(),
+            format!("{:?}", gate.grant).to_lowercase(),
+            if gate.is_ready { "ready" } else { "loading" }.to_owned(),
+            if gate.is_open { "open" } else { "closed" }.to_owned(),
+            format_optional(gate.version),
+        ]
+    });
+    format_table(["VM", "EPOCH", "GRANT", "RULES", "GATE", "VERSION"], rows)
+}
+
+fn format_counters(counters: &VmCounters) -> String {
+    let format_counts = |PacketCounts { forwarded, dropped }: &PacketCounts| {
+        let drops = format_list(dropped.iter().map(|(reason, count)| format!("{reason}={count}")));
+        format!("{forwarded} forwarded; dropped: {drops}")
+    };
+    let VmCounters { connections, created_connections, evicted_connections, .. } = counters;
+    let fields = format_fields([
+        ("ingress", format_counts(&counters.ingress)),
+        ("egress", format_counts(&counters.egress)),
+        ("connections", format!("{connections} tracked, {created_connections} created, {evicted_connections} evicted")),
+    ]);
+    let rows =
+        counters.rules.iter().map(|rule| [rule.policy.to_string(), rule.rule.to_string(), rule.hits.to_string()]);
+    format!("{fields}\n\n{}", format_table(["POLICY", "RULE", "HITS"], rows))
+}
+
+fn format_drops(drops: &[DroppedPacket]) -> String {
+    let rows = drops.iter().map(|drop| {
+        [
+            format_time(drop.unix_time_ms),
+            drop.direction.to_string(),
+            format_optional(drop.header.as_ref().map(format_header)),
+            drop.reason.clone(),
+            format_optional(drop.policy.as_ref()),
+            format_optional(drop.rule.as_ref()),
+        ]
+    });
+    format_table(["TIME", "DIRECTION", "PACKET", "REASON", "POLICY", "RULE"], rows)
+}
+
+fn format_header(header: &PacketHeader) -> String {
+    let PacketHeader { source, destination, protocol, source_port, destination_port } = *header;
+    let (from, to) = (SocketAddr::new(source, source_port), SocketAddr::new(destination, destination_port));
+    match protocol {
+        6 => format!("tcp {from} > {to}"),
+        17 => format!("udp {from} > {to}"),
+        132 => format!("sctp {from} > {to}"),
+        1 | 58 => format!("icmp {source} > {destination} type {source_port} code {destination_port}"),
+        _ => format!("protocol {protocol} {source} > {destination}"),
+    }
+}

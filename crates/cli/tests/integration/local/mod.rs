@@ -1,0 +1,5 @@
+//! The agent's local commands, on running clusters.
+
+mod commands;
+mod fixture;
+mod restart;

@@ -1,0 +1,88 @@
+//! A new agent process takes over from a running one.
+
+use std::io::{Read, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::process::Stdio;
+
+use epochwall_policy::Direction;
+
+use super::fixture::{Fixture, assert_failure, create_inbound_header};
+
+#[test]
+fn restart_keeps_the_session_and_the_connections_and_follows_changes() {
+    let fixture = Fixture::start();
+    fixture.send_query("host-0", 4000);
+    let mut previous = fixture.read_json("host-0", "local status");
+    for _ in 0..2 {
+        let status = fixture.read_json("host-0", "local restart");
+        assert_ne!(status["process_id"], previous["process_id"]);
+        assert_eq!((&status["session"], &status["gates"]), (&previous["session"], &previous["gates"]));
+        previous = status;
+    }
+    assert!(fixture.is_answer_forwarded("host-0", 4000) && !fixture.is_answer_forwarded("host-0", 4001));
+    fixture.read_json("host-0", "policy patch t.base --remove dns");
+    assert!(!fixture.is_answer_forwarded("host-0", 4000));
+    assert_eq!(fixture.read_json("host-0", "local status")["session"], previous["session"]);
+}
+
+#[test]
+fn migration_survives_restarts_of_both_hosts_and_a_released_epoch_stays_closed() {
+    let fixture = Fixture::start();
+    fixture.send_query("host-0", 4000);
+    let epoch = fixture.read_json("host-0", "vm migrate vm --to host-1 --prepare")["epoch"].clone();
+    fixture.read_json("host-0", "local restart");
+    fixture.read_json("host-1", "local restart");
+    fixture.read_json("host-0", &format!("local release vm --epoch {epoch}"));
+    fixture.read_json("host-1", &format!("local wait vm --epoch {epoch}"));
+    fixture.read_json("host-0", "local restart");
+    fixture.read_json("host-1", "local restart");
+    assert!(!fixture.send_packet("host-0", Direction::Ingress, &create_inbound_header(80)).is_gate_open());
+    assert!(fixture.is_answer_forwarded("host-1", 4000));
+    assert_eq!(fixture.read_json("host-0", "vm migrate vm --cutover")["epoch"], epoch);
+}
+
+#[test]
+fn running_agent_continues_after_a_refused_or_failed_takeover() {
+    let fixture = Fixture::start();
+    (4000..4003).for_each(|port| fixture.send_query("host-0", port));
+    let process_id = fixture.read_json("host-0", "local status")["process_id"].clone();
+    for (arguments, message) in [
+        (&[][..], "another agent is running"),
+        (&["--take-over", "--metrics-listen=127.0.0.1:0"], "only a full restart can change"),
+        (&["--take-over", "--max-connections=1"], "cannot import the connections of VM vm"),
+    ] {
+        assert_failure(fixture.create_agent_command("host-0").args(arguments).output().unwrap(), 1, message);
+        assert_eq!(fixture.read_json("host-0", "local status")["process_id"], process_id);
+        assert!(fixture.is_answer_forwarded("host-0", 4000));
+    }
+}
+
+/// The test plays the other release, first as the successor and then as the predecessor.
+#[test]
+fn releases_with_different_formats_fall_back_to_a_clean_restart() {
+    // These bytes are the same in every release: the length, then format version 127 and empty settings.
+    const REQUEST: [u8; 10] = [2, 0, 0, 0, 0, 0, 0, 0, 127, 0];
+    const SHUTTING_DOWN: [u8; 9] = [1, 0, 0, 0, 0, 0, 0, 0, 1];
+    let fixture = Fixture::start();
+    let socket = fixture.get_data_directory("host-0").join("takeover.sock");
+    let (mut stream, mut answer) = (UnixStream::connect(&socket).unwrap(), Vec::new());
+    stream.write_all(&REQUEST).unwrap();
+    stream.read_to_end(&mut answer).unwrap();
+    assert_eq!(answer, SHUTTING_DOWN);
+    assert_ne!(fixture.read_json("host-0", "host get host-0")["state"], "live");
+
+    std::fs::remove_file(&socket).unwrap();
+    let listener = UnixListener::bind(&socket).unwrap();
+    let mut successor =
+        fixture.create_agent_command("host-0").arg("--take-over").stderr(Stdio::null()).spawn().unwrap();
+    let (mut stream, _) = listener.accept().unwrap();
+    assert!(stream.read(&mut [0; 1024]).unwrap() > 0);
+    stream.write_all(&SHUTTING_DOWN).unwrap();
+    drop(stream);
+    // A placement returns when the gate is open.
+    let epoch = fixture.read_json("host-0", "vm get vm")["latest_epoch"].clone();
+    fixture.read_json("host-0", &format!("vm place vm --host host-0 --expected-epoch {epoch}"));
+    assert_eq!(fixture.read_json("host-0", "local status")["process_id"], successor.id());
+    successor.kill().unwrap();
+    successor.wait().unwrap();
+}

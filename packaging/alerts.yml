@@ -1,0 +1,79 @@
+# Example Prometheus alerts for one cluster, whose scrape jobs are epochwall-store, epochwall-relay and epochwall-agent.
+groups:
+  - name: epochwall
+    rules:
+      - alert: EpochwallNoLeader
+        expr: max(epochwall_store_is_leader) == 0 or absent(epochwall_store_is_leader)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The store has no leader, so rule changes and new migrations are refused."
+      - alert: EpochwallNodeDown
+        expr: up{job=~"epochwall-(store|relay)"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: EpochwallVoterNotAdmitted
+        expr: epochwall_raft_is_admitted == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but does not vote, so the store tolerates one failure fewer."
+      - alert: EpochwallLeaderUnstable
+        expr: max(changes(epochwall_raft_term[15m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "The store has held more than three elections in 15 minutes."
+      - alert: EpochwallSlowLogDisk
+        expr: histogram_quantile(0.99, rate(epochwall_raft_log_sync_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log of {{ $labels.instance }} takes {{ $value | humanizeDuration }} to sync at the 99th percentile."
+      - alert: EpochwallChangeNotEnforced
+        expr: epochwall_leader_oldest_change_seconds > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "A change has waited {{ $value | humanizeDuration }}; `epochwall cluster status` names the hosts."
+      - alert: EpochwallWitnessUnhealthy
+        expr: epochwall_leader_healthy_witnesses < epochwall_store_witnesses
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A witness is down and has not been replaced, which weakens leases during a store outage."
+      - alert: EpochwallRelayLagging
+        expr: epochwall_leader_relay_lag_revisions > 1000
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A relay is {{ $value }} revisions behind the leader."
+      - alert: EpochwallSilentHosts
+        expr: epochwall_leader_silent_hosts > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} hosts do not renew their leases."
+      - alert: EpochwallHostWithoutLease
+        expr: epochwall_agent_lease_valid == 0 and epochwall_agent_vms > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no lease, and drops the traffic of all its VMs."
+      - alert: EpochwallVmTrafficDropped
+        expr: increase(epochwall_agent_dropped_vm_seconds_total[5m]) > 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Running VMs on {{ $labels.instance }} have had no open gate for {{ $value | humanizeDuration }} in total."
+      - alert: EpochwallConnectionTableFull
+        expr: rate(epochwall_agent_dropped_packets_total{reason="table_full"}[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A VM on {{ $labels.instance }} has reached --max-connections."
+      - alert: EpochwallApiErrors
+        expr: sum(rate(epochwall_api_requests_total{status=~"5.."}[5m])) / sum(rate(epochwall_api_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of API requests fail or time out."

@@ -1,0 +1,76 @@
+#!/usr/bin/env python3
+"""Measures the pause in forwarding while an agent is restarted under a ping every millisecond. Needs root."""
+
+import argparse
+import os
+import re
+import signal
+import socket
+import statistics
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from testbed.classbench import convert_to_box, generate_frames, load_rules
+from testbed.cluster import Cluster, add_binary_option, create_rule
+from testbed.filters import VM_ADDRESSES, VM_ID, FilteredLink, create_agent_link
+from testbed.generator import FrameGenerator
+from testbed.namespaces import check_condition, open_testbed
+
+PING_RULE = create_rule("ping", "ingress", "icmp", icmp_type=8)
+FILL_PACKETS_PER_S = 100_000
+
+
+def measure_gap(link: FilteredLink, action: Callable[[], object]) -> tuple[float, int]:
+    """Returns the longest time between two replies in milliseconds, and the number of lost requests."""
+    command = link.client.wrap_command(["ping", "-nD", "-i0.001", "-w20", VM_ADDRESSES[4]])
+    output_file = link.client.directory / "ping"
+    with output_file.open("w") as output, subprocess.Popen(command, stdout=output) as ping:
+        time.sleep(0.2)
+        action()
+        time.sleep(0.2)
+        ping.send_signal(signal.SIGINT)
+    replies = re.findall(r"^\[([\d.]+)\] \d+ bytes .* icmp_seq=(\d+)", output_file.read_text(), re.MULTILINE)
+    times = [float(timestamp) for timestamp, _ in replies]
+    check_condition(time.time() - times[-1] < 0.2, "the replies did not resume")
+    gap_s = max(later - earlier for earlier, later in zip(times, times[1:], strict=False))
+    return gap_s * 1000, max(int(number) for _, number in replies) - len(replies)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_binary_option(parser)
+    parser.add_argument("--rules", type=Path, required=True, help="a ClassBench filter file")
+    parser.add_argument("--rule-count", type=int, default=50_000)
+    parser.add_argument("--connections", type=int, default=250_000)
+    parser.add_argument("--repeats", type=int, default=20)
+    arguments = parser.parse_args()
+    with open_testbed() as testbed:
+        rules = load_rules(arguments.binary, arguments.rules, arguments.rule_count, testbed.directory)
+        generator = FrameGenerator(generate_frames([convert_to_box(rule) for rule in rules], arguments.connections))
+        link, host = create_agent_link(Cluster(testbed, arguments.binary), [*rules, PING_RULE])
+        with link.client.create_socket(socket.AF_PACKET, socket.SOCK_RAW) as sender:
+            sender.bind(("eth0", 0))
+            generator.send_frames(sender, FILL_PACKETS_PER_S, arguments.connections / FILL_PACKETS_PER_S)
+
+        def crash_agent() -> None:
+            os.kill(host.get_process_id(), signal.SIGKILL)
+            time.sleep(0.02)
+            host.start_agent()
+            time.sleep(1)
+
+        actions: dict[str, Callable[[], object]] = {
+            "no restart": lambda: time.sleep(0.1),
+            "graceful restart": lambda: host.run_local_command("local", "restart"),
+            "crash, and a start 20 ms later": crash_agent,
+        }
+        for name, action in actions.items():
+            gaps_ms, losses = zip(*(measure_gap(link, action) for _ in range(arguments.repeats)), strict=True)
+            connection_count = host.run_local_command("local", "counters", VM_ID)["connections"]
+            print(f"{name}: gap {statistics.median(gaps_ms):.1f} ms median, {max(gaps_ms):.1f} ms maximum;", end=" ")
+            print(f"{sum(losses)} pings lost; {connection_count} connections afterwards")
+
+
+if __name__ == "__main__":
+    main()

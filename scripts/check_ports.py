@@ -1,0 +1,136 @@
+#!/usr/bin/env python3
+"""Checks that an agent is the only path to a VM, and that ports survive restarts and refuse misuse. Needs root."""
+
+import argparse
+import os
+import signal
+import socket
+from pathlib import Path
+
+from testbed.cluster import Cluster, Host, add_binary_option, create_rule
+from testbed.filters import CLIENT_ADDRESSES, VM_ADDRESSES, VM_ID, VM_MAC, FilteredLink, create_agent_link
+from testbed.namespaces import Namespace, check_condition, open_testbed, wait_until
+
+UDP_PORT = 6000
+HOST_ADDRESS, HOST_MAC = "10.0.0.254", "02:00:00:00:00:fe"
+RULES = [create_rule(direction, direction, "udp") for direction in ("ingress", "egress")]
+
+
+def is_delivered(sender: Namespace, receiver: Namespace, address: str) -> bool:
+    with (
+        sender.create_socket(socket.AF_INET, socket.SOCK_DGRAM) as client,
+        receiver.create_socket(socket.AF_INET, socket.SOCK_DGRAM) as server,
+    ):
+        server.bind((address, UDP_PORT))
+        server.settimeout(0.3)
+        client.sendto(b"datagram", (address, UDP_PORT))
+        try:
+            return server.recv(100) == b"datagram"
+        except TimeoutError:
+            return False
+
+
+def is_forwarding(link: FilteredLink) -> bool:
+    return is_delivered(link.client, link.vm, VM_ADDRESSES[4]) and is_delivered(link.vm, link.client, CLIENT_ADDRESSES[4])
+
+
+def list_host_paths(link: FilteredLink) -> list[bool]:
+    """Returns whether the VM reaches the host's own stack, and whether that reaches the VM."""
+    return [is_delivered(link.vm, link.host, HOST_ADDRESS), is_delivered(link.host, link.vm, VM_ADDRESSES[4])]
+
+
+def kill_agent(host: Host) -> None:
+    process_id = host.get_process_id()
+    os.kill(process_id, signal.SIGKILL)
+    wait_until(lambda: not Path(f"/proc/{process_id}/fd/0").exists(), "the agent has exited")
+
+
+def start_agent(host: Host) -> None:
+    host.start_agent()
+    wait_until(lambda: host.try_local_command("local", "wait", VM_ID).returncode == 0, "the gate is open")
+
+
+def attach_port(host: Host, uplink: str) -> None:
+    host.run_local_command("port", "attach", VM_ID, "--tap", "tap0", "--uplink", uplink)
+
+
+def check_host_stack_is_disconnected(link: FilteredLink, host: Host) -> None:
+    link.host.run_ip(
+        f"address add {HOST_ADDRESS}/32 dev lo",
+        f"link set tap0 address {HOST_MAC}",
+        f"route add {VM_ADDRESSES[4]} dev tap0",
+        f"neighbor add {VM_ADDRESSES[4]} lladdr {VM_MAC} dev tap0",
+    )
+    link.vm.run_ip(f"neighbor add {HOST_ADDRESS} lladdr {HOST_MAC} dev eth0")
+    check_condition(list_host_paths(link) == [False, False], "the host's stack bypasses a running agent")
+    kill_agent(host)
+    check_condition(list_host_paths(link) == [False, False], "the host's stack bypasses a dead agent")
+    check_condition(not is_forwarding(link), "a dead agent forwards")
+    link.host.run_command("tc", "qdisc", "delete", "dev", "tap0", "clsact")
+    check_condition(list_host_paths(link) == [True, True], "the check cannot see a path to the host's stack")
+    start_agent(host)
+    check_condition(list_host_paths(link) == [False, False], "a restarted agent left the host's stack connected")
+    check_condition(is_forwarding(link), "the port was not attached again")
+
+
+def check_refusals(link: FilteredLink, host: Host) -> None:
+    link.host.run_ip(
+        "link add free0 type veth peer name free1",
+        "link add bridged0 type veth peer name bridged1",
+        "link add spare type bridge",
+        "link set bridged0 master spare",
+    )
+    for vm, tap, uplink, message in (
+        ("other", "free0", "management", "has the host's address"),
+        ("other", "bridged0", "free0", "belongs to spare"),
+        ("other", "free0", "uplink", "ports cannot share one"),
+        ("other", "free0", "free0", "are both free0"),
+        ("other", "free0", "lo", "not Ethernet"),
+        (VM_ID, "free0", "free1", "detach it first"),
+    ):
+        result = host.try_local_command("port", "attach", vm, "--tap", tap, "--uplink", uplink)
+        check_condition(result.returncode == 4 and message in result.stderr, f"expected {message!r}: {result}")
+    attach_port(host, "uplink")
+    check_condition(is_forwarding(link), "a refused or repeated attachment broke the port")
+
+
+def check_bridged_tap_as_uplink(link: FilteredLink, host: Host) -> None:
+    host.run_local_command("port", "detach", VM_ID)
+    check_condition(not is_forwarding(link), "a detached port forwards")
+    link.host.run_command("tc", "qdisc", "delete", "dev", "uplink", "clsact")
+    link.host.run_ip(
+        "link add bridge up type bridge",
+        "link set uplink master bridge",
+        "tuntap add uplink0 mode tap",
+        "link set uplink0 up master bridge",
+    )
+    attach_port(host, "uplink0")
+    wait_until(lambda: is_forwarding(link), "the port forwards through the bridge")
+    host.run_local_command("local", "restart")
+    check_condition(is_forwarding(link), "the port did not survive a graceful restart")
+
+
+def check_replaced_interface_is_not_attached_again(link: FilteredLink, host: Host) -> None:
+    kill_agent(host)
+    link.host.run_ip("link delete tap0", "tuntap add tap0 mode tap")
+    start_agent(host)
+    check_condition(host.run_local_command("port", "list") == [], "an interface was taken for its predecessor")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_binary_option(parser)
+    with open_testbed() as testbed:
+        link, host = create_agent_link(Cluster(testbed, parser.parse_args().binary), RULES)
+        for run_check in (
+            check_host_stack_is_disconnected,
+            check_refusals,
+            check_bridged_tap_as_uplink,
+            check_replaced_interface_is_not_attached_again,
+        ):
+            run_check(link, host)
+            print(f"passed: {run_check.__name__}")
+
+
+if __name__ == "__main__":
+    main()
