@@ -31,7 +31,9 @@ def is_delivered(sender: Namespace, receiver: Namespace, address: str) -> bool:
 
 
 def is_forwarding(link: FilteredLink) -> bool:
-    return is_delivered(link.client, link.vm, VM_ADDRESSES[4]) and is_delivered(link.vm, link.client, CLIENT_ADDRESSES[4])
+    return is_delivered(link.client, link.vm, VM_ADDRESSES[4]) and is_delivered(
+        link.vm, link.client, CLIENT_ADDRESSES[4]
+    )
 
 
 def list_host_paths(link: FilteredLink) -> list[bool]:

@@ -24,7 +24,7 @@ class RepeatingTask:
             while not self.is_stopping.wait(interval_s):
                 action()
                 self.call_count += 1
-        except Exception as error:  # noqa: BLE001 - wait_for_progress raises it on the main thread
+        except Exception as error:  # wait_for_progress raises it on the main thread
             self.error = error
 
     def wait_for_progress(self, description: str) -> None:
