@@ -43,8 +43,3 @@ must choose.
 
 AWS rules have no ids. Numbering them would renumber every later rule when one is inserted, so an id ends in 64 bits of the hash of the rule's record.
 With 32 bits, a policy of 100,000 rules would more often than not contain a collision.
-
-## Fuzzing
-
-One target runs each input through every text parser, and checks that the API's JSON reader accepts the result unchanged. 143,000 inputs, seeded
-with the sample files, found nothing.
