@@ -19,7 +19,6 @@ mod read_barrier;
 mod status;
 mod storage;
 #[cfg(test)]
-#[allow(dead_code)]
 mod tests;
 mod types;
 

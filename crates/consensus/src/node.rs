@@ -1,6 +1,7 @@
 //! The state that a node's tasks share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use openraft::Instant;
@@ -43,6 +44,8 @@ pub(crate) struct Instance {
     pub raft_id: RaftId,
     /// While it is set, the node has no mark, does not campaign, and ignores candidates whose logs end earlier.
     pub required_log_id: Mutex<Option<LogId>>,
+    /// Whether the leader last reported a membership without this voter. A removed node's own log may not show that.
+    pub is_excluded: AtomicBool,
 }
 
 impl Instance {

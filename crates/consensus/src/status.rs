@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use epochwall_policy::Id;
 use openraft::async_runtime::WatchReceiver;
@@ -106,7 +107,7 @@ fn compute_status(node: &Node, instance: Option<&Instance>) -> Status {
         false => leader_id.filter(|_| has_contact).and_then(|raft_id| membership.get_node(&raft_id)),
     };
     let is_full_voter = membership.get_joint_config().iter().all(|voters| voters.contains(&instance.raft_id))
-        && find_voter_id(membership, &node.own_peer.name).is_some();
+        && !instance.is_excluded.load(Ordering::Relaxed);
     Status {
         term,
         leader: leader.map(|peer| peer.name.clone()),

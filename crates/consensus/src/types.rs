@@ -107,7 +107,7 @@ pub(crate) fn get_compaction_bytes(entry: &Entry) -> u64 {
 }
 
 /// A state machine's output. It never leaves the process; openraft requires `Sync` and serde all the same.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Output {
     #[serde(skip)]
     pub value: Mutex<Option<Box<dyn Any + Send>>>,

@@ -7,6 +7,8 @@
 
 mod decision;
 mod survey;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -19,7 +19,7 @@ pub(crate) use self::server::serve_link;
 use crate::MAX_ENTRY_BYTES;
 use crate::types::{Peer, RaftId, Types, Vote};
 
-const RAFT_SERVICE: Service = Service {
+pub(crate) const RAFT_SERVICE: Service = Service {
     name: "epochwall/raft/1",
     client_roles: &[Role::Store],
     max_client_message_bytes: MAX_ENTRY_BYTES,

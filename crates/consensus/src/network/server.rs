@@ -61,8 +61,7 @@ async fn serve_requests(node: &Node, mut link: Link) -> anyhow::Result<()> {
                     }
                     RaftRequest::OpenAppendStream => return serve_append_stream(raft.clone(), link).await,
                     RaftRequest::Snapshot { vote, length } => {
-                        let snapshots = Arc::clone(&node.storage.snapshots);
-                        let reply = receive_snapshot(raft, snapshots, &mut link, vote, length).await;
+                        let reply = receive_snapshot(raft, &node.storage, &mut link, vote, length).await;
                         link.sender
                             .send(&reply.inspect_err(|error| tracing::warn!("cannot receive a snapshot: {error:#}"))?);
                     }

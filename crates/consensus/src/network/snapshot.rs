@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_transport::Link;
-use openraft::raft::SnapshotResponse;
+use openraft::raft::{AppendEntriesRequest, SnapshotResponse};
 use tokio::task::spawn_blocking;
 
 use super::run_with_timeout;
-use crate::storage::{SnapshotFile, SnapshotStore};
-use crate::types::{Raft, Types, Vote};
+use crate::storage::{SnapshotFile, Storage};
+use crate::types::{LogId, Raft, Types, Vote};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(15);
@@ -30,11 +30,12 @@ pub async fn send_snapshot(mut link: Link, snapshot: SnapshotFile) -> anyhow::Re
 
 pub async fn receive_snapshot(
     raft: &Raft,
-    snapshots: Arc<SnapshotStore>,
+    storage: &Storage,
     link: &mut Link,
     vote: Vote,
     length: u64,
 ) -> anyhow::Result<SnapshotResponse<Types>> {
+    let snapshots = Arc::clone(&storage.snapshots);
     let mut partial = spawn_blocking(move || snapshots.create_partial()).await??;
     let mut received_bytes = 0;
     while received_bytes < length {
@@ -43,5 +44,14 @@ pub async fn receive_snapshot(
         partial = spawn_blocking(move || partial.write_all(&chunk).map(|()| partial)).await??;
     }
     let snapshot = spawn_blocking(move || partial.finish()).await??;
+    // openraft truncates a conflicting tail only if it reaches the snapshot's index, and assumes that a shorter one
+    // has older terms. An append request that conflicts at the first newer entry removes those that do not.
+    if let Some(last_log_id) = snapshot.meta.last_log_id
+        && let Some(index) = storage.log.find_newer_entry_through(last_log_id)
+    {
+        let prev_log_id = Some(LogId { index, ..last_log_id });
+        let request = AppendEntriesRequest { vote, prev_log_id, entries: Vec::new(), leader_commit: None };
+        let _conflict = raft.append_entries(request).await?;
+    }
     Ok(raft.install_full_snapshot(vote, snapshot.into()).await?)
 }

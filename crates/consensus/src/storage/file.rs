@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 
+/// The version of the snapshot, the log and the mark.
+pub const FORMAT_VERSION: u32 = 1;
 /// Background writers synchronize after this many bytes, so the log's `fdatasync` never queues behind more.
 pub const MAX_DIRTY_BYTES: usize = 1 << 20;
 
@@ -95,6 +97,14 @@ impl Read for RangeReader {
 
 pub fn add_path(error: io::Error, path: &Path) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+pub fn check_format_version(version: u32, path: &Path) -> io::Result<()> {
+    if version == FORMAT_VERSION {
+        return Ok(());
+    }
+    let message = format!("format version {version} is not supported; this release reads version {FORMAT_VERSION}");
+    Err(add_path(io::Error::new(io::ErrorKind::Unsupported, message), path))
 }
 
 pub fn sync_directory(directory: &Path) -> io::Result<()> {

@@ -148,6 +148,13 @@ impl Log {
         Some(log_id.index) <= index.last_purged.index() || index.find_entry(log_id).is_some()
     }
 
+    /// The index of the first entry whose term exceeds that of `log_id`, if it is not after `log_id`.
+    pub fn find_newer_entry_through(&self, log_id: LogId) -> Option<u64> {
+        let index = self.shared.index.lock();
+        let position = index.entries.partition_point(|entry| entry.log_id.leader_id <= log_id.leader_id);
+        index.entries.get(position).map(|entry| entry.log_id.index).filter(|index| *index <= log_id.index)
+    }
+
     pub fn get_last_membership(&self) -> Option<Membership> {
         let index = self.shared.index.lock();
         let entry = &index.entries[index.count_before(*index.membership_indexes.last()?)];

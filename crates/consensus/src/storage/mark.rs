@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
-use super::file::{add_path, open_locked};
+use super::file::{FORMAT_VERSION, add_path, open_locked};
 use crate::types::{LogId, RaftId, Vote};
 
 /// A mark has a fixed length, so that one `pwrite` replaces it.
@@ -50,8 +50,7 @@ impl MarkFile {
             );
         }
         let path_checksum = crc32fast::hash(data_directory.canonicalize()?.as_os_str().as_bytes());
-        // The name contains the format version.
-        let path = directory.join(format!("mark-1-{name}-{path_checksum:08x}"));
+        let path = directory.join(format!("mark-{FORMAT_VERSION}-{name}-{path_checksum:08x}"));
         let boot_id = fs::read("/proc/sys/kernel/random/boot_id").context("cannot read the kernel's boot id")?;
         Ok(Self { file: open_locked(&path)?, path, boot_id })
     }

@@ -8,6 +8,8 @@ mod record;
 mod replay;
 mod segment;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::fs::{self, DirBuilder, File};

@@ -131,6 +131,7 @@ impl Replay {
             for start in (0..length).step_by(ALIGNMENT) {
                 if let Some(header) = Header::decode(segment.number, chunk_offset + start as u64, &chunk[start..])
                     && header.starts_batch
+                    && header.sequence > self.next_sequence
                     && let Some(index) = header.index.checked_sub(1)
                 {
                     self.lost_log_id = Some(create_log_id(header.term, index));

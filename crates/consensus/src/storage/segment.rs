@@ -9,10 +9,8 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use super::file::{DataFile, MAX_DIRTY_BYTES, add_path, sync_directory};
+use super::file::{DataFile, FORMAT_VERSION, MAX_DIRTY_BYTES, add_path, check_format_version, sync_directory};
 
-/// Contains the format version.
-const NAME_PREFIX: &str = "log-1-";
 /// The first segments are smaller, so that a small cluster starts quickly.
 const FIRST_SEGMENT_BYTES: u64 = 256 << 10;
 const MAX_DOUBLING_COUNT: u64 = 6;
@@ -29,14 +27,13 @@ pub struct Segment {
 
 impl Segment {
     pub fn create(directory: &Path, number: u64, length: u64) -> io::Result<Self> {
-        let file = DataFile::create(directory.join(format!("{NAME_PREFIX}{number:012}")))?;
-        // Small writes keep the page cache from using large folios, which a later `fdatasync` would write whole.
-        let zeros = [0; 4096];
+        let file = DataFile::create(directory.join(format!("log-{FORMAT_VERSION}-{number:012}")))?;
+        let zeros = vec![0; FIRST_SEGMENT_BYTES as usize];
         for offset in (0..length).step_by(zeros.len()) {
-            file.write_at(offset, &zeros)?;
-            if offset > 0 && offset.is_multiple_of(MAX_DIRTY_BYTES as u64) {
+            if offset.is_multiple_of(MAX_DIRTY_BYTES as u64) {
                 file.sync_data()?;
             }
+            file.write_at(offset, &zeros)?;
         }
         file.sync_data()?;
         sync_directory(directory)?;
@@ -49,7 +46,10 @@ impl Segment {
         for directory_entry in fs::read_dir(directory)? {
             let path = directory_entry?.path();
             let name = path.file_name().unwrap_or_default().to_string_lossy();
-            if let Some(number) = name.strip_prefix(NAME_PREFIX).and_then(|digits| digits.parse().ok()) {
+            if let Some((version, number)) = name.strip_prefix("log-").and_then(|suffix| suffix.split_once('-'))
+                && let (Ok(version), Ok(number)) = (version.parse(), number.parse())
+            {
+                check_format_version(version, &path)?;
                 let file = Arc::new(DataFile::open(path)?);
                 file.sync_and_evict()?;
                 segments.push(Self { number, length: file.get_length()?, file });

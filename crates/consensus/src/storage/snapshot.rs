@@ -12,12 +12,12 @@ use bytes::Buf;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 
-use super::file::{DataFile, MAX_DIRTY_BYTES, RangeReader, add_path, sync_directory};
+use super::file::{
+    DataFile, FORMAT_VERSION, MAX_DIRTY_BYTES, RangeReader, add_path, check_format_version, sync_directory,
+};
 use crate::types::{Snapshot, SnapshotMeta};
 
 const MAGIC: &[u8; 8] = b"EWRAFTSN";
-/// The version of the whole data directory.
-const FORMAT_VERSION: u32 = 1;
 const PREFIX_BYTES: u64 = 16;
 const CHECKSUM_BYTES: u64 = 4;
 pub const SNAPSHOT_NAME: &str = "snapshot";
@@ -54,10 +54,10 @@ impl SnapshotFile {
     }
 
     fn verify(file: Arc<DataFile>, temporary_path: Option<Arc<TemporaryPath>>) -> io::Result<Self> {
-        let create_error = |kind, message: String| add_path(io::Error::new(kind, message), &file.path);
+        let create_error = |message: String| add_path(io::Error::new(ErrorKind::InvalidData, message), &file.path);
         let length = file.get_length()?;
         if length < PREFIX_BYTES + CHECKSUM_BYTES {
-            return Err(create_error(ErrorKind::InvalidData, format!("truncated to {length} bytes")));
+            return Err(create_error(format!("truncated to {length} bytes")));
         }
         let mut hasher = crc32fast::Hasher::new();
         let mut reader = create_reader(&file, 0, length);
@@ -70,16 +70,13 @@ impl SnapshotFile {
         let checksum = file.read_at(length - CHECKSUM_BYTES, CHECKSUM_BYTES as usize)?;
         let Some(mut fields) = prefix.strip_prefix(MAGIC).filter(|_| checksum == hasher.finalize().to_le_bytes())
         else {
-            return Err(create_error(ErrorKind::InvalidData, "checksum mismatch".to_owned()));
+            return Err(create_error("checksum mismatch".to_owned()));
         };
         let (version, header_length) = (fields.get_u32_le(), fields.get_u32_le());
-        if version != FORMAT_VERSION {
-            let message = format!("format version {version} is not supported; this release reads {FORMAT_VERSION}");
-            return Err(create_error(ErrorKind::Unsupported, message));
-        }
+        check_format_version(version, &file.path)?;
         let (cluster_id, last_log_id, last_membership) =
             postcard::from_bytes(&file.read_at(PREFIX_BYTES, header_length as usize)?)
-                .map_err(|error| create_error(ErrorKind::InvalidData, format!("malformed header: {error}")))?;
+                .map_err(|error| create_error(format!("malformed header: {error}")))?;
         let meta = SnapshotMeta { last_log_id, last_membership };
         Ok(Self {
             cluster_id,

@@ -154,7 +154,10 @@ impl Writer {
     }
 
     fn execute_operation(&mut self, operation: Operation) -> io::Result<()> {
-        if self.unsynced_bytes == 0 && self.buffer_offset >= self.get_segment().length {
+        if matches!(operation, Operation::Append(_))
+            && self.unsynced_bytes == 0
+            && self.buffer_offset >= self.get_segment().length
+        {
             self.rotate_segment()?;
         }
         match operation {

@@ -163,6 +163,29 @@ impl Cluster {
         fs::remove_dir_all(self.get_data_directory(index)).unwrap();
     }
 
+    /// Inverts one bit of the first occurrence of `pattern` in the files whose names start with `name_prefix`.
+    pub fn corrupt_file(&self, index: usize, name_prefix: &str, pattern: &[u8]) {
+        for entry in fs::read_dir(self.get_data_directory(index)).unwrap().map(Result::unwrap) {
+            let mut bytes = fs::read(entry.path()).unwrap();
+            if entry.file_name().to_string_lossy().starts_with(name_prefix)
+                && let Some(offset) = bytes.windows(pattern.len()).position(|window| window == pattern)
+            {
+                bytes[offset] ^= 1;
+                return fs::write(entry.path(), bytes).unwrap();
+            }
+        }
+        panic!("no file {name_prefix}* contains {pattern:?}");
+    }
+
+    pub fn get_last_content(&self) -> Bytes {
+        self.acknowledged.last().unwrap().1.clone()
+    }
+
+    pub async fn wait_for_failure(&self, index: usize) -> String {
+        let failure = tokio::time::timeout(TEST_TIMEOUT, self.get_consensus(index).wait_for_failure()).await;
+        failure.expect("the store did not fail").to_string()
+    }
+
     /// Blocks connections that a store of `sources` opens to a store of `targets`.
     pub fn block_connections(&self, sources: &[usize], targets: &[usize]) {
         let pairs = sources.iter().flat_map(|source| targets.iter().map(move |target| (*source, *target)));
@@ -172,6 +195,11 @@ impl Cluster {
     pub fn isolate_store(&self, index: usize) {
         self.block_connections(&[index], &self.list_others(index));
         self.block_connections(&self.list_others(index), &[index]);
+    }
+
+    /// The old address then leads nowhere.
+    pub async fn change_address(&mut self, index: usize) {
+        self.stores[index].proxy = Proxy::start(index, self.blocked_pairs.clone()).await;
     }
 
     pub fn heal_network(&self) {
@@ -280,6 +308,13 @@ impl Cluster {
         }
     }
 
+    /// Leaves store 0 as the leader, with acknowledged entries that store 1 has and store 2, now killed, lacks.
+    pub async fn commit_without_store_2(&mut self) {
+        self.move_leadership(0).await;
+        self.kill_stores([2]).await;
+        self.write_entries(5).await;
+    }
+
     /// Checks, for long enough to hold several elections, that none of the stores commits or confirms anything.
     pub async fn assert_unavailable(&self, indexes: &[usize]) {
         for _ in 0..8 {
@@ -295,6 +330,7 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         for process in self.stores.iter().filter_map(|store| store.process.as_ref()) {
             process.consensus.node.storage.log.shared.faults.is_stalled.store(false, Ordering::SeqCst);
+            process.history.is_stalled.store(false, Ordering::SeqCst);
         }
     }
 }

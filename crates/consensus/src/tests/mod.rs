@@ -1,8 +1,14 @@
 //! Tests with real sockets and disks. They are inside the crate so that they can inject disk faults.
 
 mod cluster;
+mod disk_faults;
+mod leadership;
+mod membership;
 mod proxy;
+mod raft_peer;
 mod replication;
+mod returning;
+mod total_loss;
 
 use std::io::{self, Read};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -25,10 +31,14 @@ pub struct DiskFaults {
 
 impl DiskFaults {
     pub fn inject(&self) -> io::Result<()> {
-        while self.is_stalled.load(Ordering::Relaxed) {
-            std::thread::sleep(Duration::from_millis(5));
-        }
-        if self.is_full.load(Ordering::Relaxed) { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
+        block_while(&self.is_stalled);
+        if self.is_full.load(Ordering::SeqCst) { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
+    }
+}
+
+fn block_while(flag: &AtomicBool) {
+    while flag.load(Ordering::SeqCst) {
+        std::thread::sleep(Duration::from_millis(5));
     }
 }
 
@@ -36,13 +46,15 @@ type TermAndData = (u64, Option<Bytes>);
 
 /// Records every entry. An entry's output is its position.
 #[derive(Default)]
-struct History {
+pub struct History {
     /// `None` until a snapshot is restored.
     entries: Mutex<Option<Vec<TermAndData>>>,
+    /// While it is set, `apply` blocks.
+    is_stalled: AtomicBool,
 }
 
 impl History {
-    fn get_contents(&self) -> Vec<Bytes> {
+    pub fn get_contents(&self) -> Vec<Bytes> {
         self.entries.lock().iter().flatten().filter_map(|(_, data)| data.clone()).collect()
     }
 }
@@ -51,6 +63,7 @@ impl StateMachine for History {
     type Output = usize;
 
     fn apply(&self, new_entries: Vec<CommittedEntry>) -> Vec<usize> {
+        block_while(&self.is_stalled);
         let mut entries = self.entries.lock();
         let entries = entries.as_mut().expect("a snapshot must be restored before the first entry");
         let first_position = entries.len();

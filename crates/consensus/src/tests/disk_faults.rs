@@ -1,0 +1,72 @@
+//! Stalled and full disks.
+
+use std::sync::atomic::Ordering;
+
+use tokio::time::timeout;
+
+use super::cluster::{Cluster, ELECTION_TIMEOUT};
+use super::wait_until;
+
+#[tokio::test]
+async fn commits_do_not_wait_for_one_followers_disk() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.move_leadership(0).await;
+    cluster.wait_until_converged().await;
+    let get_last_index = |cluster: &Cluster| cluster.get_consensus(2).node.create_report().last_log_id.unwrap().index;
+    let first_index = get_last_index(&cluster);
+    cluster.get_disk_faults(2).is_stalled.store(true, Ordering::SeqCst);
+    for _ in 0..30 {
+        cluster.write_entry(1 << 20).await;
+    }
+    assert!(get_last_index(&cluster) - first_index <= 20, "the follower buffers more than one window");
+    cluster.get_disk_faults(2).is_stalled.store(false, Ordering::SeqCst);
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn nothing_commits_before_a_majority_has_synchronized_it() {
+    for stalled_indexes in [[1, 2], [0, 1]] {
+        let cluster = Cluster::start(3).await;
+        cluster.move_leadership(0).await;
+        stalled_indexes
+            .iter()
+            .for_each(|index| cluster.get_disk_faults(*index).is_stalled.store(true, Ordering::SeqCst));
+        let proposal = timeout(3 * ELECTION_TIMEOUT, cluster.get_consensus(0).propose("early".into())).await;
+        assert!(!matches!(proposal, Ok(Ok(_))));
+    }
+}
+
+#[tokio::test]
+async fn a_leader_with_a_stalled_disk_commits_and_then_hands_over() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.move_leadership(0).await;
+    cluster.wait_until_converged().await;
+    cluster.get_disk_faults(0).is_stalled.store(true, Ordering::SeqCst);
+    cluster.get_consensus(0).propose("stalled".into()).await.unwrap();
+    wait_until("another store leads", || cluster.find_leader().is_some_and(|leader| leader != 0)).await;
+    assert!(cluster.get_consensus(0).confirm_leadership().await.is_err());
+    wait_until("store 0 knows it", || !cluster.get_status(0).is_leader).await;
+    cluster.write_entries(5).await;
+    // The unsynchronized entries are lost, and the mark never covered them.
+    let raft_id = cluster.get_raft_id(0);
+    cluster.kill_stores([0]).await;
+    cluster.start_stores([0]).await;
+    cluster.wait_until_converged().await;
+    assert_eq!(cluster.get_raft_id(0), raft_id);
+}
+
+#[tokio::test]
+async fn a_full_disk_stops_one_node_and_loses_nothing() {
+    let mut cluster = Cluster::start(3).await;
+    for full_index in [0, 1] {
+        cluster.move_leadership(0).await;
+        cluster.get_disk_faults(full_index).is_full.store(true, Ordering::SeqCst);
+        cluster.write_entries(5).await;
+        let failure = cluster.wait_for_failure(full_index).await;
+        assert!(failure.contains("cannot write the log: No space left on device"), "{failure}");
+        cluster.write_entries(5).await;
+        cluster.kill_stores([full_index]).await;
+        cluster.start_stores([full_index]).await;
+        cluster.wait_until_converged().await;
+    }
+}

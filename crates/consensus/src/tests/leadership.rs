@@ -1,0 +1,80 @@
+//! Elections, partitions and transfers.
+
+use std::sync::atomic::Ordering;
+
+use super::cluster::{Cluster, ELECTION_TIMEOUT};
+use super::wait_until;
+use crate::ProposeError;
+
+#[tokio::test]
+async fn an_isolated_leader_confirms_nothing_and_its_entries_are_replaced() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.move_leadership(0).await;
+    cluster.write_entry(0).await;
+    let (old_leader, term) = (cluster.get_consensus(0).clone(), cluster.get_status(0).term);
+    assert_eq!(old_leader.confirm_leadership().await, Ok(term));
+    cluster.isolate_store(0);
+    let (confirmation, proposal) = tokio::join!(old_leader.confirm_leadership(), old_leader.propose("lost".into()));
+    assert!(confirmation.is_err());
+    assert!(matches!(proposal, Err(ProposeError::OutcomeUnknown | ProposeError::NotLeader)));
+    wait_until("store 0 has stepped down", || !cluster.get_status(0).is_leader).await;
+    cluster.write_entries(5).await;
+    cluster.heal_network();
+    cluster.wait_until_converged().await;
+    assert!(!cluster.get_process(0).history.get_contents().contains(&"lost".into()));
+    // The truncation is durable, and the mark has followed it.
+    cluster.kill_stores(0..3).await;
+    cluster.start_stores([0, 1]).await;
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn an_isolated_or_restarted_node_does_not_raise_its_term() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.move_leadership(0).await;
+    cluster.wait_until_converged().await;
+    let terms = [0, 1].map(|index| cluster.get_status(index).term);
+    cluster.kill_stores([0, 2]).await;
+    cluster.isolate_store(0);
+    cluster.start_stores([0]).await;
+    cluster.assert_unavailable(&[0, 1]).await;
+    assert_eq!([0, 1].map(|index| cluster.get_status(index).term), terms);
+    assert_eq!([0, 1].map(|index| cluster.get_status(index).leader), [None, None]);
+}
+
+#[tokio::test]
+async fn a_leader_transfers_leadership_before_it_shuts_down() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.move_leadership(0).await;
+    cluster.wait_until_converged().await;
+    cluster.get_consensus(0).shut_down().await;
+    assert!(!cluster.get_status(0).is_leader);
+    assert!(cluster.get_status(0).term <= cluster.get_status(1).term.max(cluster.get_status(2).term));
+    assert!(cluster.find_leader().is_some(), "the successor must lead when `shut_down` returns");
+    cluster.check_histories(&[1, 2]).await;
+}
+
+#[tokio::test]
+async fn confirmation_does_not_wait_for_the_state_machine_or_the_log() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.move_leadership(0).await;
+    cluster.wait_until_converged().await;
+    let term = cluster.get_status(0).term;
+    let set_stalled = |cluster: &Cluster, is_stalled, disk_count| {
+        (0..3).for_each(|index| cluster.get_process(index).history.is_stalled.store(is_stalled, Ordering::SeqCst));
+        (0..disk_count).for_each(|index| cluster.get_disk_faults(index).is_stalled.store(is_stalled, Ordering::SeqCst));
+    };
+    for disk_count in [0, 3] {
+        set_stalled(&cluster, true, disk_count);
+        for _ in 0..1500 {
+            cluster.get_consensus(0).propose_detached("stalled".into());
+            tokio::task::yield_now().await;
+        }
+        for _ in 0..4 {
+            tokio::time::sleep(ELECTION_TIMEOUT).await;
+            assert_eq!(cluster.get_consensus(0).confirm_leadership().await, Ok(term));
+        }
+    }
+    set_stalled(&cluster, false, 3);
+    cluster.wait_until_converged().await;
+}

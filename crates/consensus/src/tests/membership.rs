@@ -1,0 +1,89 @@
+//! Adding and removing voters.
+
+use std::sync::atomic::Ordering;
+
+use openraft::ChangeMembers;
+
+use super::cluster::Cluster;
+use super::wait_until;
+use crate::MembershipError;
+
+fn list_voter_names(cluster: &Cluster, index: usize) -> Vec<String> {
+    let voters = cluster.get_status(index).members.into_iter().filter(|member| member.is_voter);
+    voters.map(|member| member.id.to_string()).collect()
+}
+
+#[tokio::test]
+async fn a_cluster_grows_from_one_voter_to_five_and_shrinks_to_the_newest_three() {
+    let mut cluster = Cluster::create(1, 5).await;
+    cluster.start_stores(0..5).await;
+    cluster.check_histories(&[0]).await;
+    assert_eq!(list_voter_names(&cluster, 0), ["store-0"]);
+    assert!(!cluster.get_status(1).is_admitted);
+    for index in [1, 2, 3, 4, 4] {
+        cluster.get_consensus(cluster.wait_for_leader().await).add_voter(&cluster.stores[index].id).await.unwrap();
+        cluster.write_entries(3).await;
+    }
+    cluster.wait_until_converged().await;
+    cluster.move_leadership(0).await;
+    // First a follower, then the leader itself.
+    for index in [1, 0] {
+        cluster.get_consensus(0).remove_voter(&cluster.stores[index].id).await.unwrap();
+    }
+    wait_until("the removed leader has stepped down", || !cluster.get_status(0).is_leader).await;
+    cluster.check_histories(&[2, 3, 4]).await;
+    assert_eq!(list_voter_names(&cluster, 2), ["store-2", "store-3", "store-4"]);
+    wait_until("the removed stores know it", || (0..2).all(|index| !cluster.get_status(index).is_admitted)).await;
+
+    // Recovery needs only the current voters, and a removed store can be added again.
+    cluster.power_off_stores(0..5).await;
+    cluster.start_stores(2..5).await;
+    cluster.wait_until_converged().await;
+    cluster.start_stores([1]).await;
+    cluster.get_consensus(cluster.wait_for_leader().await).add_voter(&cluster.stores[1].id).await.unwrap();
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn impossible_changes_are_refused() {
+    let mut cluster = Cluster::create(3, 4).await;
+    cluster.start_stores(0..3).await;
+    cluster.wait_until_converged().await;
+    cluster.commit_without_store_2().await;
+    tokio::time::sleep(2 * super::cluster::ELECTION_TIMEOUT).await;
+    let [_, running, stopped, unknown] = [0, 1, 2, 3].map(|index| cluster.stores[index].id.clone());
+    cluster.move_leadership(0).await;
+    let leader = cluster.get_consensus(0);
+    assert_eq!(cluster.get_consensus(1).remove_voter(&stopped).await, Err(MembershipError::NotLeader));
+    assert_eq!(leader.remove_voter(&running).await, Err(MembershipError::QuorumAtRisk(running)));
+    assert_eq!(leader.transfer_leadership(&stopped).await, Err(MembershipError::Lagging(stopped.clone())));
+    assert_eq!(leader.transfer_leadership(&unknown).await, Err(MembershipError::NotVoter(unknown.clone())));
+    assert_eq!(leader.remove_voter(&unknown).await, Err(MembershipError::NotVoter(unknown.clone())));
+    assert_eq!(leader.add_voter(&unknown).await, Err(MembershipError::UnknownNode(unknown)));
+    assert_eq!(leader.remove_voter(&stopped).await, Ok(()));
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn the_last_voter_cannot_be_removed() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.stores[0].id.clone();
+    assert_eq!(cluster.get_consensus(0).remove_voter(&id).await, Err(MembershipError::QuorumAtRisk(id)));
+}
+
+#[tokio::test]
+async fn a_leader_finishes_an_abandoned_joint_change() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.move_leadership(0).await;
+    let change = ChangeMembers::RemoveVoters([cluster.get_raft_id(2).unwrap()].into());
+    cluster.kill_stores([2]).await;
+    cluster.get_disk_faults(1).is_stalled.store(true, Ordering::SeqCst);
+    let instance = cluster.get_consensus(0).node.get_instance().unwrap();
+    let is_joint = || instance.get_membership().membership().get_joint_config().len() == 2;
+    tokio::select! {
+        outcome = instance.raft.change_membership(change, false) => panic!("the change ended with {outcome:?}"),
+        () = wait_until("the joint membership is appended", is_joint) => {}
+    }
+    cluster.get_disk_faults(1).is_stalled.store(false, Ordering::SeqCst);
+    wait_until("store 2 is removed", || list_voter_names(&cluster, 1) == ["store-0", "store-1"]).await;
+}
