@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::machine::Applier;
 use crate::metrics::Metrics;
-use crate::network::{Connector, serve_link};
+use crate::network::{Connector, RAFT_SERVICE, serve_link};
 use crate::node::{Failure, Node};
 use crate::read_barrier::{ReadIndexReply, run_read_index_requests};
 use crate::storage::Storage;
@@ -69,7 +69,7 @@ impl<M: StateMachine> Consensus<M> {
         machine: Arc<M>,
     ) -> anyhow::Result<Self> {
         let own_peer = Peer { name: endpoint.get_identity().id, address: own_address, api_url };
-        let caller_runtime = Handle::current();
+        let (caller_runtime, listening_endpoint) = (Handle::current(), endpoint.clone());
         let open_node = move || {
             let failure = Failure::default();
             let storage = Storage::open(&config, &own_peer.name, failure.clone())?;
@@ -118,6 +118,8 @@ impl<M: StateMachine> Consensus<M> {
         };
         std::thread::Builder::new().name("raft".to_owned()).spawn(run_thread)?;
         let runtime = runtime_receiver.await??;
+        // Otherwise a busy worker of the listener's runtime would delay heartbeats.
+        listening_endpoint.set_service_runtime(RAFT_SERVICE, runtime.clone());
         Ok(Self { node, runtime, detached_proposals, read_index_requests, should_stop, machine: PhantomData })
     }
 

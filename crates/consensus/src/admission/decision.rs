@@ -28,6 +28,7 @@ pub enum Decision {
     /// A majority works without this node: ask its leader to join.
     Join {
         leader: Peer,
+        membership: Membership,
     },
     /// Every voter has reported: resume a voter's id.
     Recover(Recovery),
@@ -57,7 +58,7 @@ pub enum Obstacle {
     MissingVoters(Vec<String>),
     #[error("the disk lists a single voter, but may be old; waiting for the stores at {}", .0.join(", "))]
     MissingPeers(Vec<String>),
-    #[error("there is no leader, and this node is not a voter")]
+    #[error("this node is not a voter, and stays idle until an operator adds it")]
     NotVoter,
 }
 
@@ -75,8 +76,10 @@ pub fn find_cluster_id(reports: &[Report]) -> Result<u64, Obstacle> {
 /// that did not answer.
 pub fn decide_admission(own_name: &Id, reports: &[Report], silent_addresses: &[String]) -> Decision {
     let get_term = |report: &&Report| report.vote.map(|vote| vote.leader_id.term);
-    if let Some(leader) = reports.iter().filter(|report| report.is_leader).max_by_key(get_term) {
-        return Decision::Join { leader: leader.peer.clone() };
+    if let Some(leader) = reports.iter().filter(|report| report.is_leader).max_by_key(get_term)
+        && let Some(membership) = &leader.membership
+    {
+        return Decision::Join { leader: leader.peer.clone(), membership: membership.clone() };
     }
     let logs = || reports.iter().filter_map(|report| Some((report, report.membership.as_ref()?)));
     let newest = logs().max_by_key(|(report, _)| report.last_log_id);

@@ -11,6 +11,7 @@ mod survey;
 mod tests;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::bail;
@@ -22,7 +23,7 @@ use self::decision::{Decision, Obstacle, Recovery, decide_admission, find_cluste
 use self::survey::{Answers, Survey};
 use crate::network::{ClientFactory, Request};
 use crate::node::{Instance, Node};
-use crate::types::{LogId, Peer, Raft, RaftId, generate_raft_id, is_voter};
+use crate::types::{LogId, Membership, Peer, Raft, RaftId, find_voter_id, generate_raft_id, is_voter};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
@@ -88,7 +89,10 @@ impl Admission {
         let is_stable = reports == self.previous_reports;
         self.previous_reports = reports;
         match decision {
-            Decision::Join { leader } => self.join_leader(cluster_id, &leader).await?,
+            Decision::Join { leader, membership } => {
+                self.join_leader(cluster_id, &leader, &membership).await?;
+                return Ok(find_voter_id(&membership, &node.own_peer.name).is_none().then_some(Obstacle::NotVoter));
+            }
             Decision::Wait(obstacle) => return Ok(Some(obstacle)),
             Decision::Recover(recovery) if is_stable => self.recover(cluster_id, recovery).await?,
             Decision::RefuseLoss { lost } if is_stable => bail!(
@@ -101,10 +105,13 @@ impl Admission {
         Ok(None)
     }
 
-    async fn join_leader(&mut self, cluster_id: u64, leader: &Peer) -> anyhow::Result<()> {
+    async fn join_leader(&mut self, cluster_id: u64, leader: &Peer, membership: &Membership) -> anyhow::Result<()> {
         let node = &self.node;
         let raft_id = match node.get_instance() {
-            Some(instance) => instance.raft_id,
+            Some(instance) => {
+                instance.is_excluded.store(!is_voter(membership, instance.raft_id), Ordering::Relaxed);
+                instance.raft_id
+            }
             None => {
                 let raft_id = generate_raft_id();
                 tracing::info!(raft_id, leader = %leader.name, "joining under a new Raft id");
@@ -128,6 +135,7 @@ impl Admission {
         let node = &self.node;
         if let Some(instance) = node.get_instance() {
             if instance.raft_id == recovery.raft_id {
+                instance.is_excluded.store(false, Ordering::Relaxed);
                 // The most advanced log may have ended with entries that its node never synchronized and has lost.
                 let mut required_log_id = instance.required_log_id.lock();
                 *required_log_id = required_log_id.and(recovery.required_log_id);
@@ -167,7 +175,13 @@ async fn start_instance(
     let network = ClientFactory { connector: Arc::clone(&node.connector), cluster_id };
     let machine = node.applier.create_adapter().await;
     let raft = Raft::new(raft_id, config, network, node.storage.log.clone(), machine).await?;
-    let instance = Arc::new(Instance { raft, cluster_id, raft_id, required_log_id: required_log_id.into() });
+    let instance = Arc::new(Instance {
+        raft,
+        cluster_id,
+        raft_id,
+        required_log_id: required_log_id.into(),
+        is_excluded: false.into(),
+    });
     if required_log_id.is_none() {
         enable_instance(node, &instance).await?;
     }

@@ -1,12 +1,13 @@
 //! Adding and removing voters.
 
-use std::sync::atomic::Ordering;
+use std::collections::BTreeMap;
 
-use openraft::ChangeMembers;
+use openraft::EntryPayload;
 
 use super::cluster::Cluster;
 use super::wait_until;
 use crate::MembershipError;
+use crate::types::Membership;
 
 fn list_voter_names(cluster: &Cluster, index: usize) -> Vec<String> {
     let voters = cluster.get_status(index).members.into_iter().filter(|member| member.is_voter);
@@ -75,15 +76,11 @@ async fn the_last_voter_cannot_be_removed() {
 async fn a_leader_finishes_an_abandoned_joint_change() {
     let mut cluster = Cluster::start(3).await;
     cluster.move_leadership(0).await;
-    let change = ChangeMembers::RemoveVoters([cluster.get_raft_id(2).unwrap()].into());
-    cluster.kill_stores([2]).await;
-    cluster.get_disk_faults(1).is_stalled.store(true, Ordering::SeqCst);
-    let instance = cluster.get_consensus(0).node.get_instance().unwrap();
-    let is_joint = || instance.get_membership().membership().get_joint_config().len() == 2;
-    tokio::select! {
-        outcome = instance.raft.change_membership(change, false) => panic!("the change ended with {outcome:?}"),
-        () = wait_until("the joint membership is appended", is_joint) => {}
-    }
-    cluster.get_disk_faults(1).is_stalled.store(false, Ordering::SeqCst);
+    cluster.wait_until_converged().await;
+    let instance = cluster.get_consensus(cluster.wait_for_leader().await).node.get_instance().unwrap();
+    let nodes: BTreeMap<_, _> = instance.get_membership().nodes().map(|(id, peer)| (*id, peer.clone())).collect();
+    let list_raft_ids = |count| (0..count).map(|index| cluster.get_raft_id(index).unwrap()).collect();
+    let joint = Membership::new(vec![list_raft_ids(3), list_raft_ids(2)], nodes).unwrap();
+    instance.raft.append_membership(joint, EntryPayload::Blank, []).await.unwrap();
     wait_until("store 2 is removed", || list_voter_names(&cluster, 1) == ["store-0", "store-1"]).await;
 }

@@ -1,15 +1,17 @@
 //! openraft's test suite for storage implementations.
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
+use futures_util::Stream;
 use openraft::StorageError;
+use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 
 use super::{CLUSTER_ID, Disk, OpenDisk};
-use crate::machine::{Applier, MachineAdapter};
-use crate::storage::Log;
-use crate::types::{Peer, Types};
+use crate::machine::{Applier, MachineAdapter, SnapshotBuilder};
+use crate::storage::{Log, SnapshotFile, SnapshotStore};
+use crate::types::{LogId, Peer, Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::{CommittedEntry, SnapshotWriter, StateMachine};
 
 /// The suite requires it.
@@ -37,17 +39,51 @@ impl StateMachine for Stateless {
     }
 }
 
+/// The suite hands one store's snapshot directly to another. This copies it first, as the network does.
+struct CopyingAdapter(MachineAdapter, Arc<SnapshotStore>);
+
+impl RaftStateMachine<Types> for CopyingAdapter {
+    type SnapshotData = SnapshotFile;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        self.0.applied_state().await
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        self.0.apply(entries).await
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        self.0.get_snapshot_builder().await
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: SnapshotFile) -> io::Result<()> {
+        let mut partial = self.1.create_partial()?;
+        partial.write_all(&snapshot.file.read_at(0, snapshot.length as usize)?)?;
+        self.0.install_snapshot(meta, partial.finish()?).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        self.0.get_current_snapshot().await
+    }
+}
+
 struct Builder;
 
-impl StoreBuilder<Types, Log, MachineAdapter, (OpenDisk, Disk)> for Builder {
-    async fn build(&self) -> Result<((OpenDisk, Disk), Log, MachineAdapter), StorageError<Types>> {
+impl StoreBuilder<Types, Log, CopyingAdapter, (OpenDisk, Disk)> for Builder {
+    async fn build(&self) -> Result<((OpenDisk, Disk), Log, CopyingAdapter), StorageError<Types>> {
         let disk = Disk::new();
         let open = disk.open();
         let (log, snapshots) = (open.0.log.clone(), Arc::clone(&open.0.snapshots));
         snapshots.cluster_id.get_or_init(|| CLUSTER_ID);
         open.0.start_writer().unwrap();
         let applier = Applier::new(Arc::new(Stateless), tokio::runtime::Handle::current(), log.clone(), snapshots);
-        Ok(((open, disk), log, Arc::new(applier).create_adapter().await))
+        let adapter = CopyingAdapter(Arc::new(applier).create_adapter().await, Arc::clone(&open.0.snapshots));
+        Ok(((open, disk), log, adapter))
     }
 }
 
