@@ -31,7 +31,7 @@ The separator is the one that yields a row with three known column names, which 
 `deny` rule silently are refused: a rule sorted above the header, an unclosed quote that absorbs later rows into a comment, and a header
 without rows. `#` does not start a comment, because a spreadsheet writes `#REF!` into an id cell.
 
-238 generated variants of the five sample files in the import formats (separators, encodings, line ends, number spellings, extra rows and columns) gave no silent
+301 generated variants of the seven sample files (separators, encodings, line ends, number spellings, extra rows and columns) gave no silent
 misreading of a rule. They did show needless refusals (`22.0`, a `Remarks` column, CR line ends and `0X` in ClassBench files), and that a header alone
 yielded an empty policy. All are now tests. `2.000` stays refused: it is 2 or 2000 depending on the locale.
 

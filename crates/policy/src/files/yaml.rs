@@ -9,6 +9,7 @@ use granit_parser::{Event, Parser, ScalarStyle, StrInput};
 use super::{FileCollector, ParseError, check_metadata_key};
 use crate::{
     RuleSet,
+    error::quote,
     fields::{RuleFields, Value},
 };
 
@@ -91,6 +92,10 @@ impl<'a> Reader<'a> {
             let anchor_id = match self.read_event()? {
                 Event::MappingStart { anchor_id, .. } => anchor_id,
                 Event::SequenceEnd { .. } => return collector.finish(),
+                Event::Scalar { value, .. } => {
+                    let reason = format!("{} is not a rule; put a plain space after each colon", quote(&value));
+                    return Err(self.create_error(reason));
+                }
                 _ => return Err(self.create_error("expected a rule, as lines of \"field: value\"")),
             };
             let line = self.line;

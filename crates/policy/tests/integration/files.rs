@@ -97,6 +97,7 @@ fn an_error_names_the_file_line_field_and_fix() {
         ("a.yaml", format!("{YAML}source: 10.0.0.0/8\n"), &["line 19", "unknown top-level field \"source\""]),
         ("a.yaml", format!("{YAML}rules: []\n"), &["line 19", "repeated"]),
         ("a.yaml", format!("{YAML}---\n[]\n"), &["line 20", "second YAML document"]),
+        ("a.yaml", "- id:\u{a0}web\n".to_owned(), &["line 1", "id:\\u{a0}web", "plain space"]),
         ("a.yaml", "rules:\n".to_owned(), &["expected a list"]),
         ("a.yaml", "# rules\n".to_owned(), &["expected `rules:`"]),
         ("a.json", JSON.replace("\"22\"", "\"22-21\""), &["line 4", "destination_ports", "21-22"]),
