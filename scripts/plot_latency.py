@@ -47,7 +47,10 @@ def create_figure(samples_by_operation: dict[str, list[Sample]], window_seconds:
         for is_failure, color, label in [(False, "tab:blue", "operation"), (True, "tab:red", "failure")]:
             selected = [sample for sample in samples if sample.is_failure == is_failure]
             if selected:
-                times, latencies = [sample.time_seconds for sample in selected], [sample.latency_ms for sample in selected]
+                times, latencies = (
+                    [sample.time_seconds for sample in selected],
+                    [sample.latency_ms for sample in selected],
+                )
                 axes.plot(times, latencies, ".", markersize=2, color=color, label=label, rasterized=True)
         axes.plot(*compute_p99_by_window(samples, window_seconds), color="black", linewidth=1, label="p99")
         axes.set(yscale="log", ylabel=f"{operation}\n(ms)")
