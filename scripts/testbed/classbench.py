@@ -84,8 +84,9 @@ def format_indexed_rule_set(boxes: list[Box]) -> str:
     key_type = "ipv4_addr . ipv4_addr . inet_proto . inet_service . inet_service"
     key = "ip saddr . ip daddr . meta l4proto . th sport . th dport"
     sets = distribute_into_sets(boxes)
+    element_lists = [", ".join(map(format_element, members)) for members in sets]
     declarations = [
-        f"set rules{index} {{ type {key_type}; flags interval; elements = {{ {', '.join(map(format_element, boxes))} }} }}"
-        for index, boxes in enumerate(sets)
+        f"set rules{index} {{ type {key_type}; flags interval; elements = {{ {elements} }} }}"
+        for index, elements in enumerate(element_lists)
     ]
     return format_rule_set([f"{key} @rules{index} accept" for index in range(len(sets))], [], "\n".join(declarations))

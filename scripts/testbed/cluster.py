@@ -8,10 +8,9 @@ import ssl
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 from .guest_image import REPOSITORY
-from .namespaces import Argument, Namespace, Testbed, check_condition, wait_until
+from .namespaces import Argument, JsonValue, Namespace, Testbed, check_condition, wait_until
 
 STORE_IP = "192.0.2.1"
 API_PORT = 7443
@@ -53,7 +52,7 @@ class Host:
     def try_local_command(self, *arguments: Argument) -> subprocess.CompletedProcess[str]:
         return self.namespace.try_command(self.binary, *arguments, "--data-directory", self.data_directory, "--json")
 
-    def run_local_command(self, *arguments: Argument) -> Any:
+    def run_local_command(self, *arguments: Argument) -> JsonValue:
         result = self.try_local_command(*arguments)
         check_condition(result.returncode == 0, f"{arguments} failed on {self.id}: {result.stderr}")
         return json.loads(result.stdout)
@@ -121,7 +120,7 @@ class Cluster:
     def start_client(self, *arguments: Argument) -> subprocess.Popen[bytes]:
         return self.control.start_process("client", *self.get_client_command(*arguments))
 
-    def call_api(self, method: str, path: str, body: object = None) -> Any:
+    def call_api(self, method: str, path: str, body: object = None) -> JsonValue:
         """A write returns once it is enforced."""
         context = ssl.create_default_context(cafile=self.certificates / "ca.pem")
         headers = {"Authorization": f"Bearer {self.token_file.read_text().strip()}", "Content-Type": "application/json"}

@@ -12,9 +12,11 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any, TypeAlias
 
 CLONE_NEWNET = 0x40000000
 Argument = str | int | Path
+JsonValue: TypeAlias = Any
 
 
 class CheckError(Exception):

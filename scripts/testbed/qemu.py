@@ -5,10 +5,9 @@ import socket
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 from .guest_image import GuestImage
-from .namespaces import Namespace, check_condition, wait_until
+from .namespaces import JsonValue, Namespace, check_condition, wait_until
 
 
 @dataclass(frozen=True)
@@ -31,7 +30,7 @@ class Qemu:
         """Every frame that the guest's NIC sent or received."""
         return self.stem.with_suffix(".pcap")
 
-    def execute_command(self, name: str, arguments: dict[str, Any] | None = None) -> Any:
+    def execute_command(self, name: str, arguments: dict[str, JsonValue] | None = None) -> JsonValue:
         with socket.socket(socket.AF_UNIX) as connection:
             connection.settimeout(30)
             connection.connect(str(self.observer_socket))
