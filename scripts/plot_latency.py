@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from matplotlib.figure import Figure
+from matplotlib.ticker import LogLocator, NullFormatter
 
 
 @dataclass(frozen=True)
@@ -54,6 +55,9 @@ def create_figure(samples_by_operation: dict[str, list[Sample]], window_seconds:
                 axes.plot(times, latencies, ".", markersize=2, color=color, label=label, rasterized=True)
         axes.plot(*compute_p99_by_window(samples, window_seconds), color="black", linewidth=1, label="p99")
         axes.set(yscale="log", ylabel=f"{operation}\n(ms)")
+        axes.yaxis.set_major_formatter("{x:g}")
+        axes.yaxis.set_minor_formatter(NullFormatter())
+        axes.yaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
         axes.grid(alpha=0.3)
     grid[0, 0].legend(loc="upper right", ncols=3)
     grid[-1, 0].set_xlabel("scheduled time (s)")

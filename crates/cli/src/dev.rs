@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use epochwall_harness::cluster::{
-    ClusterConfig, MachinePlan, Manifest, NodeOptions, Role, StopMode, UsageMeter, plan_cluster, start_cluster,
+    ClusterConfig, MachinePlan, Manifest, NodeOptions, StopMode, UsageMeter, plan_cluster, start_cluster,
     start_machine, stop_cluster,
 };
 
@@ -17,15 +17,15 @@ pub enum DevCommand {
         /// Directory for cluster.json, certificates, data and logs
         #[arg(long = "dir", value_name = "DIRECTORY")]
         directory: PathBuf,
-        /// Number of store nodes
-        #[arg(long, default_value_t = 3)]
-        stores: u8,
-        /// Number of relays, besides the one in each store node
-        #[arg(long, default_value_t = 2)]
-        relays: u8,
-        /// Number of agents
-        #[arg(long, default_value_t = 8)]
-        hosts: u16,
+        /// Number of store nodes [default: 3]
+        #[arg(long)]
+        stores: Option<usize>,
+        /// Number of relays, besides the one in each store node [default: 2]
+        #[arg(long)]
+        relays: Option<u8>,
+        /// Number of agents [default: 8]
+        #[arg(long)]
+        hosts: Option<u16>,
         #[command(flatten)]
         options: NodeOptions,
     },
@@ -85,7 +85,21 @@ pub fn run(command: DevCommand) -> Result<()> {
     let binary = std::env::current_exe()?;
     match command {
         DevCommand::Up { directory, stores, relays, hosts, options } => {
-            let config = ClusterConfig { options, ..ClusterConfig::new(stores.into(), relays.into(), hosts.into()) };
+            let counts = [stores, relays.map(usize::from), hosts.map(usize::from)];
+            if let Ok(existing) = Manifest::read(&directory) {
+                let has_counts = counts
+                    .iter()
+                    .zip(existing.count_nodes())
+                    .all(|(given, count)| given.is_none_or(|given| given == count));
+                ensure!(
+                    has_counts && [&existing.options, &NodeOptions::default()].contains(&&options),
+                    "{} holds a cluster of {} with other settings; omit the options to restart it, or use a new --dir",
+                    directory.display(),
+                    describe_nodes(&existing)
+                );
+            }
+            let config = ClusterConfig::new(counts[0].unwrap_or(3), counts[1].unwrap_or(2), counts[2].unwrap_or(8));
+            let config = ClusterConfig { options, ..config };
             let manifest = start_cluster(&binary, &directory, &config)?;
             println!("Ready: {}. See {}.", describe_nodes(&manifest), directory.join("cluster.json").display());
         }
@@ -124,6 +138,6 @@ pub fn run(command: DevCommand) -> Result<()> {
 }
 
 fn describe_nodes(manifest: &Manifest) -> String {
-    let [stores, relays, hosts] = [Role::Store, Role::Relay, Role::Agent].map(|role| manifest.iter_nodes(role).count());
+    let [stores, relays, hosts] = manifest.count_nodes();
     format!("{stores} stores, {relays} relays, {hosts} hosts")
 }

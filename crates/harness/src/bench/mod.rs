@@ -118,7 +118,10 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
         let meter = UsageMeter::start(&manifest.nodes)?;
         let driver =
             Arc::new(Driver::new(workload.clone(), schedule, client.clone(), &tokens, prober, faults, config)?);
+        let cpu_seconds_before = read_own_cpu_seconds();
         tokio::spawn(driver.clone().replay_events()).await??;
+        let cpu_share = (read_own_cpu_seconds() - cpu_seconds_before)
+            / driver.start_time.elapsed().max(Duration::from_secs(1)).as_secs_f64();
         let usage = meter.finish()?;
 
         let history = std::mem::take(&mut *driver.history.lock());
@@ -127,15 +130,16 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
         }
         let mut findings = verify::verify_history(&workload, &history);
         let mut report = Report::new(&workload, &history, config.window, driver.start_unix_time_ms);
-        report.usage = usage;
+        (report.usage, report.driver_cpu_percent) = (usage, cpu_share * 100.0);
         // A workload may end with a store outage, and its latencies are still worth reporting.
-        match read_dropped_seconds(&client).await {
-            Ok(dropped_after) => {
-                report.record_dropped_seconds(&dropped_before, &dropped_after, |host| !driver.faults.is_faulty(host));
-                findings.read_back_policies(&client, READ_BACK_POLICY_COUNT).await?;
-                load::revoke_tokens(&client, &tokens).await?;
-            }
-            Err(error) => eprintln!("warning: dropped_vm_seconds is unknown: {error:#}"),
+        let read_final_state = async {
+            let dropped_after = read_dropped_seconds(&client).await?;
+            findings.read_back_policies(&client, READ_BACK_POLICY_COUNT).await?;
+            report.record_dropped_seconds(&dropped_before, &dropped_after, |host| !driver.faults.is_faulty(host));
+            load::revoke_tokens(&client, &tokens).await
+        };
+        if let Err(error) = read_final_state.await {
+            eprintln!("warning: the store did not answer after the run: {error:#}");
         }
         report.record_findings(findings);
         anyhow::Ok(report)
@@ -194,4 +198,9 @@ async fn read_dropped_seconds(client: &Client) -> Result<HashMap<Id, Option<f64>
         .into_iter()
         .map(|host| (host.id, (host.state == HostState::Live).then_some(host.dropped_vm_seconds)))
         .collect())
+}
+
+fn read_own_cpu_seconds() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }

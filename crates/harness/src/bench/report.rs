@@ -85,6 +85,8 @@ pub struct Report {
     pub(super) load: LoadTimes,
     /// The nodes on this machine, during the replay.
     pub(super) usage: BTreeMap<Role, RoleUsage>,
+    /// Of one core, partition proxies included.
+    pub(super) driver_cpu_percent: f64,
     /// How late the driver dispatched events. It is included in every latency.
     schedule_lag_ms: LatencySummary,
     /// Narrow changes that touched no host with a fault. Present if any operation did.
@@ -263,6 +265,7 @@ impl fmt::Display for Report {
         for (role, usage) in &self.usage {
             writeln!(formatter, "{role}: {usage}")?;
         }
+        writeln!(formatter, "driver: CPU {:.1}% of a core", self.driver_cpu_percent)?;
         for example in self.failure_examples.iter().chain(&self.violation_examples) {
             writeln!(formatter, "{example}")?;
         }

@@ -16,7 +16,7 @@ pub struct ClusterConfig {
 }
 
 /// Settings that are passed on to the nodes.
-#[derive(Clone, Debug, Default, clap::Args, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args, serde::Serialize, serde::Deserialize)]
 pub struct NodeOptions {
     /// Lease duration in milliseconds [default: the store's]
     #[arg(long, value_name = "MILLISECONDS")]

@@ -134,6 +134,11 @@ impl Manifest {
         self.nodes.iter().filter(move |node| node.role == role)
     }
 
+    /// Returns the numbers of stores, relays and agents.
+    pub fn count_nodes(&self) -> [usize; 3] {
+        [Role::Store, Role::Relay, Role::Agent].map(|role| self.iter_nodes(role).count())
+    }
+
     pub fn find_node(&self, id: &str) -> Result<&Node> {
         self.nodes.iter().find(|node| node.id.as_str() == id).with_context(|| format!("the cluster has no node {id:?}"))
     }

@@ -5,8 +5,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
-    #[serde(deserialize_with = "deserialize_event_id")]
+    #[serde(deserialize_with = "deserialize_name")]
     pub id: String,
+    #[serde(deserialize_with = "deserialize_milliseconds")]
     pub time_ms: u64,
     #[serde(default)]
     pub label: String,
@@ -48,11 +49,12 @@ pub enum EventKind {
     Migrate {
         vm: Id,
         target_host: Id,
+        #[serde(deserialize_with = "deserialize_milliseconds")]
         precopy_ms: u64,
     },
     AbortMigration {
         vm: Id,
-        #[serde(deserialize_with = "deserialize_event_id")]
+        #[serde(deserialize_with = "deserialize_name")]
         migration: String,
     },
     Kill {
@@ -62,21 +64,27 @@ pub enum EventKind {
     Pause {
         #[serde(flatten)]
         selector: FaultSelector,
+        #[serde(deserialize_with = "deserialize_milliseconds")]
         duration_ms: u64,
     },
     Partition {
         #[serde(flatten)]
         selector: FaultSelector,
+        #[serde(deserialize_with = "deserialize_milliseconds")]
         duration_ms: u64,
         #[serde(default)]
         direction: PartitionDirection,
     },
     Restart {
-        #[serde(deserialize_with = "deserialize_event_id")]
+        #[serde(deserialize_with = "deserialize_name")]
         kill: String,
         #[serde(default)]
         disk: Disk,
-        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[serde(
+            default,
+            skip_serializing_if = "Option::is_none",
+            deserialize_with = "deserialize_optional_milliseconds"
+        )]
         snapshot_time_ms: Option<u64>,
     },
 }
@@ -123,6 +131,7 @@ impl EventKind {
 pub struct FaultSelector {
     pub target: FaultTarget,
     /// A node id, a rack, `all`, or `any` or `current` for one node or rack.
+    #[serde(deserialize_with = "deserialize_name")]
     pub name: String,
 }
 
@@ -165,11 +174,23 @@ pub enum Disk {
     Old,
 }
 
-/// Event ids are JSON strings or integers.
-fn deserialize_event_id<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+/// Accepts a JSON string or number.
+pub(super) fn deserialize_name<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
     match serde_json::Value::deserialize(deserializer)? {
         serde_json::Value::String(text) => Ok(text),
         serde_json::Value::Number(number) => Ok(number.to_string()),
-        other => Err(serde::de::Error::custom(format!("event id {other} is neither a string nor a number"))),
+        other => Err(serde::de::Error::custom(format!("{other} is neither a string nor a number"))),
     }
+}
+
+/// Rounds a fraction to the nearest millisecond.
+fn deserialize_optional_milliseconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+    match Option::<f64>::deserialize(deserializer)? {
+        Some(value) if value < 0.0 => Err(serde::de::Error::custom(format!("the time {value} ms is negative"))),
+        value => Ok(value.map(|value| value.round() as u64)),
+    }
+}
+
+fn deserialize_milliseconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    deserialize_optional_milliseconds(deserializer)?.ok_or_else(|| serde::de::Error::custom("a time is null"))
 }

@@ -21,6 +21,7 @@ const WIDE_CHANGE_DIVISOR: usize = 20;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Host {
     pub id: Id,
+    #[serde(deserialize_with = "events::deserialize_name")]
     pub rack: String,
 }
 

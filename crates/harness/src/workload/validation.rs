@@ -75,20 +75,18 @@ impl<'a> KnownNames<'a> {
                 ensure!(is_migration, "migration {migration:?} is not an earlier migrate event of VM \"{vm}\"");
             }
             EventKind::Restart { kill, disk, snapshot_time_ms } => {
-                let is_kill = |event: &&&Event| matches!(event.kind, EventKind::Kill { .. });
-                let Some(kill_event) = self.events.get(kill.as_str()).filter(is_kill) else {
-                    bail!("kill {kill:?} is not an earlier kill event");
-                };
-                let has_snapshot = snapshot_time_ms.is_some_and(|time_ms| time_ms <= kill_event.time_ms);
+                let kind = self.events.get(kill.as_str()).map(|event| &event.kind);
+                ensure!(matches!(kind, Some(EventKind::Kill { .. })), "kill {kill:?} is not an earlier kill event");
                 ensure!(
-                    *disk != Disk::Old || has_snapshot,
-                    "disk \"old\" needs a snapshot_time_ms of at most {}, the time of the kill",
-                    kill_event.time_ms
+                    *disk != Disk::Old || snapshot_time_ms.is_some_and(|time_ms| time_ms <= event.time_ms),
+                    "disk \"old\" needs a snapshot_time_ms of at most {}, the time of the restart",
+                    event.time_ms
                 );
             }
             _ => {}
         }
-        if let Some(vm) = event.kind.get_vm() {
+        // An abort that follows a delete has nothing left to do, which is no error.
+        if let Some(vm) = event.kind.get_vm().filter(|_| !matches!(event.kind, EventKind::AbortMigration { .. })) {
             ensure!(self.vms.contains(vm), "unknown VM \"{vm}\"");
         }
         if let EventKind::DeleteVm { vm } = &event.kind {

@@ -45,6 +45,7 @@ fn dev_down_stops_a_node_that_was_restarted_from_its_recorded_command() {
     assert!(!manifest.nodes.iter().any(|node| is_running(node.pid)));
     assert!(!manifest.runtime_directory.unwrap().exists());
 
+    assert!(!run_command("dev up --hosts 3 --dir", &[&directory.0]).status.success());
     run_successfully("dev up --dir", &[&directory.0]);
     let again = Manifest::read(&directory.0).unwrap();
     assert_eq!((again.api, again.token), (manifest.api, manifest.token));
