@@ -128,12 +128,15 @@ def send_changes(
     return results
 
 
-def measure_flood(binary: Path, seconds: int) -> None:
+def measure_flood(binary: Path, seconds: int, flood_quota: int | None) -> None:
     context = multiprocessing.get_context("spawn")
     with start_dev_cluster(binary) as cluster, ProcessPoolExecutor(FLOOD_CONNECTION_COUNT, context) as pool:
         url = cluster.find_leader_url()
         api = ApiConnection(cluster, url, cluster.token)
         tokens = {tenant: api.create_tenant_token(tenant) for tenant in ("quiet", "flood")}
+        if flood_quota is not None:
+            quota = api.call("GET", "/v1/quotas/flood")["quota"]
+            api.call("PUT", "/v1/quotas/flood", quota | {"changes_per_second": flood_quota})
         policies = [{"id": f"{tenant}.web", "rules": generate_rules(800, 1)} for tenant in tokens]
         vms = [
             {"id": f"{tenant}-{index}", "tenant": tenant, "policies": [f"{tenant}.web"], "host": f"host-{index}"}
@@ -159,11 +162,12 @@ def main() -> None:
     parser.add_argument("--policies", type=int, default=40_000)
     parser.add_argument("--vms", type=int, default=600_000)
     parser.add_argument("--seconds", type=int, default=15, help="the duration of each run of `flood`")
+    parser.add_argument("--flood-quota", type=int, help="the flooding tenant's changes_per_second")
     arguments = parser.parse_args()
     if arguments.benchmark == "commands":
         measure_commands(arguments.binary, arguments.policies, arguments.vms)
     else:
-        measure_flood(arguments.binary, arguments.seconds)
+        measure_flood(arguments.binary, arguments.seconds, arguments.flood_quota)
 
 
 if __name__ == "__main__":

@@ -86,6 +86,7 @@ def run_schemathesis(cluster: DevCluster, document: Path, token: str, example_co
     config.write_text(
         '[parameters]\n"query.timeout_ms" = 30000\n'
         '[[operations]]\ninclude-path-regex = "^/v1/vms/.*/"\nparameters = { "path.id" = "web-1" }\n'
+        '[[operations]]\ninclude-operation-id = "delete_vm"\nparameters = { "path.id" = "web-2" }\n'
         '[[operations]]\ninclude-path-regex = "^/v1/policies/.*/"\nparameters = { "path.id" = "acme.web" }\n'
     )
     subprocess.run(

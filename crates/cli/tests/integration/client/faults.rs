@@ -111,4 +111,6 @@ fn write_survives_a_leader_change_and_is_refused_without_a_majority() {
     assert_eq!(operator.get("/v1/cluster")["leader"], third);
     let voters = operator.run(&format!("cluster remove-voter {first_leader} --json")).expect_json();
     assert_eq!(voters["voters"].as_array().unwrap().len(), 2);
+    let voters = operator.run(&format!("cluster add-voter {first_leader} --json")).expect_json();
+    assert_eq!(voters["voters"], json!(["store-0", "store-1", "store-2"]));
 }

@@ -1,6 +1,8 @@
 //! The commands that operators use, on clusters of their own.
 
-use epochwall_harness::cluster::ClusterConfig;
+use std::fs;
+
+use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use serde_json::json;
 
 use super::fixture::{TestCluster, create_rule, list_fields, wait_until};
@@ -28,8 +30,7 @@ fn evacuation_empties_a_rack_a_host_and_a_dead_host() {
 
     // `mkdir` fails while another hook runs, so this evacuation succeeds only if it runs one migration at a time.
     let hook = cluster.get_directory().join("hook");
-    std::fs::write(cluster.get_directory().join("hook.txt"), "#!/bin/sh\nmkdir lock && sleep 0.05 && rmdir lock\n")
-        .unwrap();
+    fs::write(cluster.get_directory().join("hook.txt"), "#!/bin/sh\nmkdir lock && sleep 0.05 && rmdir lock\n").unwrap();
     // A file that this process wrote could still be open in a concurrently forked child, and then cannot be executed.
     assert!(
         std::process::Command::new("install").arg(hook.with_extension("txt")).arg(&hook).status().unwrap().success()
@@ -46,4 +47,56 @@ fn evacuation_empties_a_rack_a_host_and_a_dead_host() {
     operator.run("host evacuate host-3 --cold").expect(0, "open at epoch");
     assert_eq!(["host-0", "host-1", "host-2"].map(count_forwarding_vms), [2, 2, 2]);
     assert_eq!(list_fields(&operator.run("host list --state down --json").expect_json()["items"], "id"), ["host-3"]);
+}
+
+#[test]
+fn restored_backup_serves_its_rules_and_reuses_no_revision_or_epoch() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 2).with_lease_ms(2000));
+    cluster.create_vm("acme", "host-0");
+    let (operator, tenant) = (cluster.get_operator(), cluster.create_tenant("acme"));
+    tenant.run("cluster backup backup").expect(5, "operator");
+    assert!(!cluster.get_directory().join("backup").exists());
+    operator.run("cluster backup backup").expect(0, "wrote");
+    // The backup lacks these changes, which the agents have applied.
+    operator.run("vm migrate acme-vm --to host-1").expect(0, "open on host-1");
+    let lost = tenant.send("PUT /v1/policies/acme.web", json!({"rules": [create_rule(22)]})).expect(200);
+
+    cluster.kill_node("store-0").unwrap();
+    let node = cluster.get_manifest().find_node("store-0").unwrap();
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    let restore = |file| {
+        let voter = format!("--id store-0 --voter store-0={}:{}", node.machine, node.port);
+        operator.run(&format!("store init --data-directory data/store-0 {voter} --from-backup {file}"))
+    };
+    let backup = fs::read(cluster.get_directory().join("backup")).unwrap();
+    fs::write(cluster.get_directory().join("truncated"), &backup[..backup.len() - 1]).unwrap();
+    restore("truncated").expect(1, "truncated or unreadable");
+    restore("backup").expect(0, "1 policies and 1 VMs");
+    cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+    cluster.wait_until_ready().unwrap();
+
+    wait_until("the restored placement is open", || cluster.is_forwarded("host-0", "acme-vm", 80));
+    assert!(!cluster.is_forwarded("host-0", "acme-vm", 22) && !cluster.is_forwarded("host-1", "acme-vm", 22));
+    let vm = tenant.get("/v1/vms/acme-vm");
+    let change = tenant.send("PATCH /v1/policies/acme.web", json!({"add": [create_rule(443)]})).expect(200);
+    for number in [&vm["epoch"], &vm["version"], &change["revision"]] {
+        assert!(number.as_u64() > lost["revision"].as_u64(), "{number} was issued before the restore");
+    }
+    assert!(cluster.is_forwarded("host-0", "acme-vm", 443));
+}
+
+#[test]
+fn host_with_a_revoked_certificate_loses_its_lease() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 2).with_lease_ms(1000));
+    cluster.create_vm("acme", "host-0");
+    let operator = cluster.get_operator();
+    let certificate = operator.run("certificate show certificates/host-0.pem").expect_json();
+    let serial = certificate["serial"].as_str().unwrap();
+    operator.run("cluster revoke-certificate xyz").expect(4, "hexadecimal");
+    operator.run(&format!("cluster revoke-certificate 00{}", serial.to_uppercase())).expect(0, "revoked");
+    assert_eq!(list_fields(&operator.run("cluster revoked-certificates --json").expect_json(), "serial"), [serial]);
+    wait_until("host-0 stops forwarding", || !cluster.is_forwarded("host-0", "acme-vm", 80));
+    wait_until("only host-1 is live", || {
+        list_fields(&operator.get("/v1/hosts?state=live")["items"], "id") == ["host-1"]
+    });
 }
