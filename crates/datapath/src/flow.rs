@@ -113,3 +113,11 @@ pub(crate) fn get_echo_types(is_ipv6: bool) -> [u8; 2] {
 pub(crate) fn to_address(bits: u128, is_ipv6: bool) -> IpAddr {
     if is_ipv6 { Ipv6Addr::from_bits(bits).into() } else { Ipv4Addr::from_bits(bits as u32).into() }
 }
+
+#[inline(always)]
+pub(crate) fn to_bits(address: IpAddr) -> u128 {
+    match address {
+        IpAddr::V4(address) => address.to_bits().into(),
+        IpAddr::V6(address) => address.to_bits(),
+    }
+}

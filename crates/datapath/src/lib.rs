@@ -13,6 +13,7 @@ mod filter;
 mod flow;
 mod frame;
 mod gate;
+mod mask;
 mod memory;
 mod pipeline;
 mod ports;

@@ -1,4 +1,5 @@
 //! Arrays that use memory only where they are written, and cache prefetching.
+#![allow(unsafe_code)]
 
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
@@ -10,29 +11,35 @@ const HUGE_PAGE_SIZE: usize = 2 << 20;
 
 /// A zeroed, page-aligned array in a mapping of its own.
 pub(crate) struct MappedArray<T> {
+    /// At least `length` elements long.
     mapping: MmapMut,
+    length: usize,
     element: PhantomData<T>,
 }
 
 impl<T: Pod> MappedArray<T> {
+    /// Uses memory in small pages, so an array with few elements in use stays small.
+    ///
     /// # Panics
     /// If the address space is exhausted, as `Vec` does.
     pub fn new(length: usize) -> Self {
-        let size = length * size_of::<T>();
-        let mapping = MmapOptions::new().len(size).no_reserve_swap().map_anon();
-        let mapping = mapping.unwrap_or_else(|error| panic!("cannot map {size} bytes: {error}"));
-        // A kernel without transparent huge pages refuses the advice, and then has none to avoid.
-        let _ = mapping.advise(Advice::NoHugePage);
-        Self { mapping, element: PhantomData }
+        Self::map(length, 1, Advice::NoHugePage)
     }
 
-    /// Asks for huge pages past the first 2 MiB, so that an array with few elements in use stays small.
-    pub fn with_huge_pages(self) -> Self {
-        if let Some(length) = self.mapping.len().checked_sub(HUGE_PAGE_SIZE) {
-            // Only speed depends on the advice.
-            let _ = self.mapping.advise_range(Advice::HugePage, HUGE_PAGE_SIZE, length);
-        }
-        self
+    /// Uses memory in huge pages if the kernel has them, which makes random accesses much faster.
+    pub fn with_huge_pages(length: usize) -> Self {
+        // The kernel aligns a mapping whose size is a multiple of the huge page size.
+        Self::map(length, HUGE_PAGE_SIZE, Advice::HugePage)
+    }
+
+    fn map(length: usize, size_multiple: usize, advice: Advice) -> Self {
+        const { assert!(align_of::<T>() <= 4096) };
+        let size = length.strict_mul(size_of::<T>()).next_multiple_of(size_multiple);
+        let mapping = MmapOptions::new().len(size).no_reserve_swap().map_anon();
+        let mapping = mapping.unwrap_or_else(|error| panic!("cannot map {size} bytes: {error}"));
+        // A kernel without transparent huge pages refuses either advice.
+        let _ = mapping.advise(advice);
+        Self { mapping, length, element: PhantomData }
     }
 }
 
@@ -41,20 +48,21 @@ impl<T: Pod> Deref for MappedArray<T> {
 
     #[inline(always)]
     fn deref(&self) -> &[T] {
-        bytemuck::cast_slice(&self.mapping)
+        // SAFETY: the mapping is page-aligned, holds `length` elements, and any bytes are a valid `T`.
+        unsafe { std::slice::from_raw_parts(self.mapping.as_ptr().cast(), self.length) }
     }
 }
 
 impl<T: Pod> DerefMut for MappedArray<T> {
     #[inline(always)]
     fn deref_mut(&mut self) -> &mut [T] {
-        bytemuck::cast_slice_mut(&mut self.mapping)
+        // SAFETY: as in `deref`, and `self` is borrowed exclusively.
+        unsafe { std::slice::from_raw_parts_mut(self.mapping.as_mut_ptr().cast(), self.length) }
     }
 }
 
 /// Starts loading the cache line of `value`.
 #[inline(always)]
-#[allow(unsafe_code)]
 pub(crate) fn prefetch<T>(value: &T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 CPU has SSE, and a prefetch has no observable effect.

@@ -8,9 +8,10 @@ use arrayvec::ArrayVec;
 use crate::clock::{read_clock, to_milliseconds};
 use crate::filter::{BATCH_SIZE, Batch};
 use crate::gate::Gates;
+use crate::mask::select_bits;
 use crate::publication::{Publication, Snapshot};
 use crate::statistics::VerdictCounters;
-use crate::verdict::Verdict;
+use crate::verdict::{BatchResult, Verdict};
 use crate::{ConnectionTable, DropReason};
 
 /// What the workers of one datapath share with its owner.
@@ -28,14 +29,6 @@ impl SharedState {
             counters: (0..worker_count).map(|_| VerdictCounters::default()).collect(),
         }
     }
-}
-
-pub(crate) struct BatchResult {
-    pub verdicts: ArrayVec<Verdict, BATCH_SIZE>,
-    /// Zero, like `version`, if the gate was closed or the lease had expired.
-    pub epoch: u64,
-    pub version: u64,
-    pub has_first_fragment: bool,
 }
 
 /// One worker's access to the gates.
@@ -65,7 +58,7 @@ impl Pipeline {
     ) -> BatchResult {
         let mut verdicts = ArrayVec::from([Verdict::Drop(DropReason::GateClosed); BATCH_SIZE]);
         verdicts.truncate(batch.frames.len());
-        let mut result = BatchResult { verdicts, epoch: 0, version: 0, has_first_fragment: false };
+        let mut result = BatchResult { verdicts, forwarded: 0, epoch: 0, version: 0, has_first_fragment: false };
         let now = to_milliseconds(self.now);
 
         let guard = self.shared.publication.enter(self.worker_index);
@@ -84,12 +77,13 @@ impl Pipeline {
         if let Some((gate, mut state)) = open_gate {
             if is_lease_valid {
                 (result.epoch, result.version) = (gate.epoch, gate.version);
+                result.forwarded = select_bits(&result.verdicts, |verdict| matches!(verdict, Verdict::Forward));
             } else {
                 result.verdicts.fill(Verdict::Drop(DropReason::LeaseExpired));
             }
-            state.record_verdicts(gate, batch, now, &result.verdicts);
+            state.record_verdicts(gate, batch, now, &result);
         }
-        self.shared.counters[self.worker_index].add_verdicts(&result.verdicts);
+        self.shared.counters[self.worker_index].add_batch(&result);
         result
     }
 }

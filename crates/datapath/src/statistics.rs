@@ -9,7 +9,7 @@ use epochwall_policy::{Direction, Id, MAX_RULES_PER_POLICY, PacketHeader, RuleSe
 use serde::Serialize;
 
 use crate::DropReason;
-use crate::verdict::Verdict;
+use crate::verdict::BatchResult;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct PacketCounters {
@@ -46,19 +46,12 @@ pub(crate) struct VerdictCounters([AtomicU64; DropReason::ALL.len() + 1]);
 
 impl VerdictCounters {
     #[inline]
-    pub fn add_verdicts(&self, verdicts: &[Verdict]) {
+    pub fn add_batch(&self, result: &BatchResult) {
         let add = |number: usize, count: u64| {
             self.0[number].store(self.0[number].load(Ordering::Relaxed) + count, Ordering::Relaxed);
         };
-        let forwarded_count = verdicts.iter().filter(|&&verdict| verdict == Verdict::Forward).count();
-        add(0, forwarded_count as u64);
-        if forwarded_count < verdicts.len() {
-            for verdict in verdicts {
-                if let Verdict::Drop(reason) = *verdict {
-                    add(reason as usize, 1);
-                }
-            }
-        }
+        add(0, result.forwarded.count_ones().into());
+        result.iter_drops().for_each(|(_, reason)| add(reason as usize, 1));
     }
 
     pub fn sum<'a>(counters: impl IntoIterator<Item = &'a Self>) -> PacketCounters {

@@ -2,7 +2,11 @@
 
 use std::fmt;
 
+use arrayvec::ArrayVec;
 use serde::{Serialize, Serializer};
+
+use crate::filter::BATCH_SIZE;
+use crate::mask::iter_bits;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
@@ -10,6 +14,27 @@ pub(crate) enum Verdict {
     /// A fragment that precedes its first fragment. The port keeps it and submits it again.
     Hold,
     Drop(DropReason),
+}
+
+pub(crate) struct BatchResult {
+    pub verdicts: ArrayVec<Verdict, BATCH_SIZE>,
+    /// The mask of the frames whose verdict is `Forward`.
+    pub forwarded: u64,
+    /// Zero, like `version`, if the gate was closed or the lease had expired.
+    pub epoch: u64,
+    pub version: u64,
+    pub has_first_fragment: bool,
+}
+
+impl BatchResult {
+    /// Returns the index and reason of each dropped frame.
+    #[inline]
+    pub fn iter_drops(&self) -> impl Iterator<Item = (usize, DropReason)> {
+        let verdicts = iter_bits(!self.forwarded).map_while(|index| Some((index, *self.verdicts.get(index)?)));
+        verdicts.filter_map(
+            |(index, verdict)| if let Verdict::Drop(reason) = verdict { Some((index, reason)) } else { None },
+        )
+    }
 }
 
 macro_rules! define_drop_reasons {

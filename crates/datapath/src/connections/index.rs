@@ -46,9 +46,15 @@ pub(super) struct HashIndex {
 }
 
 impl HashIndex {
-    pub fn with_capacity(entry_count: usize) -> Self {
+    pub fn with_capacity(entry_count: usize, has_huge_pages: bool) -> Self {
         let bucket_count = entry_count.div_ceil(MAX_BUCKET_LOAD).next_power_of_two().max(MIN_BUCKET_COUNT);
-        Self { buckets: MappedArray::new(bucket_count).with_huge_pages() }
+        Self {
+            buckets: if has_huge_pages {
+                MappedArray::with_huge_pages(bucket_count)
+            } else {
+                MappedArray::new(bucket_count)
+            },
+        }
     }
 
     pub fn get_capacity(&self) -> usize {

@@ -15,6 +15,8 @@ const SWEEP_STEP: u32 = 2;
 const FULL_SWEEP_INTERVAL: u64 = 1000;
 /// How many entries ahead of the eviction cursor the buckets are prefetched.
 const EVICTION_PREFETCH_DISTANCE: usize = 8;
+/// A larger table moves to huge pages, at least 4 MiB of them. It must be a capacity of [`HashIndex`].
+const MAX_SMALL_PAGE_ENTRIES: usize = 16_384;
 
 /// An entry keeps its index for life, so bitmaps and export cursors stay valid while the table grows.
 pub(crate) struct ConnectionStore {
@@ -42,10 +44,10 @@ pub(crate) struct ConnectionStore {
 impl ConnectionStore {
     pub fn new(config: &ConnectionConfig) -> Self {
         Self {
-            entries: MappedArray::new(config.max_connections.max(1) as usize).with_huge_pages(),
+            entries: MappedArray::new(config.max_connections.max(1) as usize),
             used_count: 0,
             free_indexes: Vec::new(),
-            index: HashIndex::with_capacity(0),
+            index: HashIndex::with_capacity(0, false),
             seeds: rand::random(),
             timeouts: Timeouts::new(config),
             evictable: Bitmap::default(),
@@ -64,7 +66,6 @@ impl ConnectionStore {
         self.used_count as usize - self.free_indexes.len()
     }
 
-    /// Hashes `key` and starts loading its bucket.
     #[inline(always)]
     pub fn hash_key(&self, key: &FlowKey) -> u32 {
         let fold = |left: u64, right: u64| {
@@ -76,17 +77,23 @@ impl ConnectionStore {
             ^ fold(key.local[1] ^ seeds[2], key.remote[1] ^ seeds[3]);
         let mixed = fold(addresses ^ seeds[4], key.transport ^ seeds[5]);
         // A fixed multiplier spreads consecutive ports evenly whatever the seeds are.
-        let hash = fold(mixed, 0x9e37_79b9_7f4a_7c15) as u32;
-        self.index.prefetch_bucket(hash);
-        hash
+        fold(mixed, 0x9e37_79b9_7f4a_7c15) as u32
     }
 
-    /// Returns a hint for [`Self::find_with_hint`], and starts loading that entry.
+    #[inline(always)]
+    pub fn prefetch_bucket(&self, hash: u32) {
+        self.index.prefetch_bucket(hash);
+    }
+
+    /// Returns a hint for [`Self::find_with_hint`].
     #[inline(always)]
     pub fn guess_entry(&self, hash: u32) -> u32 {
-        let index = self.index.guess_entry(hash);
-        prefetch(&self.entries[index as usize]);
-        index
+        self.index.guess_entry(hash)
+    }
+
+    #[inline(always)]
+    pub fn prefetch_entry(&self, index: u32) {
+        prefetch(self.get(index));
     }
 
     #[inline(always)]
@@ -215,7 +222,13 @@ impl ConnectionStore {
     pub(super) fn reserve(&mut self, entry_count: usize) {
         let entry_count = entry_count.min(self.entries.len());
         if entry_count > self.index.get_capacity() {
-            self.index = HashIndex::with_capacity(entry_count);
+            let has_huge_pages = entry_count > MAX_SMALL_PAGE_ENTRIES;
+            if has_huge_pages && self.index.get_capacity() <= MAX_SMALL_PAGE_ENTRIES {
+                let mut entries = MappedArray::with_huge_pages(self.entries.len());
+                entries[..self.used_count as usize].copy_from_slice(&self.entries[..self.used_count as usize]);
+                self.entries = entries;
+            }
+            self.index = HashIndex::with_capacity(entry_count, has_huge_pages);
             for (entry, index) in self.entries.iter().zip(0..self.used_count).filter(|(entry, _)| entry.expiry != 0) {
                 self.index.insert(entry.hash, index);
             }

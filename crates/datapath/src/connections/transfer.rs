@@ -118,9 +118,11 @@ impl ConnectionStore {
     }
 
     pub(super) fn import_records(&mut self, records: &[Record], now: u64) -> Result<(), ImportError> {
+        self.reserve(records.len());
         let mut rejected_count = 0;
         for records in records.chunks(64) {
             let hashes: arrayvec::ArrayVec<u32, 64> = records.iter().map(|record| self.hash_key(&record.key)).collect();
+            hashes.iter().for_each(|&hash| self.prefetch_bucket(hash));
             for (record, hash) in records.iter().zip(hashes) {
                 rejected_count += usize::from(self.merge_record(record, hash, now).is_none());
             }

@@ -3,7 +3,7 @@
 use epochwall_policy::{Direction, VmIdentity, protocol};
 
 use crate::DropReason;
-use crate::flow::to_address;
+use crate::flow::{to_address, to_bits};
 use crate::frame::{Datagram, read_array};
 
 const LINK_LOCAL_PREFIX: u128 = 0xfe80 << 112;
@@ -22,14 +22,22 @@ const LISTENER_REPORT_V2: u8 = 143;
 pub(super) struct SourceCheck<'a> {
     mac: Option<[u8; 6]>,
     identity_with_addresses: Option<&'a VmIdentity>,
+    /// The network and mask of the VM's first IPv4 and first IPv6 prefix, which most packets use.
+    first_prefixes: [[u128; 2]; 2],
 }
 
 impl<'a> SourceCheck<'a> {
-    pub const DISABLED: Self = Self { mac: None, identity_with_addresses: None };
+    pub const DISABLED: Self = Self { mac: None, identity_with_addresses: None, first_prefixes: [[0; 2]; 2] };
 
     /// Checks what `identity` declares.
     pub fn new(identity: &'a VmIdentity) -> Self {
+        // No address has a bit outside its mask.
+        let mut first_prefixes = [[u128::from(!identity.addresses.is_empty()), 0]; 2];
+        for prefix in identity.addresses.iter().rev() {
+            first_prefixes[usize::from(prefix.addr().is_ipv6())] = [prefix.network(), prefix.netmask()].map(to_bits);
+        }
         Self {
+            first_prefixes,
             mac: identity.mac.map(|mac| mac.0),
             identity_with_addresses: (!identity.addresses.is_empty()).then_some(identity),
         }
@@ -42,6 +50,12 @@ impl<'a> SourceCheck<'a> {
 
     #[inline(always)]
     pub fn check_address(&self, bits: u128, is_ipv6: bool) -> Result<(), DropReason> {
+        let [network, mask] = self.first_prefixes[usize::from(is_ipv6)];
+        if bits & mask == network { Ok(()) } else { self.search_addresses(bits, is_ipv6) }
+    }
+
+    #[inline(never)]
+    fn search_addresses(&self, bits: u128, is_ipv6: bool) -> Result<(), DropReason> {
         let Some(identity) = self.identity_with_addresses else { return Ok(()) };
         let address = to_address(bits, is_ipv6);
         let is_own = identity.addresses.iter().any(|prefix| prefix.contains(&address))

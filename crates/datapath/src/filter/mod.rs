@@ -9,14 +9,17 @@ use arrayvec::ArrayVec;
 use control::{SourceCheck, check_control_message, may_be_dhcp};
 use epochwall_policy::Direction;
 use fragments::{DatagramKey, FirstFragment, FragmentTracker, Subject};
-use policies::{PolicyTracker, Query, iter_bits};
+use policies::{PolicyTracker, Query};
+
 use tracking::Packet;
 
 use crate::connections::ConnectionStore;
-use crate::flow::Flow;
-use crate::frame::{Content, Datagram, Fragment, parse_flow, parse_frame, parse_quoted_key, virtio};
+use crate::frame::{
+    Content, Datagram, ETHER_TYPE_OFFSET, Fragment, ether_type, parse_flow, parse_frame, parse_quoted_key, virtio,
+};
+use crate::mask::iter_bits;
 use crate::statistics::{DropLog, VerdictCounters};
-use crate::verdict::Verdict;
+use crate::verdict::{BatchResult, Verdict};
 use crate::{ConnectionConfig, DropReason, DropRecord, Gate, VmCounters};
 
 /// The most frames in a batch: one per bit of a `u64` mask.
@@ -37,6 +40,13 @@ pub(crate) enum PortKind {
     Real,
     /// The source check covers what the VM declares.
     Test,
+}
+
+impl PortKind {
+    #[inline(always)]
+    fn get_prefix_length(self) -> usize {
+        if self == Self::Real { virtio::HEADER_LENGTH } else { 0 }
+    }
 }
 
 /// What is the same for every frame of a batch.
@@ -86,16 +96,22 @@ impl VmState {
         let context = Context { gate, direction, port_kind, source_check, now };
         self.policies.adopt_gate(gate, &mut self.connections);
 
-        let (mut packets, mut exceptional) = (ArrayVec::<Packet, BATCH_SIZE>::new(), 0u64);
-        for (frame_index, frame) in (0..).zip(batch.frames) {
-            match parse_ordinary_frame(&context, frame) {
-                Ok(Some(flow)) => {
-                    packets.push(Packet { flow, hash: self.connections.hash_key(&flow.key), frame_index })
-                }
-                Ok(None) => exceptional |= 1 << frame_index,
-                Err(reason) => verdicts[usize::from(frame_index)] = Verdict::Drop(reason),
-            }
-        }
+        let mut packets = ArrayVec::new();
+        // Each arm is compiled with a constant direction.
+        let exceptional = match direction {
+            Direction::Ingress => self.parse_frames(
+                &Context { direction: Direction::Ingress, source_check: SourceCheck::DISABLED, ..context },
+                batch.frames,
+                &mut packets,
+                verdicts,
+            ),
+            Direction::Egress => self.parse_frames(
+                &Context { direction: Direction::Egress, ..context },
+                batch.frames,
+                &mut packets,
+                verdicts,
+            ),
+        };
         self.track_packets(&context, &packets, verdicts);
 
         let mut has_first_fragment = false;
@@ -109,6 +125,57 @@ impl VmState {
         has_first_fragment
     }
 
+    /// Appends the ordinary packets and writes the verdicts of invalid frames. Returns a mask of the other frames.
+    #[inline(always)]
+    fn parse_frames(
+        &self,
+        context: &Context<'_>,
+        frames: &[&[u8]],
+        packets: &mut ArrayVec<Packet, BATCH_SIZE>,
+        verdicts: &mut [Verdict],
+    ) -> u64 {
+        let mut exceptional = 0;
+        for (frame_index, frame) in (0..).zip(frames) {
+            let ether_type_offset = context.port_kind.get_prefix_length() + ETHER_TYPE_OFFSET;
+            // Each arm is compiled with a constant address family.
+            let result = match frame
+                .get(ether_type_offset..)
+                .and_then(<[u8]>::first_chunk)
+                .map(|bytes| u16::from_be_bytes(*bytes))
+            {
+                Some(ether_type::IPV4) => self.add_packet(context, frame, ether_type::IPV4, frame_index, packets),
+                Some(ether_type::IPV6) => self.add_packet(context, frame, ether_type::IPV6, frame_index, packets),
+                _ => Ok(false),
+            };
+            match result {
+                Ok(true) => {}
+                Ok(false) => exceptional |= 1 << frame_index,
+                Err(reason) => verdicts[usize::from(frame_index)] = Verdict::Drop(reason),
+            }
+        }
+        exceptional
+    }
+
+    /// Returns false for the packets that are decided one at a time: fragments, ICMP and DHCP.
+    #[inline(always)]
+    fn add_packet(
+        &self,
+        context: &Context<'_>,
+        bytes: &[u8],
+        ether_type: u16,
+        frame_index: u8,
+        packets: &mut ArrayVec<Packet, BATCH_SIZE>,
+    ) -> Result<bool, DropReason> {
+        let Content::Ip(datagram) = parse_content(context, bytes, Some(ether_type))? else { return Ok(false) };
+        if datagram.fragment.is_some() || datagram.is_icmp() || may_be_dhcp(&datagram) {
+            return Ok(false);
+        }
+        let flow = parse_flow(&datagram, context.direction)?;
+        context.source_check.check_address(datagram.addresses[0], datagram.is_ipv6)?;
+        packets.push(Packet { flow, hash: self.connections.hash_key(&flow.key), frame_index });
+        Ok(true)
+    }
+
     #[inline(never)]
     fn filter_exceptional_frame(
         &mut self,
@@ -117,7 +184,7 @@ impl VmState {
         has_first_fragment: &mut bool,
     ) -> Result<Verdict, DropReason> {
         let Context { direction, source_check, .. } = *context;
-        let datagram = match parse_content(context, frame)? {
+        let datagram = match parse_content(context, frame, None)? {
             Content::Ip(datagram) => datagram,
             Content::Arp { sender_mac, sender_address } => {
                 source_check.check_mac(sender_mac)?;
@@ -191,18 +258,13 @@ impl VmState {
 
     /// Counts the final verdicts of a batch, and logs its drops while the log has budget.
     #[inline]
-    pub fn record_verdicts(&mut self, gate: &Gate, batch: &Batch<'_>, now: u64, verdicts: &[Verdict]) {
-        self.counters[batch.direction as usize].add_verdicts(verdicts);
-        if !self.drop_log.has_budget(now)
-            || verdicts.iter().fold(true, |all, &verdict| all & (verdict == Verdict::Forward))
-        {
-            return;
-        }
-        for (frame, verdict) in batch.frames.iter().zip(verdicts) {
-            if let Verdict::Drop(reason) = *verdict
-                && self.drop_log.has_budget(now)
-            {
-                self.log_drop(gate, batch, frame, reason);
+    pub fn record_verdicts(&mut self, gate: &Gate, batch: &Batch<'_>, now: u64, result: &BatchResult) {
+        self.counters[batch.direction as usize].add_batch(result);
+        if self.drop_log.has_budget(now) {
+            for (frame_index, reason) in result.iter_drops() {
+                if self.drop_log.has_budget(now) {
+                    self.log_drop(gate, batch, batch.frames[frame_index], reason);
+                }
             }
         }
     }
@@ -211,8 +273,8 @@ impl VmState {
     #[cold]
     fn log_drop(&mut self, gate: &Gate, batch: &Batch<'_>, frame: &[u8], reason: DropReason) {
         let direction = batch.direction;
-        let frame = frame.get(if batch.port_kind == PortKind::Real { virtio::HEADER_LENGTH } else { 0 }..);
-        let key = match parse_frame(frame.unwrap_or_default(), direction).map(|frame| frame.content) {
+        let frame = frame.get(batch.port_kind.get_prefix_length()..);
+        let key = match parse_frame(frame.unwrap_or_default(), direction, None).map(|frame| frame.content) {
             Ok(Content::Ip(datagram)) if !datagram.is_later_fragment() => {
                 parse_flow(&datagram, direction).ok().map(|flow| flow.key)
             }
@@ -250,25 +312,17 @@ impl VmState {
 
 /// Parses a frame up to its transport header, and checks its virtio header and Ethernet source.
 #[inline(always)]
-fn parse_content<'a>(context: &Context<'_>, bytes: &'a [u8]) -> Result<Content<'a>, DropReason> {
+fn parse_content<'a>(
+    context: &Context<'_>,
+    bytes: &'a [u8],
+    ether_type: Option<u16>,
+) -> Result<Content<'a>, DropReason> {
     let (virtio_header, bytes) = match context.port_kind {
         PortKind::Real => bytes.split_first_chunk().ok_or(DropReason::Truncated)?,
         PortKind::Test => (&[0; virtio::HEADER_LENGTH], bytes),
     };
-    let frame = parse_frame(bytes, context.direction)?;
+    let frame = parse_frame(bytes, context.direction, ether_type)?;
     virtio::check_header(virtio_header, &frame.content)?;
     context.source_check.check_mac(frame.source_mac)?;
     Ok(frame.content)
-}
-
-/// Returns `None` for the frames that are decided one at a time: ARP, fragments, ICMP and DHCP.
-#[inline(always)]
-fn parse_ordinary_frame(context: &Context<'_>, frame: &[u8]) -> Result<Option<Flow>, DropReason> {
-    let Content::Ip(datagram) = parse_content(context, frame)? else { return Ok(None) };
-    if datagram.fragment.is_some() || datagram.is_icmp() || may_be_dhcp(&datagram) {
-        return Ok(None);
-    }
-    let flow = parse_flow(&datagram, context.direction)?;
-    context.source_check.check_address(datagram.addresses[0], datagram.is_ipv6)?;
-    Ok(Some(flow))
 }

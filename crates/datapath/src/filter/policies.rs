@@ -10,6 +10,7 @@ use super::BATCH_SIZE;
 use crate::Gate;
 use crate::connections::ConnectionStore;
 use crate::flow::FlowKey;
+use crate::mask::{iter_bits, select_bits};
 use crate::statistics::RuleHits;
 
 /// The policy position of a packet that no rule matches.
@@ -136,9 +137,7 @@ impl PolicyTracker {
         is_ipv6: bool,
         create_key: impl Fn([u128; 2], u8, [u16; 2]) -> K,
     ) {
-        let select =
-            |mask, (index, query): (usize, &Query<'_>)| mask | u64::from(query.key.is_ipv6() == is_ipv6) << index;
-        let mut unresolved = queries.iter().enumerate().fold(0, select);
+        let mut unresolved = select_bits(queries, |query| query.key.is_ipv6() == is_ipv6);
         for (position, (state, (_, index))) in (0..).zip(self.policies.iter().zip(&gate.policies)) {
             if unresolved == 0 {
                 return;
@@ -189,14 +188,4 @@ impl PolicyState {
     fn has_index(&self, index: &Arc<PolicyIndex>) -> bool {
         std::ptr::eq(self.index.as_ptr(), Arc::as_ptr(index))
     }
-}
-
-/// Returns the positions of the set bits, lowest first.
-#[inline(always)]
-pub(super) fn iter_bits(mut mask: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let position = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
-        mask &= mask - 1;
-        Some(position)
-    })
 }

@@ -4,10 +4,11 @@
 use arrayvec::ArrayVec;
 use epochwall_policy::Action;
 
-use super::policies::{Query, iter_bits};
+use super::policies::Query;
 use super::{BATCH_SIZE, Context, VmState};
 use crate::DropReason;
 use crate::flow::{Flow, FlowKey};
+use crate::mask::iter_bits;
 use crate::verdict::Verdict;
 
 #[derive(Clone, Copy)]
@@ -21,10 +22,13 @@ pub(super) struct Packet {
 impl VmState {
     /// Writes the verdict of each of at most [`BATCH_SIZE`] packets.
     pub(super) fn track_packets(&mut self, context: &Context<'_>, packets: &[Packet], verdicts: &mut [Verdict]) {
+        // A prefetch retires only after its page walk, so walks overlap only in a loop this short.
+        packets.iter().for_each(|packet| self.connections.prefetch_bucket(packet.hash));
         let mut entry_indexes = [0; BATCH_SIZE];
         for (packet, entry_index) in packets.iter().zip(&mut entry_indexes) {
             *entry_index = self.connections.guess_entry(packet.hash);
         }
+        entry_indexes[..packets.len()].iter().for_each(|&index| self.connections.prefetch_entry(index));
         let (mut stale, mut untracked) = (0u64, 0u64);
         for (index, (packet, entry_index)) in packets.iter().zip(&mut entry_indexes).enumerate() {
             let found = self.connections.find_with_hint(&packet.flow.key, packet.hash, *entry_index, context.now);

@@ -11,6 +11,7 @@ pub(crate) use transport::{parse_flow, parse_quoted_key};
 use crate::DropReason;
 
 pub(crate) const ETHERNET_HEADER_LENGTH: usize = 14;
+pub(crate) const ETHER_TYPE_OFFSET: usize = 12;
 /// The length of an ARP or RARP message for IPv4 over Ethernet.
 const ARP_LENGTH: usize = 28;
 
@@ -36,10 +37,15 @@ pub(crate) enum Content<'a> {
     },
 }
 
+/// A caller that has read the `ether_type` passes it, and gets code for that type alone.
 #[inline(always)]
-pub(crate) fn parse_frame(bytes: &[u8], direction: Direction) -> Result<Frame<'_>, DropReason> {
+pub(crate) fn parse_frame(
+    bytes: &[u8],
+    direction: Direction,
+    ether_type: Option<u16>,
+) -> Result<Frame<'_>, DropReason> {
     let (header, payload) = bytes.split_first_chunk::<ETHERNET_HEADER_LENGTH>().ok_or(DropReason::Truncated)?;
-    let content = match read_u16(header, 12) {
+    let content = match ether_type.unwrap_or(read_u16(header, ETHER_TYPE_OFFSET)) {
         ether_type::IPV4 => Content::Ip(network::parse_ipv4(payload, false)?),
         ether_type::IPV6 => Content::Ip(network::parse_ipv6(payload, false)?),
         ether_type::ARP => parse_arp(payload)?,

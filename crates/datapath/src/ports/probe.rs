@@ -8,8 +8,8 @@ use epochwall_policy::Direction;
 use super::held::HeldFrames;
 use super::{FRAME_CAPACITY, FrameBuffers, NextTurn, Port};
 use crate::filter::{BATCH_SIZE, Batch, PortKind};
-use crate::pipeline::{BatchResult, Pipeline};
-use crate::verdict::Verdict;
+use crate::pipeline::Pipeline;
+use crate::verdict::{BatchResult, Verdict};
 
 const REPLY_LENGTH: usize = 25;
 

@@ -15,7 +15,6 @@ use crate::flow::reverse_direction;
 use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
 use crate::memory::prefetch;
 use crate::pipeline::Pipeline;
-use crate::verdict::Verdict;
 
 /// The source MAC of a VM that declares none.
 pub(crate) const DEFAULT_MAC: [u8; 6] = [0x02, 0, 0, 0, 0, 1];
@@ -199,9 +198,7 @@ impl Port for SyntheticPort {
         };
         let frames: ArrayVec<&[u8], BATCH_SIZE> = batch.frame_lengths.iter().map(take_frame).collect();
         let input = Batch { direction: batch.direction, frames: &frames, port_kind: PortKind::Test, can_hold: false };
-        let verdicts = pipeline.process_batch(self.vm.as_str(), &input).verdicts;
-        let forwarded =
-            verdicts.iter().rev().fold(0, |mask, &verdict| mask << 1 | u64::from(verdict == Verdict::Forward));
+        let forwarded = pipeline.process_batch(self.vm.as_str(), &input).forwarded;
         self.unexpected_count += u64::from((forwarded ^ batch.expected).count_ones());
 
         self.next_batch += 1;

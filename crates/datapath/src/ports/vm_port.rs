@@ -10,8 +10,9 @@ use super::device::PortDevice;
 use super::held::HeldFrames;
 use super::{FrameBuffers, NextTurn, Port};
 use crate::filter::{BATCH_SIZE, Batch, PortKind};
-use crate::pipeline::{BatchResult, Pipeline};
-use crate::verdict::Verdict;
+use crate::mask::iter_bits;
+use crate::pipeline::Pipeline;
+use crate::verdict::{BatchResult, Verdict};
 
 /// Both sides of one VM's port. No other port may use either.
 #[derive(Debug)]
@@ -73,8 +74,7 @@ impl Port for VmPort {
         let mut forward_frames = |pipeline: &mut Pipeline, direction, frames: &[&[u8]], can_hold| -> BatchResult {
             let result =
                 pipeline.process_batch(vm.as_str(), &Batch { direction, frames, port_kind: PortKind::Real, can_hold });
-            let forwarded = frames.iter().zip(&result.verdicts).filter(|(_, verdict)| **verdict == Verdict::Forward);
-            let forwarded: ArrayVec<&[u8], BATCH_SIZE> = forwarded.map(|(frame, _)| *frame).collect();
+            let forwarded: ArrayVec<_, BATCH_SIZE> = iter_bits(result.forwarded).map(|index| frames[index]).collect();
             let refused_count = devices.get_path(direction).1.transmit_frames(&forwarded);
             counters.transmitted += (forwarded.len() - refused_count) as u64;
             counters.transmit_errors += refused_count as u64;

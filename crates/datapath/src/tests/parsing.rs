@@ -191,7 +191,7 @@ fn mutated_frames_never_panic_and_agree_with_etherparse() {
         frame.truncate(random.random_range(0..frame.len() * 8));
         vm.send_frame(packet.direction, &frame);
 
-        let Ok(Content::Ip(datagram)) = parse_frame(&frame, Egress).map(|frame| frame.content) else { continue };
+        let Ok(Content::Ip(datagram)) = parse_frame(&frame, Egress, None).map(|frame| frame.content) else { continue };
         let (Ok(flow), Ok(sliced)) = (parse_flow(&datagram, Egress), etherparse::SlicedPacket::from_ethernet(&frame))
         else {
             continue;
