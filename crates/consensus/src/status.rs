@@ -9,7 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ServerState};
 
 use crate::node::{Instance, Node};
-use crate::types::{Membership, find_voter_id};
+use crate::types::{Membership, find_voter_id, is_voter};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
@@ -51,7 +51,7 @@ pub(crate) async fn run_status_updates(node: Arc<Node>) -> anyhow::Result<()> {
                     tracing::info!(
                         term = status.term,
                         leader = status.leader.as_ref().map(Id::as_str),
-                        "leader changed"
+                        "the term or the leader has changed"
                     );
                 }
                 let is_modified = *current != status;
@@ -106,7 +106,8 @@ fn compute_status(node: &Node, instance: Option<&Instance>) -> Status {
         true => Some(&node.own_peer),
         false => leader_id.filter(|_| has_contact).and_then(|raft_id| membership.get_node(&raft_id)),
     };
-    let is_full_voter = membership.get_joint_config().iter().all(|voters| voters.contains(&instance.raft_id))
+    let is_full_voter = is_voter(membership, instance.raft_id)
+        && membership.get_joint_config().iter().all(|voters| voters.contains(&instance.raft_id))
         && !instance.is_excluded.load(Ordering::Relaxed);
     Status {
         term,

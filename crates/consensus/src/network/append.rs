@@ -86,11 +86,20 @@ pub async fn serve_append_stream(raft: Raft, link: Link) -> anyhow::Result<()> {
         Some((receive_request(&mut receiver).await.ok()?, receiver))
     });
     let mut results = std::pin::pin!(raft.stream_append(requests));
-    while let Some(result) = results.next().await {
-        link.sender.send(&Reply::from(result?));
+    let mut end_of_requests = std::pin::pin!(receiver.lock());
+    loop {
+        tokio::select! {
+            biased;
+            result = results.next() => match result {
+                Some(result) => link.sender.send(&Reply::from(result?)),
+                None => break,
+            },
+            // The leader has given up, as it does on a stalled disk.
+            _ = &mut end_of_requests => return Ok(()),
+        }
     }
     // Closing with unread requests would reset the connection and could discard the last result.
-    let mut receiver = receiver.lock().await;
+    let mut receiver = end_of_requests.await;
     let _ = tokio::time::timeout(REQUEST_TIMEOUT, async { while receiver.receive_encoded().await.is_ok() {} }).await;
     Ok(())
 }

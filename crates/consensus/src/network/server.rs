@@ -7,7 +7,7 @@ use epochwall_transport::Link;
 
 use super::append::serve_append_stream;
 use super::snapshot::receive_snapshot;
-use super::{RaftRequest, Request};
+use super::{REQUEST_TIMEOUT, RaftRequest, Request, run_with_timeout};
 use crate::node::{Instance, Node};
 use crate::types::{LogId, Peer, RaftId};
 
@@ -43,6 +43,8 @@ async fn serve_requests(node: &Node, mut link: Link) -> anyhow::Result<()> {
                 check_cluster_id(node, cluster_id)?;
                 let instance = find_instance(node, target)?;
                 let raft = &instance.raft;
+                // Raft reads no request while it saves a vote. On a stalled disk, retries would pile up in its queue.
+                run_with_timeout(REQUEST_TIMEOUT, raft.with_raft_state(|_| ())).await?;
                 match request {
                     RaftRequest::Vote(request) => {
                         check_candidate(&instance, request.last_log_id)?;

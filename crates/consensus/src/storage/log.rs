@@ -267,7 +267,11 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.shared.vote.send_replace(Some(*vote));
+        let previous = self.shared.vote.send_replace(Some(*vote));
+        if previous.is_some_and(|previous| previous.leader_id == vote.leader_id) {
+            // Learning that the candidate has won is no new promise. Waiting would delay a new leader's heartbeats.
+            return self.submit_operation(Operation::SaveVote(*vote), IOFlushed::noop());
+        }
         self.execute_operation(Operation::SaveVote(*vote)).await
     }
 

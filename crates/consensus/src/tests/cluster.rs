@@ -37,7 +37,7 @@ pub struct Store {
 pub struct Cluster {
     pub stores: Vec<Store>,
     /// Every content whose proposal succeeded, with the position that it returned.
-    acknowledged: Vec<(usize, Bytes)>,
+    pub acknowledged: Vec<(usize, Bytes)>,
     proposal_count: usize,
     blocked_pairs: BlockedPairs,
     directory: TempDir,
@@ -46,7 +46,11 @@ pub struct Cluster {
 impl Cluster {
     /// Creates a cluster on store 0, with the first `voter_count` stores as voters, and starts nothing.
     pub async fn create(voter_count: usize, store_count: usize) -> Self {
-        let _ = tracing_subscriber::fmt().with_test_writer().with_env_filter("epochwall_consensus=info").try_init();
+        let _ = tracing_subscriber::fmt()
+            .with_test_writer()
+            .with_ansi(false)
+            .with_env_filter("epochwall_consensus=info")
+            .try_init();
         let directory = tempfile::tempdir().unwrap();
         let authority = Authority::create(directory.path()).unwrap();
         let blocked_pairs = BlockedPairs::default();

@@ -70,3 +70,31 @@ async fn a_full_disk_stops_one_node_and_loses_nothing() {
         cluster.wait_until_converged().await;
     }
 }
+
+#[tokio::test]
+async fn disks_slower_than_the_election_timeout_still_elect_a_leader() {
+    let mut cluster = Cluster::start(3).await;
+    (0..3).for_each(|index| *cluster.get_disk_faults(index).latency.lock() = 2 * ELECTION_TIMEOUT);
+    cluster.kill_stores([cluster.wait_for_leader().await]).await;
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn a_disk_too_full_for_a_snapshot_keeps_its_log_and_its_node() {
+    let mut cluster = Cluster::create(1, 1).await;
+    cluster.set_snapshot_threshold(10_000);
+    let mut cluster = cluster.start_all().await;
+    let history = cluster.get_process(0).history.clone();
+    *history.failed_snapshot_count.lock() = Some(0);
+    for count in 1..=2 {
+        cluster.write_entry(20_000).await;
+        wait_until("a snapshot has failed", || *history.failed_snapshot_count.lock() >= Some(count)).await;
+    }
+    *history.failed_snapshot_count.lock() = None;
+    cluster.write_entry(20_000).await;
+    let snapshots = &cluster.get_consensus(0).node.storage.snapshots;
+    wait_until("a snapshot is written", || snapshots.get_current().unwrap().length > 60_000).await;
+    cluster.kill_stores([0]).await;
+    cluster.start_stores([0]).await;
+    cluster.wait_until_converged().await;
+}

@@ -6,6 +6,7 @@ mod leadership;
 mod membership;
 mod proxy;
 mod raft_peer;
+mod random_faults;
 mod replication;
 mod returning;
 mod total_loss;
@@ -27,11 +28,14 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct DiskFaults {
     pub is_stalled: AtomicBool,
     pub is_full: AtomicBool,
+    pub latency: Mutex<Duration>,
 }
 
 impl DiskFaults {
     pub fn inject(&self) -> io::Result<()> {
         block_while(&self.is_stalled);
+        let latency = *self.latency.lock();
+        std::thread::sleep(latency);
         if self.is_full.load(Ordering::SeqCst) { Err(rustix::io::Errno::NOSPC.into()) } else { Ok(()) }
     }
 }
@@ -51,6 +55,8 @@ pub struct History {
     entries: Mutex<Option<Vec<TermAndData>>>,
     /// While it is set, `apply` blocks.
     is_stalled: AtomicBool,
+    /// While it is set, snapshots fail as on a full disk, and are counted.
+    failed_snapshot_count: Mutex<Option<usize>>,
 }
 
 impl History {
@@ -72,6 +78,10 @@ impl StateMachine for History {
     }
 
     fn capture_snapshot(&self) -> SnapshotWriter {
+        if let Some(count) = &mut *self.failed_snapshot_count.lock() {
+            *count += 1;
+            return Box::new(|_| Err(rustix::io::Errno::NOSPC.into()));
+        }
         let entries = self.entries.lock().clone().unwrap_or_default();
         Box::new(move |writer| writer.write_all(&postcard::to_stdvec(&entries).unwrap()))
     }
