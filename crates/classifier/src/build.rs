@@ -1,38 +1,40 @@
-//! Builds a part: chooses tables, assigns rules to slots and packs the chains into blocks.
+//! Builds a part: divides the rules between hash tables and remainders, and packs the slots' rules into blocks.
 
 use std::sync::Arc;
 
+use fearless_simd::{Level, dispatch, prelude::*};
+
 use crate::block::{BLOCK_LANES, Block};
+use crate::cost::{estimate_cycles_without_tables, estimate_remainder_cycles, estimate_table_cycles};
 use crate::entry::Entry;
+use crate::key::PacketKey;
 use crate::part::Part;
-use crate::remainder::Remainder;
-use crate::shape::Shape;
+use crate::remainder::{GROUP_RULES, MAX_REMAINDER_RULES, Remainder};
 use crate::shape_search::ShapeSearch;
-use crate::tables::{Directory, MAX_TABLES, RESERVED_SLOTS, SLOT_BLOCK_SHIFT, SlotAddress};
+use crate::tables::{
+    Directory, MAX_TABLES, RESERVED_SLOTS, SLOT_BLOCK_SHIFT, SLOT_FILTER_MASK, SLOT_LENGTH_MASK, encode_slot,
+};
 
-/// A slot takes all its fitting rules up to this count. Above it, the slot takes one block and leaves the others
-/// to later tables.
-const WHOLE_BUCKET_RULES: usize = 2 * BLOCK_LANES;
-/// Once the tables are chosen, leftover rules extend chains up to this length.
-pub(crate) const MAX_BUILT_CHAIN_BLOCKS: usize = 4;
-/// A table costs a lookup about as much as this many rules in a remainder that exists anyway.
-const TABLE_COST_IN_REMAINDER_RULES: usize = 512;
-
-#[derive(Clone, Copy)]
-struct Assignment {
-    address: SlotAddress,
-    rule_index: u32,
-}
+/// The rules whose first packets stand for the traffic when costs are estimated.
+const SAMPLE_COUNT: usize = 32;
+const SLOTS_PER_KEY: usize = 3;
+/// The rows of the remainders may grow until the part has this multiple of the size of its entries: 42 bytes per IPv4
+/// rule. The cuts and the summaries come on top.
+const TARGET_SIZE_FACTOR: f32 = 1.75;
+/// Finer rows would lose more by cache misses than they save in false candidates.
+const MAX_ROW_BYTES_PER_RULE: usize = 160;
+/// In place of a slot index, for a rule that no table holds.
+const UNASSIGNED: u32 = u32::MAX;
 
 struct Builder<'a, const W: usize> {
     /// In order of precedence.
     entries: &'a [Entry<W>],
+    /// Until the blocks are packed, a slot has its rule count in place of a chain length, and no block number.
     part: Part<W>,
-    slot_sizes: Vec<u8>,
-    /// For each table, its rules.
-    assignments: Vec<Vec<Assignment>>,
-    /// Indexes into `entries`, shortest shapes first: those have the fewest other tables to go to.
-    unassigned: Vec<u32>,
+    /// For each entry, its slot.
+    slot_indexes: Vec<u32>,
+    /// For each table, the index after its last slot.
+    slot_ends: Vec<usize>,
 }
 
 /// Returns `None` if there are no `entries`.
@@ -40,168 +42,154 @@ pub(crate) fn build_part<const W: usize>(mut entries: Vec<Entry<W>>) -> Option<P
     if entries.is_empty() {
         return None;
     }
-    entries.sort_by_key(Entry::get_precedence);
+    entries.sort_unstable_by_key(Entry::get_precedence);
     let mut builder = Builder::new(&entries);
     builder.choose_tables();
-
-    let chosen = builder.list_tables();
-    builder.extend_chains();
-    if !builder.unassigned.is_empty() {
-        let min_held_count = builder.unassigned.len().min(TABLE_COST_IN_REMAINDER_RULES);
-        builder = Builder::new(&entries);
-        for (shape, held_count) in chosen.into_iter().filter(|&(_, held_count)| held_count >= min_held_count) {
-            builder.fill_table(shape, held_count);
-        }
-    }
     Some(builder.finish())
 }
 
 impl<'a, const W: usize> Builder<'a, W> {
     fn new(entries: &'a [Entry<W>]) -> Self {
-        let mut unassigned: Vec<u32> = (0..entries.len() as u32).collect();
-        unassigned.sort_by_cached_key(|&index| entries[index as usize].get_shape().sum_lengths());
         let part = Part {
             slots: vec![0; RESERVED_SLOTS],
             built_blocks: Arc::default(),
             patched_blocks: Vec::new(),
             directory: Directory::EMPTY,
             table_count: 0,
-            remainder: None,
+            remainders: Arc::new([]),
             longest_chains: [0; MAX_TABLES],
             lookup_cost: 0,
             built_rule_count: entries.len(),
             rule_count: entries.len(),
             needs_rebuild: false,
         };
-        Self { entries, part, slot_sizes: Vec::new(), assignments: Vec::new(), unassigned }
+        Self { entries, part, slot_indexes: vec![UNASSIGNED; entries.len()], slot_ends: Vec::new() }
     }
 
-    /// Adds tables greedily. The last lane of the directory is kept for the table with an empty shape.
+    /// Adds tables greedily, then keeps as many as give the lowest estimated cost together with the remainders. The
+    /// last lane of the directory is left for the overlay.
     fn choose_tables(&mut self) {
-        while !self.unassigned.is_empty() && self.part.table_count < MAX_TABLES - 1 {
-            let entries = self.unassigned.iter().map(|&index| &self.entries[index as usize]);
-            let choice = ShapeSearch::new(entries).choose_shape();
-            let capacity = choice.held_count * MAX_BUILT_CHAIN_BLOCKS * (MAX_TABLES - self.part.table_count);
-            if capacity < self.unassigned.len() && choice.held_count < TABLE_COST_IN_REMAINDER_RULES {
-                return;
+        let step = self.entries.len().div_ceil(SAMPLE_COUNT);
+        let samples: Vec<_> = self.entries[step / 2..].iter().step_by(step).map(Entry::get_first_key).collect();
+        let mut unassigned: Vec<u32> = (0..self.entries.len() as u32).collect();
+        let mut best_cycles = estimate_cycles_without_tables(self.entries, &samples);
+        let (mut best_directory, mut best_count, mut table_cycles) = (Directory::EMPTY, 0, 0.0);
+        while !unassigned.is_empty() && self.part.table_count < MAX_TABLES - 1 {
+            // The best outcome is a table that takes all the other rules.
+            let probe_rate = unassigned.len() as f32 / self.entries.len() as f32;
+            if table_cycles + estimate_table_cycles(probe_rate) >= best_cycles {
+                break;
             }
-            self.fill_table(choice.shape, choice.held_count);
-        }
-    }
-
-    /// Returns each table's shape and rule count.
-    fn list_tables(&self) -> Vec<(Shape, usize)> {
-        self.assignments
-            .iter()
-            .enumerate()
-            .map(|(table, rules)| (self.part.directory.get_shape(table), rules.len()))
-            .collect()
-    }
-
-    fn add_table(&mut self, shape: Shape, expected_rule_count: usize) {
-        self.part.add_table(shape, (expected_rule_count * 5 / 4).next_power_of_two().max(2));
-        self.slot_sizes.resize(self.part.slots.len(), 0);
-        self.assignments.push(Vec::with_capacity(expected_rule_count));
-    }
-
-    fn fill_table(&mut self, shape: Shape, expected_rule_count: usize) {
-        let table = self.part.table_count;
-        self.add_table(shape, expected_rule_count);
-        let mut fitting_counts = vec![0u8; self.slot_sizes.len()];
-        let addresses: Vec<Option<SlotAddress>> = (self.unassigned.iter())
-            .map(|&index| {
-                let entry = &self.entries[index as usize];
-                entry.get_shape().fits(shape).then(|| self.part.directory.list_addresses(&entry.get_first_key())[table])
-            })
-            .collect();
-        for address in addresses.iter().flatten() {
-            let count = &mut fitting_counts[address.slot_index as usize];
-            *count = count.saturating_add(1);
-        }
-        for (rule_index, address) in std::mem::take(&mut self.unassigned).into_iter().zip(addresses) {
-            match address {
-                Some(address)
-                    if usize::from(fitting_counts[address.slot_index as usize]) <= WHOLE_BUCKET_RULES
-                        || self.get_slot_size(address) < BLOCK_LANES =>
-                {
-                    self.assign_rule(table, Assignment { address, rule_index });
-                }
-                _ => self.unassigned.push(rule_index),
+            let earlier_count = unassigned.len();
+            self.add_table(&mut unassigned);
+            let added_cycles = estimate_table_cycles(self.measure_probe_rate(&samples));
+            let remainder_cycles = estimate_remainder_cycles(unassigned.len());
+            table_cycles += added_cycles;
+            if table_cycles + remainder_cycles < best_cycles {
+                best_cycles = table_cycles + remainder_cycles;
+                (best_directory, best_count) = (self.part.directory.clone(), self.part.table_count);
+            }
+            // Later tables hold no more rules than this one. Stop if even such tables could not win.
+            let needed_tables = unassigned.len() as f32 / (earlier_count - unassigned.len()) as f32;
+            if table_cycles + remainder_cycles.min(needed_tables * added_cycles) > best_cycles + added_cycles {
+                break;
             }
         }
+        self.slot_ends.truncate(best_count);
+        self.part.slots.truncate(self.slot_ends.last().copied().unwrap_or(RESERVED_SLOTS));
+        self.part.slots.shrink_to_fit();
+        (self.part.directory, self.part.table_count) = (best_directory, best_count);
     }
 
-    /// Appends each unassigned rule to the shortest chain that it fits, within the limit.
-    fn extend_chains(&mut self) {
-        if !self.unassigned.is_empty() && self.part.iter_fitting_tables(Shape::default()).next().is_none() {
-            self.add_table(Shape::default(), 0);
-        }
-        for rule_index in std::mem::take(&mut self.unassigned) {
-            let entry = &self.entries[rule_index as usize];
-            let addresses = self.part.directory.list_addresses(&entry.get_first_key());
-            let table = (self.part.iter_fitting_tables(entry.get_shape()))
-                .min_by_key(|&table| self.get_slot_size(addresses[table]))
-                .filter(|&table| self.get_slot_size(addresses[table]) < MAX_BUILT_CHAIN_BLOCKS * BLOCK_LANES);
-            match table {
-                Some(table) => self.assign_rule(table, Assignment { address: addresses[table], rule_index }),
-                None => self.unassigned.push(rule_index),
+    /// Returns the fraction of `samples` that check a block in the last table.
+    fn measure_probe_rate(&self, samples: &[PacketKey<W>]) -> f32 {
+        let hits = samples.iter().filter(|key| {
+            let address = self.part.directory.list_addresses(key).get_address(self.part.table_count - 1);
+            self.part.slots[address.slot_index as usize] & address.filter_bits == address.filter_bits
+        });
+        hits.count() as f32 / samples.len() as f32
+    }
+
+    /// Adds the best table for the entries at `unassigned`, and removes the indexes of those that it holds. A slot
+    /// takes its first rules up to one block.
+    fn add_table(&mut self, unassigned: &mut Vec<u32>) {
+        let mut search = ShapeSearch::new(unassigned.iter().map(|&index| &self.entries[index as usize]));
+        let choice = search.choose_shape();
+        let slot_count = (choice.held_count * 5 / 4).min(search.count_keys(choice.shape) * SLOTS_PER_KEY);
+        self.part.add_table(choice.shape, slot_count.next_power_of_two().max(2));
+        self.slot_ends.push(self.part.slots.len());
+        search.locate_rules(&self.part.directory, self.part.table_count - 1, |position, address| {
+            let slot = &mut self.part.slots[address.slot_index as usize];
+            if *slot & SLOT_LENGTH_MASK < BLOCK_LANES as u32 {
+                *slot = (*slot + 1) | address.filter_bits;
+                self.slot_indexes[unassigned[position] as usize] = address.slot_index;
             }
-        }
-    }
-
-    fn get_slot_size(&self, address: SlotAddress) -> usize {
-        self.slot_sizes[address.slot_index as usize].into()
-    }
-
-    fn assign_rule(&mut self, table: usize, assignment: Assignment) {
-        self.slot_sizes[assignment.address.slot_index as usize] += 1;
-        self.assignments[table].push(assignment);
+        });
+        unassigned.retain(|&index| self.slot_indexes[index as usize] == UNASSIGNED);
     }
 
     fn finish(mut self) -> Part<W> {
-        let mut blocks = Vec::with_capacity(self.entries.len() / (BLOCK_LANES - 1) + MAX_TABLES);
-        for (table, mut assignments) in std::mem::take(&mut self.assignments).into_iter().enumerate() {
-            assignments
-                .sort_unstable_by_key(|rule| u64::from(rule.address.slot_index) << 32 | u64::from(rule.rule_index));
-            self.pack_table(table, &assignments, &mut blocks);
-        }
-        self.part.built_blocks = blocks.into();
-        self.unassigned.sort_unstable();
-        let leftover: Vec<_> = self.unassigned.iter().map(|&index| self.entries[index as usize]).collect();
-        self.part.remainder = (!leftover.is_empty()).then(|| Remainder::build(&leftover));
+        let (first_lanes, block_count) = self.pack_slots();
+        self.part.built_blocks = std::iter::repeat_n(Block::VACANT, block_count).collect();
+        self.part.longest_chains[..self.part.table_count].fill(1);
+
+        let leftover: Vec<_> = (self.entries.iter().zip(&self.slot_indexes))
+            .filter_map(|(entry, &slot_index)| (slot_index as usize >= self.part.slots.len()).then_some(*entry))
+            .collect();
+        let target_bytes = (size_of_val(self.entries) as f32 * TARGET_SIZE_FACTOR) as usize;
+        let budget_bytes = (target_bytes.saturating_sub(self.part.get_size_bytes() + size_of_val(leftover.as_slice())))
+            .min(leftover.len().max(GROUP_RULES / 4) * MAX_ROW_BYTES_PER_RULE);
+        self.part.remainders = (leftover.chunks(MAX_REMAINDER_RULES).enumerate())
+            .map(|(index, entries)| Remainder::build(entries, index * MAX_REMAINDER_RULES, budget_bytes))
+            .collect();
+        dispatch!(Level::new(), simd => self.write_blocks(simd, first_lanes));
         self.part.lookup_cost = self.part.estimate_lookup_cost();
         self.part
     }
 
-    /// Packs chains best-fit, longest first. Blocks are at least half full on average, so the 100,000 rules of the
-    /// largest policy stay far below the 65,536 blocks that a slot can address.
-    fn pack_table(&mut self, table: usize, assignments: &[Assignment], blocks: &mut Vec<Block<W>>) {
-        let mut chains: Vec<_> =
-            assignments.chunk_by(|left, right| left.address.slot_index == right.address.slot_index).collect();
-        chains.sort_by_key(|chain| std::cmp::Reverse(chain.len()));
-        self.part.longest_chains[table] = chains.first().map_or(0, |chain| chain.len().div_ceil(BLOCK_LANES) as u8);
-
-        let mut blocks_by_free_lanes: [Vec<usize>; BLOCK_LANES] = Default::default();
-        let mut entries = Vec::new();
-        for chain in chains {
-            entries.clear();
-            entries.extend(chain.iter().map(|rule| self.entries[rule.rule_index as usize]));
-            let open_block =
-                (chain.len()..BLOCK_LANES).find_map(|free| Some((blocks_by_free_lanes[free].pop()?, free)));
-            let first_block = if let Some((block_number, free_lanes)) = open_block {
-                for (lane, entry) in (BLOCK_LANES - free_lanes..).zip(&entries) {
-                    blocks[block_number].set_entry(lane, entry);
+    /// Gives each slot consecutive lanes of one block, best-fit and largest first. Returns each slot's first lane, and
+    /// the block count. Blocks are at least half full on average, so 100,000 rules stay far below the 65,536 blocks
+    /// that a slot can address.
+    fn pack_slots(&mut self) -> (Vec<u8>, usize) {
+        let slots = &mut self.part.slots;
+        let mut first_lanes = vec![0; slots.len()];
+        let (mut block_count, mut slot_start) = (0, RESERVED_SLOTS);
+        for &slot_end in &self.slot_ends {
+            let mut slots_by_size: [Vec<u32>; BLOCK_LANES + 1] = Default::default();
+            for (slot_index, slot) in (slot_start as u32..).zip(&slots[slot_start..slot_end]) {
+                slots_by_size[(slot & SLOT_LENGTH_MASK) as usize].push(slot_index);
+            }
+            let mut blocks_by_free_lanes: [Vec<usize>; BLOCK_LANES] = Default::default();
+            for (size, slot_indexes) in slots_by_size.into_iter().enumerate().skip(1).rev() {
+                for slot_index in slot_indexes.into_iter().map(|index| index as usize) {
+                    let open_block =
+                        (size..BLOCK_LANES).find_map(|free| Some((blocks_by_free_lanes[free].pop()?, free)));
+                    let (block_number, free_lanes) = open_block.unwrap_or((block_count, BLOCK_LANES));
+                    block_count += usize::from(open_block.is_none());
+                    blocks_by_free_lanes[free_lanes - size].push(block_number);
+                    first_lanes[slot_index] = (BLOCK_LANES - free_lanes) as u8;
+                    slots[slot_index] = encode_slot(block_number, 1, slots[slot_index] & SLOT_FILTER_MASK);
                 }
-                blocks_by_free_lanes[free_lanes - chain.len()].push(block_number);
-                block_number
-            } else {
-                let first_block = blocks.len();
-                blocks.extend(Block::create_chain(&entries));
-                blocks_by_free_lanes[chain.len().next_multiple_of(BLOCK_LANES) - chain.len()].push(blocks.len() - 1);
-                first_block
+            }
+            slot_start = slot_end;
+        }
+        (first_lanes, block_count)
+    }
+
+    #[inline(always)]
+    fn write_blocks<S: Simd>(&mut self, simd: S, mut next_lanes: Vec<u8>) {
+        let blocks = Arc::make_mut(&mut self.part.built_blocks);
+        let mut earlier_leftover_count = 0;
+        for (entry, &slot_index) in self.entries.iter().zip(&self.slot_indexes) {
+            let Some(lane) = next_lanes.get_mut(slot_index as usize) else {
+                earlier_leftover_count += 1;
+                continue;
             };
-            let filter = chain.iter().fold(0, |filter, rule| filter | rule.address.filter_bits);
-            self.part.slots[chain[0].address.slot_index as usize] = (first_block as u32) << SLOT_BLOCK_SHIFT | filter;
+            let is_contested =
+                earlier_leftover_count > 0 && self.part.remainders[0].may_precede(simd, entry, earlier_leftover_count);
+            let block_number = self.part.slots[slot_index as usize] >> SLOT_BLOCK_SHIFT;
+            blocks[block_number as usize].set_entry(usize::from(*lane), entry, is_contested);
+            *lane += 1;
         }
     }
 }

@@ -1,16 +1,36 @@
-//! One rule of one address family, as 32-bit words.
+//! One rule of one address family.
+//!
+//! | Bits of `attributes` | Content |
+//! |---|---|
+//! | 0-7, 32-39 | the host bit counts of the source and the destination, where a vector shift reads them |
+//! | 8-19 | the protocol's code, or 0 for any protocol |
+//! | 21 | [`IS_CONTESTED`], only inside a block |
+//! | 22-23 | the action |
+//! | 24-31, 40-63 | the low byte and the high bytes of the priority |
 
-use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Direction, Rule};
+use epochwall_policy::{Direction, Rule, ipnet::IpNet};
 
-use crate::key::{PacketKey, count_bits_after, pack_ports, split_addresses};
-use crate::outcome::Outcome;
+use crate::key::{Field, PacketKey, count_bits_after, pack_ports, split_addresses};
 use crate::shape::Shape;
 
-pub(crate) const PROTOCOL_SHIFT: u32 = 16;
-pub(crate) const ACTION_SHIFT: u32 = 24;
-pub(crate) const ACTION_MASK: u32 = 0b11 << ACTION_SHIFT;
-pub(crate) const HAS_PROTOCOL: u32 = 1 << 31;
+pub(crate) const PROTOCOL_SHIFT: u32 = 8;
+pub(crate) const PROTOCOL_MASK: u32 = 0xfff << PROTOCOL_SHIFT;
+/// Clear if no rule of a remainder both overlaps this rule and has precedence over it.
+pub(crate) const IS_CONTESTED: u64 = 1 << 21;
+pub(crate) const ACTION_SHIFT: u32 = 22;
+/// The priority and the action.
+pub(crate) const PRECEDENCE_MASK: u64 = 0xffff_ff00_ffc0_0000;
+
+/// Returns a Berger code: the number, then the count of its zero bits. No code's bits are a subset of another's.
+#[inline]
+pub(crate) fn encode_protocol(number: u8) -> u32 {
+    (u32::from(number) | number.count_zeros() << 8) << PROTOCOL_SHIFT
+}
+
+#[inline]
+pub(crate) fn decode_priority(attributes: u64) -> u32 {
+    (attributes >> 40 << 8 | attributes >> 24 & 0xff) as u32
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Entry<const W: usize> {
@@ -18,15 +38,13 @@ pub(crate) struct Entry<const W: usize> {
     pub addresses: [u32; W],
     pub first_ports: u32,
     pub last_ports: u32,
-    /// Bytes 0 and 1 count the host bits of the source and destination. The constants above locate the other fields.
-    pub attributes: u32,
-    pub priority: u32,
+    pub attributes: u64,
 }
 
 impl<const W: usize> Entry<W> {
     /// Fills unused lanes. Its port ranges are reversed, so it matches nothing.
     pub const VACANT: Self =
-        Self { addresses: [0; W], first_ports: u32::MAX, last_ports: 0, attributes: 0, priority: u32::MAX };
+        Self { addresses: [0; W], first_ports: u32::MAX, last_ports: 0, attributes: PRECEDENCE_MASK };
 
     const ADDRESS_BITS: u32 = 16 * W as u32;
 
@@ -36,45 +54,74 @@ impl<const W: usize> Entry<W> {
         if rule.is_ipv6().is_some_and(|is_ipv6| is_ipv6 != (Self::ADDRESS_BITS == 128)) {
             return None;
         }
-        let [(source, source_length), (destination, destination_length)] =
-            [rule.source, rule.destination].map(|prefix| match prefix {
-                Some(IpNet::V4(prefix)) => (prefix.network().to_bits().into(), prefix.prefix_len().into()),
-                Some(IpNet::V6(prefix)) => (prefix.network().to_bits(), prefix.prefix_len().into()),
-                None => (0, 0u32),
-            });
+        let split_prefix = |prefix| match prefix {
+            Some(IpNet::V4(prefix)) => (prefix.network().to_bits().into(), prefix.prefix_len().into()),
+            Some(IpNet::V6(prefix)) => (prefix.network().to_bits(), prefix.prefix_len().into()),
+            None => (0, 0u32),
+        };
+        let (source, source_length) = split_prefix(rule.source);
+        let (destination, destination_length) = split_prefix(rule.destination);
+        let low_attributes = (Self::ADDRESS_BITS - source_length)
+            | rule.protocol.map_or(0, encode_protocol)
+            | (rule.action as u32) << ACTION_SHIFT
+            | rule.priority << 24;
+        let high_attributes = (Self::ADDRESS_BITS - destination_length) | rule.priority & !0xff;
         Some(Self {
             addresses: split_addresses([source, destination]),
             first_ports: pack_ports(rule.source_ports.first, rule.destination_ports.first),
             last_ports: pack_ports(rule.source_ports.last, rule.destination_ports.last),
-            attributes: (Self::ADDRESS_BITS - source_length)
-                | (Self::ADDRESS_BITS - destination_length) << 8
-                | rule.protocol.map_or(0, |protocol| HAS_PROTOCOL | u32::from(protocol) << PROTOCOL_SHIFT)
-                | (rule.action as u32) << ACTION_SHIFT,
-            priority: rule.priority,
+            attributes: u64::from(high_attributes) << 32 | u64::from(low_attributes),
         })
     }
 
     /// Returns a key that orders entries by priority, then action.
     #[inline]
-    pub fn get_precedence(&self) -> Outcome {
-        Outcome::new(self.priority, self.attributes, 0)
+    pub fn get_precedence(&self) -> u64 {
+        self.attributes & PRECEDENCE_MASK
     }
 
-    /// Returns the lowest packet that matches.
+    /// Returns the key of a matching packet that has the lowest addresses and ports.
     #[inline]
     pub fn get_first_key(&self) -> PacketKey<W> {
         PacketKey::from_words(self.addresses, (self.attributes >> PROTOCOL_SHIFT) as u8, self.first_ports)
     }
 
-    /// Returns the highest packet that matches.
+    /// Returns the lowest and the highest value of `field` in the keys that match.
+    #[inline(always)]
+    pub fn get_range(&self, field: Field) -> (u32, u32) {
+        let (first, last) = match field.word.checked_sub(W) {
+            None => {
+                let host_bits = self.count_host_bits(field.word % 2).saturating_sub(count_bits_after::<W>(field.word));
+                let address = self.addresses[field.word];
+                (address, address | !u32::MAX.unbounded_shl(host_bits))
+            }
+            Some(0) => (self.first_ports, self.last_ports),
+            Some(_) => match self.attributes as u32 & PROTOCOL_MASK {
+                0 => (0, u32::MAX),
+                code => (!code, !code),
+            },
+        };
+        (first >> field.shift & field.max_value, last >> field.shift & field.max_value)
+    }
+
+    /// Returns a rule that restricts only the ports, and ignores `ignored_bits` of them.
     #[inline]
-    pub fn get_last_key(&self) -> PacketKey<W> {
-        let addresses = std::array::from_fn(|word| {
-            let host_bits = self.count_host_bits(word / (W / 2)).saturating_sub(count_bits_after::<W>(word));
-            self.addresses[word] | !u32::MAX.unbounded_shl(host_bits)
-        });
-        let protocol = if self.attributes & HAS_PROTOCOL == 0 { 255 } else { self.attributes >> PROTOCOL_SHIFT };
-        PacketKey::from_words(addresses, protocol as u8, self.last_ports)
+    pub fn widen_to_ports(&self, ignored_bits: u32) -> Self {
+        Self {
+            addresses: [0; W],
+            first_ports: self.first_ports & !ignored_bits,
+            last_ports: self.last_ports | ignored_bits,
+            attributes: u64::from(Self::ADDRESS_BITS) << 32 | u64::from(Self::ADDRESS_BITS),
+        }
+    }
+
+    /// Whether some packet matches both rules.
+    #[inline(always)]
+    pub fn overlaps(&self, other: &Self) -> bool {
+        Field::iter_all::<W>().fold(true, |overlaps, field| {
+            let ((first, last), (other_first, other_last)) = (self.get_range(field), other.get_range(field));
+            overlaps & (first <= other_last) & (other_first <= last)
+        })
     }
 
     /// Returns the leading bits that all matching packets share.
@@ -86,16 +133,16 @@ impl<const W: usize> Entry<W> {
             Self::ADDRESS_BITS - self.count_host_bits(1),
             (port_difference as u16).leading_zeros(),
             ((port_difference >> 16) as u16).leading_zeros(),
-            u32::from(self.attributes & HAS_PROTOCOL != 0),
         ])
     }
 
     #[inline]
     pub fn compute_fingerprint(&self, direction: Direction) -> u64 {
-        let words = [self.first_ports, self.last_ports, self.attributes, self.priority];
-        let pairs = self.addresses.as_chunks().0.iter().chain(words.as_chunks().0);
-        pairs.fold(0x243f_6a88_85a3_08d3 << direction as u32, |hash, &[low, high]| {
-            let product = u128::from(hash ^ u64::from(low) ^ u64::from(high) << 32) * 0x9e37_79b9_7f4a_7c15;
+        let ports = [self.first_ports, self.last_ports];
+        let pairs = self.addresses.as_chunks().0.iter().chain([&ports]);
+        let words = pairs.map(|&[low, high]| u64::from(low) | u64::from(high) << 32).chain([self.attributes]);
+        words.fold(0x243f_6a88_85a3_08d3 << direction as u32, |hash, word| {
+            let product = u128::from(hash ^ word) * 0x9e37_79b9_7f4a_7c15;
             product as u64 ^ (product >> 64) as u64
         })
     }
@@ -103,6 +150,6 @@ impl<const W: usize> Entry<W> {
     /// `address_index` is 0 for the source and 1 for the destination.
     #[inline]
     fn count_host_bits(&self, address_index: usize) -> u32 {
-        self.attributes >> (8 * address_index) & 0xff
+        (self.attributes >> (32 * address_index)) as u32 & 0xff
     }
 }

@@ -1,6 +1,6 @@
 //! Run-time selection of the vector instructions.
 
-use fearless_simd::Level;
+use fearless_simd::{Level, Simd};
 
 /// A vector instruction set that this CPU supports.
 #[derive(Clone, Copy, Debug)]
@@ -29,19 +29,8 @@ impl InstructionSet {
     }
 }
 
-/// Starts loading every cache line of `value`, which must be aligned to 64 bytes or lie within one line.
-#[inline(always)]
-pub(crate) fn prefetch<T>(value: &T) {
-    #[cfg(target_arch = "x86_64")]
-    for offset in (0..size_of::<T>()).step_by(64) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        let line = std::ptr::from_ref(value).cast::<i8>().wrapping_add(offset);
-        // SAFETY: SSE is part of the x86-64 baseline, and a prefetch never faults.
-        #[allow(unsafe_code)]
-        unsafe {
-            _mm_prefetch::<_MM_HINT_T0>(line);
-        }
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = value;
+/// Compiles `stage` as a function of its own, so that it has all registers and its own line in a profile.
+#[inline(never)]
+pub(crate) fn call_separately<S: Simd>(simd: S, stage: impl FnOnce()) {
+    simd.vectorize(stage);
 }

@@ -1,15 +1,17 @@
 //! The packet fields in the form that lookups read.
 
+use crate::entry::{PROTOCOL_MASK, PROTOCOL_SHIFT, encode_protocol};
 use crate::lookup::Family;
 
 /// A packet's match fields. `W` counts the 32-bit words of both addresses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[repr(C)]
 pub struct PacketKey<const W: usize> {
-    /// The source, then the destination, each with its most significant word first.
+    /// Source and destination words alternate, the most significant first.
     pub(crate) addresses: [u32; W],
     /// The source port in the low half and the destination port in the high half.
     pub(crate) ports: u32,
-    /// The protocol number in each of the four bytes.
+    /// The complement of the protocol's code: a rule matches if its code has none of these bits.
     pub(crate) protocol: u32,
 }
 
@@ -39,9 +41,21 @@ impl Ipv6Key {
 }
 
 impl<const W: usize> PacketKey<W> {
+    pub(crate) const ZERO: Self = Self { addresses: [0; W], ports: 0, protocol: 0 };
+
     #[inline]
     pub(crate) fn from_words(addresses: [u32; W], protocol: u8, ports: u32) -> Self {
-        Self { addresses, ports, protocol: u32::from_ne_bytes([protocol; 4]) }
+        Self { addresses, ports, protocol: encode_protocol(protocol) ^ PROTOCOL_MASK }
+    }
+
+    /// Words are numbered: the addresses, the ports, the protocol.
+    #[inline(always)]
+    pub(crate) fn get_word(&self, word: usize) -> u32 {
+        match word.checked_sub(W) {
+            None => self.addresses[word],
+            Some(0) => self.ports,
+            Some(_) => self.protocol,
+        }
     }
 }
 
@@ -49,6 +63,35 @@ impl<const W: usize> Default for PacketKey<W> {
     #[inline]
     fn default() -> Self {
         Self::from_words([0; W], 0, 0)
+    }
+}
+
+/// A run of bits in one word of a key. The values that a rule matches in it form one range.
+#[derive(Clone, Copy)]
+pub(crate) struct Field {
+    /// The position in [`Self::iter_all`].
+    pub index: usize,
+    pub word: usize,
+    pub shift: u32,
+    pub max_value: u32,
+}
+
+impl Field {
+    /// Eight address words, two ports and the protocol.
+    pub const MAX_COUNT: usize = 11;
+
+    #[inline(always)]
+    pub fn iter_all<const W: usize>() -> impl Iterator<Item = Self> {
+        (0..W + 3).map(|index| match index.checked_sub(W) {
+            None => Self { index, word: index, shift: 0, max_value: u32::MAX },
+            Some(port @ 0..2) => Self { index, word: W, shift: 16 * port as u32, max_value: 0xffff },
+            Some(_) => Self { index, word: W + 1, shift: PROTOCOL_SHIFT, max_value: 0xff },
+        })
+    }
+
+    #[inline(always)]
+    pub fn get_value<const W: usize>(self, key: &PacketKey<W>) -> u32 {
+        key.get_word(self.word) >> self.shift & self.max_value
     }
 }
 
@@ -60,11 +103,11 @@ pub(crate) fn pack_ports(source_port: u16, destination_port: u16) -> u32 {
 /// Splits the low `16 * W` bits of a source and a destination address into words.
 #[inline]
 pub(crate) fn split_addresses<const W: usize>(addresses: [u128; 2]) -> [u32; W] {
-    std::array::from_fn(|word| (addresses[word / (W / 2)] >> count_bits_after::<W>(word)) as u32)
+    std::array::from_fn(|word| (addresses[word % 2] >> count_bits_after::<W>(word)) as u32)
 }
 
-/// Counts the bits of an address that are less significant than its word number `word` of the key.
+/// Counts the bits of an address that are less significant than word number `word` of the key.
 #[inline(always)]
 pub(crate) const fn count_bits_after<const W: usize>(word: usize) -> u32 {
-    32 * (W / 2 - 1 - word % (W / 2)) as u32
+    32 * (W / 2 - 1 - word / 2) as u32
 }

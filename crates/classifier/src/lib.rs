@@ -3,17 +3,20 @@
 //! A [`PolicyIndex`] has one part per direction and address family. A part keeps most rules in hash tables and the
 //! others in a bitmap index, the remainder. `docs/classifier.md` describes both and bounds the cost of a lookup.
 
+mod batch;
 mod block;
 mod build;
-mod cells;
+mod cost;
 mod entry;
 mod index;
 mod instruction_set;
 mod key;
+mod lanes;
 mod lookup;
 mod outcome;
 mod part;
 mod patch;
+mod probes;
 mod remainder;
 mod shape;
 mod shape_search;

@@ -3,18 +3,19 @@
 use std::cell::RefCell;
 
 use epochwall_policy::Direction;
-use fearless_simd::{Level, dispatch, prelude::*, u32x16};
+use fearless_simd::{Level, dispatch, prelude::*};
 
-use crate::block::BLOCK_LANES;
+use crate::batch::{BATCH_SIZE, Batch};
 use crate::index::{PartPair, PolicyIndex};
-use crate::instruction_set::{InstructionSet, prefetch};
+use crate::instruction_set::{InstructionSet, call_separately};
 use crate::key::{Ipv4Key, Ipv6Key, Key, PacketKey};
 use crate::outcome::{Outcome, TOKEN_EGRESS, TOKEN_IPV6};
 use crate::part::Part;
-use crate::remainder::RowSelection;
-use crate::tables::{Lanes, MAX_TABLES, SLOT_BLOCK_SHIFT};
+use crate::probes::ProbeScratch;
+use crate::remainder::RemainderScratch;
 
-const BATCH_SIZE: usize = 64;
+/// At least this many consecutive lookups with one index and direction form a batch of their own.
+const MIN_RUN_LENGTH: usize = 8;
 
 /// One packet to classify against one policy.
 #[derive(Clone, Copy)]
@@ -24,7 +25,8 @@ pub struct Lookup<'a, K> {
     pub key: K,
 }
 
-/// Writes the outcome of each lookup. Lookups may name different indexes. Batches of 64 or more are fastest.
+/// Writes the outcome of each lookup. Lookups may name different indexes, but consecutive lookups with the same index
+/// and direction are about twice as fast. Batches of 64 or more are fastest.
 ///
 /// # Panics
 /// If `lookups` and `outcomes` differ in length.
@@ -48,146 +50,135 @@ pub trait Family: Sized {
 
 impl Family for Ipv4Key {
     fn classify_batch(level: Level, lookups: &[Lookup<'_, Self>], outcomes: &mut [Outcome]) {
-        classify_family(level, lookups, outcomes, |index| &index.ipv4, 0);
+        SCRATCH.with_borrow_mut(|scratch| {
+            let Scratch { ipv4_batch, stages, .. } = &mut **scratch;
+            dispatch!(level, simd => stages.classify(simd, ipv4_batch, lookups, outcomes, |index| &index.ipv4, 0));
+        });
     }
 }
 
 impl Family for Ipv6Key {
     fn classify_batch(level: Level, lookups: &[Lookup<'_, Self>], outcomes: &mut [Outcome]) {
-        classify_family(level, lookups, outcomes, |index| &index.ipv6, TOKEN_IPV6);
+        SCRATCH.with_borrow_mut(|scratch| {
+            let Scratch { ipv6_batch, stages, .. } = &mut **scratch;
+            dispatch!(level, simd => stages.classify(simd, ipv6_batch, lookups, outcomes, |index| &index.ipv6, TOKEN_IPV6));
+        });
     }
 }
 
-/// Reused, because clearing it would cost as much as several lookups.
+/// Reused, because clearing it would cost as much as a whole batch.
 struct Scratch {
-    /// First slot indexes, then the slots themselves.
-    slots: [Lanes; BATCH_SIZE],
-    filter_bits: [Lanes; BATCH_SIZE],
-    /// The blocks to check: a block number as in a slot, with the packet number in the low bits.
-    probes: [u32; BATCH_SIZE * MAX_TABLES],
-    selections: [RowSelection; BATCH_SIZE],
+    ipv4_batch: Batch<2>,
+    ipv6_batch: Batch<8>,
+    stages: Stages,
+}
+
+struct Stages {
+    probes: ProbeScratch,
+    remainder: RemainderScratch,
 }
 
 thread_local! {
     static SCRATCH: RefCell<Box<Scratch>> = RefCell::new(Box::new(Scratch {
-        slots: [Lanes::default(); _],
-        filter_bits: [Lanes::default(); _],
-        probes: [0; _],
-        selections: [RowSelection::default(); _],
+        ipv4_batch: Batch::EMPTY,
+        ipv6_batch: Batch::EMPTY,
+        stages: Stages { probes: ProbeScratch::new(), remainder: RemainderScratch::new() },
     }));
 }
 
-#[inline(always)]
-fn classify_family<const W: usize>(
-    level: Level,
-    lookups: &[Lookup<'_, PacketKey<W>>],
-    outcomes: &mut [Outcome],
-    get_parts: impl Fn(&PolicyIndex) -> &PartPair<W>,
-    family_token: u32,
-) {
-    assert_eq!(lookups.len(), outcomes.len(), "lookups and outcomes must have equal lengths");
-    SCRATCH.with_borrow_mut(|scratch| {
-        for (lookups, outcomes) in lookups.chunks(BATCH_SIZE).zip(outcomes.chunks_mut(BATCH_SIZE)) {
-            let mut parts = [None; BATCH_SIZE];
-            for (part, lookup) in parts.iter_mut().zip(lookups) {
-                *part = get_parts(lookup.index)[lookup.direction as usize].as_deref();
+impl Stages {
+    #[inline(always)]
+    fn classify<S: Simd, const W: usize>(
+        &mut self,
+        simd: S,
+        batch: &mut Batch<W>,
+        lookups: &[Lookup<'_, PacketKey<W>>],
+        outcomes: &mut [Outcome],
+        get_parts: impl Fn(&PolicyIndex) -> &PartPair<W>,
+        family_token: u32,
+    ) {
+        assert_eq!(lookups.len(), outcomes.len(), "lookups and outcomes must have equal lengths");
+        let get_token = |direction: Direction| family_token | (direction as u32 * TOKEN_EGRESS);
+        let mut start = 0;
+        while let Some(first) = lookups.get(start) {
+            let (lookups, outcomes) = (&lookups[start..lookups.len().min(start + BATCH_SIZE)], &mut outcomes[start..]);
+            batch.outcomes = [Outcome::NO_MATCH.0; _];
+            let run_length = copy_run(lookups, &mut batch.keys);
+            if run_length >= MIN_RUN_LENGTH {
+                batch.packet_count = run_length;
+                if let Some(part) = &get_parts(first.index)[first.direction as usize] {
+                    self.search_part(simd, batch, part);
+                }
+                let token = get_token(first.direction);
+                for (outcome, best) in outcomes[..run_length].iter_mut().zip(&batch.outcomes) {
+                    *outcome = Outcome(*best).finish(token);
+                }
+            } else {
+                batch.packet_count = lookups.len();
+                let mut parts = [None; BATCH_SIZE];
+                for ((lookup, part), key) in lookups.iter().zip(&mut parts).zip(&mut batch.keys) {
+                    *part = get_parts(lookup.index)[lookup.direction as usize].as_deref();
+                    *key = lookup.key;
+                }
+                self.search_parts(simd, batch, &parts);
+                for ((lookup, outcome), best) in lookups.iter().zip(outcomes).zip(&batch.outcomes) {
+                    *outcome = Outcome(*best).finish(get_token(lookup.direction));
+                }
             }
-            outcomes.fill(Outcome::NO_MATCH);
-            dispatch!(level, simd => search_parts(simd, scratch, &parts, lookups, outcomes));
-            for (outcome, lookup) in outcomes.iter_mut().zip(lookups) {
-                outcome.0 |= u64::from(family_token | (lookup.direction as u32 * TOKEN_EGRESS));
-            }
+            start += batch.packet_count;
         }
-    });
-}
+    }
 
-#[inline(always)]
-fn search_parts<S: Simd, const W: usize>(
-    simd: S,
-    scratch: &mut Scratch,
-    parts: &[Option<&Part<W>>; BATCH_SIZE],
-    lookups: &[Lookup<'_, PacketKey<W>>],
-    outcomes: &mut [Outcome],
-) {
-    let mut remainder_packets = 0u64;
-    for (packet, lookup) in lookups.iter().enumerate().take(BATCH_SIZE) {
-        let Some(part) = parts[packet] else { continue };
-        (scratch.slots[packet], scratch.filter_bits[packet]) = part.directory.locate_key(simd, &lookup.key);
-        remainder_packets |= u64::from(part.remainder.is_some()) << packet;
-    }
-    read_slots(scratch, &parts[..lookups.len()]);
-    let mut probe_count = list_probes(simd, scratch, &parts[..lookups.len()]);
-    while probe_count > 0 {
-        probe_count = check_probes(simd, &mut scratch.probes[..probe_count], parts, lookups, outcomes);
-    }
-    if remainder_packets != 0 {
-        for (packet, lookup) in lookups.iter().enumerate().take(BATCH_SIZE) {
-            let Some(remainder) = parts[packet].and_then(|part| part.remainder.as_ref()) else { continue };
-            remainder.select_rows(simd, &lookup.key, &mut scratch.selections[packet]);
-        }
-        for (packet, lookup) in lookups.iter().enumerate().take(BATCH_SIZE) {
-            let Some(remainder) = parts[packet].and_then(|part| part.remainder.as_ref()) else { continue };
-            outcomes[packet] = remainder.scan_rows(simd, &lookup.key, &scratch.selections[packet], outcomes[packet]);
+    #[inline(always)]
+    fn search_part<S: Simd, const W: usize>(&mut self, simd: S, batch: &mut Batch<W>, part: &Part<W>) {
+        call_separately(
+            simd,
+            #[inline(always)]
+            || batch.transpose_keys(simd),
+        );
+        call_separately(
+            simd,
+            #[inline(always)]
+            || self.probes.search_part(simd, batch, part),
+        );
+        for remainder in part.remainders.iter() {
+            call_separately(
+                simd,
+                #[inline(always)]
+                || self.remainder.search_remainder(simd, batch, &mut self.probes, remainder),
+            );
         }
     }
-}
 
-/// Replaces slot indexes by slots.
-#[inline(always)]
-fn read_slots<const W: usize>(scratch: &mut Scratch, parts: &[Option<&Part<W>>]) {
-    for (part, lanes) in parts.iter().zip(&mut scratch.slots) {
-        let Some(part) = part else { continue };
-        let (low, high) = lanes.0.split_at_mut(MAX_TABLES / 2);
-        let slots = part.slots.as_slice();
-        low.iter_mut().for_each(|lane| *lane = slots[*lane as usize]);
-        if part.table_count > low.len() {
-            high.iter_mut().for_each(|lane| *lane = slots[*lane as usize]);
-        } else {
-            high.fill(0);
-        }
+    #[inline(always)]
+    fn search_parts<S: Simd, const W: usize>(
+        &mut self,
+        simd: S,
+        batch: &mut Batch<W>,
+        parts: &[Option<&Part<W>>; BATCH_SIZE],
+    ) {
+        call_separately(
+            simd,
+            #[inline(always)]
+            || self.probes.search_parts(simd, batch, parts),
+        );
+        call_separately(
+            simd,
+            #[inline(always)]
+            || self.remainder.search_parts(simd, batch, &mut self.probes, parts),
+        );
     }
 }
 
-/// Lists the slots whose filter contains the packet's bits, and returns their count.
+/// Copies the keys of the leading lookups that have the same index and direction, and returns their count.
 #[inline(always)]
-fn list_probes<S: Simd, const W: usize>(simd: S, scratch: &mut Scratch, parts: &[Option<&Part<W>>]) -> usize {
-    let mut probe_count = 0;
-    for (packet, part) in parts.iter().enumerate().take(BATCH_SIZE) {
-        if part.is_some() {
-            let (slots, filter_bits) = (scratch.slots[packet].load(simd), scratch.filter_bits[packet].load(simd));
-            let is_hit = (slots & filter_bits).simd_eq(filter_bits);
-            let probes = (slots & (u32::MAX << SLOT_BLOCK_SHIFT)) | u32x16::splat(simd, packet as u32);
-            probes.compress(is_hit).store_slice(&mut scratch.probes[probe_count..probe_count + MAX_TABLES]);
-            probe_count += is_hit.to_bitmask().count_ones() as usize;
+fn copy_run<K: Copy>(lookups: &[Lookup<'_, K>], keys: &mut [K; BATCH_SIZE]) -> usize {
+    let Lookup { index, direction, .. } = lookups[0];
+    for (position, (lookup, key)) in lookups.iter().zip(keys).enumerate() {
+        if !std::ptr::eq(lookup.index, index) || lookup.direction != direction {
+            return position;
         }
+        *key = lookup.key;
     }
-    probe_count
-}
-
-/// Checks one block per probe. Leaves the probes whose chain continues at the start, and returns their count.
-#[inline(always)]
-fn check_probes<S: Simd, const W: usize>(
-    simd: S,
-    probes: &mut [u32],
-    parts: &[Option<&Part<W>>; BATCH_SIZE],
-    lookups: &[Lookup<'_, PacketKey<W>>],
-    outcomes: &mut [Outcome],
-) -> usize {
-    for &probe in &*probes {
-        if let Some(part) = parts[probe as usize % BATCH_SIZE] {
-            prefetch(part.get_block((probe >> SLOT_BLOCK_SHIFT) as usize));
-        }
-    }
-    let mut continued_count = 0;
-    for index in 0..probes.len() {
-        let probe = probes[index];
-        let (packet, block_number) = (probe as usize % BATCH_SIZE, probe >> SLOT_BLOCK_SHIFT);
-        let Some(part) = parts[packet] else { continue };
-        let block = part.get_block(block_number as usize);
-        let matches = block.match_key(simd, &lookups[packet].key);
-        outcomes[packet] = outcomes[packet].min(block.get_outcome(matches, block_number * BLOCK_LANES as u32));
-        probes[continued_count] = probe.wrapping_add(1 << SLOT_BLOCK_SHIFT);
-        continued_count += usize::from(block.has_successor() & (matches == 0));
-    }
-    continued_count
+    lookups.len()
 }

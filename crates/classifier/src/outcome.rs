@@ -2,20 +2,20 @@
 
 use epochwall_policy::Action;
 
-use crate::entry::{ACTION_MASK, ACTION_SHIFT};
+use crate::entry::{ACTION_SHIFT, IS_CONTESTED, PRECEDENCE_MASK, decode_priority};
 
-/// Token bits 0-20: the rule's block number times 8, plus its lane.
-pub(crate) const TOKEN_POSITION_MASK: u32 = (1 << 21) - 1;
-/// Token bit 21: the block belongs to the remainder.
-pub(crate) const TOKEN_REMAINDER: u32 = 1 << 21;
-/// Token bit 22: the part is for egress.
-pub(crate) const TOKEN_EGRESS: u32 = 1 << 22;
-/// Token bit 23: the part is for IPv6.
-pub(crate) const TOKEN_IPV6: u32 = 1 << 23;
+/// Token bits 0-18: the rule's block number times 8, plus its lane.
+pub(crate) const TOKEN_POSITION_MASK: u32 = (1 << 19) - 1;
+/// Token bit 19: the block belongs to a remainder.
+pub(crate) const TOKEN_REMAINDER: u32 = 1 << 19;
+/// Token bit 20: the part is for egress.
+pub(crate) const TOKEN_EGRESS: u32 = 1 << 20;
+/// Token bit 21: the part is for IPv6. Until a lookup finishes, this bit holds [`IS_CONTESTED`].
+pub(crate) const TOKEN_IPV6: u32 = IS_CONTESTED as u32;
 
 /// The best matching rule of one policy, or no match (the default).
 ///
-/// The priority is in the high half, above the action and the token, so the lowest value wins.
+/// The priority is above the action and the token, so the lowest value wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Outcome(pub(crate) u64);
 
@@ -23,19 +23,25 @@ impl Outcome {
     pub(crate) const NO_MATCH: Self = Self(u64::MAX);
 
     #[inline(always)]
-    pub(crate) fn new(priority: u32, attributes: u32, token: u32) -> Self {
-        Self(u64::from(priority) << 32 | u64::from(attributes & ACTION_MASK | token))
+    pub(crate) fn new(attributes: u64, token: u32) -> Self {
+        Self(attributes & (PRECEDENCE_MASK | IS_CONTESTED) | u64::from(token))
+    }
+
+    /// Replaces [`IS_CONTESTED`] by the token bits of the part.
+    #[inline(always)]
+    pub(crate) fn finish(self, part_token: u32) -> Self {
+        if self == Self::NO_MATCH { self } else { Self(self.0 & !IS_CONTESTED | u64::from(part_token)) }
     }
 
     /// Returns `None` if no rule matched.
     #[inline]
     pub fn get_action(self) -> Option<Action> {
-        Action::ALL.get(((self.0 as u32 & ACTION_MASK) >> ACTION_SHIFT) as usize).copied()
+        Action::ALL.get((self.0 >> ACTION_SHIFT) as usize & 0b11).copied()
     }
 
     #[inline]
     pub fn get_priority(self) -> Option<u32> {
-        (self != Self::NO_MATCH).then_some((self.0 >> 32) as u32)
+        (self != Self::NO_MATCH).then_some(decode_priority(self.0))
     }
 
     /// Returns the argument for [`crate::PolicyIndex::get_fingerprint`] on the index that was searched.

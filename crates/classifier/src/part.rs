@@ -3,17 +3,15 @@
 use std::sync::Arc;
 
 use crate::block::{BLOCK_LANES, Block};
+use crate::cost::estimate_worst_case_ns;
 use crate::entry::Entry;
 use crate::outcome::{TOKEN_POSITION_MASK, TOKEN_REMAINDER};
+use crate::probes::Blocks;
 use crate::remainder::Remainder;
 use crate::shape::Shape;
 use crate::tables::{Directory, MAX_TABLES};
 
-/// Estimates for one core, in nanoseconds.
-const HASH_COST: usize = 6;
-pub(crate) const BLOCK_COST: usize = 2;
-
-/// Each rule is either in the chain of exactly one slot or in the remainder.
+/// Each rule is either in the chain of exactly one slot or in a remainder.
 ///
 /// A chain is a run of consecutive blocks that lists its slot's rules in order of precedence. Its last block may
 /// also hold rules of other slots **of the same table**. No packet that reaches this slot can match those, so a patch
@@ -26,9 +24,9 @@ pub(crate) struct Part<const W: usize> {
     pub built_blocks: Arc<[Block<W>]>,
     /// Blocks written by patches. Their numbers follow those of `built_blocks`.
     pub patched_blocks: Vec<Block<W>>,
-    pub directory: Directory<W>,
     pub table_count: usize,
-    pub remainder: Option<Remainder<W>>,
+    /// In order of precedence.
+    pub remainders: Arc<[Remainder<W>]>,
     /// For each table, an upper bound of the blocks in one chain.
     pub longest_chains: [u8; MAX_TABLES],
     /// The cached result of `estimate_lookup_cost`.
@@ -37,15 +35,13 @@ pub(crate) struct Part<const W: usize> {
     pub rule_count: usize,
     /// Whether patches have made lookups slower or the part larger than a rebuild would.
     pub needs_rebuild: bool,
+    pub directory: Directory<W>,
 }
 
 impl<const W: usize> Part<W> {
     #[inline(always)]
-    pub fn get_block(&self, block_number: usize) -> &Block<W> {
-        match self.built_blocks.get(block_number) {
-            Some(block) => block,
-            None => &self.patched_blocks[block_number - self.built_blocks.len()],
-        }
+    pub fn get_blocks(&self) -> Blocks<'_, W> {
+        Blocks { built: &self.built_blocks, patched: &self.patched_blocks, first_token: 0 }
     }
 
     pub fn count_blocks(&self) -> usize {
@@ -69,23 +65,25 @@ impl<const W: usize> Part<W> {
     pub fn get_entry(&self, token: u32) -> Option<Entry<W>> {
         let position = (token & TOKEN_POSITION_MASK) as usize;
         if token & TOKEN_REMAINDER != 0 {
-            return self.remainder.as_ref()?.get_entry(position);
+            return self.remainders.iter().find_map(|remainder| remainder.get_entry(position));
         }
         let block_number = position / BLOCK_LANES;
-        (block_number < self.count_blocks()).then(|| self.get_block(block_number).get_entry(position % BLOCK_LANES))
+        (block_number < self.count_blocks())
+            .then(|| self.get_blocks().get(block_number).get_entry(position % BLOCK_LANES))
     }
 
     /// Estimates the nanoseconds of the slowest possible lookup.
     pub fn estimate_lookup_cost(&self) -> u32 {
-        let block_count: usize = self.longest_chains.iter().copied().map(usize::from).sum();
-        let remainder_cost = self.remainder.as_ref().map_or(0, Remainder::estimate_lookup_cost);
-        (HASH_COST + block_count * BLOCK_COST + remainder_cost) as u32
+        let table_blocks = self.longest_chains.iter().copied().map(usize::from).sum();
+        let (line_count, block_count) = (self.remainders.iter().map(Remainder::get_read_bounds))
+            .fold((0, table_blocks), |total, (lines, blocks)| (total.0 + lines, total.1 + blocks));
+        estimate_worst_case_ns::<W>(self.remainders.len(), line_count, block_count)
     }
 
     pub fn get_size_bytes(&self) -> usize {
         size_of::<Self>()
             + self.slots.capacity() * size_of::<u32>()
             + (self.built_blocks.len() + self.patched_blocks.capacity()) * size_of::<Block<W>>()
-            + self.remainder.as_ref().map_or(0, Remainder::get_size_bytes)
+            + self.remainders.iter().map(Remainder::get_size_bytes).sum::<usize>()
     }
 }

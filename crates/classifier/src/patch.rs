@@ -1,18 +1,23 @@
 //! Adds and removes single rules on a private copy of a part. The blocks of the last build are never written.
 
+use std::sync::Arc;
+
 use crate::block::{BLOCK_LANES, Block};
-use crate::build::MAX_BUILT_CHAIN_BLOCKS;
 use crate::entry::Entry;
 use crate::part::Part;
 use crate::shape::Shape;
-use crate::tables::{MAX_BLOCKS, SLOT_BLOCK_SHIFT};
+use crate::tables::{MAX_BLOCKS, SLOT_BLOCK_SHIFT, SLOT_LENGTH_MASK, encode_slot};
 
 /// Patches go on past the rebuild threshold while the rebuild runs, up to chains of this length.
-pub(crate) const MAX_PATCHED_CHAIN_BLOCKS: usize = 16;
-/// The overlay is the table with an empty shape. Every lookup reads it, so it asks for a rebuild earlier.
-const OVERLAY_REBUILD_BLOCKS: usize = 2;
+const MAX_PATCHED_CHAIN_BLOCKS: usize = SLOT_LENGTH_MASK as usize;
+/// A build makes chains of one block. A chain longer than this asks for a rebuild.
+const REBUILD_CHAIN_BLOCKS: usize = 3;
 /// The patched blocks or removed rules that a part of any size tolerates.
 const MIN_REBUILD_THRESHOLD: usize = 16;
+
+/// A rule that was removed from a remainder can cost each lookup one block.
+const REBUILD_REMAINDER_REMOVALS: usize = 32;
+const MAX_REMAINDER_REMOVALS: usize = 128;
 
 /// The rules of one slot.
 struct Chain<const W: usize> {
@@ -43,16 +48,22 @@ impl<const W: usize> Part<W> {
         });
         match found {
             Some(chain) => self.write_chain(&chain),
-            None => self.remainder.as_mut()?.remove_entry(entry),
+            None => {
+                let remainders = Arc::make_mut(&mut self.remainders);
+                remainders.iter_mut().find_map(|remainder| remainder.remove_entry(entry))?;
+                let removed_count: usize = remainders.iter().map(|remainder| remainder.removed_count).sum();
+                self.needs_rebuild |= removed_count > REBUILD_REMAINDER_REMOVALS;
+                (removed_count <= MAX_REMAINDER_REMOVALS).then_some(())
+            }
         }
     }
 
     fn add_entry(&mut self, entry: &Entry<W>) -> Option<()> {
-        // A build leaves one lane of the directory free unless a table with the empty shape exists.
+        // The overlay is a table with the empty shape, which every rule fits. A build leaves a lane free for it.
         let has_overlay = self.iter_fitting_tables(Shape::default()).next().is_some();
         let mut shortest = self.find_shortest_chain(entry);
         if !has_overlay
-            && shortest.as_ref().is_none_or(|chain| chain.entries.len() >= MAX_BUILT_CHAIN_BLOCKS * BLOCK_LANES)
+            && shortest.as_ref().is_none_or(|chain| chain.entries.len() >= REBUILD_CHAIN_BLOCKS * BLOCK_LANES)
         {
             self.add_table(Shape::default(), 2);
             shortest = self.find_shortest_chain(entry);
@@ -62,8 +73,7 @@ impl<const W: usize> Part<W> {
         chain.entries.insert(position, *entry);
 
         let block_count = chain.entries.len().div_ceil(BLOCK_LANES);
-        let is_overlay = self.directory.get_shape(chain.table) == Shape::default();
-        self.needs_rebuild |= block_count > if is_overlay { OVERLAY_REBUILD_BLOCKS } else { MAX_BUILT_CHAIN_BLOCKS };
+        self.needs_rebuild |= block_count > REBUILD_CHAIN_BLOCKS;
         (block_count <= MAX_PATCHED_CHAIN_BLOCKS).then_some(())?;
         self.write_chain(&chain)
     }
@@ -86,23 +96,20 @@ impl<const W: usize> Part<W> {
     fn iter_fitting_chains(&self, entry: &Entry<W>) -> impl Iterator<Item = Chain<W>> {
         let addresses = self.directory.list_addresses(&entry.get_first_key());
         (self.iter_fitting_tables(entry.get_shape()))
-            .map(move |table| self.read_chain(table, addresses[table].slot_index))
+            .map(move |table| self.read_chain(table, addresses.get_address(table).slot_index))
     }
 
     fn read_chain(&self, table: usize, slot_index: u32) -> Chain<W> {
-        let mut chain = Chain { table, slot_index: slot_index as usize, block_count: 0, entries: Vec::new() };
-        let slot = self.slots[chain.slot_index];
-        let mut has_block = slot != 0;
-        while has_block {
-            let block = self.get_block((slot >> SLOT_BLOCK_SHIFT) as usize + chain.block_count);
-            chain.entries.extend((0..BLOCK_LANES).map(|lane| block.get_entry(lane)).filter(|entry| {
+        let slot = self.slots[slot_index as usize];
+        let block_count = (slot & SLOT_LENGTH_MASK) as usize;
+        let entries = (0..block_count)
+            .map(|offset| self.get_blocks().get((slot >> SLOT_BLOCK_SHIFT) as usize + offset))
+            .flat_map(|block| (0..BLOCK_LANES).map(|lane| block.get_entry(lane)))
+            .filter(|entry| {
                 *entry != Entry::VACANT
-                    && self.directory.list_addresses(&entry.get_first_key())[table].slot_index == slot_index
-            }));
-            chain.block_count += 1;
-            has_block = block.has_successor();
-        }
-        chain
+                    && self.directory.list_addresses(&entry.get_first_key()).get_address(table).slot_index == slot_index
+            });
+        Chain { table, slot_index: slot_index as usize, block_count, entries: entries.collect() }
     }
 
     /// Points the slot to patched blocks, which no other slot shares. Returns `None` if block numbers run out.
@@ -112,25 +119,26 @@ impl<const W: usize> Part<W> {
             return Some(());
         }
         let blocks = Block::create_chain(&chain.entries);
+        let block_count = blocks.len();
         let longest_chain = &mut self.longest_chains[chain.table];
-        *longest_chain = (*longest_chain).max(blocks.len() as u8);
+        *longest_chain = (*longest_chain).max(block_count as u8);
 
         let mut first_block = (self.slots[chain.slot_index] >> SLOT_BLOCK_SHIFT) as usize;
         match first_block.checked_sub(self.built_blocks.len()) {
-            Some(start) if blocks.len() <= chain.block_count => {
+            Some(start) if block_count <= chain.block_count => {
                 self.patched_blocks[start..].iter_mut().zip(blocks).for_each(|(old, new)| *old = new);
             }
             _ => {
                 first_block = self.count_blocks();
-                (first_block + blocks.len() <= MAX_BLOCKS).then_some(())?;
-                self.patched_blocks.reserve_exact(blocks.len());
+                (first_block + block_count <= MAX_BLOCKS).then_some(())?;
+                self.patched_blocks.reserve_exact(block_count);
                 self.patched_blocks.extend(blocks);
             }
         }
         let filter = chain.entries.iter().fold(0, |filter, entry| {
-            filter | self.directory.list_addresses(&entry.get_first_key())[chain.table].filter_bits
+            filter | self.directory.list_addresses(&entry.get_first_key()).get_address(chain.table).filter_bits
         });
-        self.slots[chain.slot_index] = (first_block as u32) << SLOT_BLOCK_SHIFT | filter;
+        self.slots[chain.slot_index] = encode_slot(first_block, block_count, filter);
         Some(())
     }
 }

@@ -2,16 +2,16 @@
 
 use crate::key::{PacketKey, pack_ports, split_addresses};
 
-/// Source, destination, source port, destination port, and protocol (whose length is 0 or 1, for all of it).
-pub(crate) const FIELD_COUNT: usize = 5;
+/// Source, destination, source port and destination port. No table hashes the protocol.
+pub(crate) const FIELD_COUNT: usize = 4;
 
-const OFFSETS: [u32; FIELD_COUNT] = [0, 9, 18, 24, 30];
-const WIDTHS: [u32; FIELD_COUNT] = [8, 8, 5, 5, 1];
+const OFFSETS: [u32; FIELD_COUNT] = [0, 9, 18, 24];
+const WIDTHS: [u32; FIELD_COUNT] = [8, 8, 5, 5];
 
 /// One bit above each length. It survives a subtraction only if that length did not underflow.
-pub(crate) const GUARD_BITS: u32 = 1 << 8 | 1 << 17 | 1 << 23 | 1 << 29 | 1 << 31;
+pub(crate) const GUARD_BITS: u32 = 1 << 8 | 1 << 17 | 1 << 23 | 1 << 29;
 
-/// Five lengths packed in a word. The default has only zeros.
+/// Four lengths packed in a word. The default has only zeros.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Shape(pub u32);
 
@@ -47,7 +47,10 @@ impl Shape {
     pub fn to_mask<const W: usize>(self) -> PacketKey<W> {
         let addresses = [0, 1].map(|field| u128::MAX.unbounded_shl(16 * W as u32 - self.get_length(field)));
         let [source_port, destination_port] = [2, 3].map(|field| u16::MAX.unbounded_shl(16 - self.get_length(field)));
-        let protocol = u8::MAX * self.get_length(4) as u8;
-        PacketKey::from_words(split_addresses(addresses), protocol, pack_ports(source_port, destination_port))
+        PacketKey {
+            addresses: split_addresses(addresses),
+            ports: pack_ports(source_port, destination_port),
+            protocol: 0,
+        }
     }
 }

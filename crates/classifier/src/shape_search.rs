@@ -2,18 +2,20 @@
 
 use std::cmp::Reverse;
 
-use fearless_simd::{Level, dispatch, prelude::*};
+use fearless_simd::{Level, dispatch, mask32x16, prelude::*, u32x16};
 
+use crate::batch::iter_bits;
 use crate::block::BLOCK_LANES;
 use crate::entry::Entry;
+use crate::lanes::{KeyLanes, LANE_COUNT, Lanes, append_lanes};
 use crate::shape::{FIELD_COUNT, GUARD_BITS, Shape};
-use crate::tables::{KeyLanes, Lanes};
-
-const LANE_COUNT: usize = 16;
+use crate::tables::{Directory, SlotAddress};
 
 /// For each field, the percentiles of the rules' nonzero lengths that the coarse grid tries beside zero.
-const GRID_PERCENTILES: [&[usize]; FIELD_COUNT] = [&[3, 20, 50, 85], &[3, 20, 50, 85], &[20, 80], &[20, 80], &[]];
+const GRID_PERCENTILES: [&[usize]; FIELD_COUNT] = [&[3, 20, 50, 85], &[3, 20, 50, 85], &[20, 80], &[20, 80]];
 const MAX_ASCENT_ROUNDS: usize = 3;
+/// Its guard bits stay clear whatever shape is subtracted, so it fits no table.
+const UNUSED_LANE: u32 = !GUARD_BITS;
 
 /// The rules that have no table yet, in columns.
 pub(crate) struct ShapeSearch<const W: usize> {
@@ -38,7 +40,7 @@ impl<const W: usize> ShapeSearch<W> {
         let mut search = Self {
             keys: vec![KeyLanes::ZERO; group_count],
             shapes: Vec::with_capacity(entries.len()),
-            guarded_shapes: vec![Lanes::default(); group_count],
+            guarded_shapes: vec![Lanes([UNUSED_LANE; LANE_COUNT]); group_count],
             hashes: vec![0; (group_count + 1) * LANE_COUNT],
             bucket_sizes: Vec::new(),
         };
@@ -82,6 +84,26 @@ impl<const W: usize> ShapeSearch<W> {
             }
         }
         best
+    }
+
+    /// Calls `visit` with the position and the address of each rule that fits `table`, in order.
+    pub fn locate_rules(&self, directory: &Directory<W>, table: usize, mut visit: impl FnMut(usize, SlotAddress)) {
+        dispatch!(Level::new(), simd => {
+            for (vector, (keys, shapes)) in self.keys.iter().zip(&self.guarded_shapes).enumerate() {
+                let addresses = directory.locate_keys(simd, table, keys);
+                for lane in iter_bits(find_fitting(shapes.load(simd), directory.get_shape(table)).to_bitmask()) {
+                    visit(vector * LANE_COUNT + lane, addresses.get_address(lane));
+                }
+            }
+        });
+    }
+
+    /// Estimates the distinct keys of the rules that fit `table`.
+    pub fn count_keys(&mut self, table: Shape) -> usize {
+        self.count_held(table, self.count_fitting(table));
+        let empty_count = self.bucket_sizes.iter().filter(|&&size| size == 0).count();
+        let bucket_count = self.bucket_sizes.len() as f32;
+        (bucket_count * (bucket_count / empty_count as f32).ln()) as usize
     }
 
     /// Updates `best`. The count of fitting rules bounds a shape's score, so most shapes are never hashed.
@@ -131,11 +153,16 @@ impl<const W: usize> ShapeSearch<W> {
         let mask = table.to_mask();
         let mut count = 0;
         for (keys, shapes) in self.keys.iter().zip(&self.guarded_shapes) {
-            let fits = ((shapes.load(simd) - table.0) & GUARD_BITS).simd_eq(GUARD_BITS);
-            keys.hash_masked(simd, &mask).compress(fits).store_slice(&mut self.hashes[count..count + LANE_COUNT]);
-            count += fits.to_bitmask().count_ones() as usize;
+            let fits = find_fitting(shapes.load(simd), table);
+            append_lanes(&mut self.hashes, &mut count, keys.hash_masked(simd, &mask), fits);
         }
     }
+}
+
+/// [`Shape::fits`] for each lane.
+#[inline(always)]
+fn find_fitting<S: Simd>(guarded_shapes: u32x16<S>, table: Shape) -> mask32x16<S> {
+    ((guarded_shapes - table.0) & GUARD_BITS).simd_eq(GUARD_BITS)
 }
 
 fn list_grid(length_counts: &[[usize; 129]; FIELD_COUNT]) -> Vec<Shape> {

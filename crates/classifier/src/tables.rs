@@ -1,77 +1,25 @@
-//! The hash function, the slot format and the directory of one part's hash tables.
+//! The slot format and the directory of one part's hash tables.
 //!
-//! A slot is a `u32`: a block number in the high half and a Bloom filter of the slot's keys in the low half. Slots
-//! store no keys, because a block is matched in full: a collision costs time and cannot change a result.
+//! A slot is a `u32`: the length of its chain of blocks in bits 0-3, a Bloom filter of its keys in bits 4-15, and its
+//! first block in bits 16-31. Slots store no keys, because a block is matched in full: a collision costs time and
+//! cannot change a result.
 
 use fearless_simd::{prelude::*, u32x16};
 
 use crate::key::PacketKey;
+use crate::lanes::{KeyLanes, LANE_COUNT, Lanes};
 use crate::shape::Shape;
 
-pub(crate) const MAX_TABLES: usize = 16;
+pub(crate) const MAX_TABLES: usize = LANE_COUNT;
 /// The slots before the first table. They stay empty, and the unused lanes of a directory hash to them.
 pub(crate) const RESERVED_SLOTS: usize = 2;
+pub(crate) const SLOT_LENGTH_MASK: u32 = 0xf;
+pub(crate) const SLOT_FILTER_MASK: u32 = 0xfff0;
 pub(crate) const SLOT_BLOCK_SHIFT: u32 = 16;
 pub(crate) const MAX_BLOCKS: usize = 1 << (32 - SLOT_BLOCK_SHIFT);
 
-/// One value for each of 16 tables, or each of 16 rules.
-#[derive(Clone, Copy, Default)]
-#[repr(C, align(64))]
-pub(crate) struct Lanes(pub [u32; MAX_TABLES]);
-
-impl Lanes {
-    #[inline(always)]
-    pub fn load<S: Simd>(&self, simd: S) -> u32x16<S> {
-        u32x16::load_array_ref(simd, &self.0)
-    }
-}
-
-/// Sixteen keys or masks, one per lane.
-#[derive(Clone, Copy)]
-pub(crate) struct KeyLanes<const W: usize> {
-    addresses: [Lanes; W],
-    ports: Lanes,
-    protocol: Lanes,
-}
-
-impl<const W: usize> KeyLanes<W> {
-    pub const ZERO: Self = {
-        let zero = Lanes([0; MAX_TABLES]);
-        Self { addresses: [zero; W], ports: zero, protocol: zero }
-    };
-
-    #[inline]
-    pub fn set_key(&mut self, lane: usize, key: &PacketKey<W>) {
-        for (row, word) in self.addresses.iter_mut().zip(key.addresses) {
-            row.0[lane] = word;
-        }
-        self.ports.0[lane] = key.ports;
-        self.protocol.0[lane] = key.protocol;
-    }
-
-    /// Hashes the bitwise AND of each lane with `other`: one packet under 16 masks, or 16 rules under one mask.
-    #[inline(always)]
-    pub fn hash_masked<S: Simd>(&self, simd: S, other: &PacketKey<W>) -> u32x16<S> {
-        const MULTIPLIER: u32 = 0x9e37_79b1;
-        let mut hash = self.protocol.load(simd) & other.protocol;
-        for word in 0..=W {
-            let masked = match self.addresses.get(word) {
-                Some(row) => row.load(simd) & other.addresses[word],
-                None => self.ports.load(simd) & other.ports,
-            };
-            hash = (hash ^ masked) * MULTIPLIER;
-            // A prefix varies only in its high bits, which a multiplication does not propagate downward.
-            hash ^= hash >> 15;
-        }
-        hash * MULTIPLIER
-    }
-}
-
-/// Returns the two filter bits of each hash. The slot index uses higher bits of the hash.
-#[inline(always)]
-pub(crate) fn compute_filter_bits<S: Simd>(simd: S, hashes: u32x16<S>) -> u32x16<S> {
-    let one = u32x16::splat(simd, 1);
-    (one << ((hashes >> 7) & 15)) | (one << ((hashes >> 11) & 15))
+pub(crate) fn encode_slot(first_block: usize, block_count: usize, filter: u32) -> u32 {
+    (first_block as u32) << SLOT_BLOCK_SHIFT | filter | block_count as u32
 }
 
 /// Locates one key in one table.
@@ -81,22 +29,47 @@ pub(crate) struct SlotAddress {
     pub filter_bits: u32,
 }
 
+/// Sixteen [`SlotAddress`] values.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AddressLanes {
+    pub slot_indexes: Lanes,
+    pub filter_bits: Lanes,
+}
+
+impl AddressLanes {
+    #[inline(always)]
+    fn from_hashes<S: Simd>(hashes: u32x16<S>, hash_shifts: u32x16<S>, first_slots: u32x16<S>) -> Self {
+        // The slot index uses higher bits of the hash than the filter.
+        let low_bit = u32x16::splat(hashes.simd, 0x10) << ((hashes >> 9) & 3);
+        let high_bit = u32x16::splat(hashes.simd, 0x100) << ((hashes >> 11) & 7);
+        Self {
+            slot_indexes: Lanes(((hashes >> hash_shifts) + first_slots).to_array()),
+            filter_bits: Lanes((low_bit | high_bit).to_array()),
+        }
+    }
+
+    #[inline]
+    pub fn get_address(&self, lane: usize) -> SlotAddress {
+        SlotAddress { slot_index: self.slot_indexes.0[lane], filter_bits: self.filter_bits.0[lane] }
+    }
+}
+
 /// The mask and the slot range of each table, one table per lane.
 #[derive(Clone)]
 #[repr(C)]
 pub(crate) struct Directory<const W: usize> {
-    masks: KeyLanes<W>,
     /// 32 minus the base-2 logarithm of the slot count.
     hash_shifts: Lanes,
     first_slots: Lanes,
+    masks: KeyLanes<W>,
     shapes: [Shape; MAX_TABLES],
 }
 
 impl<const W: usize> Directory<W> {
     pub const EMPTY: Self = Self {
-        masks: KeyLanes::ZERO,
         hash_shifts: Lanes([32 - RESERVED_SLOTS.ilog2(); MAX_TABLES]),
-        first_slots: Lanes([0; MAX_TABLES]),
+        first_slots: Lanes::ZERO,
+        masks: KeyLanes::ZERO,
         shapes: [Shape(0); MAX_TABLES],
     };
 
@@ -112,18 +85,25 @@ impl<const W: usize> Directory<W> {
         self.shapes[table]
     }
 
-    /// Returns the slot index and the filter bits of `key` in every table.
+    /// Locates one key in every table.
     #[inline(always)]
-    pub fn locate_key<S: Simd>(&self, simd: S, key: &PacketKey<W>) -> (Lanes, Lanes) {
+    pub fn locate_key<S: Simd>(&self, simd: S, key: &PacketKey<W>) -> AddressLanes {
         let hashes = self.masks.hash_masked(simd, key);
-        let slot_indexes = (hashes >> self.hash_shifts.load(simd)) + self.first_slots.load(simd);
-        (Lanes(slot_indexes.to_array()), Lanes(compute_filter_bits(simd, hashes).to_array()))
+        AddressLanes::from_hashes(hashes, self.hash_shifts.load(simd), self.first_slots.load(simd))
+    }
+
+    /// Locates 16 keys in one table.
+    #[inline(always)]
+    pub fn locate_keys<S: Simd>(&self, simd: S, table: usize, keys: &KeyLanes<W>) -> AddressLanes {
+        AddressLanes::from_hashes(
+            keys.hash_masked(simd, &self.masks.get_key(table)),
+            u32x16::splat(simd, self.hash_shifts.0[table]),
+            u32x16::splat(simd, self.first_slots.0[table]),
+        )
     }
 
     /// [`Self::locate_key`] for callers off the packet path.
-    pub fn list_addresses(&self, key: &PacketKey<W>) -> [SlotAddress; MAX_TABLES] {
-        let (slots, filters) =
-            fearless_simd::dispatch!(fearless_simd::Level::new(), simd => self.locate_key(simd, key));
-        std::array::from_fn(|table| SlotAddress { slot_index: slots.0[table], filter_bits: filters.0[table] })
+    pub fn list_addresses(&self, key: &PacketKey<W>) -> AddressLanes {
+        fearless_simd::dispatch!(fearless_simd::Level::new(), simd => self.locate_key(simd, key))
     }
 }

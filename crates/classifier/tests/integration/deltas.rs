@@ -1,25 +1,127 @@
 //! Incremental changes.
 
-use epochwall_classifier::PolicyIndex;
-use epochwall_policy::testing::RuleGenerator;
+use epochwall_classifier::{InstructionSet, PolicyIndex};
+use epochwall_policy::{Direction, PortRange, Rule, RuleSet, protocol, testing::RuleGenerator};
 
-use crate::reference::{assert_matches_reference, generate_packets};
+use crate::reference::{
+    assert_matches_reference, classify_packets, create_delta, create_rule, generate_packets, get_verdict,
+};
 
+/// Removing one entry must not remove others.
 #[test]
-fn verdicts_after_each_random_edit_equal_the_reference() {
+fn verdicts_after_each_random_edit_equal_those_of_a_fresh_build() {
     for (seed, rule_count) in (0..).zip([0, 3, 20, 100, 400, 3000]) {
         let mut generator = RuleGenerator::new(seed);
-        let mut rules = generator.generate_rule_set(rule_count);
-        let mut index = PolicyIndex::build(&rules);
-        for step in 0..60 {
+        let first_rules = generator.generate_rule_set(rule_count);
+        let first_index = PolicyIndex::build(&first_rules);
+        let (mut rules, mut index) = (first_rules.clone(), first_index.clone());
+        let mut all_packets = Vec::new();
+        for step in 0..50 {
+            let context = format!("seed {seed}, step {step}");
             let next_rules = rules.apply_patch(&generator.generate_patch(&rules, 6)).unwrap();
             let delta = rules.compute_delta(&next_rules);
-            index = index.apply_delta(&delta).expect("a small delta applies");
+            index = index.apply_delta(&delta).expect(&context);
             rules = next_rules;
             let changed: Vec<_> = delta.removed.iter().chain(delta.added.iter()).collect();
-            let mut packets = generate_packets(&mut generator, &changed, 60);
-            packets.extend(generate_packets(&mut generator, &Vec::from_iter(rules.iter()), 40));
-            assert_matches_reference(&index, &rules, &packets, &format!("seed {seed}, step {step}"));
+            let mut packets = generate_packets(&mut generator, &changed, 50);
+            packets.extend(generate_packets(&mut generator, &Vec::from_iter(rules.iter()), 30));
+            assert_matches_reference(&index, &rules, &packets, &context);
+
+            all_packets.extend(packets);
+            let [patched_verdicts, fresh_verdicts] = [&index, &PolicyIndex::build(&rules)].map(|index| {
+                let lookups: Vec<_> = all_packets.iter().map(|&packet| (index, packet)).collect();
+                Vec::from_iter(
+                    classify_packets(InstructionSet::list_supported()[0], &lookups).into_iter().map(get_verdict),
+                )
+            });
+            assert_eq!(patched_verdicts, fresh_verdicts, "{context}");
         }
+        assert_matches_reference(
+            &first_index,
+            &first_rules,
+            &all_packets[..1000],
+            &format!("seed {seed}, first version"),
+        );
     }
+}
+
+/// A narrow rule must not beat a broad one that has precedence.
+#[test]
+fn nested_prefixes_give_the_same_verdicts_in_every_insertion_order() {
+    let ipv4 = ["10.1.2.0/24", "10.0.0.0/8", "10.1.2.3/32", "0.0.0.0/0", "10.1.0.0/16"];
+    let ipv6 = ["2001:db8:0:1::/64", "2001:db8::/33", "2001:db8:0:1::3/128", "::/0", "2001:db8::/48"];
+    let mut generator = RuleGenerator::new(3);
+    for prefixes in [ipv4, ipv6] {
+        let rules: Vec<_> = (1..)
+            .zip(prefixes)
+            .map(|(number, prefix)| Rule { source: prefix.parse().ok(), ..create_rule(number) })
+            .collect();
+        let packets = generate_packets(&mut generator, &rules, 64);
+        let mut order_count = 0;
+        insert_in_every_order(&PolicyIndex::default(), &[], &rules, &mut |index, inserted| {
+            let set = RuleSet::from_rules(inserted.to_vec()).unwrap();
+            assert_matches_reference(index, &set, &packets, &format!("{inserted:?}"));
+            order_count += usize::from(inserted.len() == rules.len());
+        });
+        assert_eq!(order_count, 120);
+    }
+}
+
+fn insert_in_every_order(
+    index: &PolicyIndex,
+    inserted: &[Rule],
+    rules: &[Rule],
+    check: &mut impl FnMut(&PolicyIndex, &[Rule]),
+) {
+    check(index, inserted);
+    for rule in rules.iter().filter(|rule| !inserted.contains(rule)) {
+        let added = std::slice::from_ref(rule);
+        let index = index.apply_delta(&create_delta(&[], added)).unwrap();
+        insert_in_every_order(&index, &[inserted, added].concat(), rules, check);
+    }
+}
+
+#[test]
+fn removing_one_of_several_identical_rules_keeps_the_others() {
+    for copy_count in [2, 40] {
+        let mut rules: Vec<_> =
+            (0..copy_count).map(|number| Rule { id: create_rule(number).id, ..create_rule(7) }).collect();
+        let packets = generate_packets(&mut RuleGenerator::new(4), &rules, 32);
+        let mut index = PolicyIndex::build(&RuleSet::from_rules(rules.clone()).unwrap());
+        while let Some(rule) = rules.pop() {
+            index = index.apply_delta(&create_delta(&[rule], &[])).unwrap();
+            let context = format!("{} copies left", rules.len());
+            assert_matches_reference(&index, &RuleSet::from_rules(rules.clone()).unwrap(), &packets, &context);
+        }
+        assert_eq!(index.get_lookup_cost(Direction::Ingress, false), 0);
+    }
+}
+
+#[test]
+fn a_delta_that_removes_an_absent_rule_is_refused() {
+    let index = PolicyIndex::build(&RuleSet::from_rules(vec![create_rule(1)]).unwrap());
+    assert!(index.apply_delta(&create_delta(&[create_rule(2)], &[])).is_none());
+    assert!(PolicyIndex::default().apply_delta(&create_delta(&[create_rule(2)], &[])).is_none());
+}
+
+#[test]
+fn rules_that_fit_no_table_ask_for_a_rebuild_well_before_deltas_are_refused() {
+    let create_wide_rule = |number: u32| Rule {
+        protocol: Some(protocol::TCP),
+        destination_ports: PortRange { first: 32767 - number as u16, last: 32768 + number as u16 },
+        ..create_rule(number)
+    };
+    let mut rules = vec![create_wide_rule(0)];
+    let mut index = PolicyIndex::build(&RuleSet::from_rules(rules.clone()).unwrap());
+    let mut overdue_count = 0;
+    while let Some(patched) = index.apply_delta(&create_delta(&[], &[create_wide_rule(rules.len() as u32)])) {
+        rules.push(create_wide_rule(rules.len() as u32));
+        overdue_count += usize::from(index.needs_rebuild());
+        index = patched;
+    }
+    assert!((64..256).contains(&overdue_count), "{overdue_count} deltas applied after needs_rebuild");
+    let packets = generate_packets(&mut RuleGenerator::new(5), &rules, 500);
+    let set = RuleSet::from_rules(rules).unwrap();
+    assert_matches_reference(&index, &set, &packets, "full overlay");
+    assert!(!PolicyIndex::build(&set).needs_rebuild());
 }

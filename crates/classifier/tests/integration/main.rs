@@ -2,4 +2,5 @@
 
 mod builds;
 mod deltas;
+mod hostile;
 mod reference;

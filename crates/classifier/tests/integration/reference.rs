@@ -1,11 +1,35 @@
 //! The comparison that all tests use.
 
+use std::collections::HashMap;
 use std::net::IpAddr;
 
 use epochwall_classifier::{InstructionSet, Ipv4Key, Ipv6Key, Key, Lookup, Outcome, PolicyIndex, iter_fingerprints};
-use epochwall_policy::{Direction, PacketHeader, Rule, RuleSet, testing::RuleGenerator};
+use epochwall_policy::{Action, Direction, PacketHeader, Rule, RuleDelta, RuleSet, testing::RuleGenerator};
 
 pub type Packet = (Direction, PacketHeader);
+/// The priority and the action of the best match.
+pub type Verdict = Option<(u32, Action)>;
+
+pub fn get_verdict(outcome: Outcome) -> Verdict {
+    assert_eq!(outcome.get_priority().is_some(), outcome.get_action().is_some());
+    outcome.get_priority().zip(outcome.get_action())
+}
+
+pub fn find_reference_verdict(rules: &RuleSet, (direction, header): &Packet) -> Verdict {
+    rules.find_match(*direction, header).map(|rule| (rule.priority, rule.action))
+}
+
+/// Creates an ingress rule that matches everything. Its id and its priority are `number`.
+pub fn create_rule(number: u32) -> Rule {
+    Rule::new(format!("r{number}").parse().unwrap(), number, Direction::Ingress, Action::ALL[number as usize % 3])
+}
+
+pub fn create_delta(removed: &[Rule], added: &[Rule]) -> RuleDelta {
+    RuleDelta {
+        removed: RuleSet::from_rules(removed.to_vec()).unwrap(),
+        added: RuleSet::from_rules(added.to_vec()).unwrap(),
+    }
+}
 
 pub fn generate_packets(generator: &mut RuleGenerator, rules: &[Rule], packet_count: usize) -> Vec<Packet> {
     (0..packet_count).map(|_| generator.generate_packet(rules)).collect()
@@ -57,24 +81,27 @@ fn classify_family<K: Key>(
 
 /// Asserts that `index` gives the reference matcher's priority and action, and the token of a rule that has them.
 pub fn assert_matches_reference(index: &PolicyIndex, rules: &RuleSet, packets: &[Packet], context: &str) {
-    let indexed_packets: Vec<_> = packets.iter().map(|&packet| (index, packet)).collect();
-    let results: Vec<_> = (InstructionSet::list_supported().into_iter())
-        .map(|instruction_set| (instruction_set.get_name(), classify_packets(instruction_set, &indexed_packets)))
-        .collect();
-    let fingerprints: std::collections::HashMap<u64, Rule> = (rules.iter())
+    let rules_by_fingerprint: HashMap<u64, Rule> = (rules.iter())
         .flat_map(|rule| iter_fingerprints(&rule).map(move |fingerprint| (fingerprint, rule.clone())))
         .collect();
-    for (position, (direction, header)) in packets.iter().enumerate() {
-        let expected = rules.find_match(*direction, header).map(|rule| (rule.priority, rule.action));
-        for (name, outcomes) in &results {
-            let outcome = outcomes[position];
-            let actual = outcome.get_priority().zip(outcome.get_action());
-            assert_eq!(actual, expected, "{context}, {name}: {direction} {header:?}");
-            assert_eq!(outcome.get_action().is_some(), expected.is_some());
-            if let Some(token) = outcome.get_token() {
-                let rule = &fingerprints[&index.get_fingerprint(token).expect("the token is from this index")];
-                assert!(rule.matches(*direction, header), "{context}, {name}: {rule:?} misses {header:?}");
-                assert_eq!(Some((rule.priority, rule.action)), expected, "{context}, {name}: token of {header:?}");
+    let mut packets = packets.to_vec();
+    packets.sort_by_key(|&(direction, _)| direction);
+    let expected: Vec<_> = packets.iter().map(|packet| find_reference_verdict(rules, packet)).collect();
+    // Alternating between two copies of the index selects the path for batches of mixed policies.
+    let index_copy = index.clone();
+    for (path, indexes) in [("one policy", [index, index]), ("mixed policies", [index, &index_copy])] {
+        let lookups: Vec<_> = indexes.into_iter().cycle().zip(packets.iter().copied()).collect();
+        for instruction_set in InstructionSet::list_supported() {
+            let context = format!("{context}, {path}, {}", instruction_set.get_name());
+            let outcomes = classify_packets(instruction_set, &lookups);
+            for ((outcome, &expected), (direction, header)) in outcomes.into_iter().zip(&expected).zip(&packets) {
+                assert_eq!(get_verdict(outcome), expected, "{context}: {direction} {header:?}");
+                if let Some(token) = outcome.get_token() {
+                    let rule =
+                        &rules_by_fingerprint[&index.get_fingerprint(token).expect("the token is from this index")];
+                    assert!(rule.matches(*direction, header), "{context}: {rule:?} does not match {header:?}");
+                    assert_eq!(Some((rule.priority, rule.action)), expected, "{context}: token of {header:?}");
+                }
             }
         }
     }

@@ -120,28 +120,29 @@ fn measure_lookups<K: Key>(
     duration: Duration,
     create_key: impl Fn([u32; 5]) -> K,
 ) -> (f64, Vec<Outcome>) {
-    let lookups: Vec<_> = (headers.iter())
-        .map(|header| Lookup {
-            index: &indexes[header.policy_index],
-            direction: Direction::Ingress,
-            key: create_key(header.fields),
-        })
-        .collect();
-    let mut outcomes = vec![Outcome::default(); lookups.len()];
-    let repeat_count = MIN_PASS_PACKETS.div_ceil(lookups.len());
+    let keys: Vec<_> = headers.iter().map(|header| create_key(header.fields)).collect();
+    let policies: Vec<_> = headers.iter().map(|header| &indexes[header.policy_index]).collect();
+    let mut outcomes = vec![Outcome::default(); keys.len()];
+    let mut lookups = [Lookup { index: &indexes[0], direction: Direction::Ingress, key: K::default() }; BATCH_SIZE];
+    let repeat_count = MIN_PASS_PACKETS.div_ceil(keys.len());
     let mut pass_times = Vec::new();
     let start = Instant::now();
     while pass_times.is_empty() || start.elapsed() < duration {
         let pass_start = Instant::now();
         for _ in 0..repeat_count {
-            for (lookups, outcomes) in lookups.chunks(BATCH_SIZE).zip(outcomes.chunks_mut(BATCH_SIZE)) {
-                instruction_set.classify_batch(black_box(lookups), outcomes);
+            for (batch, outcomes) in outcomes.chunks_mut(BATCH_SIZE).enumerate() {
+                let start = batch * BATCH_SIZE;
+                lookups.iter_mut().zip(&keys[start..]).for_each(|(lookup, &key)| lookup.key = key);
+                if indexes.len() > 1 {
+                    lookups.iter_mut().zip(&policies[start..]).for_each(|(lookup, &index)| lookup.index = index);
+                }
+                instruction_set.classify_batch(black_box(&lookups[..outcomes.len()]), outcomes);
             }
         }
         pass_times.push(pass_start.elapsed());
     }
     pass_times.sort_unstable();
-    ((repeat_count * lookups.len()) as f64 / pass_times[pass_times.len() / 2].as_secs_f64(), outcomes)
+    ((repeat_count * keys.len()) as f64 / pass_times[pass_times.len() / 2].as_secs_f64(), outcomes)
 }
 
 fn parse_instruction_set(name: &str) -> Result<InstructionSet, String> {

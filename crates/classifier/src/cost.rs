@@ -1,0 +1,70 @@
+//! Cost models. One guides the build; the other bounds a lookup for the packet scheduler.
+//!
+//! The constants were fitted on an AMD Zen 5 core. Only their ratios matter, and the results are insensitive to them.
+
+use fearless_simd::{Level, dispatch};
+
+use crate::block::{BLOCK_LANES, Block};
+use crate::entry::Entry;
+use crate::key::PacketKey;
+use crate::remainder::GROUP_RULES;
+
+const TABLE_CYCLES: f32 = 2.0;
+const PROBE_CYCLES: f32 = 6.0;
+const REMAINDER_CYCLES: f32 = 16.0;
+const GROUP_CYCLES: f32 = 14.0;
+/// Up to this many groups, a remainder is assumed to be scanned in full.
+const MAX_UNSAMPLED_GROUPS: usize = 4;
+/// The low bits of both ports, which the summaries of a large remainder do not resolve.
+const UNRESOLVED_PORT_BITS: u32 = 0x00ff_00ff;
+
+/// Estimates the cycles per packet of one table in which a packet checks `probe_rate` blocks on average.
+pub(crate) fn estimate_table_cycles(probe_rate: f32) -> f32 {
+    TABLE_CYCLES + PROBE_CYCLES * probe_rate
+}
+
+/// Estimates the cycles per packet of the remainders, if a packet scans all their rules.
+pub(crate) fn estimate_remainder_cycles(rule_count: usize) -> f32 {
+    if rule_count == 0 { 0.0 } else { REMAINDER_CYCLES + GROUP_CYCLES * rule_count as f32 / GROUP_RULES as f32 }
+}
+
+/// Estimates the cycles per packet if the remainders hold all `entries`. A scan is short if early rules shadow the
+/// others, or if so few rules share their ports that the summaries exclude most groups.
+pub(crate) fn estimate_cycles_without_tables<const W: usize>(entries: &[Entry<W>], samples: &[PacketKey<W>]) -> f32 {
+    if entries.len() <= MAX_UNSAMPLED_GROUPS * GROUP_RULES {
+        return estimate_remainder_cycles(entries.len());
+    }
+    let (mut unmatched, mut scanned_count) = (samples.to_vec(), 0);
+    let mut open_count = 0;
+    dispatch!(Level::new(), simd => {
+        for block in Block::create_chain(entries) {
+            scanned_count += unmatched.len() * BLOCK_LANES;
+            unmatched.retain(#[inline(always)] |key| block.match_key(simd, key) == 0);
+            if unmatched.is_empty() {
+                break;
+            }
+        }
+        for chunk in entries.chunks(BLOCK_LANES) {
+            let mut block = Block::VACANT;
+            for (lane, entry) in chunk.iter().enumerate() {
+                block.set_entry(lane, &entry.widen_to_ports(UNRESOLVED_PORT_BITS), true);
+            }
+            for key in samples {
+                open_count += block.match_key(simd, key).count_ones() as usize * GROUP_RULES;
+            }
+            if open_count > scanned_count {
+                break;
+            }
+        }
+    });
+    estimate_remainder_cycles(scanned_count.min(open_count).div_ceil(samples.len()))
+}
+
+/// Estimates the nanoseconds of a lookup that reads this many bitmap lines and blocks.
+pub(crate) fn estimate_worst_case_ns<const W: usize>(
+    remainder_count: usize,
+    line_count: usize,
+    block_count: usize,
+) -> u32 {
+    (10 + remainder_count * 4 * (W + 3) + line_count + block_count * (2 + W / 4)) as u32
+}

@@ -1,0 +1,207 @@
+//! Builds a remainder, and finds the rules outside it over which it has no precedence.
+
+use std::sync::Arc;
+
+use fearless_simd::{Level, dispatch, prelude::*, u32x16, u64x8};
+
+use super::cells::{CutTree, Endpoints, MAX_CELLS, SortedCuts};
+use super::{GROUP_RULES, Line, PAIR_COUNT, RankedField, Remainder, list_all_groups};
+use crate::batch::iter_bits;
+use crate::block::{BLOCK_LANES, Block};
+use crate::entry::Entry;
+use crate::key::Field;
+use crate::lanes::LANE_COUNT;
+
+/// A cell may contain this many endpoints if the memory budget requires it.
+const RELAXED_INNER_ENDPOINTS: usize = 32;
+/// Fewer groups are scanned faster than a summary is read.
+const MIN_SUMMARIZED_GROUPS: usize = 3;
+const SUMMARIES_PER_RULE: usize = 4;
+/// [`Remainder::may_precede`] answers `true` once it has done this much work.
+const MAX_EXAMINED_GROUPS: usize = 16;
+const MAX_EXAMINED_RULES: usize = 8;
+
+impl<const W: usize> Remainder<W> {
+    /// `entries` must be in order of precedence. The rows exceed `budget_bytes` only to bound the cost of a lookup.
+    pub fn build(entries: &[Entry<W>], first_position: usize, budget_bytes: usize) -> Self {
+        let group_count = entries.len().div_ceil(GROUP_RULES);
+        let (cuts, max_false_candidates) = cut_fields(entries, budget_bytes / (group_count * size_of::<Line>()));
+        let mut first_rows = [0; _];
+        let mut row_count = 1;
+        let mut fields = Vec::new();
+        for field in Field::iter_all::<W>().filter(|field| !cuts[field.index].is_empty()) {
+            let tree = CutTree::new(&cuts[field.index]);
+            first_rows[field.index] = row_count as u16;
+            row_count += tree.cell_count;
+            fields.push(RankedField { field, tree, first_summary: 0, summary_shift: 0, summary_stride: 0 });
+        }
+        let mut shared_lines: Arc<[Line]> = std::iter::repeat_n(Line::ZERO, row_count * group_count).collect();
+        let lines = Arc::make_mut(&mut shared_lines);
+        (0..entries.len()).for_each(|position| Line::toggle_bit(lines, position));
+        let locate_rows = |ranked: &RankedField| {
+            let first_row = usize::from(first_rows[ranked.field.index]);
+            first_row * group_count..(first_row + ranked.tree.cell_count) * group_count
+        };
+        let mut densities = [0; Field::MAX_COUNT];
+        for ranked in &fields {
+            let bit_count =
+                dispatch!(Level::new(), simd => fill_rows(simd, ranked, entries, &mut lines[locate_rows(ranked)]));
+            densities[ranked.field.index] = bit_count / ranked.tree.cell_count;
+        }
+        fields.sort_by_key(|ranked| densities[ranked.field.index]);
+
+        let mut summaries = Vec::new();
+        if group_count >= MIN_SUMMARIZED_GROUPS {
+            summaries.push(list_all_groups(group_count as u32));
+            let max_side = (SUMMARIES_PER_RULE * entries.len()).isqrt();
+            for pair in fields.chunks_mut(2).take(PAIR_COUNT) {
+                let rows = [0, 1].map(|side| &lines[pair.get(side).map_or(0..group_count, locate_rows)]);
+                dispatch!(Level::new(), simd => summarize_pair(simd, pair, rows, group_count, max_side, &mut summaries));
+            }
+        }
+        Self {
+            blocks: Block::create_chain(entries).collect(),
+            lines: shared_lines,
+            cuts: SortedCuts::new(&cuts),
+            first_rows,
+            group_count: group_count as u32,
+            first_position: first_position as u32,
+            ranked_fields: fields.into(),
+            summaries: summaries.into(),
+            max_false_candidates,
+            removed_count: 0,
+        }
+    }
+
+    /// Returns `false` only if none of the first `rule_count` rules overlaps `entry`.
+    #[inline(always)]
+    pub fn may_precede<S: Simd>(&self, simd: S, entry: &Entry<W>, rule_count: usize) -> bool {
+        let group_count = rule_count.div_ceil(GROUP_RULES);
+        if group_count > MAX_EXAMINED_GROUPS {
+            return true;
+        }
+        let mut first_lines = [0; Field::MAX_COUNT];
+        for field in Field::iter_all::<W>() {
+            let (first, last) = entry.get_range(field);
+            let cell = self.cuts.find_cell(simd, field.index, first);
+            let is_in_one_cell = cell == self.cuts.find_cell(simd, field.index, last);
+            let row = usize::from(is_in_one_cell) * (usize::from(self.first_rows[field.index]) + cell);
+            first_lines[field.index] = row * self.group_count as usize;
+        }
+        let mut examined_count = 0;
+        for group in 0..group_count {
+            let mut candidates = self.lines[group].load(simd);
+            for first_line in &first_lines[..W + 3] {
+                candidates &= self.lines[first_line + group].load(simd);
+            }
+            let words = candidates.bitcast::<u64x8<S>>();
+            for word in iter_bits(words.simd_ne(0).to_bitmask()) {
+                for position in iter_bits(words[word]).map(|bit| group * GROUP_RULES + word * 64 + bit) {
+                    if position >= rule_count {
+                        return false;
+                    }
+                    examined_count += 1;
+                    let other = self.blocks[position / BLOCK_LANES].get_entry(position % BLOCK_LANES);
+                    if examined_count > MAX_EXAMINED_RULES || other.overlaps(entry) {
+                        return true;
+                    }
+                }
+            }
+        }
+        false
+    }
+}
+
+/// Returns each field's cuts, the finest within `row_budget`, and the most false candidates that one packet can have.
+fn cut_fields<const W: usize>(entries: &[Entry<W>], row_budget: usize) -> (Vec<Vec<u32>>, usize) {
+    let endpoints: Vec<_> = Field::iter_all::<W>()
+        .map(|field| Endpoints::collect(entries.iter().map(|entry| entry.get_range(field)), field.max_value))
+        .collect();
+    // A field has at most two endpoints per rule, so `max_limit` gives it at most `MAX_CELLS` cells.
+    let max_limit = (2 * entries.len() / MAX_CELLS).max(RELAXED_INNER_ENDPOINTS);
+    let mut inner_limit = 0;
+    loop {
+        let (cuts, inner_counts): (Vec<_>, Vec<_>) =
+            endpoints.iter().map(|endpoints| endpoints.choose_cuts(inner_limit)).unzip();
+        let cell_counts = cuts.iter().map(|cuts| cuts.len() + 1);
+        let is_affordable =
+            cell_counts.clone().all(|count| count <= MAX_CELLS) && cell_counts.sum::<usize>() <= row_budget;
+        if is_affordable || inner_limit == max_limit {
+            return (cuts, inner_counts.into_iter().sum());
+        }
+        inner_limit = (inner_limit * 3 / 2 + 1).min(max_limit);
+    }
+}
+
+/// Toggles each rule's bit where its range starts and after it ends, then accumulates the toggles from row to row.
+/// Returns the count of set bits.
+#[inline(always)]
+fn fill_rows<S: Simd, const W: usize>(
+    simd: S,
+    ranked: &RankedField,
+    entries: &[Entry<W>],
+    lines: &mut [Line],
+) -> usize {
+    let group_count = entries.len().div_ceil(GROUP_RULES);
+    let mut bit_count = 0;
+    for (start, chunk) in (0..).step_by(LANE_COUNT).zip(entries.chunks(LANE_COUNT)) {
+        let mut bounds = [[0; LANE_COUNT]; 2];
+        for (lane, entry) in chunk.iter().enumerate() {
+            (bounds[0][lane], bounds[1][lane]) = entry.get_range(ranked.field);
+        }
+        let [first_cells, last_cells] =
+            ranked.tree.find_cells(simd, [u32x16::load_array(simd, bounds[0]), u32x16::load_array(simd, bounds[1])]);
+        for lane in 0..chunk.len() {
+            let (first_cell, end_cell) = (first_cells[lane] as usize, last_cells[lane] as usize + 1);
+            Line::toggle_bit(&mut lines[first_cell * group_count..], start + lane);
+            if end_cell < ranked.tree.cell_count {
+                Line::toggle_bit(&mut lines[end_cell * group_count..], start + lane);
+            }
+            bit_count += end_cell - first_cell;
+        }
+    }
+    for index in group_count..lines.len() {
+        lines[index].0 = (lines[index - group_count].load(simd) ^ lines[index].load(simd)).to_array();
+    }
+    bit_count
+}
+
+/// Appends the summaries of one or two fields, after merging adjacent cells until each field has at most `max_side`.
+#[inline(always)]
+fn summarize_pair<S: Simd>(
+    simd: S,
+    pair: &mut [RankedField],
+    rows: [&[Line]; 2],
+    group_count: usize,
+    max_side: usize,
+    summaries: &mut Vec<u64>,
+) {
+    let mut merged_rows = [Vec::new(), Vec::new()];
+    let mut stride = 1;
+    for (side, (rows, merged)) in rows.into_iter().zip(&mut merged_rows).enumerate() {
+        let cell_count = rows.len() / group_count;
+        let shift = cell_count.div_ceil(max_side).next_power_of_two().ilog2();
+        if let Some(ranked) = pair.get_mut(side) {
+            (ranked.summary_shift, ranked.summary_stride) = (shift, stride as u32);
+        }
+        stride = cell_count.div_ceil(1 << shift);
+        *merged = vec![Line::ZERO; stride * group_count];
+        for (cell, row) in rows.chunks(group_count).enumerate() {
+            for (target, line) in merged[(cell >> shift) * group_count..].iter_mut().zip(row) {
+                target.0 = (target.load(simd) | line.load(simd)).to_array();
+            }
+        }
+    }
+    pair[0].first_summary = summaries.len() as u32;
+    let [minor_rows, major_rows] = &merged_rows;
+    summaries.reserve_exact(minor_rows.len() / group_count * (major_rows.len() / group_count));
+    for major_row in major_rows.chunks(group_count) {
+        for minor_row in minor_rows.chunks(group_count) {
+            let mut summary = 0;
+            for (major, minor) in major_row.iter().zip(minor_row).rev() {
+                summary = summary << 1 | u64::from((major.load(simd) & minor.load(simd)).simd_ne(0).any_true());
+            }
+            summaries.push(summary);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Cuts the values of one field into cells that each contain few range endpoints.
+
+use std::sync::Arc;
+
+use fearless_simd::{prelude::*, u8x64, u32x16};
+
+use crate::key::Field;
+use crate::lanes::{LANE_COUNT, Lanes};
+
+/// The values that one two-vector permutation or comparison reads.
+const PAGE_CELLS: usize = 2 * LANE_COUNT;
+const PAGE_LEVELS: u32 = PAGE_CELLS.ilog2();
+pub(super) const MAX_CELLS: usize = LANE_COUNT * PAGE_CELLS;
+
+type Page = [Lanes; 2];
+
+/// The values after which some range starts or at which one ends, in order, each with its count of ranges.
+pub(super) struct Endpoints(Vec<(u32, u32)>);
+
+impl Endpoints {
+    /// Takes inclusive ranges within `0..=max_value`.
+    pub fn collect(ranges: impl Iterator<Item = (u32, u32)>, max_value: u32) -> Self {
+        let mut values = Vec::new();
+        for (first, last) in ranges {
+            values.extend(first.checked_sub(1));
+            values.extend((last < max_value).then_some(last));
+        }
+        values.sort_unstable();
+        Self(values.chunk_by(u32::eq).map(|run| (run[0], run.len() as u32)).collect())
+    }
+
+    /// Returns the last value of each cell but the last, and the most endpoints that lie inside one cell.
+    /// Each cut consumes more than `inner_limit` endpoints.
+    pub fn choose_cuts(&self, inner_limit: usize) -> (Vec<u32>, usize) {
+        let mut cuts = Vec::new();
+        let (mut inner_count, mut max_inner_count) = (0, 0);
+        for &(value, count) in &self.0 {
+            inner_count += count as usize;
+            if inner_count > inner_limit {
+                cuts.push(value);
+                inner_count = 0;
+            }
+            max_inner_count = max_inner_count.max(inner_count);
+        }
+        (cuts, max_inner_count)
+    }
+}
+
+/// The cuts of every field in order, for searching one packet: a value is compared with the last cut of each run of
+/// 16, then with one run.
+#[derive(Clone)]
+pub(super) struct SortedCuts {
+    /// For each field, a [`Page`] of run ends. Then the runs of all fields, padded with `u32::MAX`.
+    lines: Arc<[Lanes]>,
+    first_runs: [u16; Field::MAX_COUNT],
+    /// Whether some field has more than 16 runs.
+    has_long_field: bool,
+}
+
+impl SortedCuts {
+    /// Each field's cuts must be sorted and fewer than [`MAX_CELLS`].
+    pub fn new(cuts_by_field: &[Vec<u32>]) -> Self {
+        let mut lines = Vec::new();
+        for cuts in cuts_by_field {
+            lines.extend(create_page(0, |run| get_cut(cuts, (run + 1) * LANE_COUNT - 1)));
+        }
+        let mut first_runs = [0; _];
+        for (cuts, first_run) in cuts_by_field.iter().zip(&mut first_runs) {
+            *first_run = lines.len() as u16;
+            lines.extend(
+                (0..=cuts.len()).step_by(LANE_COUNT).map(|start| create_lanes(start, |index| get_cut(cuts, index))),
+            );
+        }
+        let has_long_field = cuts_by_field.iter().any(|cuts| cuts.len() >= LANE_COUNT * LANE_COUNT);
+        Self { lines: lines.into(), first_runs, has_long_field }
+    }
+
+    #[inline(always)]
+    pub fn find_cell<S: Simd>(&self, simd: S, field_index: usize, value: u32) -> usize {
+        let mut run = count_lower(simd, &self.lines[2 * field_index], value);
+        if self.has_long_field {
+            run += count_lower(simd, &self.lines[2 * field_index + 1], value);
+        }
+        run * LANE_COUNT + count_lower(simd, &self.lines[usize::from(self.first_runs[field_index]) + run], value)
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        size_of_val(&*self.lines)
+    }
+}
+
+/// The cuts of one field as a binary tree, for searching 16 packets per vector.
+pub(super) struct CutTree {
+    /// A node's index is `1 << level`, plus `1 << n` if its path turned right at level `n`.
+    tree_pages: Box<[Page]>,
+    level_count: u32,
+    pub cell_count: usize,
+}
+
+impl CutTree {
+    /// `cuts` must be sorted.
+    pub fn new(cuts: &[u32]) -> Self {
+        let cell_count = cuts.len() + 1;
+        let level_count = cell_count.next_power_of_two().ilog2();
+        let get_node = |node: usize| match node.checked_ilog2() {
+            Some(level) if level < level_count => {
+                get_cut(cuts, (node.reverse_bits() >> (usize::BITS - level_count)) - 1)
+            }
+            _ => u32::MAX,
+        };
+        let tree_pages = (0..1 << level_count).step_by(PAGE_CELLS).map(|start| create_page(start, get_node)).collect();
+        Self { tree_pages, level_count, cell_count }
+    }
+
+    /// Finds the cell of every lane, by binary searches that read the tree with byte permutations. The vectors advance
+    /// level by level together, which hides the latency of each step.
+    #[inline(always)]
+    pub fn find_cells<S: Simd, const N: usize>(&self, simd: S, values: [u32x16<S>; N]) -> [u32x16<S>; N] {
+        let zero = u32x16::splat(simd, 0);
+        // The indexes of the four bytes of a node within its page.
+        let mut paths = [u32x16::splat(simd, 0x0302_0100); N];
+        let (mut cells, mut page_paths) = ([zero; N], [zero; N]);
+        let mut step = 1 << self.level_count;
+        for level in 0..self.level_count.min(PAGE_LEVELS) {
+            step >>= 1;
+            for vector in 0..N {
+                let node = paths[vector] | (0x0404_0404 << level);
+                let turns_right = read_nodes(&self.tree_pages[0], node).simd_lt(values[vector]);
+                paths[vector] = turns_right.select(node, paths[vector]);
+                cells[vector] = turns_right.select(cells[vector] | step, cells[vector]);
+            }
+        }
+        for level in PAGE_LEVELS..self.level_count {
+            step >>= 1;
+            let page_count = 1 << (level - PAGE_LEVELS);
+            let mut cuts = [zero; N];
+            for (page_path, page) in (0..).zip(&self.tree_pages[page_count..2 * page_count]) {
+                for vector in 0..N {
+                    let is_on_page = page_paths[vector].simd_eq(u32x16::splat(simd, page_path));
+                    cuts[vector] = is_on_page.select(read_nodes(page, paths[vector]), cuts[vector]);
+                }
+            }
+            for vector in 0..N {
+                let turns_right = cuts[vector].simd_lt(values[vector]);
+                page_paths[vector] = turns_right.select(page_paths[vector] | page_count as u32, page_paths[vector]);
+                cells[vector] = turns_right.select(cells[vector] | step, cells[vector]);
+            }
+        }
+        cells
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        size_of_val(&*self.tree_pages)
+    }
+}
+
+fn get_cut(cuts: &[u32], index: usize) -> u32 {
+    cuts.get(index).copied().unwrap_or(u32::MAX)
+}
+
+fn create_lanes(start: usize, get_value: impl Fn(usize) -> u32) -> Lanes {
+    Lanes(std::array::from_fn(|lane| get_value(start + lane)))
+}
+
+fn create_page(start: usize, get_value: impl Fn(usize) -> u32) -> Page {
+    [start, start + LANE_COUNT].map(|start| create_lanes(start, &get_value))
+}
+
+#[inline(always)]
+fn count_lower<S: Simd>(simd: S, values: &Lanes, limit: u32) -> usize {
+    values.load(simd).simd_lt(limit).to_bitmask().count_ones() as usize
+}
+
+#[inline(always)]
+fn read_nodes<S: Simd>([low, high]: &Page, byte_indexes: u32x16<S>) -> u32x16<S> {
+    let simd = byte_indexes.simd;
+    low.load(simd).concat_swizzle_dyn(high.load(simd), byte_indexes.bitcast::<u8x64<S>>())
+}

@@ -1,0 +1,125 @@
+//! A bitmap index for the rules that no hash table holds cheaply. Its cost is bounded whatever the rules are.
+//!
+//! Rules are numbered in order of precedence. Each field is cut into cells, and each cell has a row with one bit per
+//! rule that overlaps it. A lookup intersects one row per field and checks the surviving rules in order. A survivor
+//! fails that check only if one of its ranges ends inside the packet's cell, and a cell contains few such endpoints.
+//!
+//! A row has one cache line per group of 512 rules. For a pair of fields, a summary lists the groups in which the
+//! rows of two cells intersect, so that a lookup skips the others.
+
+mod build;
+mod cells;
+mod search;
+
+use std::sync::Arc;
+
+use fearless_simd::{prelude::*, u8x64};
+pub(crate) use search::RemainderScratch;
+
+use self::cells::{CutTree, SortedCuts};
+use crate::block::{BLOCK_LANES, Block};
+use crate::entry::Entry;
+use crate::key::Field;
+
+const LINE_BYTES: usize = 64;
+const GROUP_BLOCKS: usize = LINE_BYTES;
+pub(crate) const GROUP_RULES: usize = GROUP_BLOCKS * BLOCK_LANES;
+/// A summary has 64 bits. More rules are divided among several remainders.
+pub(crate) const MAX_REMAINDER_RULES: usize = 64 * GROUP_RULES;
+/// Fields 0 and 1 form a pair, and so do fields 2 and 3.
+const PAIR_COUNT: usize = 2;
+
+/// One bit for each rule of a group, so one byte for each block.
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C, align(64))]
+struct Line([u8; LINE_BYTES]);
+
+impl Line {
+    const ZERO: Self = Self([0; LINE_BYTES]);
+
+    #[inline(always)]
+    fn load<S: Simd>(&self, simd: S) -> u8x64<S> {
+        u8x64::load_array_ref(simd, &self.0)
+    }
+
+    #[inline(always)]
+    fn toggle_bit(row: &mut [Self], position: usize) {
+        row[position / GROUP_RULES].0[position % GROUP_RULES / BLOCK_LANES] ^= 1 << (position % BLOCK_LANES);
+    }
+}
+
+#[inline(always)]
+fn list_all_groups(group_count: u32) -> u64 {
+    u64::MAX >> (u64::BITS - group_count)
+}
+
+/// A lookup reaches every array through one pointer, so each is shared between versions by itself.
+#[derive(Clone)]
+pub(crate) struct Remainder<const W: usize> {
+    /// A removal copies the blocks and vacates a lane. The rule's bits stay, so it becomes a false candidate.
+    blocks: Arc<[Block<W>]>,
+    /// All rows, concatenated. The first has every rule, and serves the fields that no rule restricts.
+    lines: Arc<[Line]>,
+    cuts: SortedCuts,
+    /// For each field, the row of its first cell.
+    first_rows: [u16; Field::MAX_COUNT],
+    group_count: u32,
+    /// The rules in the part's earlier remainders.
+    first_position: u32,
+    /// The fields that some rule restricts, the most selective first.
+    ranked_fields: Arc<[RankedField]>,
+    /// One bit per group. Empty if there are few groups.
+    summaries: Arc<[u64]>,
+    /// The most rules that can be in all the rows of a packet without matching it, apart from removed ones.
+    max_false_candidates: usize,
+    pub removed_count: usize,
+}
+
+/// The index of a pair's summary is the sum of `first_summary + (cell >> summary_shift) * summary_stride` over its
+/// fields. An absent pair reads the first summary, which has every group.
+struct RankedField {
+    field: Field,
+    tree: CutTree,
+    first_summary: u32,
+    summary_shift: u32,
+    summary_stride: u32,
+}
+
+impl<const W: usize> Remainder<W> {
+    pub fn get_entry(&self, position: usize) -> Option<Entry<W>> {
+        let position = position.checked_sub(self.first_position as usize)?;
+        Some(self.blocks.get(position / BLOCK_LANES)?.get_entry(position % BLOCK_LANES))
+    }
+
+    /// Returns `None` if no rule equals `entry`.
+    pub fn remove_entry(&mut self, entry: &Entry<W>) -> Option<()> {
+        let precedence = entry.get_precedence();
+        let later_block = self.blocks.partition_point(|block| block.get_entry(0).get_precedence() < precedence);
+        let (block_number, lane) = (later_block.saturating_sub(1)..self.blocks.len())
+            .take_while(|&number| self.blocks[number].get_entry(0).get_precedence() <= precedence)
+            .find_map(|number| {
+                Some((number, (0..BLOCK_LANES).find(|&lane| self.blocks[number].get_entry(lane) == *entry)?))
+            })?;
+        // The lane keeps its precedence, so that the blocks stay sorted.
+        let vacant = Entry { attributes: precedence, ..Entry::VACANT };
+        Arc::make_mut(&mut self.blocks)[block_number].set_entry(lane, &vacant, true);
+        self.removed_count += 1;
+        Some(())
+    }
+
+    /// Returns upper bounds of the lines and the blocks that one lookup reads.
+    pub fn get_read_bounds(&self) -> (usize, usize) {
+        let line_count = self.ranked_fields.len() * self.group_count as usize;
+        (line_count, self.blocks.len().min(self.max_false_candidates + self.removed_count + 1))
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        size_of::<Self>()
+            + size_of_val(&*self.blocks)
+            + size_of_val(&*self.lines)
+            + self.cuts.get_size_bytes()
+            + size_of_val(&*self.ranked_fields)
+            + self.ranked_fields.iter().map(|ranked| ranked.tree.get_size_bytes()).sum::<usize>()
+            + size_of_val(&*self.summaries)
+    }
+}

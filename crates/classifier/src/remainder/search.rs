@@ -1,0 +1,294 @@
+//! Searches remainders for a batch.
+//!
+//! Each round finds the next candidate block of every unfinished packet and checks those blocks as probes. Neither
+//! step has a branch that depends on a packet. The few packets that outlast the rounds finish one by one.
+
+use fearless_simd::{prelude::*, u8x64, u32x16, u64x8};
+
+use super::{GROUP_BLOCKS, GROUP_RULES, LINE_BYTES, MAX_REMAINDER_RULES, PAIR_COUNT, Remainder, list_all_groups};
+use crate::batch::{BATCH_SIZE, BATCH_VECTORS, Batch, iter_bits, list_lanes_with_bits};
+use crate::block::BLOCK_LANES;
+use crate::key::{Field, PacketKey};
+use crate::lanes::{LANE_COUNT, number_lanes};
+use crate::outcome::{Outcome, TOKEN_REMAINDER};
+use crate::part::Part;
+use crate::probes::{Blocks, ProbeScratch};
+
+const MAX_ROUNDS: usize = 4;
+/// A round has a fixed cost of a few mispredicted loop exits.
+const MIN_ROUND_PACKETS: u32 = 4;
+
+/// One value per packet.
+type Column<T> = [T; BATCH_SIZE];
+
+#[repr(C, align(64))]
+pub(crate) struct RemainderScratch {
+    /// For each field, the byte offset of the packet's row.
+    row_offsets: [Column<u32>; Field::MAX_COUNT],
+    summary_indexes: [Column<u32>; PAIR_COUNT],
+    /// The groups that may have an unchecked candidate.
+    open_groups: Column<u64>,
+    /// The blocks of the first open group that may have an unchecked candidate.
+    open_blocks: Column<u64>,
+    /// The blocks of the first open group that have a candidate.
+    candidates: Column<u64>,
+}
+
+/// The slices of a remainder, copied so that loops keep them in registers.
+#[derive(Clone, Copy)]
+struct View<'a, const W: usize> {
+    blocks: Blocks<'a, W>,
+    rows: &'a [u8],
+}
+
+impl<const W: usize> Remainder<W> {
+    #[inline(always)]
+    fn get_view(&self) -> View<'_, W> {
+        View {
+            blocks: Blocks { built: &self.blocks, patched: &[], first_token: TOKEN_REMAINDER | self.first_position },
+            rows: bytemuck::cast_slice(&self.lines),
+        }
+    }
+
+    #[inline(always)]
+    fn get_row_bytes(&self) -> u32 {
+        self.group_count * LINE_BYTES as u32
+    }
+
+    /// Returns the groups that the summaries at `indexes` leave open.
+    #[inline(always)]
+    fn read_summaries(&self, indexes: [u32; PAIR_COUNT]) -> u64 {
+        indexes.into_iter().fold(u64::MAX, |groups, index| groups & self.summaries[index as usize])
+    }
+}
+
+impl RemainderScratch {
+    pub fn new() -> Self {
+        Self {
+            row_offsets: [[0; _]; _],
+            summary_indexes: [[0; _]; _],
+            open_groups: [0; _],
+            open_blocks: [0; _],
+            candidates: [0; _],
+        }
+    }
+
+    /// Finds the cells of 16 packets per vector, so they must all search `remainder`.
+    #[inline(always)]
+    pub fn search_remainder<S: Simd, const W: usize>(
+        &mut self,
+        simd: S,
+        batch: &mut Batch<W>,
+        probes: &mut ProbeScratch,
+        remainder: &Remainder<W>,
+    ) {
+        let packets = batch.list_contested(simd);
+        if packets == 0 {
+            return;
+        }
+        let (fields, view) = (&*remainder.ranked_fields, remainder.get_view());
+        let has_summaries = !remainder.summaries.is_empty();
+        self.summary_indexes = [[0; _]; _];
+        for (index, rows) in fields.iter().enumerate() {
+            let mut values = [u32x16::splat(simd, 0); BATCH_VECTORS];
+            for (values, keys) in values.iter_mut().zip(&batch.columns) {
+                *values = (keys.get_word(rows.field.word).load(simd) >> rows.field.shift) & rows.field.max_value;
+            }
+            let first_row = u32::from(remainder.first_rows[rows.field.index]);
+            let cells = rows.tree.find_cells(simd, values);
+            for (cells, offsets) in cells.iter().zip(self.row_offsets[index].as_chunks_mut::<LANE_COUNT>().0) {
+                *offsets = ((*cells + first_row) * remainder.get_row_bytes()).to_array();
+            }
+            if has_summaries && let Some(indexes) = self.summary_indexes.get_mut(index / 2) {
+                for (cells, indexes) in cells.iter().zip(indexes.as_chunks_mut::<LANE_COUNT>().0) {
+                    let term = (*cells >> rows.summary_shift) * rows.summary_stride + rows.first_summary;
+                    *indexes = (u32x16::load_array(simd, *indexes) + term).to_array();
+                }
+            }
+        }
+        self.open_groups = [list_all_groups(remainder.group_count); _];
+        if has_summaries {
+            for packet in iter_bits(packets) {
+                self.open_groups[packet] =
+                    remainder.read_summaries(self.summary_indexes.each_ref().map(|indexes| indexes[packet]));
+            }
+        }
+        // A constant field count unrolls the intersection.
+        let padded_count = [3, 5].into_iter().find(|&count| count >= fields.len()).unwrap_or(W + 3);
+        self.row_offsets[fields.len()..padded_count].fill([0; _]);
+        match padded_count {
+            3 => self.search_rows(simd, batch, probes, 3, |_| Some(view)),
+            5 if W + 3 > 5 => self.search_rows(simd, batch, probes, 5, |_| Some(view)),
+            _ => self.search_rows(simd, batch, probes, W + 3, |_| Some(view)),
+        }
+    }
+
+    /// Finds the cells of one packet at a time, so each may search a different part.
+    #[inline(always)]
+    pub fn search_parts<S: Simd, const W: usize>(
+        &mut self,
+        simd: S,
+        batch: &mut Batch<W>,
+        probes: &mut ProbeScratch,
+        parts: &Column<Option<&Part<W>>>,
+    ) {
+        let mut remainders = [None; BATCH_SIZE];
+        for remainder_index in 0.. {
+            let mut packets = 0;
+            for packet in iter_bits(batch.list_contested(simd)) {
+                remainders[packet] = parts[packet].and_then(|part| part.remainders.get(remainder_index));
+                packets |= u64::from(remainders[packet].is_some()) << packet;
+            }
+            if packets == 0 {
+                return;
+            }
+            self.open_groups = [0; _];
+            let mut has_later_remainder = false;
+            for packet in iter_bits(packets) {
+                let Some(remainder) = remainders[packet] else { continue };
+                self.select_rows(simd, remainder, packet, &batch.keys[packet]);
+                has_later_remainder |= remainder.group_count as usize * GROUP_RULES == MAX_REMAINDER_RULES;
+            }
+            self.search_rows(simd, batch, probes, W + 3, |packet| remainders[packet].map(Remainder::get_view));
+            if !has_later_remainder {
+                return;
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn select_rows<S: Simd, const W: usize>(
+        &mut self,
+        simd: S,
+        remainder: &Remainder<W>,
+        packet: usize,
+        key: &PacketKey<W>,
+    ) {
+        let mut cells = [0; Field::MAX_COUNT];
+        for field in Field::iter_all::<W>() {
+            let cell = remainder.cuts.find_cell(simd, field.index, field.get_value(key)) as u32;
+            self.row_offsets[field.index][packet] =
+                (cell + u32::from(remainder.first_rows[field.index])) * remainder.get_row_bytes();
+            cells[field.index] = cell;
+        }
+        self.open_groups[packet] = list_all_groups(remainder.group_count);
+        if !remainder.summaries.is_empty() {
+            let mut indexes = [0; PAIR_COUNT];
+            for (rank, rows) in remainder.ranked_fields.iter().enumerate().take(2 * PAIR_COUNT) {
+                indexes[rank / 2] +=
+                    (cells[rows.field.index] >> rows.summary_shift) * rows.summary_stride + rows.first_summary;
+            }
+            self.open_groups[packet] = remainder.read_summaries(indexes);
+        }
+    }
+
+    /// Searches for the packets that are contested and have an open group.
+    #[inline(always)]
+    fn search_rows<'a, S: Simd, const W: usize>(
+        &mut self,
+        simd: S,
+        batch: &mut Batch<W>,
+        probes: &mut ProbeScratch,
+        field_count: usize,
+        get_view: impl Fn(usize) -> Option<View<'a, W>>,
+    ) {
+        self.open_blocks = [u64::MAX; _];
+        for round in 0.. {
+            let row_offsets = &self.row_offsets[..field_count];
+            let packets = batch.list_contested(simd) & list_lanes_with_bits(simd, &self.open_groups, u64::MAX);
+            if round == MAX_ROUNDS || packets.count_ones() < MIN_ROUND_PACKETS {
+                for packet in iter_bits(packets) {
+                    let Some(view) = get_view(packet) else { continue };
+                    let progress = (self.open_groups[packet], self.open_blocks[packet]);
+                    if let Some(outcome) = view.finish_search(simd, row_offsets, packet, progress, &batch.keys[packet])
+                    {
+                        batch.offer_outcome(packet, outcome, true);
+                    }
+                }
+                return;
+            }
+            self.candidates = [0; _];
+            for packet in iter_bits(packets) {
+                let Some(view) = get_view(packet) else { continue };
+                let group = self.open_groups[packet].trailing_zeros() as usize;
+                self.candidates[packet] = view.list_candidates(simd, row_offsets, packet, group);
+            }
+            let probe_count = self.take_first_candidates(simd, probes);
+            probes.check_probes(simd, batch, probe_count, true, |packet| Some(get_view(packet)?.blocks));
+        }
+    }
+
+    /// Appends a probe for each packet's first open candidate and closes it, and closes the groups that have no other.
+    #[inline(always)]
+    fn take_first_candidates<S: Simd>(&mut self, simd: S, probes: &mut ProbeScratch) -> usize {
+        let mut probe_count = 0;
+        for start in (0..BATCH_SIZE).step_by(LANE_COUNT) {
+            let mut block_numbers = [u64x8::splat(simd, 0); 2];
+            for (half, block_numbers) in block_numbers.iter_mut().enumerate() {
+                let packets = start + half * 8..start + half * 8 + 8;
+                let groups = u64x8::from_slice(simd, &self.open_groups[packets.clone()]);
+                let candidates = u64x8::from_slice(simd, &self.candidates[packets.clone()])
+                    & u64x8::from_slice(simd, &self.open_blocks[packets.clone()]);
+                let block_number =
+                    count_trailing_zeros(groups) * GROUP_BLOCKS as u64 + count_trailing_zeros(candidates);
+                *block_numbers = candidates.simd_eq(0).select(u64x8::splat(simd, u64::MAX), block_number);
+                let later_blocks = candidates & (candidates - 1);
+                let closes_group = later_blocks.simd_eq(0);
+                closes_group
+                    .select(u64x8::splat(simd, u64::MAX), later_blocks)
+                    .store_slice(&mut self.open_blocks[packets.clone()]);
+                closes_group.select(groups & (groups - 1), groups).store_slice(&mut self.open_groups[packets]);
+            }
+            let [low, high] = block_numbers.map(|numbers| numbers.bitcast::<u32x16<S>>());
+            let block_numbers = low.unzip_low(high);
+            probes.append_blocks(
+                &mut probe_count,
+                number_lanes(simd, start),
+                block_numbers,
+                block_numbers.simd_ne(u32::MAX),
+            );
+        }
+        probe_count
+    }
+}
+
+#[inline(always)]
+fn count_trailing_zeros<S: Simd>(values: u64x8<S>) -> u64x8<S> {
+    ((values - 1) & !values).count_ones()
+}
+
+impl<const W: usize> View<'_, W> {
+    /// Intersects the packet's rows in one group. Returns one bit per block.
+    #[inline(always)]
+    fn list_candidates<S: Simd>(self, simd: S, row_offsets: &[Column<u32>], packet: usize, group: usize) -> u64 {
+        let rows = &self.rows[group * LINE_BYTES..];
+        let mut candidates = u8x64::splat(simd, u8::MAX);
+        for offsets in row_offsets {
+            let offset = offsets[packet] as usize;
+            candidates &= u8x64::from_slice(simd, &rows[offset..offset + LINE_BYTES]);
+        }
+        candidates.simd_ne(0).to_bitmask()
+    }
+
+    #[inline(always)]
+    fn finish_search<S: Simd>(
+        self,
+        simd: S,
+        row_offsets: &[Column<u32>],
+        packet: usize,
+        (open_groups, mut open_blocks): (u64, u64),
+        key: &PacketKey<W>,
+    ) -> Option<Outcome> {
+        for group in iter_bits(open_groups) {
+            for offset in iter_bits(self.list_candidates(simd, row_offsets, packet, group) & open_blocks) {
+                let block_number = group * GROUP_BLOCKS + offset;
+                let lanes = self.blocks.get(block_number).match_key(simd, key);
+                if lanes != 0 {
+                    return Some(self.blocks.get_outcome(block_number, lanes.trailing_zeros() as usize % BLOCK_LANES));
+                }
+            }
+            open_blocks = u64::MAX;
+        }
+        None
+    }
+}

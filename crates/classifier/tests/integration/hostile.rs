@@ -1,0 +1,92 @@
+//! Large sets that reach the limits of the tables and the remainders.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use epochwall_classifier::PolicyIndex;
+use epochwall_policy::{
+    Direction, MAX_RULES_PER_POLICY, PortRange, Rule, RuleSet, ipnet::IpNet, protocol, testing::RuleGenerator,
+};
+use rand::{Rng, rngs::StdRng, seq::SliceRandom};
+
+use crate::reference::{assert_matches_reference, create_delta, create_rule, generate_packets};
+
+fn generate_range(random: &mut StdRng, max_width: u16) -> PortRange {
+    let first = random.random_range(0..=u16::MAX - max_width);
+    PortRange { first, last: first + random.random_range(0..=max_width) }
+}
+
+fn generate_prefix(random: &mut StdRng, is_ipv6: bool, length: u8) -> Option<IpNet> {
+    let address: IpAddr =
+        if is_ipv6 { Ipv6Addr::from_bits(random.random()).into() } else { Ipv4Addr::from_bits(random.random()).into() };
+    Some(IpNet::new_assert(address, length).trunc())
+}
+
+/// Checks a build, then the removal of some rules, then their return. Returns the built index.
+fn check_rule_set(name: &str, rule_count: usize, mut restrict_rule: impl FnMut(&mut StdRng, &mut Rule)) -> PolicyIndex {
+    let mut generator = RuleGenerator::new(rule_count as u64);
+    let mut rules: Vec<_> =
+        (0..rule_count as u32).map(|number| Rule { protocol: Some(protocol::TCP), ..create_rule(number) }).collect();
+    rules.iter_mut().for_each(|rule| restrict_rule(&mut generator.random, rule));
+    rules.shuffle(&mut generator.random);
+    let set = RuleSet::from_rules(rules.clone()).unwrap();
+    let index = PolicyIndex::build(&set);
+    let packet_count = (6_000_000 / rule_count).min(2000);
+    assert_matches_reference(&index, &set, &generate_packets(&mut generator, &rules, packet_count), name);
+
+    let delta = create_delta(&rules[..20], &[]);
+    let packets = generate_packets(&mut generator, &rules[..20], 40);
+    let reduced = index.apply_delta(&delta).unwrap();
+    assert_matches_reference(&reduced, &set.apply_delta(&delta).unwrap(), &packets, &format!("{name}, after removals"));
+    assert_matches_reference(
+        &reduced.apply_delta(&delta.invert()).unwrap(),
+        &set,
+        &packets,
+        &format!("{name}, restored"),
+    );
+    index
+}
+
+#[test]
+fn overlapping_port_ranges_match_the_reference() {
+    for (rule_count, max_width) in [(512, 900), (513, 30_000), (3000, 5000), (20_000, 900), (20_000, 30_000)] {
+        check_rule_set(&format!("width {max_width}"), rule_count, |random, rule| {
+            (rule.source_ports, rule.destination_ports) =
+                (generate_range(random, max_width), generate_range(random, max_width));
+        });
+    }
+}
+
+#[test]
+fn all_pairs_of_prefix_lengths_match_the_reference() {
+    for (is_ipv6, max_length) in [(false, 32), (true, 128), (false, 6), (true, 6)] {
+        check_rule_set(&format!("up to /{max_length}"), 5000, |random, rule| {
+            [rule.source, rule.destination] = [(); 2].map(|()| {
+                let length = random.random_range(1..=max_length);
+                generate_prefix(random, is_ipv6, length)
+            });
+            rule.destination_ports = generate_range(random, 20_000);
+        });
+    }
+}
+
+/// Every range spans 32767-32768, so no table helps. Each rule is the best match of some packet.
+#[test]
+fn the_largest_policy_spans_several_remainders() {
+    check_rule_set("staircase", MAX_RULES_PER_POLICY, |_, rule| {
+        let step = (rule.priority / 4) as u16;
+        rule.protocol = Some([protocol::TCP, protocol::UDP, protocol::SCTP, 200][rule.priority as usize % 4]);
+        rule.source_ports = PortRange { first: 32767 - step, last: 32768 };
+        rule.destination_ports = PortRange { first: 32767, last: 32768 + step };
+    });
+}
+
+#[test]
+fn the_largest_policy_of_host_rules_takes_at_most_48_bytes_per_rule() {
+    let index = check_rule_set("hosts", MAX_RULES_PER_POLICY, |random, rule| {
+        let length = [32, 32, 24, 20][rule.priority as usize % 4];
+        rule.source = generate_prefix(random, false, length);
+    });
+    assert!(index.get_size_bytes() <= 48 * MAX_RULES_PER_POLICY, "{} bytes", index.get_size_bytes());
+    assert!(index.get_lookup_cost(Direction::Ingress, false) > 0);
+    assert_eq!(index.get_lookup_cost(Direction::Ingress, true), 0);
+}
