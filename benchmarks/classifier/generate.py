@@ -6,6 +6,7 @@ from pathlib import Path
 from random import Random
 
 import rules
+import worst_case
 from rules import Rule
 from synthetic import CLOUD_GENERATORS, HOSTILE_GENERATORS
 
@@ -62,6 +63,13 @@ def write_case(random: Random, directory: Path, policies: Sequence[Sequence[Rule
         rules.write_trace(directory / f"{name}.trace", headers)
 
 
+def write_worst_case(random: Random, directory: Path, header_count: int) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    policy, headers = worst_case.generate_case(random, LARGE_RULE_COUNT, header_count)
+    rules.write_rules(directory / "00.rules", policy)
+    rules.write_trace(directory / "miss.trace", ([*header, 0] for header in headers))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("classbench_directory", type=Path, help="a directory of ClassBench rule files")
@@ -72,6 +80,7 @@ def main() -> None:
     for name, policies in list_cases(Random(arguments.seed), arguments.classbench_directory):
         random = Random(f"{arguments.seed} {name}")
         write_case(random, arguments.output_directory / name, policies, arguments.header_count)
+    write_worst_case(Random(arguments.seed), arguments.output_directory / "worst/false-candidates", arguments.header_count)
 
 
 if __name__ == "__main__":
