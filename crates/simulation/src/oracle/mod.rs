@@ -6,6 +6,7 @@
 mod ledger;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
 
 use epochwall_policy::Id;
 use epochwall_protocol::agent::Gate;
@@ -153,6 +154,12 @@ impl Oracle {
     pub fn find_forwarder(&self, vm: &str, now: Time) -> Option<(&Id, &Gate<LinearIndex>)> {
         let mut leased = self.datapaths.values().filter(|datapath| now < datapath.lease_deadline);
         leased.find_map(|datapath| Some((&datapath.host, &datapath.gates.get(vm)?.gate)))
+    }
+
+    /// Hashes what later checks depend on and what neither the log nor the agents' own state determines.
+    pub fn hash_observations(&self, hasher: &mut impl Hasher) {
+        (&self.violation, &self.acknowledged, &self.forwarded, &self.released_epochs).hash(hasher);
+        self.datapaths.values().for_each(|datapath| (datapath.lease_deadline, &datapath.tables).hash(hasher));
     }
 
     pub fn has_forwarded(&self, vm: &Id, epoch: Epoch) -> bool {

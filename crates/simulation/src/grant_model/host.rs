@@ -1,0 +1,186 @@
+//! One agent with a relay of its own. Messages between the two arrive at once.
+
+use std::collections::VecDeque;
+use std::fmt::{self, Write};
+use std::hash::{DefaultHasher, Hasher};
+
+use epochwall_policy::{Id, RuleSet};
+use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig};
+use epochwall_protocol::command::SessionSecret;
+use epochwall_protocol::messages::{AgentToRelay, Handoff, LeaderToRelay, RelayToAgent, RelayToLeader};
+use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig};
+use epochwall_protocol::state::State;
+use epochwall_protocol::{LinkId, Time};
+
+use super::world::{Delivery, NOW, TERM};
+use crate::oracle::{ConnectionTables, Oracle};
+use crate::workload::{LinearIndex, parse_id};
+
+const AGENT_LINK: LinkId = 0;
+const LEADER_LINK: LinkId = 1;
+const RELAY_ADDRESS: &str = "relay";
+
+#[derive(Clone, Debug)]
+pub(super) struct Host {
+    pub id: Id,
+    pub agent: Agent<LinearIndex>,
+    pub relay: Relay,
+    /// Advances only to fire a timeout.
+    pub now: Time,
+    pub builds: VecDeque<(u64, RuleSet)>,
+    /// The last report had received a revision that it had not applied.
+    pub is_lagging: bool,
+    /// Set by [`Self::exchange_messages`].
+    pub fingerprint: u64,
+    index: usize,
+    process_count: u8,
+    secrets: Vec<SessionSecret>,
+}
+
+pub(super) enum Output {
+    ToLeader(RelayToLeader),
+    Handoff(Delivery),
+    /// Names the delivery that the agent was given as its link.
+    Confirmation(usize),
+}
+
+impl Host {
+    pub fn new(index: usize, state: &State, oracle: &mut Oracle) -> Self {
+        let id = parse_id(&format!("host-{index}"));
+        let config =
+            RelayConfig { nonce: 0, address: RELAY_ADDRESS.into(), failure_domain: String::new(), is_embedded: true };
+        let mut relay = Relay::new(config, NOW);
+        relay.handle_snapshot(state.clone());
+        relay.handle_leader_message(LEADER_LINK, LeaderToRelay::Leading { history: state.history, term: TERM }, NOW);
+        oracle.record_start(index, id.clone(), ConnectionTables::new());
+        let agent = Agent::new(build_config(&id, 0), Vec::new(), NOW);
+        let (builds, secrets) = Default::default();
+        Self { id, agent, relay, now: NOW, builds, is_lagging: false, fingerprint: 0, index, process_count: 0, secrets }
+    }
+
+    pub fn restart(&mut self, is_graceful: bool, oracle: &mut Oracle) {
+        self.process_count += 1;
+        self.builds.clear();
+        self.relay.handle_agent_link_closed(AGENT_LINK);
+        let (config, mut tables) = (build_config(&self.id, self.process_count), oracle.record_exit(self.index));
+        if is_graceful {
+            self.agent = Agent::resume(config, self.agent.save(), self.now);
+        } else {
+            tables.clear();
+            self.agent = Agent::new(config, self.secrets.clone(), self.now);
+        }
+        oracle.record_start(self.index, self.id.clone(), tables);
+    }
+
+    /// Runs until neither machine has an action left.
+    pub fn exchange_messages(&mut self, oracle: &mut Oracle) -> Vec<Output> {
+        let mut outputs = Vec::new();
+        loop {
+            if let Some(action) = self.agent.poll_action() {
+                outputs.extend(self.perform_action(action, oracle));
+            } else if let Some(action) = self.relay.poll_action() {
+                match action {
+                    RelayAction::SendToAgent(_, message) => self.deliver(message),
+                    RelayAction::SendToLeader(_, message) => outputs.push(Output::ToLeader(message)),
+                    action => panic!("an embedded relay without a clock has no reason for {action:?}"),
+                }
+            } else if let Some((_, messages)) = self.relay.poll_update() {
+                messages.into_iter().for_each(|message| self.deliver(message));
+            } else {
+                break;
+            }
+        }
+        // The relay's state follows from its revision and the agent's view.
+        let mut hasher = CounterFreeHasher::default();
+        write!(hasher, "{:?}", (&self.agent, self.relay.get_revision(), self.now)).expect("hashing cannot fail");
+        self.fingerprint = hasher.inner.finish();
+        outputs
+    }
+
+    fn deliver(&mut self, message: RelayToAgent) {
+        self.agent.handle_relay_message(AGENT_LINK, message, self.now);
+    }
+
+    fn perform_action(&mut self, action: AgentAction<LinearIndex>, oracle: &mut Oracle) -> Option<Output> {
+        let session = self.agent.get_session_key();
+        let is_live = session.is_some_and(|key| oracle.ledger.sessions.get(&self.id) == Some(&key.id));
+        let convert_deadline = |deadline| if is_live && deadline > Time::ZERO { Time::MAX } else { Time::ZERO };
+        match action {
+            AgentAction::Connect { .. } => self.relay.handle_agent_link_opened(AGENT_LINK, self.id.clone()),
+            AgentAction::Send(_, message) => {
+                oracle.record_message(self.index, &message);
+                self.is_lagging = match &message {
+                    AgentToRelay::Report { report, .. } | AgentToRelay::Renew { report, .. } => {
+                        report.applied < report.received
+                    }
+                    AgentToRelay::Open(_) => false,
+                    _ => self.is_lagging,
+                };
+                match message {
+                    // The agent of an expired session believes in its lease too, but the oracle treats it as void.
+                    AgentToRelay::Renew { sent_at, generation, report, .. } => {
+                        self.deliver(RelayToAgent::Lease {
+                            session: report.session,
+                            sent_at,
+                            generation,
+                            progress: None,
+                        });
+                    }
+                    message => self.relay.handle_agent_message(AGENT_LINK, message),
+                }
+            }
+            AgentAction::StoreSecrets(secrets) => self.secrets = secrets,
+            AgentAction::BuildIndex { build, rules } => self.builds.push_back((build, rules)),
+            AgentAction::CreateTable(vm) => drop(oracle.get_tables(self.index).insert(vm, Default::default())),
+            AgentAction::DropTable(vm) => drop(oracle.get_tables(self.index).remove(&vm)),
+            AgentAction::SetGates { lease_deadline, gates } => {
+                oracle.record_gates(self.index, session, convert_deadline(lease_deadline), gates, NOW);
+            }
+            AgentAction::ExtendLease(deadline) => {
+                oracle.record_gates(self.index, session, convert_deadline(deadline), Vec::new(), NOW);
+            }
+            AgentAction::StartTransfer { vm, epoch, .. } => self.agent.handle_peer_contacted(&vm, epoch, self.now),
+            AgentAction::SendHandoff { peer, handoff } => return Some(self.send_handoff(peer.host, handoff, oracle)),
+            AgentAction::ConfirmHandoff(link) => return Some(Output::Confirmation(link as usize)),
+            AgentAction::Disconnect(_) => panic!("the link of {} timed out", self.id),
+            AgentAction::CancelTransfer(_) | AgentAction::SetRevokedSerials(_) => {}
+        }
+        None
+    }
+
+    fn send_handoff(&self, target: Id, handoff: Handoff, oracle: &mut Oracle) -> Output {
+        oracle.record_handoff(self.index, &handoff);
+        let table = oracle.get_tables(self.index)[&handoff.vm].clone();
+        Output::Handoff(Delivery { source: self.index, target, handoff, table })
+    }
+}
+
+fn build_config(host: &Id, process_count: u8) -> AgentConfig {
+    let random_seed = epochwall_protocol::compute_digest(format!("{host}/{process_count}").as_bytes());
+    let (failure_domain, handoff_address) = Default::default();
+    AgentConfig {
+        host: host.clone(),
+        failure_domain,
+        handoff_address,
+        seed_addresses: vec![RELAY_ADDRESS.into()],
+        random_seed,
+    }
+}
+
+/// Hashes `Debug` output without the values of the fields that only number the messages of a link. Those arrive at once
+/// and in order here, so states that differ in nothing else behave alike. Hashing them too would only slow the search.
+#[derive(Default)]
+struct CounterFreeHasher {
+    inner: DefaultHasher,
+    is_in_counter: bool,
+}
+
+impl Write for CounterFreeHasher {
+    fn write_str(&mut self, text: &str) -> fmt::Result {
+        if !(self.is_in_counter && text.starts_with(|first: char| first.is_ascii_digit())) {
+            self.inner.write(text.as_bytes());
+        }
+        self.is_in_counter = matches!(text, "sequence" | "update_count") || self.is_in_counter && text == ": ";
+        Ok(())
+    }
+}

@@ -1,0 +1,322 @@
+//! One state of the search, and its successors.
+
+use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_policy::Id;
+use epochwall_protocol::agent::Admission;
+use epochwall_protocol::command::{Command, Request};
+use epochwall_protocol::leader::{Condition, Leader, LeaderAction, LeaderConfig};
+use epochwall_protocol::messages::{Entry, Handoff};
+use epochwall_protocol::replica::Replica;
+use epochwall_protocol::state::{Decision, State, Tables};
+use epochwall_protocol::{Epoch, LinkId, Revision, Term, Time};
+
+use super::host::{Host, Output};
+use super::{Bounds, Step};
+use crate::oracle::Oracle;
+use crate::workload::{Edit, LinearIndex, load_bulk, parse_id, put_policy, put_vm};
+
+pub(super) const TERM: Term = 1;
+/// The time of the leader, the relays and the oracle.
+pub(super) const NOW: Time = Time::from_secs(1);
+const LEASE: Duration = Duration::from_secs(5);
+const HANDOFF_TIMEOUT: Duration = Duration::from_millis(250);
+const VM: &str = "vm";
+const POLICY: &str = "policy";
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Delivery {
+    pub source: usize,
+    pub target: Id,
+    pub handoff: Handoff,
+    pub table: BTreeSet<Epoch>,
+}
+
+#[derive(Clone, Debug)]
+pub struct World {
+    /// What is left of the bounds.
+    budget: Bounds,
+    log: Vec<Arc<Request>>,
+    log_fingerprint: u64,
+    replica: Arc<Replica>,
+    /// Its state follows from the log, the proposals and the agents' last reports.
+    leader: Leader,
+    proposals: Vec<Arc<Request>>,
+    unacknowledged: BTreeSet<Revision>,
+    hosts: Vec<Arc<Host>>,
+    deliveries: Vec<Delivery>,
+    oracle: Oracle,
+}
+
+impl Hash for World {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (self.budget, self.log_fingerprint, &self.unacknowledged, &self.deliveries).hash(hasher);
+        self.proposals.iter().for_each(|request| request.encode().hash(hasher));
+        self.hosts.iter().for_each(|host| host.fingerprint.hash(hasher));
+        self.oracle.hash_observations(hasher);
+    }
+}
+
+impl PartialEq for World {
+    fn eq(&self, other: &Self) -> bool {
+        compute_hash(self) == compute_hash(other)
+    }
+}
+
+fn compute_hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+impl World {
+    /// Every host has a session, and the VM forwards on the first.
+    pub(super) fn new(budget: Bounds) -> Self {
+        let state = State::from(Tables::new(1, LEASE));
+        let mut oracle = Oracle::default();
+        oracle.ledger.history = state.history;
+        let hosts = (0..budget.host_count).map(|index| Arc::new(Host::new(index, &state, &mut oracle))).collect();
+        let leader = Leader::new(LeaderConfig { witness_limit: 0 }, TERM, &state, NOW);
+        let (log, proposals, unacknowledged, deliveries) = Default::default();
+        let replica = Arc::new(Replica::new(state, 0));
+        let mut world = Self {
+            budget,
+            log,
+            log_fingerprint: 0,
+            replica,
+            leader,
+            proposals,
+            unacknowledged,
+            hosts,
+            deliveries,
+            oracle,
+        };
+        for host in 0..budget.host_count {
+            world.leader.handle_link_opened(
+                &world.replica.state,
+                host as LinkId,
+                world.hosts[host].id.clone(),
+                true,
+                NOW,
+            );
+            world.update_host(host, |_, _| {});
+        }
+        world.settle();
+        world.commit(
+            load_bulk([put_policy(POLICY, Edit::Patch, 0), put_vm(VM, &[POLICY])], Some(&world.hosts[0].id)).into(),
+        );
+        world.settle();
+        world
+    }
+
+    fn settle(&mut self) {
+        let mut steps = Vec::new();
+        self.list_internal_steps(&mut steps);
+        if let Some(&step) = steps.first() {
+            self.take_step(step);
+            self.settle();
+        }
+    }
+
+    /// P1 to P5 hold, and once the cluster has nothing left to do, it has converged.
+    pub(super) fn check_promises(&self) -> Result<(), String> {
+        self.oracle.violation.clone().map_or(Ok(()), Err)?;
+        let mut steps = Vec::new();
+        self.list_internal_steps(&mut steps);
+        match (steps.is_empty(), self.unacknowledged.first()) {
+            (false, _) => Ok(()),
+            (true, Some(revision)) => Err(format!("liveness: revision {revision} is never acknowledged")),
+            (true, None) => self.oracle.check_convergence(NOW).map_err(|reason| format!("liveness: {reason}")),
+        }
+    }
+
+    /// Lists the steps that the cluster eventually takes by itself.
+    pub(super) fn list_internal_steps(&self, steps: &mut Vec<Step>) {
+        steps.extend((0..self.proposals.len()).map(|index| Step::CommitProposal { index }));
+        for (host, machines) in self.hosts.iter().enumerate() {
+            let Host { agent, relay, builds, now, is_lagging, .. } = &**machines;
+            let revision = relay.get_revision().expect("the relay has a replica");
+            steps.extend(
+                (1..=self.log.len() - revision as usize).map(|entry_count| Step::Synchronize { host, entry_count }),
+            );
+            steps.extend(builds.front().map(|_| Step::FinishBuild { host }));
+            if agent.list_vm_statuses(*now).any(|status| status.is_handing_off) {
+                steps.push(Step::TimeOutHandoff { host });
+            }
+            if *is_lagging {
+                steps.push(Step::TimeOutRules { host });
+            }
+        }
+    }
+
+    pub(super) fn list_external_steps(&self, steps: &mut Vec<Step>) {
+        let (vm, hosts) = (&self.oracle.ledger.vms[VM], 0..self.hosts.len());
+        steps.extend((0..self.deliveries.len()).map(|index| Step::DeliverHandoff { index }));
+        steps.extend(
+            hosts.clone().filter(|&host| self.find_contacted_epoch(host).is_some()).map(|host| Step::Release { host }),
+        );
+        if self.budget.placement_count > 0 {
+            let record = self.replica.state.vms.get(VM);
+            let is_source = |host: &usize| vm.placement.as_ref().is_some_and(|(_, id)| *id == self.hosts[*host].id);
+            match record.map(|record| (record.is_deleted, record.is_settled(), vm.staged.is_some())) {
+                None => steps.extend(hosts.clone().map(|host| Step::Create { host })),
+                Some((true, ..)) => {}
+                Some((false, is_settled, is_staged)) => {
+                    steps.extend(hosts.clone().map(|host| Step::Place { host }).chain([Step::Delete]));
+                    if is_staged {
+                        steps.extend([Decision::Cutover, Decision::Abort].map(Step::Finish));
+                    } else if is_settled {
+                        steps.extend(hosts.clone().filter(|host| !is_source(host)).map(|host| Step::Prepare { host }));
+                    }
+                }
+            }
+        }
+        if self.budget.change_count > 0 {
+            steps.extend([Edit::Patch, Edit::Build].map(Step::ChangePolicy));
+            steps.extend(vm.policies.iter().flatten().map(|_| Step::DetachPolicy));
+        }
+        for host in hosts.filter(|_| self.budget.failure_count > 0) {
+            steps.extend([Step::Crash { host }, Step::Upgrade { host }]);
+            steps.extend(self.oracle.ledger.sessions.get(&self.hosts[host].id).map(|_| Step::Expire { host }));
+        }
+    }
+
+    /// Returns the staged epoch that the host has last seen as a source.
+    fn find_contacted_epoch(&self, host: usize) -> Option<Epoch> {
+        self.hosts[host].agent.list_vm_statuses(self.hosts[host].now).find_map(|status| status.contacted_epoch)
+    }
+
+    pub(super) fn take_step(&mut self, step: Step) {
+        let (id, serial) = (parse_id(VM), self.log.len() as u64);
+        let epoch = self.oracle.ledger.vms.get(VM).map_or(0, |vm| vm.get_latest_epoch());
+        let get_id = |host: usize| self.hosts[host].id.clone();
+        match step {
+            Step::Prepare { host } => self.change_placement(Command::PrepareMigration { id, target: get_id(host) }),
+            Step::Finish(decision) => self.change_placement(Command::FinishMigration { id, epoch, decision }),
+            Step::Place { host } => {
+                self.change_placement(Command::PlaceVm { id, host: get_id(host), expected_epoch: epoch })
+            }
+            Step::Delete => self.change_placement(Command::DeleteVm { id }),
+            Step::Create { host } => self.change_placement(load_bulk([put_vm(VM, &[POLICY])], Some(&get_id(host)))),
+            Step::ChangePolicy(edit) => self.change_rules(put_policy(POLICY, edit, serial)),
+            Step::DetachPolicy => self.change_rules(put_vm(VM, &[])),
+            Step::Expire { host } => {
+                let index = self.replica.state.find_host(get_id(host).as_str()).expect("the host has a session");
+                let sessions = vec![(index, self.oracle.ledger.sessions[&get_id(host)])];
+                self.budget.failure_count -= 1;
+                self.oracle.record_gates(host, None, Time::ZERO, Vec::new(), NOW);
+                self.commit(Command::ExpireSessions { term: TERM, sessions }.into());
+            }
+            Step::Crash { host } | Step::Upgrade { host } => {
+                self.budget.failure_count -= 1;
+                self.update_host(host, |host, oracle| host.restart(matches!(step, Step::Upgrade { .. }), oracle));
+            }
+            Step::CommitProposal { index } => {
+                let request = self.proposals.remove(index);
+                self.commit(Request::clone(&request));
+            }
+            Step::Synchronize { host, entry_count } => {
+                let revision = self.hosts[host].relay.get_revision().expect("the relay has a replica");
+                let requests = self.log[revision as usize..][..entry_count].to_vec();
+                self.update_host(host, |host, _| {
+                    requests.iter().for_each(|request| host.relay.apply_entry(TERM, Some(Request::clone(request))));
+                });
+            }
+            Step::FinishBuild { host } => self.update_host(host, |host, _| {
+                let (build, rules) = host.builds.pop_front().expect("the step was listed");
+                host.agent.handle_index_built(build, LinearIndex(rules), host.now);
+            }),
+            Step::Release { host: index } => {
+                let epoch = self.find_contacted_epoch(index).expect("the step was listed");
+                self.update_host(index, |host, oracle| {
+                    if host.agent.release_for_cutover(&id, epoch, host.now).is_ok() {
+                        oracle.record_release(index, &id, epoch);
+                    }
+                });
+            }
+            Step::DeliverHandoff { index } => self.deliver_handoff(index),
+            Step::TimeOutHandoff { host } => self.advance_clock(host, HANDOFF_TIMEOUT),
+            Step::TimeOutRules { host } => self.advance_clock(host, LEASE / 2),
+        }
+    }
+
+    fn change_placement(&mut self, command: Command) {
+        self.budget.placement_count -= 1;
+        self.commit(command.into());
+    }
+
+    fn change_rules(&mut self, command: Command) {
+        self.budget.change_count -= 1;
+        self.commit(command.into());
+    }
+
+    fn advance_clock(&mut self, host: usize, duration: Duration) {
+        self.update_host(host, |host, _| {
+            host.now += duration;
+            host.agent.handle_timeout(host.now);
+        });
+    }
+
+    fn deliver_handoff(&mut self, index: usize) {
+        let Delivery { source, target, handoff, table } = self.deliveries[index].clone();
+        let target = self.hosts.iter().position(|host| host.id == target).expect("the target is a host");
+        let sender = self.hosts[source].id.clone();
+        if self.hosts[target].agent.admit_sender(&sender, handoff.history, &handoff.vm, handoff.epoch)
+            == Admission::Accepted
+        {
+            self.oracle.get_tables(target).entry(handoff.vm.clone()).and_modify(|own| own.extend(table));
+            self.update_host(target, |host, _| {
+                _ = host.agent.handle_handoff(index as LinkId, &sender, &handoff, host.now)
+            });
+        }
+    }
+
+    fn confirm_handoff(&mut self, index: usize) {
+        let Delivery { source, handoff: Handoff { vm, epoch, .. }, .. } = self.deliveries[index].clone();
+        self.update_host(source, |host, _| host.agent.handle_handoff_confirmed(&vm, epoch, host.now));
+    }
+
+    fn commit(&mut self, request: Request) {
+        self.log_fingerprint = compute_hash((self.log_fingerprint, request.encode()));
+        self.log.push(Arc::new(request.clone()));
+        let (result, effects) =
+            Arc::make_mut(&mut self.replica).apply(Entry { term: TERM, data: None }, Some(request.clone()));
+        self.leader.handle_applied(&self.replica, &effects, NOW);
+        if let Ok(outcome) = result {
+            let revision = self.replica.state.revision;
+            self.oracle.record_accepted(revision, &request, outcome, NOW);
+            self.unacknowledged.insert(revision);
+            self.leader.watch(&self.replica.state, revision, Condition::Acknowledged(outcome.revision));
+        }
+        self.perform_leader_actions();
+    }
+
+    fn update_host(&mut self, index: usize, update: impl FnOnce(&mut Host, &mut Oracle)) {
+        let host = Arc::make_mut(&mut self.hosts[index]);
+        update(host, &mut self.oracle);
+        for output in host.exchange_messages(&mut self.oracle) {
+            match output {
+                Output::ToLeader(message) => self.leader.handle_message(&self.replica, index as LinkId, message, NOW),
+                Output::Handoff(delivery) => self.deliveries.push(delivery),
+                Output::Confirmation(delivery) => self.confirm_handoff(delivery),
+            }
+        }
+        self.perform_leader_actions();
+    }
+
+    fn perform_leader_actions(&mut self) {
+        while let Some(action) = self.leader.poll_action() {
+            match action {
+                LeaderAction::Propose(command) => self.proposals.push(Arc::new(command.into())),
+                LeaderAction::Resolve { watch, .. } => {
+                    self.unacknowledged.remove(&watch);
+                    self.oracle.record_acknowledgement(watch, NOW);
+                }
+                LeaderAction::Send(..) | LeaderAction::StartQuorumRound(_) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+#!/usr/bin/env python3
+"""Removes each protocol rule in turn from a temporary copy of the source, and prints which check notices.
+
+The mutations are in crates/simulation/mutations. Each edit is [file, old text, new text], with the file relative to
+crates/protocol/src. The exit status is 1 if a mutation survives that is not marked `redundant`, or the reverse.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from queue import Queue
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+SOURCE_DIRECTORY = Path("crates/protocol/src")
+CARGO_OPTIONS = ["--quiet", "--profile", "simulation", "--package", "epochwall-simulation"]
+CHECK_TIMEOUT_SECONDS = 900
+
+
+@dataclass(frozen=True)
+class Mutation:
+    section: str
+    rule: str
+    edits: list[tuple[str, str, str]]
+    # Why the other rules imply this one, if they do.
+    redundant: str | None
+
+
+def load_mutations(pattern: str) -> list[Mutation]:
+    mutations = []
+    for path in sorted((REPOSITORY / "crates/simulation/mutations").glob("*.toml")):
+        document = tomllib.loads(path.read_text())
+        for entry in document["mutation"]:
+            mutations.append(Mutation(document["title"], entry["rule"], entry["edits"], entry.get("redundant")))
+    return [mutation for mutation in mutations if re.search(pattern, mutation.rule)]
+
+
+def mutate_sources(workspace: Path, mutation: Mutation) -> dict[Path, str]:
+    """Returns the new text of each file that the mutation edits."""
+    sources: dict[Path, str] = {}
+    for file_name, old, new in mutation.edits:
+        path = workspace / SOURCE_DIRECTORY / file_name
+        text = sources.get(path) or path.read_text()
+        if text.count(old) != 1:
+            sys.exit(f"{mutation.rule}: {old!r} occurs {text.count(old)} times in {file_name}; expected once")
+        sources[path] = text.replace(old, new)
+    return sources
+
+
+def run_cargo(workspace: Path, arguments: list[str], thread_count: int) -> tuple[bool, str]:
+    """Returns whether the command succeeded, and its output."""
+    environment = os.environ | {
+        "CARGO_BUILD_JOBS": str(thread_count),
+        "CARGO_INCREMENTAL": "1",
+        "CARGO_PROFILE_SIMULATION_OPT_LEVEL": "2",
+        "CARGO_TARGET_DIR": str(workspace / "target"),
+        "RUSTFLAGS": "--cap-lints=allow",
+        "RUST_BACKTRACE": "0",
+        "RUST_TEST_THREADS": str(thread_count),
+    }
+    command = ["timeout", str(CHECK_TIMEOUT_SECONDS), "cargo", arguments[0], *CARGO_OPTIONS, *arguments[1:]]
+    result = subprocess.run(command, cwd=workspace, env=environment, capture_output=True, text=True, check=False)
+    return result.returncode == 0, result.stdout + result.stderr
+
+
+def find_detection(workspace: Path, seed_count: int, thread_count: int) -> str | None:
+    """Describes the first check that fails: the first random seeds, then the tests, then the remaining seeds."""
+    first_count = min(seed_count, 2_000)
+    simulate = ["run", "--example", "simulate", "--", "--max-failures=1", f"--threads={thread_count}"]
+    for arguments in (
+        [*simulate, f"--seeds={first_count}"],
+        ["test", "--test", "integration", "--", "--skip=lease_model", "--skip=random_runs"],
+        [*simulate, f"--first-seed={first_count}", f"--seeds={seed_count - first_count}"],
+    ):
+        has_passed, output = run_cargo(workspace, arguments, thread_count)
+        if match := re.search(r"^seed (\d+) FAILED (\w+)", output, re.MULTILINE):
+            return f"seed {match[1]}: {match[2]}"
+        if tests := re.findall(r"^---- \w+::(\w+) stdout", output, re.MULTILINE):
+            return f"`{min(tests)}`"
+        if not has_passed:
+            return f"ERROR: {output[-2000:]}"
+    return None
+
+
+def check_mutation(workspaces: Queue[Path], mutation: Mutation, seed_count: int, thread_count: int) -> str | None:
+    workspace = workspaces.get()
+    sources = mutate_sources(workspace, mutation)
+    originals = {path: path.read_text() for path in sources}
+    try:
+        for path, text in sources.items():
+            path.write_text(text)
+        return find_detection(workspace, seed_count, thread_count)
+    finally:
+        for path, text in originals.items():
+            path.write_text(text)
+        workspaces.put(workspace)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rule", default="", help="check only the rules that match this regular expression")
+    parser.add_argument("--seeds", type=int, default=30_000, help="number of random seeds for each mutation")
+    parser.add_argument("--workers", type=int, default=4, help="number of mutations to check at once")
+    parser.add_argument("--threads", type=int, default=2, help="number of threads for each worker")
+    arguments = parser.parse_args()
+    # A failure without any mutation would make every mutation appear to be caught.
+    control = Mutation("Control", "No rule is removed", [], "nothing is changed")
+    mutations = [control, *load_mutations(arguments.rule)]
+    for mutation in mutations:
+        mutate_sources(REPOSITORY, mutation)
+    failure_count = 0
+    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(arguments.workers) as executor:
+        workspaces: Queue[Path] = Queue()
+        for index in range(arguments.workers):
+            workspace = Path(directory) / str(index)
+            shutil.copytree(REPOSITORY, workspace, ignore=shutil.ignore_patterns("target", ".git"))
+            workspaces.put(workspace)
+        detections = executor.map(
+            lambda mutation: check_mutation(workspaces, mutation, arguments.seeds, arguments.threads), mutations
+        )
+        section = None
+        for mutation, detection in zip(mutations, detections, strict=True):
+            if mutation.section != section:
+                section = mutation.section
+                print(f"\n### {section}\n\n| Removed rule | Caught by |\n|---|---|")
+            survival = f"Redundant: {mutation.redundant}" if mutation.redundant else "**SURVIVED**"
+            print(f"| {mutation.rule} | {detection or survival} |", flush=True)
+            is_error = detection is not None and detection.startswith("ERROR")
+            failure_count += is_error or (detection is None) == (mutation.redundant is None)
+    return 1 if failure_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
