@@ -112,12 +112,7 @@ impl Cluster {
         if !self.is_log_committed() {
             return Err("the log has no leader, or has uncommitted entries".to_owned());
         }
-        // A hypervisor can release an epoch before the leader sees it open. The cutover or abort then ends the wait.
-        let is_migrating = |vm| self.oracle.ledger.vms[vm].staged.is_some();
-        let mut watches = self.api.watches.values();
-        if let Some(watch) =
-            watches.find(|watch| !matches!(&watch.condition, Condition::Open { vm, .. } if is_migrating(vm)))
-        {
+        if let Some(watch) = self.api.watches.values().find(|watch| !self.may_wait(&watch.condition)) {
             return Err(format!("a caller still waits for {:?}", watch.condition));
         }
         if let Some((id, vm)) = state.vms.iter().find(|(_, vm)| !vm.is_settled()) {
@@ -127,6 +122,15 @@ impl Cluster {
             return Err(format!("the log still holds {:?} and {:?}", state.unacknowledged, state.witness_sets));
         }
         self.oracle.check_convergence(self.now)
+    }
+
+    /// Returns whether the condition depends on a dead host or on a decision of the caller.
+    fn may_wait(&self, condition: &Condition) -> bool {
+        let (Condition::Open { vm, .. } | Condition::Staged { vm, .. }) = condition else { return false };
+        let record = &self.oracle.ledger.vms[vm];
+        // A hypervisor can release an epoch before the leader sees it open. The cutover or abort then ends the wait.
+        matches!(condition, Condition::Open { .. }) && record.staged.is_some()
+            || record.placement.iter().chain(&record.staged).any(|(_, host)| !self.oracle.is_running(host))
     }
 
     pub fn run_until_converged(&mut self, timeout: Duration) -> Result<(), String> {

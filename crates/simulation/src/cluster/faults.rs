@@ -75,6 +75,10 @@ impl Cluster {
         self.release_held_events();
     }
 
+    pub fn list_faults(&self) -> Vec<Fault> {
+        self.faults.iter().copied().collect()
+    }
+
     pub fn repair_all(&mut self) {
         self.repairs.clear();
         self.faults.clone().into_iter().for_each(|fault| self.repair(fault));

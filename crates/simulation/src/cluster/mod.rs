@@ -223,6 +223,10 @@ impl Cluster {
         &self.nodes[if node < self.list_hosts().end { node } else { node - self.config.host_count }].name
     }
 
+    pub fn get_count(&self, name: &str) -> u64 {
+        self.counts.get(name).copied().unwrap_or(0)
+    }
+
     pub fn get_time(&self) -> Time {
         self.now
     }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::{Leader, LeaderAction, LeaderConfig, TICK_INTERVAL};
+use epochwall_protocol::messages::LeaderToRelay;
 use epochwall_protocol::replica::Replica;
 use epochwall_protocol::state::Tables;
 use epochwall_protocol::{LinkId, Revision, Term, Time};
@@ -134,6 +136,12 @@ impl Cluster {
         handle(leader, replica, now);
         let term = leader.get_term();
         while let Some(action) = self.stores[node].leader.as_mut().and_then(Leader::poll_action) {
+            match action {
+                LeaderAction::Send(_, LeaderToRelay::Fence { .. }) => self.count("fences"),
+                LeaderAction::Propose(Command::ExpireSessions { .. }) => self.count("expiry proposals"),
+                LeaderAction::Propose(Command::InstallWitnesses { .. }) => self.count("witness installations"),
+                _ => {}
+            }
             match action {
                 LeaderAction::Send(link, message) => self.send(link, CLIENT, Message::FromLeader(message)),
                 LeaderAction::Propose(command) => self.propose(node, command.into()),

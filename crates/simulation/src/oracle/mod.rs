@@ -166,10 +166,15 @@ impl Oracle {
         self.forwarded_epochs.contains(&(vm.clone(), epoch))
     }
 
-    /// Fails unless each placed VM forwards on its host under its latest rules, and no other VM forwards.
+    pub fn is_running(&self, host: &Id) -> bool {
+        self.datapaths.values().any(|datapath| datapath.host == *host)
+    }
+
+    /// Fails unless each VM on a running host forwards under its latest rules, and no other VM forwards.
     pub fn check_convergence(&self, now: Time) -> Result<(), String> {
         for (id, vm) in self.ledger.vms.iter().filter(|(_, vm)| vm.staged.is_none()) {
-            let expected = vm.placement.as_ref().map(|(epoch, host)| (host, *epoch, vm.get_version_at(Revision::MAX)));
+            let placement = vm.placement.as_ref().filter(|(_, host)| self.is_running(host));
+            let expected = placement.map(|(epoch, host)| (host, *epoch, vm.get_version_at(Revision::MAX)));
             let actual = self.find_forwarder(id.as_str(), now).map(|(host, gate)| (host, gate.epoch, gate.version));
             require!(actual == expected, "{id} has (host, epoch, version) {actual:?}; expected {expected:?}");
         }

@@ -32,6 +32,8 @@ enum Kind {
     Replay,
     ForceExpiry,
     Restore,
+    /// Ends most of the current faults early.
+    Repair,
 }
 
 const KINDS: [Kind; KIND_COUNT] = {
@@ -57,9 +59,10 @@ const KINDS: [Kind; KIND_COUNT] = {
         Replay,
         ForceExpiry,
         Restore,
+        Repair,
     ]
 };
-pub(super) const KIND_COUNT: usize = 20;
+pub(super) const KIND_COUNT: usize = 21;
 const EXITS: [Exit; 4] = [Exit::Crash, Exit::PowerLoss, Exit::Shutdown, Exit::Upgrade];
 /// The time that the tolerable profile leaves between the repair of one control-plane fault and the next fault.
 const QUIET_PERIOD: Duration = Duration::from_secs(7);
@@ -73,6 +76,15 @@ impl Run {
             _ => self.inject_tolerable_fault(),
         }
         Ok(())
+    }
+
+    /// These faults undo the assumptions of an expiry in progress.
+    pub(super) fn inject_racing_fault(&mut self) -> Result<(), String> {
+        use Kind::*;
+        let kinds =
+            [Repair, Repair, Repair, Elect, Elect, StallStore, RestartWitnesses, Replay, PartitionFromStore, StopAgent];
+        let kind = choose(&mut self.cluster.random, &kinds);
+        self.inject_unrestricted_fault(kind)
     }
 
     fn inject_unrestricted_fault(&mut self, kind: Kind) -> Result<(), String> {
@@ -109,7 +121,7 @@ impl Run {
                 relays.filter(|node| relay_mask & 1 << node != 0).for_each(|node| cluster.restart_node(node, exit));
                 Vec::new()
             }
-            Kind::Elect | Kind::BreakLink | Kind::Replay | Kind::ForceExpiry | Kind::Restore => {
+            Kind::Elect | Kind::BreakLink | Kind::Replay | Kind::ForceExpiry | Kind::Restore | Kind::Repair => {
                 return self.inject_instant_fault(kind, store, host, node);
             }
         };
@@ -120,7 +132,19 @@ impl Run {
     fn inject_instant_fault(&mut self, kind: Kind, store: NodeId, host: NodeId, node: NodeId) -> Result<(), String> {
         let cluster = &mut self.cluster;
         match kind {
-            Kind::Elect => cluster.elect_leader(store),
+            Kind::Elect => {
+                let leader = cluster.get_leader().filter(|_| cluster.random.random_bool(0.3));
+                cluster.elect_leader(leader.unwrap_or(store));
+            }
+            Kind::Repair => {
+                for fault in cluster.list_faults() {
+                    if !matches!(fault, Fault::StalledProposals(_) | Fault::StalledApply(_))
+                        && cluster.random.random_bool(0.8)
+                    {
+                        cluster.repair(fault);
+                    }
+                }
+            }
             Kind::BreakLink => cluster.break_random_link(node),
             Kind::Replay => {
                 let count = cluster.count_replayable_messages();
@@ -155,7 +179,10 @@ impl Run {
         let relay = cluster.random.random_range(0..cluster.list_dedicated_relays().end);
         let (leader, variant) = (cluster.get_leader().unwrap_or(0), cluster.random.random_range(0..3));
         let faults = match cluster.random.random_range(0..5) {
-            0 if has_witnesses => stores.map(|store| list_failures(store)[variant]).collect(),
+            0 if has_witnesses => {
+                let relay = Some(relay).filter(|relay| !stores.contains(relay));
+                stores.chain(relay).map(|node| list_failures(node)[variant]).collect()
+            }
             0 | 1 => vec![list_failures(leader)[variant]],
             2 => cluster.find_primary_relay(host + 1).map(|relay| list_failures(relay)[variant]).into_iter().collect(),
             3 => vec![list_failures(relay)[variant]],

@@ -12,16 +12,19 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{Backup, Cluster, Config};
+use crate::cluster::{Backup, Cluster, Config, Exit, Fault};
 
 /// The time that the cluster has to converge once the faults have ended. Witness replacement alone waits 10 s.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
+
+const RACED_EVENTS: [&str; 7] =
+    ["fences", "fences", "expiry proposals", "expiry proposals", "witness installations", "sessions", "elections"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Profile {
     /// Any fault, in any number. P6 is not checked.
     Unrestricted,
-    /// One failure of the control plane at a time, and any fault on the first host. The other hosts must drop nothing.
+    /// One failure of the control plane at a time (a node, or the whole store with one relay), and any fault on the first host. The other hosts must drop nothing.
     Tolerable,
 }
 
@@ -87,7 +90,7 @@ fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
         ..Config::default()
     };
     match profile {
-        Profile::Tolerable => config,
+        Profile::Tolerable => Config { lease: Duration::from_secs(choose(random, &[2, 5, 5, 10])), ..config },
         Profile::Unrestricted => Config {
             store_count: choose(random, &[1, 3, 3, 3, 3]),
             lease: Duration::from_millis(choose(random, &[1_000, 1_000, 2_000, 5_000])),
@@ -118,11 +121,15 @@ impl Run {
     /// Steps come in bursts, so that a fault often hits an operation in flight.
     fn run_faults(&mut self, fault_probability: f64) -> Result<(), String> {
         let Config { lease, latency, .. } = self.cluster.config;
+        let race_probability = choose(&mut self.cluster.random, &[0.0, 0.05, 0.2]);
         for _ in 0..self.cluster.random.random_range(20..100) {
             if self.cluster.random.random_bool(fault_probability) {
                 self.inject_fault()?;
             } else {
                 self.perform_operation();
+            }
+            if self.profile == Profile::Unrestricted && self.cluster.random.random_bool(race_probability) {
+                self.race_next_event()?;
             }
             let limit = choose(&mut self.cluster.random, &[latency, latency * 4, latency * 20, lease / 10, lease / 2]);
             let gap = self.cluster.generate_duration(limit);
@@ -131,11 +138,33 @@ impl Run {
         Ok(())
     }
 
-    /// The cluster must converge with no help, and then carry out a rule change and a migration of every VM.
+    /// Waits for a rare event, and injects several faults at that instant.
+    fn race_next_event(&mut self) -> Result<(), String> {
+        let name = choose(&mut self.cluster.random, &RACED_EVENTS);
+        let (count, timeout) = (self.cluster.get_count(name), self.cluster.config.lease * 2);
+        let deadline = self.cluster.get_time() + timeout;
+        self.cluster
+            .run_until(timeout * 2, |cluster| cluster.get_count(name) > count || cluster.get_time() >= deadline)?;
+        for _ in 0..if self.cluster.get_count(name) > count { 4 } else { 0 } {
+            self.inject_racing_fault()?;
+            let limit = choose(&mut self.cluster.random, &[1, 1, 30, 300]);
+            let gap = self.cluster.generate_duration(Duration::from_millis(limit));
+            self.cluster.run_for(gap)?;
+        }
+        Ok(())
+    }
+
+    /// The cluster must converge with no help, often first with one host still dead, and then carry out a rule change and a migration of every VM.
     fn recover(&mut self) -> Result<(), String> {
         let config = &mut self.cluster.config;
         (config.long_latency_probability, config.loss_probability) = (0.0, 0.0);
         self.cluster.repair_all();
+        if self.cluster.random.random_bool(0.3) {
+            let dead_host = Fault::Stopped(self.cluster.list_hosts().start, Exit::PowerLoss);
+            self.cluster.inject(dead_host);
+            self.cluster.run_until_converged(RECOVERY_TIMEOUT)?;
+            self.cluster.repair(dead_host);
+        }
         self.cluster.run_for(self.cluster.config.long_latency)?;
         self.cluster.run_until_converged(RECOVERY_TIMEOUT)?;
         for list_commands in [Self::list_cutovers, Self::list_final_commands, Self::list_cutovers] {

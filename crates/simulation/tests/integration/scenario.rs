@@ -156,10 +156,6 @@ impl Scenario {
         self.oracle.find_forwarder(vm, self.get_time()).map(|(_, gate)| (gate.epoch, gate.version))
     }
 
-    pub fn get_count(&self, name: &str) -> u64 {
-        self.counts.get(name).copied().unwrap_or(0)
-    }
-
     pub fn has_policy(&self, host: NodeId, policy: &str) -> bool {
         self.find_agent(host).unwrap().get_policy_rules(&parse_id(policy)).is_some()
     }
