@@ -43,7 +43,9 @@ unsafe impl GlobalAlloc for CountingAllocator {
 static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 fn main() -> Result<(), Box<dyn Error>> {
-    println!("| File | Build, ns per rule | Peak bytes per rule | Change, µs: p50 / p99 | Cold | Changes per rebuild |");
+    println!(
+        "| File | Build, ns per rule | Peak bytes per rule | Change, µs: p50 / p99 | Cold | Changes per rebuild |"
+    );
     println!("|---|---|---|---|---|---|");
     for path in std::env::args().skip(1) {
         let rules = classbench::parse_rules(&std::fs::read_to_string(&path)?)?;
@@ -60,7 +62,10 @@ fn main() -> Result<(), Box<dyn Error>> {
             let [median, tail] = [50, 99].map(|percent| get_percentile(&mut times, percent).as_secs_f64() * 1e6);
             format!("{median:.1} / {tail:.1}")
         });
-        println!("| {path} | {build_ns} | {peak_bytes} | {warm} | {cold} | {} |", WARM_CHANGE_COUNT / rebuild_count.max(1));
+        println!(
+            "| {path} | {build_ns} | {peak_bytes} | {warm} | {cold} | {} |",
+            WARM_CHANGE_COUNT / rebuild_count.max(1)
+        );
     }
     Ok(())
 }

@@ -8,6 +8,7 @@ use epochwall_policy::{Direction, PacketHeader, Rule, RuleDelta, RuleSet};
 use crate::build::build_part;
 use crate::entry::Entry;
 use crate::key::{Ipv4Key, Ipv6Key, Key};
+use crate::lineage::Lineage;
 use crate::lookup::{Lookup, classify_batch};
 use crate::outcome::{Outcome, TOKEN_EGRESS, TOKEN_IPV6};
 use crate::part::Part;
@@ -23,6 +24,7 @@ pub(crate) type PartPair<const W: usize> = [Option<Arc<Part<W>>>; 2];
 pub struct PolicyIndex {
     pub(crate) ipv4: PartPair<2>,
     pub(crate) ipv6: PartPair<8>,
+    lineage: Lineage,
 }
 
 /// The entries of a rule set, indexed by [`Direction`]. A rule without addresses is in both families.
@@ -49,6 +51,7 @@ impl PolicyIndex {
         Self {
             ipv4: split.ipv4.map(|entries| build_part(entries).map(Arc::new)),
             ipv6: split.ipv6.map(|entries| build_part(entries).map(Arc::new)),
+            lineage: Lineage::start(),
         }
     }
 
@@ -64,7 +67,19 @@ impl PolicyIndex {
         Some(Self {
             ipv4: patch_parts(&self.ipv4, &removed.ipv4, &added.ipv4)?,
             ipv6: patch_parts(&self.ipv6, &removed.ipv6, &added.ipv6)?,
+            lineage: self.lineage.append(delta),
         })
+    }
+
+    /// Returns a number that only this index and its clones have in this process.
+    #[inline]
+    pub fn get_id(&self) -> u64 {
+        self.lineage.id
+    }
+
+    /// Returns the rules added or removed since the index with `id`, if a few small deltas lead from it to `self`.
+    pub fn list_changes_since(&self, id: u64) -> Option<Vec<Rule>> {
+        self.lineage.list_changes_since(id)
     }
 
     /// Whether a full build would be notably faster or smaller. The index is correct either way.

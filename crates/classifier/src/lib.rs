@@ -12,6 +12,7 @@ mod index;
 mod instruction_set;
 mod key;
 mod lanes;
+mod lineage;
 mod lookup;
 mod outcome;
 mod part;
