@@ -49,11 +49,12 @@ impl Node {
         if voter_id.is_none() && !may_add_name {
             return Ok(false);
         }
-        if membership.get_node(&raft_id) != Some(&peer) {
+        let mut abandoned_ids = list_learner_ids(&instance, &peer.name);
+        abandoned_ids.remove(&raft_id);
+        if membership.get_node(&raft_id) != Some(&peer) || !abandoned_ids.is_empty() {
             // A leader without a majority could not commit the entry, which would block later changes.
             self.confirm_leadership().await.map_err(|_| MembershipError::NotLeader)?;
-            let mut abandoned_ids = list_learner_ids(&instance, &peer.name);
-            abandoned_ids.remove(&raft_id);
+
             let changes =
                 vec![Change::RemoveNodes(abandoned_ids), Change::SetNodes(BTreeMap::from([(raft_id, peer.clone())]))];
             commit_change(&instance, Change::Batch(changes)).await?;

@@ -60,6 +60,8 @@ pub enum Obstacle {
     MissingPeers(Vec<String>),
     #[error("this node is not a voter, and stays idle until an operator adds it")]
     NotVoter,
+    #[error("there is no leader, and the voters' votes or logs are still changing")]
+    ChangingReports,
 }
 
 /// The cluster that a node with an empty disk belongs to.
@@ -74,7 +76,12 @@ pub fn find_cluster_id(reports: &[Report]) -> Result<u64, Obstacle> {
 
 /// `reports` includes this node's own, and none from another cluster. `silent_addresses` are the configured peers
 /// that did not answer.
-pub fn decide_admission(own_name: &Id, reports: &[Report], silent_addresses: &[String]) -> Decision {
+pub fn decide_admission(
+    own_name: &Id,
+    reports: &[Report],
+    previous_reports: &[Report],
+    silent_addresses: &[String],
+) -> Decision {
     let get_term = |report: &&Report| report.vote.map(|vote| vote.leader_id.term);
     if let Some(leader) = reports.iter().filter(|report| report.is_leader).max_by_key(get_term)
         && let Some(membership) = &leader.membership
@@ -102,6 +109,11 @@ pub fn decide_admission(own_name: &Id, reports: &[Report], silent_addresses: &[S
         return Decision::Wait(Obstacle::MissingPeers(silent_addresses.to_vec()));
     }
     let Some(raft_id) = find_voter_id(membership, own_name) else { return Decision::Wait(Obstacle::NotVoter) };
+
+    // The reports are taken at different times. Two equal rounds show that they all held at one instant.
+    if reports != previous_reports {
+        return Decision::Wait(Obstacle::ChangingReports);
+    }
 
     let get_loss = |raft_id: RaftId| {
         let lost_log_id = find_report(&membership.get_node(&raft_id)?.name)?.lost_log_id;

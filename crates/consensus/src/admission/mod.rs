@@ -58,11 +58,12 @@ struct Admission {
 }
 
 impl Admission {
-    /// Whether the node is a voter with current addresses and a leader.
+    /// Whether the node is a voter with a leader, listed under one id and its current addresses.
     fn is_settled(&self) -> bool {
         let has_leader = matches!(&*self.node.status.borrow(), status if status.is_admitted && status.leader.is_some());
         let is_listed = |instance: Arc<Instance>| {
-            instance.get_membership().membership().get_node(&instance.raft_id) == Some(&self.node.own_peer)
+            let (membership, own_peer) = (instance.get_membership(), &self.node.own_peer);
+            membership.nodes().filter(|(_, peer)| peer.name == own_peer.name).eq([(&instance.raft_id, own_peer)])
         };
         has_leader && self.node.get_instance().is_some_and(is_listed)
     }
@@ -84,9 +85,8 @@ impl Admission {
             Ok(cluster_id) => cluster_id,
             Err(obstacle) => return Ok(Some(obstacle)),
         };
-        let decision = decide_admission(&node.own_peer.name, &reports, &silent_addresses);
-        // The reports are taken at different times. Two equal rounds show that they all held at one instant.
-        let is_stable = reports == self.previous_reports;
+        let decision = decide_admission(&node.own_peer.name, &reports, &self.previous_reports, &silent_addresses);
+
         self.previous_reports = reports;
         match decision {
             Decision::Join { leader, membership } => {
@@ -94,13 +94,12 @@ impl Admission {
                 return Ok(find_voter_id(&membership, &node.own_peer.name).is_none().then_some(Obstacle::NotVoter));
             }
             Decision::Wait(obstacle) => return Ok(Some(obstacle)),
-            Decision::Recover(recovery) if is_stable => self.recover(cluster_id, recovery).await?,
-            Decision::RefuseLoss { lost } if is_stable => bail!(
+            Decision::Recover(recovery) => self.recover(cluster_id, recovery).await?,
+            Decision::RefuseLoss { lost } => bail!(
                 "a majority of the voters has lost the log through index {}; restore their disks, or accept the loss \
                  with `epochwall store init --from-data-directory` or `--from-backup`",
                 lost.index
             ),
-            Decision::Recover(_) | Decision::RefuseLoss { .. } => {}
         }
         Ok(None)
     }

@@ -26,7 +26,7 @@ fn create_report(number: u64, (term, index): (u64, u64), configs: &[&[RaftId]]) 
 }
 
 fn decide(number: u64, reports: &[Report]) -> Decision {
-    decide_admission(&create_peer(number).name, reports, &[])
+    decide_admission(&create_peer(number).name, reports, reports, &[])
 }
 
 fn create_recovery(raft_id: RaftId, vote_term: u64, (term, index): (u64, u64)) -> Decision {
@@ -78,4 +78,13 @@ fn an_empty_node_joins_no_cluster_if_it_reaches_two() {
     let reports = [Some(1), None, Some(2)].map(|cluster_id| Report { cluster_id, ..create_report(1, (1, 1), &[&[1]]) });
     assert_eq!(find_cluster_id(&reports[..2]), Ok(1));
     assert_eq!(find_cluster_id(&reports), Err(Obstacle::SeveralClusters([1, 2].into())));
+}
+
+#[test]
+fn recovery_needs_two_equal_rounds() {
+    let reports = [1, 2, 3].map(|number| create_report(number, (1, 10), &[&[1, 2, 3]]));
+    let mut previous_reports = reports.clone();
+    previous_reports[2].process_nonce += 1;
+    let decision = decide_admission(&reports[0].peer.name, &reports, &previous_reports, &[]);
+    assert_eq!(decision, Decision::Wait(Obstacle::ChangingReports));
 }

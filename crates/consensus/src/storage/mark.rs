@@ -78,3 +78,18 @@ impl MarkFile {
         hasher.finalize().to_le_bytes()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mark_of_another_boot_is_void() {
+        let directory = tempfile::tempdir().unwrap();
+        let open = || MarkFile::open(Some(directory.path()), directory.path(), &"store".parse().unwrap()).unwrap();
+        let mark = Some(Mark { cluster_id: 1, raft_id: 2, vote: None, last_log_id: None });
+        open().write(mark).unwrap();
+        assert_eq!(open().read().unwrap(), mark);
+        assert_eq!(MarkFile { boot_id: b"another".to_vec(), ..open() }.read().unwrap(), None);
+    }
+}

@@ -335,6 +335,7 @@ impl Drop for Cluster {
         for process in self.stores.iter().filter_map(|store| store.process.as_ref()) {
             process.consensus.node.storage.log.shared.faults.is_stalled.store(false, Ordering::SeqCst);
             process.history.is_stalled.store(false, Ordering::SeqCst);
+            process.accept_task.abort();
         }
     }
 }

@@ -8,10 +8,10 @@ use openraft::StorageError;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 
-use super::{CLUSTER_ID, Disk, OpenDisk};
+use super::{CLUSTER_ID, Disk, OpenDisk, RAFT_ID};
 use crate::machine::{Applier, MachineAdapter, SnapshotBuilder};
 use crate::storage::{Log, SnapshotFile, SnapshotStore};
-use crate::types::{LogId, Peer, Snapshot, SnapshotMeta, StoredMembership, Types};
+use crate::types::{LogId, Peer, Snapshot, SnapshotMeta, StoredMembership, Types, create_log_id};
 use crate::{CommittedEntry, SnapshotWriter, StateMachine};
 
 /// The suite requires it.
@@ -90,4 +90,21 @@ impl StoreBuilder<Types, Log, CopyingAdapter, (OpenDisk, Disk)> for Builder {
 #[tokio::test]
 async fn the_log_and_the_adapter_pass_openrafts_suite() {
     Suite::test_all(Builder).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_mark_covers_a_snapshot_when_its_installation_returns() {
+    let source_disk = Disk::new();
+    let source = source_disk.start().await;
+    source.write_snapshot(create_log_id(0, 9));
+    let snapshot = source.0.snapshots.get_current().unwrap();
+    let ((open, disk), log, mut adapter) = Builder.build().await.unwrap();
+    open.write_snapshot(create_log_id(0, 0));
+    log.set_mark_owner(Some((CLUSTER_ID, RAFT_ID))).await.unwrap();
+    let old_snapshot = std::fs::read(disk.config.data_directory.join("snapshot")).unwrap();
+    adapter.install_snapshot(&snapshot.meta.clone(), snapshot).await.unwrap();
+    drop(open);
+    assert_eq!(disk.open().0.proven_raft_id, Some(RAFT_ID));
+    std::fs::write(disk.config.data_directory.join("snapshot"), old_snapshot).unwrap();
+    assert_eq!(disk.open().0.proven_raft_id, None);
 }

@@ -162,17 +162,3 @@ async fn the_mark_rejects_a_log_that_is_longer_but_lacks_the_marked_entry() {
     disk.replace_files(&old_files);
     assert_eq!(disk.open().0.proven_raft_id, None);
 }
-
-#[tokio::test]
-async fn the_mark_covers_an_installed_snapshot() {
-    let disk = Disk::new();
-    drop(disk.start().await);
-    let old_files = disk.read_files();
-    let open = disk.start().await;
-    open.write_snapshot(create_log_id(0, 9));
-    open.0.log.record_snapshot(Some(create_log_id(0, 9))).await.unwrap();
-    drop(open);
-    assert_eq!(disk.open().0.proven_raft_id, Some(RAFT_ID));
-    disk.replace_files(&old_files);
-    assert_eq!(disk.open().0.proven_raft_id, None);
-}
