@@ -45,8 +45,13 @@ impl Cluster {
     /// Hosts `a` and `b` have sessions 1 and 2, and VM `v` with policy `p` is on `a`.
     fn new() -> Self {
         let (state, now) = (State::from(Tables::new(HISTORY, Duration::from_secs(5))), Time::ZERO);
-        let config =
-            RelayConfig { nonce: 1, address: "r".to_owned(), failure_domain: String::new(), is_embedded: false };
+        let config = RelayConfig {
+            nonce: 1,
+            address: "r".to_owned(),
+            failure_domain: String::new(),
+            zone: None,
+            is_embedded: false,
+        };
         let mut relay = Relay::new(config, now);
         relay.handle_snapshot(state.clone());
         let mut leader = Leader::new(LeaderConfig { witness_limit: 3 }, TERM, &state, now);
@@ -82,7 +87,7 @@ impl Cluster {
         }
         assert_eq!(cluster.relay.count_subscribers(), 2);
         let (address, failure_domain) = ("s".to_owned(), "s".to_owned());
-        let hello = Hello { history: HISTORY, nonce: 2, address, failure_domain, stream_after: Some(0) };
+        let hello = Hello { history: HISTORY, nonce: 2, address, failure_domain, zone: None, stream_after: Some(0) };
         cluster.handle_event(Event::Relay(RelayToLeader::Hello(hello)));
         cluster
     }

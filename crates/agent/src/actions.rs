@@ -48,8 +48,9 @@ impl AgentNode {
             AgentAction::CreateTable(vm) => drop(core.tables.insert(vm, self.datapath.create_connection_table())),
             AgentAction::DropTable(vm) => drop(core.tables.remove(&vm)),
             AgentAction::SetGates { lease_deadline, gates } => {
-                gates.into_iter().for_each(|(vm, gate)| core.set_gate(vm, gate));
-                self.datapath.publish(lease_deadline, core.gates.values().cloned().collect());
+                let convert_change =
+                    |(vm, gate): (Id, Option<_>)| (vm.clone(), gate.map(|gate| core.convert_gate(vm, gate)));
+                self.datapath.update_gates(lease_deadline, gates.into_iter().map(convert_change));
             }
             AgentAction::ExtendLease(deadline) => self.datapath.extend_lease(deadline),
             AgentAction::StartTransfer { vm, epoch, peer } => {
@@ -76,10 +77,9 @@ impl AgentNode {
 }
 
 impl Core {
-    fn set_gate(&mut self, vm: Id, gate: Option<Gate<Index>>) {
-        let Some(Gate { epoch, version, identity, policies }) = gate else { return drop(self.gates.remove(&vm)) };
+    fn convert_gate(&self, vm: Id, gate: Gate<Index>) -> epochwall_datapath::Gate {
+        let Gate { epoch, version, identity, policies } = gate;
         let policies = policies.into_iter().map(|(id, index)| (id, index.0.clone())).collect();
-        let connections = self.tables[&vm].clone();
-        self.gates.insert(vm.clone(), epochwall_datapath::Gate { vm, epoch, version, identity, policies, connections });
+        epochwall_datapath::Gate { connections: self.tables[&vm].clone(), vm, epoch, version, identity, policies }
     }
 }

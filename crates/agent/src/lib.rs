@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use epochwall_client::local::AGENT_SOCKET_NAME;
-use epochwall_datapath::{ConnectionTable, Datapath, DatapathConfig, Gate, read_clock};
+use epochwall_datapath::{ConnectionTable, Datapath, DatapathConfig, read_clock};
 use epochwall_policy::Id;
 use epochwall_protocol::agent::{Agent, AgentConfig};
 use epochwall_protocol::{LinkId, Time};
@@ -38,6 +38,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct AgentNodeConfig {
     pub data_directory: PathBuf,
     pub failure_domain: String,
+    pub zone: Option<String>,
     pub seed_addresses: Vec<String>,
     pub datapath: DatapathConfig,
     /// Describes the settings that a takeover cannot change.
@@ -49,6 +50,7 @@ impl AgentNodeConfig {
         AgentConfig {
             host: endpoint.get_identity().id,
             failure_domain: self.failure_domain.clone(),
+            zone: self.zone.clone(),
             handoff_address: handoff_address.to_owned(),
             seed_addresses: self.seed_addresses.clone(),
             random_seed: rand::random(),
@@ -79,8 +81,6 @@ pub struct AgentNode {
 
 struct Core {
     agent: Agent<Index>,
-    /// The open gates.
-    gates: BTreeMap<Id, Gate>,
     tables: BTreeMap<Id, Arc<ConnectionTable>>,
     relay_links: BTreeMap<LinkId, relay_links::RelayLink>,
     /// The links from the sources of migrations.
@@ -124,7 +124,7 @@ impl AgentNode {
         datapath: Datapath,
         resources: Resources,
     ) -> anyhow::Result<Arc<Self>> {
-        let (gates, tables, relay_links, source_links, transfers) = Default::default();
+        let (tables, relay_links, source_links, transfers) = Default::default();
         Ok(Arc::new(Self {
             endpoint,
             datapath,
@@ -132,7 +132,7 @@ impl AgentNode {
             resources,
             launcher: takeover::SuccessorLauncher::new().context("cannot find this executable")?,
             fixed_settings: config.fixed_settings.clone(),
-            core: Mutex::new(Core { agent, gates, tables, relay_links, source_links, transfers, deadline: None }),
+            core: Mutex::new(Core { agent, tables, relay_links, source_links, transfers, deadline: None }),
             deadline_changed: Notify::new(),
             state_changed: Notify::new(),
         }))

@@ -72,8 +72,21 @@ impl Datapath {
     ///
     /// `lease_deadline` is a time of [`read_clock`].
     pub fn publish(&self, lease_deadline: Duration, gates: Vec<Gate>) {
-        let gates = Arc::new(Gates::new(gates));
+        self.replace_gates(lease_deadline, |_| Gates::new(gates));
+    }
+
+    /// Like [`Self::publish`], but only opens, replaces or (with `None`) closes the listed gates.
+    pub fn update_gates(&self, lease_deadline: Duration, changes: impl IntoIterator<Item = (Id, Option<Gate>)>) {
+        self.replace_gates(lease_deadline, |current| {
+            let mut gates = current.clone();
+            changes.into_iter().for_each(|(vm, gate)| gates.set_gate(vm, gate));
+            gates
+        });
+    }
+
+    fn replace_gates(&self, lease_deadline: Duration, derive_gates: impl FnOnce(&Gates) -> Gates) {
         let mut ports = self.ports.lock();
+        let gates = Arc::new(derive_gates(&self.shared.publication.get_current().gates));
         let _previous = ports.replace_snapshot(&self.shared, Snapshot { lease_deadline, gates: gates.clone() });
         self.shared.publication.drain();
         self.update_synthetic_ports(&mut ports, &gates);

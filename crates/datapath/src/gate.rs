@@ -20,21 +20,32 @@ pub struct Gate {
 }
 
 /// The open gates, sorted by VM id.
-#[derive(Default)]
-pub(crate) struct Gates(Vec<Gate>);
+#[derive(Clone, Default)]
+pub(crate) struct Gates(Vec<(Id, Arc<Gate>)>);
 
 impl Gates {
-    pub fn new(mut gates: Vec<Gate>) -> Self {
-        gates.sort_unstable_by(|left, right| left.vm.cmp(&right.vm));
-        Self(gates)
+    pub fn new(list: Vec<Gate>) -> Self {
+        let mut gates = Self::default();
+        list.into_iter().for_each(|gate| gates.set_gate(gate.vm.clone(), Some(gate)));
+        gates
+    }
+
+    /// Opens, replaces or (with `None`) closes the gate of `vm`.
+    pub fn set_gate(&mut self, vm: Id, gate: Option<Gate>) {
+        match (self.0.binary_search_by(|(other, _)| other.cmp(&vm)), gate) {
+            (Ok(index), Some(gate)) => self.0[index].1 = Arc::new(gate),
+            (Ok(index), None) => drop(self.0.remove(index)),
+            (Err(index), Some(gate)) => self.0.insert(index, (vm, Arc::new(gate))),
+            (Err(_), None) => {}
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Gate> {
-        self.0.iter()
+        self.0.iter().map(|(_, gate)| &**gate)
     }
 
     #[inline]
     pub fn find(&self, vm: &str) -> Option<&Gate> {
-        self.0.binary_search_by(|gate| gate.vm.as_str().cmp(vm)).ok().map(|index| &self.0[index])
+        self.0.binary_search_by(|(other, _)| other.as_str().cmp(vm)).ok().map(|index| &*self.0[index].1)
     }
 }

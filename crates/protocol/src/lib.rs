@@ -30,6 +30,16 @@ pub type Time = std::time::Duration;
 /// Names one connection of a node. A link delivers in order until it closes, and its id is never reused.
 pub type LinkId = u64;
 
+/// Where a node is, and how other nodes reach it.
+#[derive(Clone, Debug)]
+pub struct Location {
+    pub address: String,
+    /// Names the nodes that fail together.
+    pub failure_domain: String,
+    /// Names the nodes that are near each other.
+    pub zone: Option<String>,
+}
+
 /// Returns how long another node must wait to outlast a lease. Clock rates differ by less than 1%; the margin is 2%.
 pub fn add_drift_margin(lease: std::time::Duration) -> std::time::Duration {
     lease + lease / 50

@@ -203,6 +203,7 @@ pub struct Directory {
 pub struct DirectoryEntry {
     pub address: String,
     pub failure_domain: String,
+    pub zone: Option<String>,
     /// False for a store node's relay while there are enough dedicated relays.
     pub is_preferred: bool,
 }
@@ -240,6 +241,7 @@ pub struct Hello {
     pub nonce: u64,
     pub address: String,
     pub failure_domain: String,
+    pub zone: Option<String>,
     /// The relay wants the entries after this revision. `None` if it has no replica, or a store node feeds it.
     pub stream_after: Option<Revision>,
 }

@@ -9,8 +9,8 @@ use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
-use epochwall_protocol::Time;
 use epochwall_protocol::relay::{Relay, RelayConfig, TICK_INTERVAL};
+use epochwall_protocol::{Location, Time};
 use epochwall_transport::{Endpoint, Link, services};
 use parking_lot::{Condvar, Mutex};
 use tokio::runtime::Handle;
@@ -37,8 +37,9 @@ pub struct RelayNode {
 
 impl RelayNode {
     /// Starts as many writer threads as the current runtime has workers.
-    pub fn start(endpoint: Endpoint, address: String, failure_domain: String, is_embedded: bool) -> Arc<Self> {
-        let config = RelayConfig { nonce: rand::random(), address, failure_domain, is_embedded };
+    pub fn start(endpoint: Endpoint, location: Location, is_embedded: bool) -> Arc<Self> {
+        let Location { address, failure_domain, zone } = location;
+        let config = RelayConfig { nonce: rand::random(), address, failure_domain, zone, is_embedded };
         let runtime = Handle::current();
         let node = Arc::new(Self {
             endpoint,

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use epochwall_consensus::{Consensus, ConsensusConfig};
 use epochwall_policy::Id;
+use epochwall_protocol::Location;
 use epochwall_protocol::leader::LeaderConfig;
 use epochwall_relay::RelayNode;
 use epochwall_transport::{Endpoint, Link, Service, services};
@@ -27,10 +28,8 @@ const SNAPSHOT_LIMIT: u32 = 3;
 pub struct StoreConfig {
     pub consensus: ConsensusConfig,
     pub leader: LeaderConfig,
-    /// Where other nodes reach this one.
-    pub address: String,
+    pub location: Location,
     pub api_url: String,
-    pub failure_domain: String,
     pub store_addresses: Vec<String>,
 }
 
@@ -53,10 +52,10 @@ impl Store {
     }
 
     pub async fn start(config: StoreConfig, endpoint: Endpoint) -> anyhow::Result<Self> {
-        let relay = RelayNode::start(endpoint.clone(), config.address.clone(), config.failure_domain, true);
+        let relay = RelayNode::start(endpoint.clone(), config.location.clone(), true);
         config.store_addresses.iter().for_each(|address| relay.add_store(address));
         let machine = Arc::new(Machine::new(config.leader, relay));
-        let (address, peers, api_url) = (config.address, config.store_addresses, config.api_url);
+        let (address, peers, api_url) = (config.location.address, config.store_addresses, config.api_url);
         let consensus =
             Consensus::start(config.consensus, endpoint.clone(), address, peers, api_url, machine.clone()).await?;
         machine.attach_consensus(consensus.clone());

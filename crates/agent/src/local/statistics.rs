@@ -24,7 +24,8 @@ impl AgentNode {
     fn copy_vm_state(&self, vm: &Id) -> Result<(Arc<ConnectionTable>, Policies)> {
         let core = self.core.lock();
         let table = core.tables.get(vm).ok_or_else(|| LocalError::describe_unknown_vm(vm))?;
-        let policy_ids = core.gates.get(vm).into_iter().flat_map(|gate| &gate.policies).map(|(id, _)| id);
+        let gate = self.datapath.get_gate(vm.as_str());
+        let policy_ids = gate.iter().flat_map(|gate| &gate.policies).map(|(id, _)| id);
         let policies = policy_ids.filter_map(|id| Some((id.clone(), core.agent.get_policy_rules(id)?.clone())));
         Ok((table.clone(), policies.collect()))
     }

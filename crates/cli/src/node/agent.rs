@@ -62,6 +62,7 @@ impl AgentArgs {
         let config = AgentNodeConfig {
             data_directory: self.data_directory.clone(),
             failure_domain: self.common.failure_domain.clone(),
+            zone: self.common.zone.clone(),
             seed_addresses: self.relays.clone(),
             datapath: self.datapath.clone(),
             fixed_settings: self.describe_fixed_settings(&endpoint),
@@ -75,8 +76,8 @@ impl AgentArgs {
         }
         let lock = self.retry_while_predecessor_exits(async || DirectoryLock::acquire(&self.data_directory)).await?;
         let listen = async || self.common.start_listening(endpoint.clone(), &[services::HANDOFF]).await;
-        let Node { endpoint, listener, advertised_address } = self.retry_while_predecessor_exits(listen).await?;
-        AgentNode::start(&config, lock, endpoint, listener, advertised_address).await
+        let Node { endpoint, listener, location } = self.retry_while_predecessor_exits(listen).await?;
+        AgentNode::start(&config, lock, endpoint, listener, location.address).await
     }
 
     /// The session records some of these, and a new address could fail to bind once the predecessor is gone.

@@ -13,6 +13,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
+use epochwall_protocol::Location;
 use epochwall_transport::{Endpoint, Listener, Role, Service, TransportConfig};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
@@ -66,6 +67,9 @@ struct CommonArgs {
     /// The rack or zone that fails together with this node
     #[arg(long, env = "EPOCHWALL_FAILURE_DOMAIN", default_value = "default", value_parser = parse_name)]
     failure_domain: String,
+    /// A part of the network. An agent uses the relays of its own zone while any of them is healthy
+    #[arg(long, env = "EPOCHWALL_ZONE", value_parser = parse_name)]
+    zone: Option<String>,
     /// Serve /metrics, /healthz and /readyz here, over plain HTTP and without a token
     #[arg(long, env = "EPOCHWALL_METRICS_LISTEN", value_name = "IP:PORT")]
     metrics_listen: Option<SocketAddr>,
@@ -91,7 +95,7 @@ struct ServerArgs {
 struct Node {
     endpoint: Endpoint,
     listener: Listener,
-    advertised_address: String,
+    location: Location,
 }
 
 impl CommonArgs {
@@ -115,7 +119,8 @@ impl CommonArgs {
         };
         let (identity, version) = (endpoint.get_identity(), env!("CARGO_PKG_VERSION"));
         tracing::info!(role = %identity.role, id = %identity.id, address = advertised_address, version, "starting");
-        Ok(Node { endpoint, listener, advertised_address })
+        let (failure_domain, zone) = (self.failure_domain.clone(), self.zone.clone());
+        Ok(Node { endpoint, listener, location: Location { address: advertised_address, failure_domain, zone } })
     }
 
     fn start_logging(&self) {

@@ -23,9 +23,9 @@ pub fn run_relay(RelayArgs { server, common }: RelayArgs) -> Result<()> {
     let runtime = server.create_runtime()?;
     let result = runtime.block_on(async {
         let stop_signal = watch_stop_signals()?;
-        let Node { endpoint, mut listener, advertised_address } =
+        let Node { endpoint, mut listener, location } =
             common.start_node(Role::Relay, &[services::AGENT, services::WITNESS]).await?;
-        let relay = RelayNode::start(endpoint, advertised_address, common.failure_domain, false);
+        let relay = RelayNode::start(endpoint, location, false);
         server.stores.iter().for_each(|address| relay.add_store(address));
         let (measured, checked) = (relay.clone(), relay.clone());
         let render = create_renderer(move |writer| write_relay_metrics(&measured, writer));

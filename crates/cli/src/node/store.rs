@@ -92,8 +92,7 @@ impl StoreCommand {
 async fn run_store(arguments: StoreArgs) -> Result<()> {
     let StoreArgs { api_listen, api_advertise, witnesses, server, consensus, common } = arguments;
     let stop_signal = watch_stop_signals()?;
-    let Node { endpoint, mut listener, advertised_address } =
-        common.start_node(Role::Store, &Store::list_services()).await?;
+    let Node { endpoint, mut listener, location } = common.start_node(Role::Store, &Store::list_services()).await?;
     let api_listener = tokio::net::TcpListener::bind(api_listen).await;
     let api_listener = api_listener.with_context(|| format!("cannot listen on {api_listen}"))?;
     let api_url = match api_advertise {
@@ -103,9 +102,8 @@ async fn run_store(arguments: StoreArgs) -> Result<()> {
     let config = StoreConfig {
         consensus,
         leader: LeaderConfig { witness_limit: witnesses },
-        address: advertised_address,
+        location,
         api_url,
-        failure_domain: common.failure_domain,
         store_addresses: server.stores,
     };
     let store = Store::start(config, endpoint.clone()).await?;

@@ -24,6 +24,9 @@ pub struct NodeOptions {
     /// Number of relays that renew leases during a store outage [default: the store's]
     #[arg(long, value_name = "COUNT")]
     pub witnesses: Option<usize>,
+    /// Make each machine of a plan a zone, so that its agents use its own relays
+    #[arg(long = "machine-zones")]
+    pub has_machine_zones: bool,
     /// Extra argument for every store, such as --store-argument=--log-level=debug; repeatable
     #[arg(long = "store-argument", value_name = "ARGUMENT", allow_hyphen_values = true)]
     pub store_arguments: Vec<String>,

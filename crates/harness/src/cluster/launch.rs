@@ -192,6 +192,7 @@ pub(super) fn prepare_nodes(
             ("--advertise", node.get_advertised_address(has_proxies)),
             ("--failure-domain", node.failure_domain.clone()),
         ];
+        flags.extend(options.has_machine_zones.then(|| ("--zone", node.machine.clone())));
         flags.extend(node.get_loopback_address().map(|address| ("--source-address", address.to_string())));
         if node.role != Role::Relay {
             flags.push(("--data-directory", format_path(&node.data_directory)?));

@@ -19,8 +19,8 @@ impl<I: RuleIndex> Agent<I> {
     pub(super) fn update_gates(&mut self, now: Time) {
         let (rule_timeout, has_lease) = (self.get_lease_duration() / 2, self.has_lease(now));
         self.vm_deadline = None;
-        let mut open_count = 0;
-        for (id, vm) in &mut self.vms {
+        let mut closed_count = 0;
+        self.vms.settle(|id, vm| {
             let permitted_epoch = vm.grants.permitted_epoch;
             let mut rule_deadline = None;
             if let Some((_, superseded_at)) = vm.versions.get_lag() {
@@ -40,18 +40,19 @@ impl<I: RuleIndex> Agent<I> {
                     self.gate_changes.push((id.clone(), gate));
                 }
             }
-            if vm.open_epoch.is_some() {
-                open_count += 1;
-                if has_lease && !std::mem::replace(&mut vm.grants.has_forwarded, true) {
+            closed_count += usize::from(vm.open_epoch.is_none());
+            let is_forwarding = has_lease && vm.open_epoch.is_some();
+            if is_forwarding {
+                if !std::mem::replace(&mut vm.grants.has_forwarded, true) {
                     self.residents.entry(id.clone()).and_modify(|resident| resident.is_running = true);
                 }
-                if has_lease {
-                    self.deferred_actions.extend(vm.grants.handoff_link.take().map(AgentAction::ConfirmHandoff));
-                }
+                self.deferred_actions.extend(vm.grants.handoff_link.take().map(AgentAction::ConfirmHandoff));
             }
             let handoff_deadline = vm.grants.expire_handoff(now);
             self.vm_deadline = [self.vm_deadline, rule_deadline, handoff_deadline].into_iter().flatten().min();
-        }
+            is_forwarding && vm.is_routine() && rule_deadline.is_none() && handoff_deadline.is_none()
+        });
+        let open_count = self.vms.len() - closed_count;
         self.outage.count_gates(self.residents.values().filter(|resident| resident.is_running).count(), open_count);
         if !self.gate_changes.is_empty() {
             let (lease_deadline, gates) = (self.get_lease_deadline(), std::mem::take(&mut self.gate_changes));
@@ -65,7 +66,7 @@ impl<I: RuleIndex> Agent<I> {
         for (id, _) in self.residents.extract_if(.., |id, _| !self.vms.contains_key(id)) {
             self.deferred_actions.push(AgentAction::DropTable(id));
         }
-        for (id, vm) in &self.vms {
+        for (id, vm) in self.vms.iter() {
             let Some(epoch) = vm.view.get_newest_own_grant().map(|grant| grant.epoch) else { continue };
             match self.residents.get_mut(id) {
                 Some(resident) if vm.view.find_own_grant(resident.epoch).is_some() => resident.epoch = epoch,

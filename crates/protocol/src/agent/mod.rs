@@ -5,6 +5,7 @@
 
 mod gates;
 mod grants;
+mod hosted_vms;
 mod policies;
 mod report;
 mod restart;
@@ -21,7 +22,7 @@ use epochwall_policy::{Id, RuleDelta, RuleSet, VmIdentity};
 pub use self::grants::{Admission, ReleaseError};
 pub use self::restart::SavedAgent;
 use crate::command::SessionSecret;
-use crate::messages::{AgentToRelay, Handoff, Peer, RelayToAgent, VmView};
+use crate::messages::{AgentToRelay, Handoff, Peer, RelayToAgent};
 use crate::{Epoch, LinkId, Revision, Time};
 
 /// The searchable form of one version of a policy.
@@ -36,6 +37,8 @@ pub trait RuleIndex: Sized {
 pub struct AgentConfig {
     pub host: Id,
     pub failure_domain: String,
+    /// Relays of this zone are preferred.
+    pub zone: Option<String>,
     pub handoff_address: String,
     /// Relays or store nodes from which the agent learns the directory.
     pub seed_addresses: Vec<String>,
@@ -111,7 +114,7 @@ pub struct Agent<I> {
     schedule: session::Schedule,
     is_stopping: bool,
     /// Empty until the session's first update.
-    vms: BTreeMap<Id, HostedVm<I>>,
+    vms: hosted_vms::HostedVms<I>,
     policies: policies::PolicyCache<I>,
     /// The VMs that have a connection table. Tables outlive a session.
     residents: BTreeMap<Id, gates::Resident>,
@@ -123,15 +126,6 @@ pub struct Agent<I> {
     /// Actions that must follow those gate changes.
     deferred_actions: Vec<AgentAction<I>>,
     actions: VecDeque<AgentAction<I>>,
-}
-
-#[derive(Clone, Debug)]
-struct HostedVm<I> {
-    view: VmView,
-    grants: grants::GrantTracker,
-    versions: rule_versions::RuleVersions<I>,
-    /// The epoch of the gate that the datapath has.
-    open_epoch: Option<Epoch>,
 }
 
 impl<I: RuleIndex> Agent<I> {
@@ -151,7 +145,7 @@ impl<I: RuleIndex> Agent<I> {
             session: None,
             schedule: session::Schedule::default(),
             is_stopping: false,
-            vms: BTreeMap::new(),
+            vms: hosted_vms::HostedVms::default(),
             policies: policies::PolicyCache::default(),
             residents: BTreeMap::new(),
             outage: report::OutageMeter::new(now),
@@ -210,7 +204,11 @@ impl<I: RuleIndex> Agent<I> {
 
     pub fn handle_index_built(&mut self, build: u64, index: I, now: Time) {
         for (policy, version, index) in self.policies.handle_built(build, index) {
-            self.vms.values_mut().for_each(|vm| vm.versions.supply_index(&policy, version, &index));
+            self.vms.mark_users(&policy);
+            self.vms.settle(|_, vm| {
+                vm.versions.supply_index(&policy, version, &index);
+                false
+            });
         }
         self.reconcile(now);
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
-use super::{Agent, AgentAction, HostedVm, RuleIndex};
+use super::hosted_vms::HostedVm;
+use super::{Agent, AgentAction, RuleIndex};
 use crate::messages::{AgentToRelay, Cursor, Report, SessionKey, VmStatus};
 use crate::state::GrantState;
 use crate::{Revision, Time};
@@ -67,10 +68,13 @@ impl<I: RuleIndex> Agent<I> {
     pub(super) fn send_report(&mut self, now: Time) {
         let has_lease = self.has_lease(now);
         let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
-        let lags = self.vms.values().filter_map(|vm| vm.versions.get_lag());
+        let lags = self.vms.list_unsettled().filter_map(|(_, vm)| vm.versions.get_lag());
         let applied = lags.map(|(revision, _)| revision).fold(session.received, Revision::min);
-        let notable_vms = self.vms.iter().filter(|(_, vm)| !has_lease || !vm.is_routine());
-        let statuses: Vec<_> = notable_vms.map(|(id, vm)| vm.describe(id, has_lease)).collect();
+        let statuses: Vec<_> = if has_lease {
+            self.vms.list_unsettled().filter(|(_, vm)| !vm.is_routine()).map(|(id, vm)| vm.describe(id, true)).collect()
+        } else {
+            self.vms.iter().map(|(id, vm)| vm.describe(id, false)).collect()
+        };
         let is_unchanged = |(cursor, old): &(Cursor, Report)| {
             (*cursor, old.received, old.applied, &old.statuses)
                 == (session.cursor, session.received, applied, &statuses)
@@ -97,7 +101,7 @@ impl<I: RuleIndex> Agent<I> {
 }
 
 impl<I: RuleIndex> HostedVm<I> {
-    fn is_routine(&self) -> bool {
+    pub(super) fn is_routine(&self) -> bool {
         matches!(&self.view.grants[..], [grant] if grant.state == GrantState::Active && self.open_epoch == Some(grant.epoch))
     }
 

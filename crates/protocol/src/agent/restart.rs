@@ -10,7 +10,7 @@ use super::gates::Resident;
 use super::grants::GrantTracker;
 use super::report::OutageMeter;
 use super::session::Session;
-use super::{Agent, AgentAction, AgentConfig, HostedVm, RuleIndex};
+use super::{Agent, AgentAction, AgentConfig, RuleIndex};
 use crate::command::SessionSecret;
 use crate::messages::{Directory, PolicyUpdate, VmView};
 use crate::{Revision, Time};
@@ -63,11 +63,12 @@ impl<I: RuleIndex> Agent<I> {
             if grants.is_staging() {
                 grants.transfer = None;
             }
-            let mut vm = HostedVm { grants, ..HostedVm::new(view) };
+            let vm = agent.vms.set_view(&id, view);
+            vm.grants = grants;
             vm.versions.add_version(&vm.view, &agent.policies, 0, now);
-            agent.vms.insert(id.clone(), vm);
             agent.follow_grants(&id, now);
         }
+        agent.vms.index_policies();
         agent.reconcile(now);
         agent
     }

@@ -1,16 +1,8 @@
 //! Applies the relay's ordered stream to the agent's view.
 
-use std::collections::BTreeSet;
-
-use super::{Agent, AgentAction, HostedVm, RuleIndex};
+use super::{Agent, AgentAction, RuleIndex};
 use crate::Time;
-use crate::messages::{AgentToRelay, Cursor, Subscription, Update, VmView};
-
-impl<I> HostedVm<I> {
-    pub(super) fn new(view: VmView) -> Self {
-        Self { view, grants: Default::default(), versions: Default::default(), open_epoch: None }
-    }
-}
+use crate::messages::{AgentToRelay, Cursor, Subscription, Update};
 
 impl<I: RuleIndex> Agent<I> {
     /// Starts a new stream on the primary link. Updates of earlier streams are ignored from now on.
@@ -49,25 +41,22 @@ impl<I: RuleIndex> Agent<I> {
         let have_vms_changed = previous_revision == 0 || !update.vms.is_empty() || !update.removed_vms.is_empty();
 
         update.removed_vms.iter().for_each(|id| self.discard_vm(id));
-        let mut changed_vms = BTreeSet::new();
+        let changed_vms: Vec<_> = update.vms.iter().map(|(id, _)| id.clone()).collect();
         for (id, view) in update.vms {
-            changed_vms.insert(id.clone());
-            match self.vms.get_mut(&id) {
-                Some(vm) => vm.view = view,
-                None => drop(self.vms.insert(id, HostedVm::new(view))),
-            }
+            self.vms.set_view(&id, view);
         }
         if have_vms_changed {
-            self.policies.retain_policies(&self.vms.values().flat_map(|vm| &vm.view.policies).collect());
+            self.policies.retain_policies(&self.vms.index_policies());
             self.update_residents();
         }
-        let changed_policies: BTreeSet<_> = update.policies.iter().map(|policy| policy.id.clone()).collect();
-        update.policies.into_iter().for_each(|policy| self.policies.announce(policy));
-        for (id, vm) in &mut self.vms {
-            if changed_vms.contains(id) || vm.view.policies.iter().any(|policy| changed_policies.contains(policy)) {
-                vm.versions.add_version(&vm.view, &self.policies, previous_revision, now);
-            }
+        for policy in update.policies {
+            self.vms.mark_users(&policy.id);
+            self.policies.announce(policy);
         }
+        self.vms.settle(|_, vm| {
+            vm.versions.add_version(&vm.view, &self.policies, previous_revision, now);
+            false
+        });
         changed_vms.iter().for_each(|id| self.follow_grants(id, now));
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use epochwall_policy::Id;
 
 use super::{AgentAction, AgentConfig};
-use crate::messages::{AgentToRelay, Directory};
+use crate::messages::{AgentToRelay, Directory, DirectoryEntry};
 use crate::{LinkId, Time, compute_digest};
 
 const LINK_COUNT: usize = 2;
@@ -31,6 +31,7 @@ struct Uplink {
 #[derive(Clone, Debug)]
 pub(super) struct Uplinks {
     host: Id,
+    zone: Option<String>,
     seed_addresses: Vec<String>,
     directory: Arc<Directory>,
     /// The relays' addresses, best first.
@@ -50,6 +51,7 @@ impl Uplinks {
     pub fn new(config: &AgentConfig) -> Self {
         let mut uplinks = Self {
             host: config.host.clone(),
+            zone: config.zone.clone(),
             seed_addresses: config.seed_addresses.clone(),
             directory: Arc::default(),
             ranking: Vec::new(),
@@ -183,10 +185,11 @@ impl Uplinks {
     /// Rendezvous hashing spreads the hosts evenly, and moves only the hosts of a relay that joins or leaves.
     fn rank_relays(&mut self) {
         let mut relays: Vec<_> = self.directory.relays.iter().collect();
-        relays.sort_by_cached_key(|relay| (!relay.is_preferred, self.compute_score(&relay.address)));
+        let get_tier = |relay: &DirectoryEntry| (!relay.is_preferred, self.zone.is_some() && relay.zone != self.zone);
+        relays.sort_by_cached_key(|relay| (get_tier(relay), self.compute_score(&relay.address)));
         if let [first, others @ ..] = &mut relays[..]
             && let Some(position) = others.iter().position(|relay| relay.failure_domain != first.failure_domain)
-            && others[position].is_preferred == others[0].is_preferred
+            && get_tier(others[position]) == get_tier(others[0])
         {
             others[..=position].rotate_right(1);
         }

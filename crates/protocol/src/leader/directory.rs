@@ -86,6 +86,7 @@ impl Leader {
             .map(|(is_store, hello)| DirectoryEntry {
                 address: hello.address.clone(),
                 failure_domain: hello.failure_domain.clone(),
+                zone: hello.zone.clone(),
                 is_preferred: !is_store || needs_store_nodes,
             })
             .collect()

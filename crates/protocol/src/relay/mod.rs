@@ -29,6 +29,8 @@ pub struct RelayConfig {
     /// Where agents and other relays reach this relay.
     pub address: String,
     pub failure_domain: String,
+    /// The agents of this zone prefer this relay.
+    pub zone: Option<String>,
     /// The relay runs in a store node, which supplies its replica and its entries.
     pub is_embedded: bool,
 }

@@ -78,6 +78,7 @@ impl Relay {
             nonce: self.config.nonce,
             address: self.config.address.clone(),
             failure_domain: self.config.failure_domain.clone(),
+            zone: self.config.zone.clone(),
             stream_after: self.get_revision().filter(|_| is_streamed),
         }));
         self.repeat_lease_batches();
