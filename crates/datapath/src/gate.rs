@@ -14,7 +14,7 @@ pub struct Gate {
     pub epoch: u64,
     pub version: u64,
     pub identity: Arc<VmIdentity>,
-    /// In evaluation order. Reuse the `Arc` of an unchanged policy: connections are then not searched in it again.
+    /// In evaluation order. Connections are searched again only in indexes that have changed.
     pub policies: Vec<(Id, Arc<PolicyIndex>)>,
     pub connections: Arc<ConnectionTable>,
 }

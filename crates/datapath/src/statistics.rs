@@ -39,6 +39,12 @@ pub struct VmCounters {
     pub evicted_connections: u64,
 }
 
+impl VmCounters {
+    pub fn get_packet_count(&self) -> u64 {
+        self.ingress.get_total() + self.egress.get_total()
+    }
+}
+
 /// Counts verdicts by their number. It has one writer at a time, so it needs no atomic additions.
 #[derive(Default)]
 #[repr(align(64))]

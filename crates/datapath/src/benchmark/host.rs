@@ -99,7 +99,7 @@ impl<'a> Host<'a> {
         let sample_counts = |host: &Self| -> Vec<(u64, Instant)> {
             let counters = host.gates.iter().map(|gate| gate.connections.get_counters());
             counters
-                .map(|counters| (counters.ingress.get_total() + counters.egress.get_total(), Instant::now()))
+                .map(|counters| (counters.get_packet_count(), Instant::now()))
                 .collect()
         };
         let before = sample_counts(self);

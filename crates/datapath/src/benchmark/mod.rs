@@ -1,26 +1,21 @@
 //! `epochwall bench pipeline`: the production workers on a simulated host. `docs/packets.md` describes the method.
 
+mod changes;
 mod host;
 mod workload;
 
-use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use changes::ChangeStream;
 use clap::{ValueEnum, value_parser};
-use epochwall_classifier::PolicyIndex;
-use epochwall_policy::{RuleDelta, RuleSet};
 use host::Host;
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
-use workload::{LARGE_POLICY, OPERATOR_POLICY, VM_COUNT, Workload};
+use workload::{VM_COUNT, Workload};
 
 use crate::ports::synthetic::Trace;
-use crate::{ConnectionTable, DatapathConfig};
-
-const CHANGES_PER_SECOND: u32 = 300;
+use crate::{ConnectionTable, DatapathConfig, VmCounters};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Scenario {
@@ -32,6 +27,8 @@ pub enum Scenario {
     Changes,
     /// As changes, but every change is to the policy that all VMs try first
     SharedChanges,
+    /// As shared-changes, but each changed rule covers all addresses and ports
+    WideChanges,
     /// As changes, but every change is to the 20,000-rule policy
     LargeChanges,
     /// Steady, except that one VM has 16 hostile policies of 20,000 rules
@@ -126,9 +123,9 @@ impl PipelineBenchmark {
             _ => workload.generate_established_trace(vm, flow_count, random),
         })?;
         let report = match scenario {
-            Scenario::Changes => self.measure_changes(&mut host, None),
-            Scenario::SharedChanges => self.measure_changes(&mut host, Some(OPERATOR_POLICY)),
-            Scenario::LargeChanges => self.measure_changes(&mut host, Some(LARGE_POLICY)),
+            Scenario::Changes | Scenario::SharedChanges | Scenario::WideChanges | Scenario::LargeChanges => {
+                self.measure_changes(&mut host, scenario)
+            }
             Scenario::HostileNeighbor | Scenario::FloodedNeighbor => {
                 self.measure_fairness(&mut host, &config, flow_count)?
             }
@@ -137,7 +134,7 @@ impl PipelineBenchmark {
                 let rates = summarize(rates);
                 let counters: Vec<_> = host.gates.iter().map(|gate| gate.connections.get_counters()).collect();
                 let created_count: u64 = counters.iter().map(|counters| counters.created_connections).sum();
-                let packet_count = host.datapath.get_counters().get_total();
+                let packet_count: u64 = counters.iter().map(VmCounters::get_packet_count).sum();
                 json!({
                     "packets_per_second": rates,
                     "connections": counters.iter().map(|counters| counters.connections).sum::<u64>(),
@@ -153,63 +150,22 @@ impl PipelineBenchmark {
         host.measure_rates(|_| thread::sleep(Duration::from_millis(self.duration_ms)))
     }
 
-    /// Alternates measurements without and with changes. `position` is the policy to change, or `None` for random ones.
-    fn measure_changes(&self, host: &mut Host<'_>, position: Option<usize>) -> Value {
-        let random = &mut SmallRng::seed_from_u64(self.seed);
-        let (mut rates, mut ratios, mut latencies) = (Vec::new(), Vec::new(), Vec::new());
-        let mut added_rules = vec![None; host.workload.policies.len()];
+    /// Alternates measurements without and with changes.
+    fn measure_changes(&self, host: &mut Host<'_>, scenario: Scenario) -> Value {
+        let mut changes = ChangeStream::new(scenario, self.seed);
+        let (mut rates, mut ratios) = (Vec::new(), Vec::new());
         for _ in 0..self.repeats {
             let steady_rate: f64 = self.measure_idle_rates(host).iter().sum();
-            let vm_rates =
-                host.measure_rates(|host| self.apply_changes(host, position, &mut added_rules, random, &mut latencies));
-            rates.push(vm_rates.iter().sum::<f64>());
-            ratios.push(vm_rates.iter().sum::<f64>() / steady_rate);
+            let rate: f64 = host.measure_rates(|host| changes.apply_changes(host, self.duration_ms)).iter().sum();
+            rates.push(rate);
+            ratios.push(rate / steady_rate);
         }
         json!({
             "packets_per_second": summarize(rates),
             "ratio_to_steady": summarize(ratios),
-            "change_count": latencies.len(),
-            "change_us": summarize(latencies),
+            "change_count": changes.latencies.len(),
+            "change_us": summarize(changes.latencies),
         })
-    }
-
-    /// Each change adds a rule, or removes the one in `added_rules`. Meanwhile another thread rebuilds the large policy.
-    fn apply_changes(
-        &self,
-        host: &mut Host<'_>,
-        position: Option<usize>,
-        added_rules: &mut [Option<RuleSet>],
-        random: &mut SmallRng,
-        latencies: &mut Vec<f64>,
-    ) {
-        let workload = host.workload;
-        let (start, change_count) = (Instant::now(), (self.duration_ms * u64::from(CHANGES_PER_SECOND)).div_ceil(1000));
-        let (sender, rebuilt_indexes) = mpsc::channel();
-        thread::scope(|scope| {
-            scope.spawn(move || sender.send(PolicyIndex::build(&workload.policies[LARGE_POLICY].rules)));
-            for number in 1..=change_count as u32 {
-                thread::sleep(
-                    (Duration::from_secs(number.into()) / CHANGES_PER_SECOND).saturating_sub(start.elapsed()),
-                );
-                if let Ok(index) = rebuilt_indexes.try_recv() {
-                    host.replace_index(LARGE_POLICY, index);
-                    added_rules[LARGE_POLICY] = None;
-                }
-                let position = position.unwrap_or_else(|| random.random_range(0..workload.policies.len()));
-                let mut delta = RuleDelta::default();
-                if let Some(rules) = added_rules[position].take() {
-                    delta.removed = rules;
-                } else {
-                    let rule = workload.generate_unmatched_rule(random, latencies.len() / 2);
-                    delta.added = RuleSet::from_rules(vec![rule]).expect("the rule is valid");
-                    added_rules[position] = Some(delta.added.clone());
-                }
-                let change_start = Instant::now();
-                let index = host.get_index(position).apply_delta(&delta).expect("a one-rule delta applies in place");
-                host.replace_index(position, index);
-                latencies.push(get_elapsed_microseconds(change_start));
-            }
-        });
     }
 
     /// Compares each neighbour's rate with its rate on a second host whose first VM is ordinary. The hosts take turns.

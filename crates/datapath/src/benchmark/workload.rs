@@ -26,6 +26,7 @@ pub(super) const LARGE_POLICY: usize = 1;
 const SHARED_RULE_COUNTS: [usize; 2] = [500, 20_000];
 const OWN_RULE_COUNTS: [usize; 2] = [275, 1200];
 const SERVICE_PORTS: [u16; 10] = [22, 53, 80, 123, 443, 3306, 5432, 6379, 8080, 9090];
+const REMOTE_ADDRESSES: std::ops::Range<u32> = 0x0b00_0000..0xc000_0000;
 const DENIED_SHARE: f64 = 0.02;
 /// The packets in a VM's repeated trace, per flow.
 const PACKETS_PER_FLOW: usize = 5;
@@ -90,21 +91,15 @@ impl Workload {
         to_address(if self.is_ipv6 { ipv6_bits } else { bits.into() }, self.is_ipv6)
     }
 
-    fn create_remote_rule(&self, number: usize, direction: Direction, action: Action, bits: u32, length: u8) -> Rule {
-        let prefix = IpNet::new_assert(self.expand_address(bits, 0), length + if self.is_ipv6 { 32 } else { 0 });
-        let mut rule = Rule::new(create_id("rule", number), 0, direction, action);
-        *(if direction == Direction::Ingress { &mut rule.source } else { &mut rule.destination }) =
-            Some(prefix.trunc());
-        rule
-    }
-
     /// A security-group rule: a remote prefix, a protocol, and a service port or range.
     fn generate_rule(&self, random: &mut SmallRng, number: usize, deny_share: f64) -> Rule {
         let direction = if random.random_bool(0.7) { Direction::Ingress } else { Direction::Egress };
         let action = if random.random_bool(deny_share) { Action::Deny } else { Action::Allow };
         let length = *[16, 20, 22, 24, 24, 24, 28, 32, 32, 32].choose(random).expect("the list is not empty");
-        let mut rule =
-            self.create_remote_rule(number, direction, action, random.random_range(0x0b00_0000..0xc000_0000), length);
+        let network = self.expand_address(random.random_range(REMOTE_ADDRESSES), 0);
+        let prefix = IpNet::new_assert(network, length + if self.is_ipv6 { 32 } else { 0 }).trunc();
+        let mut rule = Rule::new(create_id("rule", number), 0, direction, action);
+        *(if direction == Direction::Ingress { &mut rule.source } else { &mut rule.destination }) = Some(prefix);
         rule.priority = random.random_range(0..1000);
         rule.protocol = Some(if random.random_bool(0.8) { protocol::TCP } else { protocol::UDP });
         let first = random.random_range(1024..60_000);
@@ -117,19 +112,20 @@ impl Workload {
         rule
     }
 
-    /// Returns a rule that matches no generated packet, so that the expected verdicts hold while rules change.
-    pub fn generate_unmatched_rule(&self, random: &mut SmallRng, number: usize) -> Rule {
-        let direction = Direction::ALL[number % 2];
-        let mut rule = self.create_remote_rule(
-            number,
-            direction,
-            Action::Allow,
-            random.random_range(0xc800_0000..0xe000_0000),
-            32,
-        );
-        (rule.id, rule.protocol, rule.destination_ports) =
-            (create_id("change", number), Some(protocol::TCP), PortRange::single(443));
-        rule
+    /// Returns a rule like the others, or one for any address and port. Its source ports exclude every generated
+    /// packet, so the expected verdicts hold while rules change; no shortcut in the filter reads source ports.
+    pub fn generate_changed_rule(&self, random: &mut SmallRng, number: usize, is_wide: bool) -> Rule {
+        let id = create_id("change", number);
+        let rule = if is_wide {
+            Rule::new(id, 0, Direction::ALL[number % 2], Action::Deny)
+        } else {
+            Rule { id, ..self.generate_rule(random, number, 0.1) }
+        };
+        Rule {
+            protocol: rule.protocol.or(Some(protocol::TCP)),
+            source_ports: PortRange { first: 0, last: 1023 },
+            ..rule
+        }
     }
 
     /// Replaces the policies of the first VM by the most that a VM may have, each with 20,000 rules that no hash
@@ -166,7 +162,7 @@ impl Workload {
         rule: Option<&Rule>,
         random: &mut SmallRng,
     ) -> PacketHeader {
-        let mut remote = self.expand_address(random.random_range(0x0b00_0000..0xc000_0000), random.random());
+        let mut remote = self.expand_address(random.random_range(REMOTE_ADDRESSES), random.random());
         if let Some(prefix) = rule.and_then(|rule| rule.source.or(rule.destination)) {
             remote = match (prefix, remote) {
                 (IpNet::V4(prefix), IpAddr::V4(host)) => (prefix.network() | host & prefix.hostmask()).into(),

@@ -9,6 +9,7 @@ mod transfer;
 use std::fmt;
 
 use bytes::Bytes;
+pub(crate) use entry::Entry;
 use epochwall_policy::{Id, RuleSet};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 pub(crate) use store::ConnectionStore;

@@ -3,6 +3,7 @@
 mod control;
 mod fragments;
 mod policies;
+mod recent_changes;
 mod tracking;
 
 use arrayvec::ArrayVec;

@@ -1,14 +1,13 @@
 //! Searches a VM's policies in order, and knows which of them changed since a connection was judged.
 
-use std::sync::{Arc, Weak};
-
 use arrayvec::ArrayVec;
-use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Lookup, Outcome, PolicyIndex, classify_batch};
+use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Lookup, Outcome, classify_batch};
 use epochwall_policy::{Action, Direction, Id};
 
 use super::BATCH_SIZE;
+use super::recent_changes::RecentChanges;
 use crate::Gate;
-use crate::connections::ConnectionStore;
+use crate::connections::{ConnectionStore, Entry};
 use crate::flow::FlowKey;
 use crate::mask::{iter_bits, select_bits};
 use crate::statistics::RuleHits;
@@ -53,12 +52,14 @@ impl<'a> Query<'a> {
 
 struct PolicyState {
     id: Id,
-    /// Keeps the address from being reused, so an equal address means the same immutable index.
-    index: Weak<PolicyIndex>,
-    /// The generation that put `index` at this position.
+    index_id: u64,
+    /// The generation that put the index at this position.
     changed_at: u32,
-    /// The latest `changed_at` of this policy and those before it.
+    /// The last generation whose change to this position is not in `PolicyTracker::recent_changes`.
+    replaced_at: u32,
+    /// The latest `changed_at` and `replaced_at` of this policy and those before it.
     prefix_changed_at: u32,
+    prefix_replaced_at: u32,
     hits: RuleHits,
 }
 
@@ -67,21 +68,18 @@ struct PolicyState {
 #[derive(Default)]
 pub(crate) struct PolicyTracker {
     generation: u32,
+    /// The last generation that replaced any policy or changed their number.
+    replaced_at: u32,
     policies: Vec<PolicyState>,
+    recent_changes: RecentChanges,
 }
 
 impl PolicyTracker {
     /// Starts a new generation if `gate` has other indexes than the last batch had.
     #[inline]
     pub(super) fn adopt_gate(&mut self, gate: &Gate, connections: &mut ConnectionStore) {
-        let is_current = self.generation != 0
-            && self.policies.len() == gate.policies.len()
-            && self
-                .policies
-                .iter()
-                .zip(&gate.policies)
-                .all(|(state, (id, index))| state.has_index(index) && state.id == *id);
-        if !is_current {
+        let adopted = self.policies.iter().map(|state| (state.index_id, &state.id));
+        if self.generation == 0 || !adopted.eq(gate.policies.iter().map(|(id, index)| (index.get_id(), id))) {
             self.start_generation(gate, connections);
         }
     }
@@ -91,20 +89,37 @@ impl PolicyTracker {
         assert!(gate.policies.len() < NO_POLICY.into(), "VM {} has {} policies", gate.vm, gate.policies.len());
         if self.generation == u32::MAX {
             connections.clear_generations();
-            self.policies.iter_mut().for_each(|state| state.index = Weak::new());
-            self.generation = 0;
+            *self = Self::default();
         }
         self.generation += 1;
-        let mut previous = std::mem::take(&mut self.policies);
-        let mut prefix_changed_at = 0;
+        let (generation, mut previous) = (self.generation, std::mem::take(&mut self.policies));
+        let (mut prefix_changed_at, mut prefix_replaced_at) = (0, 0);
         for (position, (id, index)) in gate.policies.iter().enumerate() {
-            let unchanged = previous.get(position).filter(|state| state.has_index(index));
-            let changed_at = unchanged.map_or(self.generation, |state| state.changed_at);
-            prefix_changed_at = prefix_changed_at.max(changed_at);
+            let (mut changed_at, mut replaced_at) = (generation, generation);
+            if let Some(state) = previous.get(position) {
+                if state.index_id == index.get_id() {
+                    (changed_at, replaced_at) = (state.changed_at, state.replaced_at);
+                } else if let Some(rules) = index.list_changes_since(state.index_id) {
+                    rules.iter().for_each(|rule| self.recent_changes.add_rule(rule, generation));
+                    replaced_at = state.replaced_at;
+                }
+            }
+            (prefix_changed_at, prefix_replaced_at) =
+                (prefix_changed_at.max(changed_at), prefix_replaced_at.max(replaced_at));
             let hits = previous.iter_mut().find(|state| state.id == *id).map(|state| std::mem::take(&mut state.hits));
-            let (id, index, hits) = (id.clone(), Arc::downgrade(index), hits.unwrap_or_default());
-            self.policies.push(PolicyState { id, index, changed_at, prefix_changed_at, hits });
+            let (id, index_id, hits) = (id.clone(), index.get_id(), hits.unwrap_or_default());
+            self.policies.push(PolicyState {
+                id,
+                index_id,
+                changed_at,
+                replaced_at,
+                prefix_changed_at,
+                prefix_replaced_at,
+                hits,
+            });
         }
+        let is_resized = generation == 1 || previous.len() != self.policies.len();
+        self.replaced_at = if is_resized { generation } else { self.replaced_at.max(prefix_replaced_at) };
     }
 
     #[inline(always)]
@@ -112,11 +127,19 @@ impl PolicyTracker {
         self.generation
     }
 
-    /// Whether a result from `generation` stands: neither its deciding policy nor an earlier one has changed.
+    /// Whether the entry's verdict stands because neither its deciding policy nor an earlier one has changed.
     #[inline(always)]
-    pub(super) fn is_current(&self, generation: u32, policy_position: u8) -> bool {
-        let policy = self.policies.get(usize::from(policy_position));
-        generation >= policy.map_or(self.generation, |policy| policy.prefix_changed_at)
+    pub(super) fn is_current(&self, entry: &Entry) -> bool {
+        let policy = self.policies.get(usize::from(entry.policy_position));
+        entry.generation >= policy.map_or(self.generation, |policy| policy.prefix_changed_at)
+    }
+
+    /// Whether the entry's verdict stands because no rule that has changed can match its first packet.
+    #[inline(always)]
+    pub(super) fn is_unaffected(&self, entry: &Entry) -> bool {
+        let policy = self.policies.get(usize::from(entry.policy_position));
+        entry.generation >= policy.map_or(self.replaced_at, |policy| policy.prefix_replaced_at)
+            && !self.recent_changes.may_match(&entry.key, entry.get_origin(), entry.generation)
     }
 
     /// Resolves at most [`BATCH_SIZE`] queries.
@@ -180,12 +203,5 @@ impl PolicyTracker {
 
     pub fn copy_hits(&self, policy: &Id) -> Option<RuleHits> {
         self.policies.iter().find(|state| state.id == *policy).map(|state| state.hits.clone())
-    }
-}
-
-impl PolicyState {
-    #[inline(always)]
-    fn has_index(&self, index: &Arc<PolicyIndex>) -> bool {
-        std::ptr::eq(self.index.as_ptr(), Arc::as_ptr(index))
     }
 }

@@ -39,7 +39,7 @@ impl VmState {
             };
             *entry_index = found;
             let entry = self.connections.get(found);
-            stale |= u64::from(!self.policies.is_current(entry.generation, entry.policy_position)) << index;
+            stale |= u64::from(!self.policies.is_current(entry)) << index;
         }
         if stale != 0 {
             self.judge_entries(context, iter_bits(stale).map(|index| (&packets[index].flow.key, entry_indexes[index])));
@@ -64,11 +64,15 @@ impl VmState {
         }
     }
 
-    /// Classifies the first packet of each connection again.
+    /// Brings the verdict on the first packet of each connection up to date.
     fn judge_entries<'a>(&mut self, context: &Context<'_>, entries: impl Iterator<Item = (&'a FlowKey, u32)>) {
         let (mut queries, mut entry_indexes) = (ArrayVec::<_, BATCH_SIZE>::new(), ArrayVec::<_, BATCH_SIZE>::new());
         for (key, entry_index) in entries {
-            let entry = self.connections.get(entry_index);
+            let entry = self.connections.get_mut(entry_index);
+            if self.policies.is_unaffected(entry) {
+                entry.generation = self.policies.get_generation();
+                continue;
+            }
             let (generation, policy_position) = (entry.generation, entry.policy_position);
             queries.push(Query { generation, policy_position, ..Query::new(key, entry.get_origin()) });
             entry_indexes.push(entry_index);

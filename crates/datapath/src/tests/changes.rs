@@ -4,7 +4,9 @@ use std::sync::Arc;
 use epochwall_classifier::PolicyIndex;
 use epochwall_policy::Direction::{Egress, Ingress};
 use epochwall_policy::testing::RuleGenerator;
-use epochwall_policy::{Action, Direction, Id, PacketHeader, Rule, RuleSet, VmIdentity, find_policy_match, protocol};
+use epochwall_policy::{
+    Action, Direction, Id, PacketHeader, Rule, RuleDelta, RuleSet, VmIdentity, find_policy_match, protocol,
+};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -110,16 +112,16 @@ impl ReferenceFilter {
     }
 }
 
-/// Covers the shortcut that skips unchanged policies: edits, reordering, attaching and detaching.
+/// Covers the shortcuts that skip unchanged policies and unaffected connections: edits, reordering, attaching and detaching.
 #[test]
 fn after_each_random_change_batches_agree_with_a_reference_filter() {
     let mut outcome_counts = HashMap::<_, u32>::new();
-    for seed in 0..20 {
+    for seed in 0..60 {
         let (mut generator, mut random) = (RuleGenerator::new(seed), SmallRng::seed_from_u64(seed));
         let (mut vm, mut reference) = (TestVm::new(&[]), ReferenceFilter::default());
         vm.set_identity(VmIdentity::default());
-        let rules = generator.generate_rules(60);
-        let flows: Vec<_> = std::iter::repeat_with(|| generator.generate_packet(&rules))
+        let pool = generator.generate_rules(60);
+        let flows: Vec<_> = std::iter::repeat_with(|| generator.generate_packet(&pool))
             .map(|(origin, header)| SyntheticFlow { origin, header })
             .filter(|flow| matches!(flow.header.protocol, protocol::TCP | protocol::UDP | protocol::SCTP))
             .filter(|flow| {
@@ -131,12 +133,31 @@ fn after_each_random_change_batches_agree_with_a_reference_filter() {
             .collect();
         let mut policies: Vec<(Id, RuleSet, Arc<PolicyIndex>)> = Vec::new();
         for step in 0..100 {
-            let rules = RuleSet::from_rules(rules.choose_multiple(&mut random, 8).cloned().collect()).unwrap();
+            let rules = RuleSet::from_rules(pool.choose_multiple(&mut random, 8).cloned().collect()).unwrap();
             let policy = (create_id(&format!("policy-{step}")), rules.clone(), Arc::new(PolicyIndex::build(&rules)));
-            match (random.random_range(0..6), random.random_range(0..=policies.len())) {
+            match (
+                random.random_range(0..if seed % 2 == 0 { 12 } else { 200 }),
+                random.random_range(0..=policies.len()),
+            ) {
                 (0, _) => policies.shuffle(&mut random),
                 (1 | 2, position) if position < policies.len() => drop(policies.remove(position)),
                 (3, position) if position < policies.len() => policies[position] = policy,
+                (6.., position) if position < policies.len() => {
+                    // Several deltas between two batches, sometimes more than the filter remembers.
+                    for _ in 0..[1, 1, 1, 2, 12][random.random_range(0..5)] {
+                        let (_, old_rules, index) = &mut policies[position];
+                        let rule = pool.choose(&mut random).unwrap();
+                        let (mut delta, changed) =
+                            (RuleDelta::default(), RuleSet::from_rules(vec![rule.clone()]).unwrap());
+                        *(if old_rules.get(rule.id.as_str()).is_some() {
+                            &mut delta.removed
+                        } else {
+                            &mut delta.added
+                        }) = changed;
+                        *old_rules = old_rules.apply_delta(&delta).unwrap();
+                        *index = Arc::new(index.apply_delta(&delta).unwrap_or_else(|| PolicyIndex::build(old_rules)));
+                    }
+                }
                 (_, position) => policies.insert(position, policy),
             }
             policies.truncate(5);
