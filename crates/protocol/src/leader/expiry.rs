@@ -8,11 +8,14 @@ use epochwall_policy::Id;
 use super::{Leader, claim_proposal};
 use crate::command::Command;
 use crate::messages::{FencedSession, FloorTable, LeaderToRelay};
+use crate::relay::STORE_LINK_TIMEOUT;
 use crate::state::{State, WitnessSet};
 use crate::{HostIndex, SessionId, Time, add_drift_margin};
 
 /// A new agent repeats its request for a session more often than this.
 const OPEN_REQUEST_LIFETIME: Duration = Duration::from_secs(2);
+/// The time for a relay to notice a dead store link, reconnect and pass on a renewal. It matters only for shorter leases.
+const REJOIN_TIMEOUT: Duration = STORE_LINK_TIMEOUT.saturating_add(Duration::from_millis(1500));
 
 /// The bar on a host's live session. It lasts until the session or the term ends.
 #[derive(Clone, Debug, Default)]
@@ -26,7 +29,10 @@ pub(super) struct Expiry {
 
 impl Leader {
     pub(super) fn expire_sessions(&mut self, state: &State, now: Time) {
-        if let Some(contact_start) = self.rounds.get_contact_start(now) {
+        // Hosts on witness leases are healthy, but seem silent until their relays have reconnected.
+        let has_witnesses = state.witness_sets.iter().any(|set| !set.members.is_empty());
+        let have_relays_rejoined = |start: &Time| !has_witnesses || now >= *start + REJOIN_TIMEOUT;
+        if let Some(contact_start) = self.rounds.get_contact_start(now).filter(have_relays_rejoined) {
             // Every session has the cluster's lease duration. Barring early would be safe in any case.
             let wait = add_drift_margin(state.lease);
             for (host, tracker) in (0..).zip(&self.hosts) {

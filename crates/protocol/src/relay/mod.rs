@@ -21,6 +21,8 @@ use crate::{LinkId, Revision, Term, Time};
 
 /// The interval at which the runtime calls [`Relay::tick`]. It bounds the time for which a report is held back.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(5);
+/// The runtime replaces a link on which a store node has sent nothing for this long.
+pub const STORE_LINK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub struct RelayConfig {

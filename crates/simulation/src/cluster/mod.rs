@@ -283,7 +283,7 @@ impl Cluster {
         if self.nodes[node].incarnation != event.incarnation || !self.nodes[node].is_running {
             return;
         }
-        let is_blocked = matches!(&*event.input, Input::Receive(packet) if !self.can_send(packet.sender, node));
+        let is_blocked = matches!(&*event.input, Input::Receive(packet) if self.hold_packet(node, packet));
         if is_blocked || self.nodes[node].is_paused {
             return self.held_events.push(event);
         }

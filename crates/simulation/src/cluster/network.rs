@@ -7,6 +7,7 @@ use epochwall_policy::Id;
 use epochwall_protocol::messages::{
     AgentToRelay, Handoff, LeaderToRelay, RelayToAgent, RelayToLeader, WitnessReply, WitnessRequest,
 };
+use epochwall_protocol::relay::STORE_LINK_TIMEOUT;
 use epochwall_protocol::{Epoch, LinkId, Time};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -15,7 +16,7 @@ use super::{Cluster, Input, NodeId};
 
 /// The longest time for which a connection to a machine that has vanished appears open.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
-const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+const RECONNECT_DELAY_LIMIT: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Service {
@@ -101,6 +102,8 @@ struct Link {
     is_closed: [bool; 2],
     /// Packets in flight are lost.
     is_broken: bool,
+    /// When a packet was first held back, since the last delivery to the client.
+    held_since: Option<Time>,
     /// For each receiving end, the last delivery on the ordinary lane and on the bulk lane.
     delivered_at: [[Time; 2]; 2],
 }
@@ -116,7 +119,7 @@ impl Cluster {
     pub(super) fn connect(&mut self, client: NodeId, server: NodeId, service: Service) -> LinkId {
         let (id, is_refused) = (self.network.links.len() as LinkId, !self.nodes[server].is_running);
         let (nodes, is_closed, delivered_at) = ([client, server], [false, is_refused], Default::default());
-        self.network.links.push(Link { service, nodes, is_closed, is_broken: false, delivered_at });
+        self.network.links.push(Link { service, nodes, is_closed, is_broken: false, held_since: None, delivered_at });
         match is_refused {
             true => self.send(id, CLIENT, Message::Close),
             false => self.send(id, SERVER, Message::Connect),
@@ -195,13 +198,33 @@ impl Cluster {
     }
 
     fn break_link(&mut self, id: LinkId, timeout: Duration) {
-        self.network.links[id as usize].is_broken = true;
+        let link = &mut self.network.links[id as usize];
+        link.is_broken = true;
+        let limit = if link.service == Service::Store { STORE_LINK_TIMEOUT } else { timeout };
         for end in [CLIENT, SERVER] {
-            let noticed_at = self.now + self.generate_duration(timeout);
+            let noticed_at = self.now + self.generate_duration(timeout).min(limit);
             let delivered_at = &mut self.network.links[id as usize].delivered_at[end][0];
             *delivered_at = noticed_at.max(*delivered_at);
             self.send(id, end, Message::Close);
         }
+    }
+
+    /// Returns whether the packet must wait. A store link that is held for too long times out.
+    pub(super) fn hold_packet(&mut self, receiver: NodeId, packet: &Packet) -> bool {
+        let is_held = self.nodes[receiver].is_paused || !self.can_send(packet.sender, receiver);
+        let Some((id, end)) = packet.link else { return is_held };
+        let link = &mut self.network.links[id as usize];
+        if link.is_broken {
+            return self.nodes[receiver].is_paused;
+        }
+        if !is_held {
+            link.held_since.take_if(|_| end == CLIENT);
+        } else if link.service == Service::Store
+            && self.now >= *link.held_since.get_or_insert(self.now) + STORE_LINK_TIMEOUT
+        {
+            self.break_link(id, Duration::from_millis(1));
+        }
+        is_held
     }
 
     /// Returns the open ends that `node` has.
@@ -270,7 +293,8 @@ impl Cluster {
             (Message::Close, Some(Service::Store), SERVER) => self.drop_relay_link(node, id),
             (Message::Close, Some(Service::Store), _) => {
                 self.drive_relay(node, |relay, _| relay.handle_store_link_closed(id));
-                self.schedule(node, RECONNECT_DELAY, Input::ConnectToStore(sender));
+                let delay = self.generate_duration(RECONNECT_DELAY_LIMIT);
+                self.schedule(node, delay, Input::ConnectToStore(sender));
             }
             (Message::Close, _, SERVER) => self.drive_relay(node, |relay, _| relay.handle_agent_link_closed(id)),
             (Message::Close, ..) => self.handle_uplink_event(node, id, None),

@@ -138,3 +138,15 @@ fn restore_fences_a_host_that_still_holds_a_later_epoch() {
         assert!(scenario.get_gate("vm").is_some_and(|(epoch, version)| epoch.min(version) > revision));
     });
 }
+
+/// The relays notice their dead links only after a timeout, which here is as long as the lease.
+#[test]
+fn hosts_on_witness_leases_are_not_expired_while_their_relays_reconnect() {
+    run_scenario(Config { lease: Duration::from_secs(2), ..Config::default() }, |scenario| {
+        let hosts: Vec<_> = scenario.list_hosts().collect();
+        scenario.require_availability(&hosts);
+        scenario.list_stores().for_each(|store| scenario.restart_node(store, Exit::PowerLoss));
+        scenario.elect_leader(0);
+        scenario.enforce_change("shared", LEASE);
+    });
+}
