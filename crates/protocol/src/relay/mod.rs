@@ -69,11 +69,13 @@ pub struct Relay {
 
 impl Relay {
     pub fn new(config: RelayConfig, now: Time) -> Self {
+        // The replica needs no leader, so loading it overlaps an election.
+        let is_loading = !config.is_embedded;
         Self {
             witness: WitnessRole::new(config.nonce, now),
             config,
             state: None,
-            is_loading: false,
+            is_loading,
             directory: Arc::default(),
             uplink: uplink::Uplink::default(),
             agents: BTreeMap::new(),
@@ -81,7 +83,7 @@ impl Relay {
             waiting_subscriptions: BTreeMap::new(),
             fanout: fanout::Fanout::default(),
             leases: leases::LeaseBatches::new(now),
-            actions: VecDeque::new(),
+            actions: is_loading.then_some(RelayAction::LoadSnapshot).into_iter().collect(),
         }
     }
 
