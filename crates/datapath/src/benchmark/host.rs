@@ -98,9 +98,7 @@ impl<'a> Host<'a> {
     pub fn measure_rates(&mut self, run: impl FnOnce(&mut Self)) -> Vec<f64> {
         let sample_counts = |host: &Self| -> Vec<(u64, Instant)> {
             let counters = host.gates.iter().map(|gate| gate.connections.get_counters());
-            counters
-                .map(|counters| (counters.get_packet_count(), Instant::now()))
-                .collect()
+            counters.map(|counters| (counters.get_packet_count(), Instant::now())).collect()
         };
         let before = sample_counts(self);
         run(self);

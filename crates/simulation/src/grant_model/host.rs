@@ -47,8 +47,13 @@ pub(super) enum Output {
 impl Host {
     pub fn new(index: usize, state: &State, oracle: &mut Oracle) -> Self {
         let id = parse_id(&format!("host-{index}"));
-        let config =
-            RelayConfig { nonce: 0, address: RELAY_ADDRESS.into(), failure_domain: String::new(), is_embedded: true };
+        let config = RelayConfig {
+            nonce: 0,
+            address: RELAY_ADDRESS.into(),
+            failure_domain: String::new(),
+            zone: None,
+            is_embedded: true,
+        };
         let mut relay = Relay::new(config, NOW);
         relay.handle_snapshot(state.clone());
         relay.handle_leader_message(LEADER_LINK, LeaderToRelay::Leading { history: state.history, term: TERM }, NOW);
