@@ -18,6 +18,7 @@ mod memory;
 mod pipeline;
 mod ports;
 mod publication;
+mod rule_hits;
 mod statistics;
 mod synchronization;
 #[cfg(test)]

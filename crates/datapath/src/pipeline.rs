@@ -56,6 +56,18 @@ impl Pipeline {
         batch: &Batch<'_>,
         connections: Option<&ConnectionTable>,
     ) -> BatchResult {
+        let mut result = self.process_prefix(vm, batch, connections);
+        while let frames @ [_, ..] = &batch.frames[result.verdicts.len()..] {
+            let next = self.process_prefix(vm, &Batch { frames, ..*batch }, connections);
+            result.forwarded |= next.forwarded << result.verdicts.len();
+            result.has_first_fragment |= next.has_first_fragment;
+            result.verdicts.extend(next.verdicts);
+        }
+        result
+    }
+
+    /// Decides at least the first frame, under one snapshot.
+    fn process_prefix(&mut self, vm: &str, batch: &Batch<'_>, connections: Option<&ConnectionTable>) -> BatchResult {
         let mut verdicts = ArrayVec::from([Verdict::Drop(DropReason::GateClosed); BATCH_SIZE]);
         verdicts.truncate(batch.frames.len());
         let mut result = BatchResult { verdicts, forwarded: 0, epoch: 0, version: 0, has_first_fragment: false };
@@ -68,7 +80,7 @@ impl Pipeline {
                 let mut state = connections.unwrap_or(&gate.connections).lock();
                 // `self.now` is in the past, so a batch skipped here also fails the lease check. It creates no state.
                 if self.now < snapshot.lease_deadline {
-                    result.has_first_fragment = state.filter_batch(gate, batch, now, &mut result.verdicts);
+                    state.filter_batch(gate, batch, now, &mut result);
                 }
                 Some((gate, state))
             },

@@ -1,11 +1,10 @@
-//! Packet counters, rule hit counters and the drop log.
+//! Packet counters and the drop log.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use epochwall_classifier::iter_fingerprints;
-use epochwall_policy::{Direction, Id, MAX_RULES_PER_POLICY, PacketHeader, RuleSet};
+use epochwall_policy::{Direction, Id, PacketHeader};
 use serde::Serialize;
 
 use crate::DropReason;
@@ -74,32 +73,6 @@ impl VerdictCounters {
     }
 }
 
-/// The hit counts of one policy for one VM, by rule fingerprint, so that they survive changes to other rules.
-#[derive(Clone, Default)]
-pub(crate) struct RuleHits(foldhash::HashMap<u64, u64>);
-
-impl RuleHits {
-    /// A rule has up to two fingerprints. The remainder is for rules that have been removed.
-    const MAX_FINGERPRINTS: usize = 4 * MAX_RULES_PER_POLICY;
-
-    #[inline]
-    pub fn add_hit(&mut self, fingerprint: u64) {
-        if self.0.len() == Self::MAX_FINGERPRINTS {
-            self.0.clear();
-        }
-        *self.0.entry(fingerprint).or_default() += 1;
-    }
-
-    /// Among rules that differ only in their ids, the first gets the hits.
-    pub fn resolve_rules(mut self, rules: &RuleSet) -> Vec<(Id, u64)> {
-        let resolve_rule = |rule| {
-            let count: u64 = iter_fingerprints(&rule).filter_map(|fingerprint| self.0.remove(&fingerprint)).sum();
-            (count > 0).then_some((rule.id, count))
-        };
-        rules.iter().filter_map(resolve_rule).collect()
-    }
-}
-
 /// One logged drop.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct DropRecord {
@@ -113,7 +86,7 @@ pub struct DropRecord {
     pub header: Option<PacketHeader>,
     /// The policy whose `deny` rule matched.
     pub policy: Option<Id>,
-    /// One of [`iter_fingerprints`] of that rule.
+    /// One of [`epochwall_classifier::iter_fingerprints`] of that rule.
     #[serde(skip)]
     pub rule_fingerprint: Option<u64>,
 }

@@ -20,9 +20,10 @@ pub(crate) struct BatchResult {
     pub verdicts: ArrayVec<Verdict, BATCH_SIZE>,
     /// The mask of the frames whose verdict is `Forward`.
     pub forwarded: u64,
-    /// Zero, like `version`, if the gate was closed or the lease had expired.
+    /// Of the first frame. Zero, like `version`, if the gate was closed or the lease had expired.
     pub epoch: u64,
     pub version: u64,
+    /// A first fragment may release held ones.
     pub has_first_fragment: bool,
 }
 

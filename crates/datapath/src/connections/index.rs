@@ -71,12 +71,13 @@ impl HashIndex {
         prefetch(&self.buckets[self.get_bucket_index(hash, 0)]);
     }
 
-    /// Returns the entry that most probably has `hash`, or an arbitrary one. It has no data-dependent branch.
+    /// Returns the entry that most probably has `hash`, or else entry 0, which stays cached. It has no data-dependent branch.
     #[inline(always)]
     pub fn guess_entry(&self, hash: u32) -> u32 {
         let bucket = &self.buckets[self.get_bucket_index(hash, 0)];
-        let slot = (bucket.match_tag(get_tag(hash)) | 1 << (SLOT_COUNT - 1)).trailing_zeros();
-        bucket.entry_indexes[slot as usize]
+        let slots = bucket.match_tag(get_tag(hash));
+        let entry_index = bucket.entry_indexes[(slots | 1 << (SLOT_COUNT - 1)).trailing_zeros() as usize];
+        std::hint::select_unpredictable(slots == 0, 0, entry_index)
     }
 
     #[inline]

@@ -13,8 +13,8 @@ use crate::memory::{MappedArray, prefetch};
 const SWEEP_STEP: u32 = 2;
 /// A table that is full of established entries is scanned for expired ones at most this often.
 const FULL_SWEEP_INTERVAL: u64 = 1000;
-/// How many entries ahead of the eviction cursor the buckets are prefetched.
-const EVICTION_PREFETCH_DISTANCE: usize = 8;
+/// How many entries ahead of a cursor their buckets are prefetched. The entries themselves are twice as far ahead.
+const PREFETCH_DISTANCE: usize = 8;
 /// A larger table moves to huge pages, at least 4 MiB of them. It must be a capacity of [`HashIndex`].
 const MAX_SMALL_PAGE_ENTRIES: usize = 16_384;
 
@@ -240,6 +240,7 @@ impl ConnectionStore {
     fn sweep(&mut self, entry_count: u32, now: u64) {
         for _ in 0..entry_count.min(self.used_count) {
             self.sweep_cursor = if self.sweep_cursor + 1 < self.used_count { self.sweep_cursor + 1 } else { 0 };
+            self.entries.get(self.sweep_cursor as usize + 2 * PREFETCH_DISTANCE).into_iter().for_each(prefetch);
             if (1..=now).contains(&self.get(self.sweep_cursor).expiry) {
                 self.remove(self.sweep_cursor);
             }
@@ -250,7 +251,10 @@ impl ConnectionStore {
     #[inline]
     fn evict(&mut self, now: u64) {
         if let Some(index) = self.evictable.find_from(self.eviction_cursor).or_else(|| self.evictable.find_from(0)) {
-            if let Some(later_entry) = self.entries.get(index as usize + EVICTION_PREFETCH_DISTANCE) {
+            if let Some([later_entry, .., latest_entry]) =
+                self.entries.get(index as usize + PREFETCH_DISTANCE..=index as usize + 2 * PREFETCH_DISTANCE)
+            {
+                prefetch(latest_entry);
                 self.index.prefetch_bucket(later_entry.hash);
             }
             self.eviction_cursor = index + 1;

@@ -81,8 +81,9 @@ impl VmState {
         }
     }
 
-    /// Writes one verdict per frame. Returns whether the batch had a first fragment, which may release held ones.
-    pub fn filter_batch(&mut self, gate: &Gate, batch: &Batch<'_>, now: u64, verdicts: &mut [Verdict]) -> bool {
+    /// Writes `result.verdicts`, and shortens them if only the first frames can be filtered in a bounded time.
+    pub fn filter_batch(&mut self, gate: &Gate, batch: &Batch<'_>, now: u64, result: &mut BatchResult) {
+        let BatchResult { verdicts, has_first_fragment, .. } = result;
         let Batch { direction, port_kind, .. } = *batch;
         let identity = &*gate.identity;
         if port_kind == PortKind::Real
@@ -90,40 +91,36 @@ impl VmState {
             && (identity.mac.is_none() || identity.addresses.is_empty())
         {
             verdicts.fill(Verdict::Drop(DropReason::IdentityUndeclared));
-            return false;
+            return;
         }
         let is_checked = direction == Direction::Egress && identity.source_check;
         let source_check = if is_checked { SourceCheck::new(identity) } else { SourceCheck::DISABLED };
         let context = Context { gate, direction, port_kind, source_check, now };
-        self.policies.adopt_gate(gate, &mut self.connections);
+        verdicts.truncate(self.policies.adopt_gate(gate, &mut self.connections));
+        let frames = &batch.frames[..verdicts.len()];
 
         let mut packets = ArrayVec::new();
         // Each arm is compiled with a constant direction.
         let exceptional = match direction {
             Direction::Ingress => self.parse_frames(
                 &Context { direction: Direction::Ingress, source_check: SourceCheck::DISABLED, ..context },
-                batch.frames,
+                frames,
                 &mut packets,
                 verdicts,
             ),
-            Direction::Egress => self.parse_frames(
-                &Context { direction: Direction::Egress, ..context },
-                batch.frames,
-                &mut packets,
-                verdicts,
-            ),
+            Direction::Egress => {
+                self.parse_frames(&Context { direction: Direction::Egress, ..context }, frames, &mut packets, verdicts)
+            }
         };
         self.track_packets(&context, &packets, verdicts);
 
-        let mut has_first_fragment = false;
         for frame_index in iter_bits(exceptional) {
-            let result = self.filter_exceptional_frame(&context, batch.frames[frame_index], &mut has_first_fragment);
+            let result = self.filter_exceptional_frame(&context, frames[frame_index], has_first_fragment);
             verdicts[frame_index] = match result {
                 Ok(Verdict::Hold) if !batch.can_hold => Verdict::Drop(DropReason::MissingFirstFragment),
                 result => result.unwrap_or_else(Verdict::Drop),
             };
         }
-        has_first_fragment
     }
 
     /// Appends the ordinary packets and writes the verdicts of invalid frames. Returns a mask of the other frames.

@@ -10,10 +10,12 @@ use crate::Gate;
 use crate::connections::{ConnectionStore, Entry};
 use crate::flow::FlowKey;
 use crate::mask::{iter_bits, select_bits};
-use crate::statistics::RuleHits;
+use crate::rule_hits::RuleHits;
 
 /// The policy position of a packet that no rule matches.
 const NO_POLICY: u8 = u8::MAX;
+/// Every rule change on the host waits for the batches in progress, so a VM with expensive policies gets shorter ones.
+const MAX_BATCH_NANOSECONDS: u32 = 80_000;
 
 /// One packet to classify: first with its previous result, if any, and after the search with its current result.
 #[derive(Clone, Copy)]
@@ -72,16 +74,19 @@ pub(crate) struct PolicyTracker {
     replaced_at: u32,
     policies: Vec<PolicyState>,
     recent_changes: RecentChanges,
+    /// The most packets that the policies classify within [`MAX_BATCH_NANOSECONDS`], whatever the packets are.
+    batch_limit: usize,
 }
 
 impl PolicyTracker {
-    /// Starts a new generation if `gate` has other indexes than the last batch had.
+    /// Starts a new generation if `gate` has other indexes than the last batch had. Returns the longest batch to filter.
     #[inline]
-    pub(super) fn adopt_gate(&mut self, gate: &Gate, connections: &mut ConnectionStore) {
+    pub(super) fn adopt_gate(&mut self, gate: &Gate, connections: &mut ConnectionStore) -> usize {
         let adopted = self.policies.iter().map(|state| (state.index_id, &state.id));
         if self.generation == 0 || !adopted.eq(gate.policies.iter().map(|(id, index)| (index.get_id(), id))) {
             self.start_generation(gate, connections);
         }
+        self.batch_limit
     }
 
     #[cold]
@@ -118,6 +123,15 @@ impl PolicyTracker {
                 hits,
             });
         }
+        let get_cost = |(direction, is_ipv6)| {
+            gate.policies.iter().map(|(_, index)| index.get_lookup_cost(direction, is_ipv6)).sum()
+        };
+        let cost = Direction::ALL
+            .into_iter()
+            .flat_map(|direction| [(direction, false), (direction, true)])
+            .map(get_cost)
+            .fold(1, u32::max);
+        self.batch_limit = (MAX_BATCH_NANOSECONDS / cost).max(1) as usize;
         let is_resized = generation == 1 || previous.len() != self.policies.len();
         self.replaced_at = if is_resized { generation } else { self.replaced_at.max(prefix_replaced_at) };
     }
@@ -194,10 +208,21 @@ impl PolicyTracker {
         iter_bits(unresolved).for_each(|query_index| queries[query_index].policy_position = NO_POLICY);
     }
 
-    #[inline]
-    pub(super) fn count_hit(&mut self, gate: &Gate, query: &Query<'_>) {
-        if let Some((_, fingerprint)) = query.get_rule(gate) {
-            self.policies[usize::from(query.policy_position)].hits.add_hit(fingerprint);
+    /// Returns the policy position and rule fingerprint of each match, and starts loading their counters.
+    #[inline(always)]
+    pub(super) fn prefetch_hits(&self, gate: &Gate, queries: &[Query<'_>]) -> ArrayVec<(u8, u64), BATCH_SIZE> {
+        let mut hits = ArrayVec::new();
+        hits.extend(queries.iter().filter_map(|query| Some((query.policy_position, query.get_rule(gate)?.1))));
+        for &(position, fingerprint) in &hits {
+            self.policies[usize::from(position)].hits.prefetch_slot(fingerprint);
+        }
+        hits
+    }
+
+    #[inline(always)]
+    pub(super) fn count_hits(&mut self, hits: &[(u8, u64)]) {
+        for &(position, fingerprint) in hits {
+            self.policies[usize::from(position)].hits.add_hit(fingerprint);
         }
     }
 
