@@ -9,7 +9,9 @@ import statistics
 import subprocess
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import Future, ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from testbed.cluster import Rule, add_binary_option, create_rule
@@ -23,8 +25,10 @@ BULK_RULE_COUNT = 100_000
 BULK_VM_COUNT = 5_000
 REPEAT_COUNT = 5
 FLOOD_RATE = 3000
-FLOOD_CONNECTION_COUNT = 10
+CONNECTION_COUNT = 10
 CHANGE_RATE = 100
+Results = list[tuple[int, float]]
+Sender = Callable[[int, int], Results]
 
 
 def generate_rules(count: int, seed: int) -> list[Rule]:
@@ -111,9 +115,7 @@ def measure_commands(binary: Path, policy_count: int, vm_count: int) -> None:
         time_commands(binary, cluster, "cluster backup", ["cluster backup backup"], cluster.token)
 
 
-def send_changes(
-    cluster: DevCluster, url: str, tenant: str, token: str, rate: int, seconds: int
-) -> list[tuple[int, float]]:
+def send_changes(cluster: DevCluster, url: str, tenant: str, token: str, rate: int, seconds: int) -> Results:
     """Replaces one rule at a fixed rate. Returns each status, and the milliseconds since the scheduled time."""
     api = ApiConnection(cluster, url, token)
     api.send("GET", "/healthz")
@@ -128,31 +130,48 @@ def send_changes(
     return results
 
 
+def prepare_tenants(cluster: DevCluster, flood_quota: int | None) -> dict[str, Sender]:
+    """Gives two tenants an 800-rule policy each, on the same four hosts."""
+    url = cluster.find_leader_url()
+    api = ApiConnection(cluster, url, cluster.token)
+    tokens = {tenant: api.create_tenant_token(tenant) for tenant in ("quiet", "flood")}
+    if flood_quota is not None:
+        quota = api.call("GET", "/v1/quotas/flood")["quota"]
+        api.call("PUT", "/v1/quotas/flood", quota | {"changes_per_second": flood_quota})
+    policies = [{"id": f"{tenant}.web", "rules": generate_rules(800, 1)} for tenant in tokens]
+    vms = [
+        {"id": f"{tenant}-{index}", "tenant": tenant, "policies": [f"{tenant}.web"], "host": f"host-{index}"}
+        for tenant in tokens
+        for index in range(4)
+    ]
+    api.call("POST", "/v1/bulk", {"policies": policies, "vms": vms})
+    return {tenant: partial(send_changes, cluster, url, tenant, token) for tenant, token in tokens.items()}
+
+
 def measure_flood(binary: Path, seconds: int, flood_quota: int | None) -> None:
-    context = multiprocessing.get_context("spawn")
-    with start_dev_cluster(binary) as cluster, ProcessPoolExecutor(FLOOD_CONNECTION_COUNT, context) as pool:
-        url = cluster.find_leader_url()
-        api = ApiConnection(cluster, url, cluster.token)
-        tokens = {tenant: api.create_tenant_token(tenant) for tenant in ("quiet", "flood")}
-        if flood_quota is not None:
-            quota = api.call("GET", "/v1/quotas/flood")["quota"]
-            api.call("PUT", "/v1/quotas/flood", quota | {"changes_per_second": flood_quota})
-        policies = [{"id": f"{tenant}.web", "rules": generate_rules(800, 1)} for tenant in tokens]
-        vms = [
-            {"id": f"{tenant}-{index}", "tenant": tenant, "policies": [f"{tenant}.web"], "host": f"host-{index}"}
-            for tenant in tokens
-            for index in range(4)
-        ]
-        api.call("POST", "/v1/bulk", {"policies": policies, "vms": vms})
-        for connection_count in [0, FLOOD_CONNECTION_COUNT] * 3:
-            arguments = (cluster, url, "flood", tokens["flood"], FLOOD_RATE // FLOOD_CONNECTION_COUNT, seconds + 2)
-            floods = [pool.submit(send_changes, *arguments) for _ in range(connection_count)]
+    """Flooding a second cluster shows how much of the slowdown comes from sharing this machine's cores and disk."""
+    with (
+        start_dev_cluster(binary) as cluster,
+        start_dev_cluster(binary) as control_cluster,
+        ProcessPoolExecutor(2 * CONNECTION_COUNT, multiprocessing.get_context("spawn")) as pool,
+    ):
+
+        def start_senders(sender: Sender, rate: int, duration: int) -> list[Future[Results]]:
+            return [pool.submit(sender, rate // CONNECTION_COUNT, duration) for _ in range(CONNECTION_COUNT)]
+
+        tenants = prepare_tenants(cluster, flood_quota)
+        control_flood = prepare_tenants(control_cluster, flood_quota)["flood"]
+        for title, flood in [("none", None), ("other cluster", control_flood), ("same cluster", tenants["flood"])] * 3:
+            floods = start_senders(flood, FLOOD_RATE, seconds + 2) if flood else []
             time.sleep(1.5)
-            results = send_changes(cluster, url, "quiet", tokens["quiet"], CHANGE_RATE, seconds)
+            senders = start_senders(tenants["quiet"], CHANGE_RATE, seconds)
+            results = [result for sender in senders for result in sender.result()]
             check_condition(all(status == 200 for status, _ in results), "a change of the quiet tenant failed")
             percentiles = statistics.quantiles([latency for _, latency in results], n=100)
-            statuses = Counter(status for flood in floods for status, _ in flood.result())
-            print(f"p50 {percentiles[49]:.2f} ms  p99 {percentiles[98]:.2f} ms  flood {dict(statuses)}", flush=True)
+            statuses = dict(Counter(status for flood in floods for status, _ in flood.result()))
+            print(
+                f"p50 {percentiles[49]:6.2f} ms  p99 {percentiles[98]:6.2f} ms  flood: {title} {statuses}", flush=True
+            )
 
 
 def main() -> None:

@@ -8,13 +8,13 @@ use epochwall_client::types::{
     Page, PageQuery, Policy, PolicyFilter, PolicyHistory, PolicyPatch, PolicyQuery, PolicyRules, PolicySummary,
     PolicyVersion, Rollback,
 };
-use epochwall_policy::{Id, MAX_RULES_PER_POLICY, RulePatch};
+use epochwall_policy::{Id, RulePatch};
 use epochwall_protocol::command::{Command, Refusal};
 use epochwall_protocol::state::{self, Tables};
 
 use super::ROWS_PER_LOCK;
 use crate::call::{CallExtension, encode_json, encode_versioned_json};
-use crate::error::{ApiError, Result};
+use crate::error::Result;
 use crate::openapi::ChangeResponses;
 use crate::parameters::{ExpectedVersion, Paging, PathId, WaitQuery, parse_query};
 use crate::write::Completion;
@@ -37,9 +37,6 @@ pub async fn put_policy(Extension(call): CallExtension, PathId(id): PathId) -> R
 pub async fn patch_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
     let PolicyPatch { add, remove } = call.parse_body().await?;
-    if remove.len() > MAX_RULES_PER_POLICY {
-        return Err(ApiError::invalid(format!("remove has {} ids; the limit is {MAX_RULES_PER_POLICY}", remove.len())));
-    }
     call.write(Command::PatchPolicy { id, patch: RulePatch { add, remove } }, Completion::Acknowledged).await
 }
 

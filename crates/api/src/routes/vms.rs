@@ -2,11 +2,11 @@
 
 use axum::Extension;
 use axum::response::Response;
-use epochwall_client::MAX_BULK_VM_COUNT;
 use epochwall_client::types::{BulkLoad, Cutover, Migration, MigrationState, Page, PageQuery, Vm, VmFilter, VmSpec};
 use epochwall_policy::{Id, VmIdentity};
-use epochwall_protocol::command::{BulkVm, Command, Refusal};
-use epochwall_protocol::state::{self, Decision, GrantState, MAX_POLICIES_PER_VM, Tables};
+use epochwall_protocol::command::{BulkVm, Command};
+use epochwall_protocol::state::{self, Decision, GrantState, Tables};
+use imbl::OrdSet;
 
 use crate::access::check_tenant_id;
 use crate::call::{CallExtension, encode_json, encode_versioned_json};
@@ -15,15 +15,13 @@ use crate::openapi::ChangeResponses;
 use crate::parameters::{ExpectedVersion, Paging, PathId, WaitQuery, parse_query};
 use crate::write::Completion;
 
-const MAX_ADDRESSES_PER_VM: usize = 256;
-
 /// Creates a VM or changes its specification.
 #[utoipa::path(put, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
     request_body = VmSpec, responses(ChangeResponses))]
 pub async fn put_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator_or_tenant()?;
     let spec: VmSpec = call.parse_body().await?;
-    check_spec(&id, &spec)?;
+    check_tenant_id(&spec.tenant)?;
     if call.caller.is_operator() {
         return call.write(Command::PutVm { id, spec: convert_spec(spec) }, Completion::Acknowledged).await;
     }
@@ -55,12 +53,9 @@ pub async fn delete_vm(Extension(call): CallExtension, PathId(id): PathId) -> Re
 pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
     let BulkLoad { policies, vms } = call.parse_body().await?;
-    if vms.len() > MAX_BULK_VM_COUNT {
-        return Err(ApiError::invalid(format!("vms has {} items; the limit is {MAX_BULK_VM_COUNT}", vms.len())));
-    }
     let vms = vms.into_iter().map(|vm| {
         let (id, host, spec) = vm.into_parts();
-        check_spec(&id, &spec)?;
+        check_tenant_id(&spec.tenant)?;
         Ok(BulkVm { id, spec: convert_spec(spec), host })
     });
     let policies = policies.into_iter().map(|policy| (policy.id, policy.rules)).collect();
@@ -83,15 +78,11 @@ pub async fn list_vms(Extension(call): CallExtension) -> Result<Response> {
     filter.tenant.iter().try_for_each(|tenant| call.caller.require_tenant_access(tenant))?;
     filter.tenant = filter.tenant.or_else(|| call.caller.get_tenant().cloned());
     let paging = Paging::parse(call.get_query())?;
-    let (tables, host_vms) = call
-        .read_state(|state| {
-            let list_host_vms = |id: &Id| state.find_host(id.as_str()).map(|host| state.get_host_vms(host).clone());
-            Ok((Tables::clone(state), filter.host.as_ref().map(|id| list_host_vms(id).unwrap_or_default())))
-        })
-        .await?;
+    let (tables, candidate_ids) =
+        call.read_state(|state| Ok((Tables::clone(state), select_candidates(state, &filter)))).await?;
     call.run_blocking(move || {
-        let candidates: Box<dyn Iterator<Item = _>> = match &host_vms {
-            Some(ids) => Box::new(ids.range::<str, _>(paging.get_range()).map(|id| (id, &tables.vms[id]))),
+        let candidates: Box<dyn Iterator<Item = _>> = match &candidate_ids {
+            Some(ids) => Box::new(ids.range::<_, str>(paging.get_range()).map(|id| (id, &tables.vms[id]))),
             None => Box::new(tables.vms.range::<_, str>(paging.get_range())),
         };
         let vms = candidates
@@ -102,12 +93,23 @@ pub async fn list_vms(Extension(call): CallExtension) -> Result<Response> {
     .await
 }
 
+/// Returns a superset of the matching VMs from the narrowest index, or `None` if no index applies.
+fn select_candidates(state: &state::State, filter: &VmFilter) -> Option<OrdSet<Id>> {
+    match filter {
+        VmFilter { host: Some(host), .. } => Some(
+            state.find_host(host.as_str()).into_iter().flat_map(|host| state.get_host_vms(host)).cloned().collect(),
+        ),
+        VmFilter { tenant: Some(tenant), .. } => Some(state.get_tenant_vms(tenant)),
+        VmFilter { migrating: Some(true), .. } => Some(state.get_migrating_vms()),
+        _ => None,
+    }
+}
+
 fn matches_filter(tables: &Tables, vm: &state::Vm, filter: &VmFilter) -> bool {
     let is_placed_on = |host: &Id| vm.get_placement().is_some_and(|grant| tables.get_host(grant.host).id == *host);
-    let is_migrating = || vm.migration.is_some() && vm.get_open_migration().is_some();
     !vm.is_deleted
         && filter.tenant.as_ref().is_none_or(|tenant| vm.spec.tenant == *tenant)
-        && filter.migrating.is_none_or(|migrating| migrating == is_migrating())
+        && filter.migrating.is_none_or(|migrating| migrating == vm.get_open_migration().is_some())
         && filter.host.as_ref().is_none_or(is_placed_on)
         && filter.policy.as_ref().is_none_or(|policy| vm.spec.list_policies().any(|attached| attached == policy))
 }
@@ -141,19 +143,6 @@ fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm) -> Vm {
             epoch: migration.epoch,
             gap_us: migration.handoff.and_then(|handoff| handoff.gap_us),
         }),
-    }
-}
-
-/// Keeps an oversized specification out of the log.
-fn check_spec(id: &Id, spec: &VmSpec) -> Result<()> {
-    check_tenant_id(&spec.tenant)?;
-    let count = spec.policies.len().max(spec.operator_policies.as_ref().map_or(0, Vec::len));
-    if count > MAX_POLICIES_PER_VM {
-        return Err(Refusal::TooManyPolicies { vm: id.clone(), count, limit: MAX_POLICIES_PER_VM }.into());
-    }
-    match spec.addresses.as_ref().map_or(0, Vec::len) {
-        ..=MAX_ADDRESSES_PER_VM => Ok(()),
-        count => Err(ApiError::invalid(format!("VM {id} has {count} addresses; the limit is {MAX_ADDRESSES_PER_VM}"))),
     }
 }
 

@@ -1,6 +1,7 @@
 //! The JSON bodies and query strings of the API. Requests refuse unknown fields; responses may gain fields.
 
 mod access;
+mod bounded;
 mod changes;
 mod cluster;
 mod policies;

@@ -1,11 +1,14 @@
 //! Policies, their history, and bulk loads.
 
-use epochwall_policy::{Id, MacAddress, Rule, RuleSet, rule_array};
+use epochwall_policy::{Id, MAX_POLICIES_PER_VM, MAX_RULES_PER_POLICY, MacAddress, Rule, RuleSet, rule_array};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::bounded::{deserialize_list, deserialize_optional_list};
+
 use super::VmSpec;
+use crate::MAX_BULK_VM_COUNT;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -23,6 +26,7 @@ pub struct PolicyPatch {
     #[schema(value_type = Vec<Rule>)]
     pub add: RuleSet,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_list::<_, _, MAX_RULES_PER_POLICY>")]
     pub remove: Vec<Id>,
 }
 
@@ -93,7 +97,7 @@ pub struct Rollback {
 pub struct BulkLoad {
     #[serde(default)]
     pub policies: Vec<BulkPolicy>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_list::<_, _, MAX_BULK_VM_COUNT>")]
     #[schema(max_items = 10000)]
     pub vms: Vec<BulkVm>,
 }
@@ -115,15 +119,17 @@ pub struct BulkVm {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub host: Option<Id>,
     pub tenant: Id,
+    #[serde(deserialize_with = "deserialize_list::<_, _, MAX_POLICIES_PER_VM>")]
     #[schema(max_items = 16)]
     pub policies: Vec<Id>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_POLICIES_PER_VM>")]
     #[schema(max_items = 16)]
     pub operator_policies: Option<Vec<Id>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mac: Option<MacAddress>,
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "super::vms::deserialize_addresses")]
-    #[schema(value_type = Option<Vec<String>>)]
+    #[schema(value_type = Option<Vec<String>>, max_items = 256)]
     pub addresses: Option<Vec<IpNet>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source_check: Option<bool>,

@@ -2,10 +2,14 @@
 
 use std::net::IpAddr;
 
-use epochwall_policy::{Direction, Id, MacAddress, Rule, parse_prefix};
+use epochwall_policy::{Direction, Id, MAX_POLICIES_PER_VM, MacAddress, Rule, parse_prefix};
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
+
+use super::bounded::{deserialize_list, deserialize_optional_list};
+
+const MAX_ADDRESSES_PER_VM: usize = 256;
 
 /// With an operator token this replaces the whole specification. With a tenant token it changes only `policies`, and
 /// each optional field must be omitted or keep its value.
@@ -14,17 +18,19 @@ use utoipa::{IntoParams, ToSchema};
 pub struct VmSpec {
     pub tenant: Id,
     /// In evaluation order.
+    #[serde(deserialize_with = "deserialize_list::<_, _, MAX_POLICIES_PER_VM>")]
     #[schema(max_items = 16)]
     pub policies: Vec<Id>,
     /// Evaluated before `policies`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_POLICIES_PER_VM>")]
     #[schema(max_items = 16)]
     pub operator_policies: Option<Vec<Id>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mac: Option<MacAddress>,
     /// The addresses or prefixes that the VM may send from.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_addresses")]
-    #[schema(value_type = Option<Vec<String>>)]
+    #[schema(value_type = Option<Vec<String>>, max_items = 256)]
     pub addresses: Option<Vec<IpNet>>,
     /// False lets a router VM send from any address. Defaults to true.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -38,7 +44,7 @@ impl VmSpec {
 }
 
 pub(super) fn deserialize_addresses<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Vec<IpNet>>, D::Error> {
-    let texts = Option::<Vec<String>>::deserialize(input)?;
+    let texts = deserialize_optional_list::<_, String, MAX_ADDRESSES_PER_VM>(input)?;
     let parse_address = |text: &String| parse_prefix(text).map_err(|reason| format!("address {text:.80?}: {reason}"));
     let addresses = texts.map(|texts| texts.iter().map(parse_address).collect::<Result<_, _>>());
     addresses.transpose().map_err(serde::de::Error::custom)

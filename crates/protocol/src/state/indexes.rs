@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use epochwall_policy::Id;
+use imbl::OrdSet;
 
 use super::{GrantState, Policy, State, Tables, Usage, Vm, get_policy_owner};
 use crate::command::Outcome;
@@ -16,6 +17,9 @@ pub(super) struct Indexes {
     pub sessions: Vec<Option<SessionId>>,
     /// The VMs on which each host holds a grant.
     pub host_vms: Vec<BTreeSet<Id>>,
+    /// This set and the next are persistent, so that a list can copy one in constant time.
+    pub tenant_vms: HashMap<Id, OrdSet<Id>>,
+    pub migrating_vms: OrdSet<Id>,
     pub attachments: HashMap<Id, Attachments>,
     pub revoked_grants: BTreeMap<HostIndex, BTreeSet<Id>>,
     /// The unacknowledged changes that detached each policy.
@@ -39,7 +43,10 @@ impl Indexes {
             indexes.add_host(host.id.clone(), host.session.as_ref().map(|session| session.id));
         }
         tables.policies.iter().for_each(|(id, policy)| indexes.replace_policy(id, None, Some(policy)));
-        tables.vms.iter().for_each(|(id, vm)| indexes.add_vm(id, vm));
+        for (id, vm) in &tables.vms {
+            indexes.add_vm(id, vm);
+            indexes.update_vm_lists(id, None, vm);
+        }
         for (&revision, change) in &tables.unacknowledged {
             indexes.add_detachments(revision, &change.detached_policies);
         }
@@ -107,6 +114,29 @@ impl Indexes {
         }
     }
 
+    /// Leaves the tenant's set alone unless the VM is created, deleted or given to another tenant.
+    pub fn update_vm_lists(&mut self, id: &Id, old: Option<&Vm>, new: &Vm) {
+        let [old_tenant, new_tenant] =
+            [old, Some(new)].map(|vm| vm.filter(|vm| !vm.is_deleted).map(|vm| &vm.spec.tenant));
+        if old_tenant != new_tenant {
+            if let Some(tenant) = old_tenant
+                && let Some(vms) = self.tenant_vms.get_mut(tenant)
+                && vms.remove(id).is_some()
+                && vms.is_empty()
+            {
+                self.tenant_vms.remove(tenant);
+            }
+            if let Some(tenant) = new_tenant {
+                self.tenant_vms.entry(tenant.clone()).or_default().insert(id.clone());
+            }
+        }
+        match [old, Some(new)].map(|vm| vm.and_then(Vm::get_open_migration).is_some()) {
+            [false, true] => drop(self.migrating_vms.insert(id.clone())),
+            [true, false] => drop(self.migrating_vms.remove(id)),
+            _ => {}
+        }
+    }
+
     pub fn add_detachments(&mut self, revision: Revision, policies: &[Id]) {
         policies.iter().for_each(|policy| self.detachments.entry(policy.clone()).or_default().push(revision));
     }
@@ -140,6 +170,16 @@ impl State {
     /// Returns the VMs on which the host holds a grant in any state.
     pub fn get_host_vms(&self, host: HostIndex) -> &BTreeSet<Id> {
         &self.indexes.host_vms[host as usize]
+    }
+
+    /// Returns the tenant's VMs, apart from deleted ones, in constant time.
+    pub fn get_tenant_vms(&self, tenant: &Id) -> OrdSet<Id> {
+        self.indexes.tenant_vms.get(tenant).cloned().unwrap_or_default()
+    }
+
+    /// Returns the VMs with an open migration, in constant time.
+    pub fn get_migrating_vms(&self) -> OrdSet<Id> {
+        self.indexes.migrating_vms.clone()
     }
 
     /// Returns the number of VMs that the policy is attached to.

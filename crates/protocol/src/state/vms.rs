@@ -118,7 +118,9 @@ impl State {
         self.settle_grants(&mut vm);
         vm.modified = self.revision;
         let mut hosts: BTreeSet<_> = vm.grants.iter().map(|grant| grant.host).collect();
-        if let Some(old) = self.tables.vms.get(&id) {
+        let old = self.tables.vms.get(&id);
+        self.indexes.update_vm_lists(&id, old.map(Arc::as_ref), &vm);
+        if let Some(old) = old {
             self.indexes.remove_vm(&id, old);
             hosts.extend(old.grants.iter().map(|grant| grant.host));
             let is_detached = |policy: &&Id| !vm.spec.list_policies().any(|other| other == *policy);

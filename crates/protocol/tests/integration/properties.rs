@@ -45,7 +45,9 @@ fn describe_indexes(state: &State) -> String {
     let hosts = [0, 1, 2].map(|host| (state.get_session_id(host), state.get_host_vms(host)));
     let policies = POLICIES.map(|id| (state.count_policy_vms(id), state.list_policy_hosts(id).collect::<Vec<_>>()));
     let usage = ["acme", "other"].map(|tenant| state.get_usage(tenant));
-    format!("{:?}", (hosts, policies, usage, state.get_hosts_by_id(), state.get_revoked_grants()))
+    let tenant_vms = ["acme", "other"].map(|tenant| state.get_tenant_vms(&tenant.parse().unwrap()));
+    let vms = (tenant_vms, state.get_migrating_vms());
+    format!("{:?}", (hosts, policies, usage, vms, state.get_hosts_by_id(), state.get_revoked_grants()))
 }
 
 fn assert_valid_grants(state: &State) {

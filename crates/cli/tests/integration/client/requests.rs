@@ -101,6 +101,13 @@ fn refused_requests_name_their_cause_and_change_nothing() {
         (put_vm, json!({"tenant": "refused", "policies": ["refused.absent"]}), 422, "refused.absent"),
         (put_vm, json!({"tenant": "refused.a", "policies": []}), 400, "'.'"),
         (put_vm, json!({"tenant": "refused", "policies": [], "mac": 5}), 400, "mac"),
+        (
+            put_vm,
+            json!({"tenant": "refused", "policies": vec!["a"; 17]}),
+            400,
+            "policies: too many items: the limit is 16",
+        ),
+        (put_vm, json!({"tenant": "refused", "policies": [], "addresses": vec!["::1"; 257]}), 400, "the limit is 256"),
         ("POST /v1/vms/refused-vm/place", json!({"host": "host-0"}), 409, "latest_epoch"),
         ("POST /v1/vms/refused-vm/migration", json!({"target": "host-9"}), 422, "host-9"),
         ("POST /v1/vms/refused-vm/migration/cutover", json!({"epoch": 1}), 409, "not staged"),
