@@ -2,7 +2,6 @@
 """Measures the pause in forwarding while an agent is restarted under a ping every millisecond. Needs root."""
 
 import argparse
-import os
 import re
 import signal
 import socket
@@ -55,15 +54,14 @@ def main() -> None:
             generator.send_frames(sender, FILL_PACKETS_PER_S, arguments.connections / FILL_PACKETS_PER_S)
 
         def crash_agent() -> None:
-            os.kill(host.get_process_id(), signal.SIGKILL)
-            time.sleep(0.02)
+            host.kill_agent()
             host.start_agent()
             time.sleep(1)
 
         actions: dict[str, Callable[[], object]] = {
             "no restart": lambda: time.sleep(0.1),
             "graceful restart": lambda: host.run_local_command("local", "restart"),
-            "crash, and a start 20 ms later": crash_agent,
+            "SIGKILL, then a start": crash_agent,
         }
         for name, action in actions.items():
             gaps_ms, losses = zip(*(measure_gap(link, action) for _ in range(arguments.repeats)), strict=True)

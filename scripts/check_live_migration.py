@@ -9,7 +9,6 @@ ways, and the agent is restarted.
 import argparse
 import ipaddress
 import json
-import os
 import signal
 import socket
 import statistics
@@ -206,8 +205,7 @@ class Scenario:
 
     def check_agent_crash(self) -> None:
         """A dead agent forwards nothing, and its successor reattaches the port."""
-        os.kill(self.source.get_process_id(), signal.SIGKILL)
-        time.sleep(0.1)
+        self.source.kill_agent()
         self.revocable_connection.sendall(b"sent without an agent")
         time.sleep(0.3)
         check_condition(not self.has_guest_received(b"sent without an agent"), "a dead agent forwarded")

@@ -2,10 +2,7 @@
 """Checks that an agent is the only path to a VM, and that ports survive restarts and refuse misuse. Needs root."""
 
 import argparse
-import os
-import signal
 import socket
-from pathlib import Path
 
 from testbed.cluster import Cluster, Host, add_binary_option, create_rule
 from testbed.filters import CLIENT_ADDRESSES, VM_ADDRESSES, VM_ID, VM_MAC, FilteredLink, create_agent_link
@@ -41,12 +38,6 @@ def list_host_paths(link: FilteredLink) -> list[bool]:
     return [is_delivered(link.vm, link.host, HOST_ADDRESS), is_delivered(link.host, link.vm, VM_ADDRESSES[4])]
 
 
-def kill_agent(host: Host) -> None:
-    process_id = host.get_process_id()
-    os.kill(process_id, signal.SIGKILL)
-    wait_until(lambda: not Path(f"/proc/{process_id}/fd/0").exists(), "the agent has exited")
-
-
 def start_agent(host: Host) -> None:
     host.start_agent()
     wait_until(lambda: host.try_local_command("local", "wait", VM_ID).returncode == 0, "the gate is open")
@@ -65,7 +56,7 @@ def check_host_stack_is_disconnected(link: FilteredLink, host: Host) -> None:
     )
     link.vm.run_ip(f"neighbor add {HOST_ADDRESS} lladdr {HOST_MAC} dev eth0")
     check_condition(list_host_paths(link) == [False, False], "the host's stack bypasses a running agent")
-    kill_agent(host)
+    host.kill_agent()
     check_condition(list_host_paths(link) == [False, False], "the host's stack bypasses a dead agent")
     check_condition(not is_forwarding(link), "a dead agent forwards")
     link.host.run_command("tc", "qdisc", "delete", "dev", "tap0", "clsact")
@@ -113,7 +104,7 @@ def check_bridged_tap_as_uplink(link: FilteredLink, host: Host) -> None:
 
 
 def check_replaced_interface_is_not_attached_again(link: FilteredLink, host: Host) -> None:
-    kill_agent(host)
+    host.kill_agent()
     link.host.run_ip("link delete tap0", "tuntap add tap0 mode tap")
     start_agent(host)
     check_condition(host.run_local_command("port", "list") == [], "an interface was taken for its predecessor")

@@ -82,7 +82,7 @@ def format_element(box: Box) -> str:
 def format_indexed_rule_set(boxes: list[Box]) -> str:
     """Returns the rules as concatenated interval sets. This ignores priorities, so it suits only allow lists."""
     key_type = "ipv4_addr . ipv4_addr . inet_proto . inet_service . inet_service"
-    key = "ip saddr . ip daddr . meta l4proto . th sport . th dport"
+    key = "ip saddr . ip daddr . ip protocol . th sport . th dport"
     sets = distribute_into_sets(boxes)
     element_lists = [", ".join(map(format_element, members)) for members in sets]
     declarations = [

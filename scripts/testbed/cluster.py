@@ -3,6 +3,9 @@
 import argparse
 import http.client
 import json
+import os
+import select
+import signal
 import socket
 import ssl
 import subprocess
@@ -57,8 +60,11 @@ class Host:
         check_condition(result.returncode == 0, f"{arguments} failed on {self.id}: {result.stderr}")
         return json.loads(result.stdout)
 
-    def get_process_id(self) -> int:
-        return int(self.run_local_command("local", "status")["process_id"])
+    def kill_agent(self) -> None:
+        """Sends SIGKILL and waits for the exit. After a graceful restart, the agent is not this script's child."""
+        with open(os.pidfd_open(self.run_local_command("local", "status")["process_id"])) as process:
+            signal.pidfd_send_signal(process.fileno(), signal.SIGKILL)
+            select.select([process], [], [])
 
 
 class Cluster:

@@ -16,6 +16,8 @@ use super::monitoring::{MetricWriter, create_renderer, serve_monitoring};
 use super::{CommonArgs, Node, parse_address, watch_stop_signals};
 
 const PREDECESSOR_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Without a takeover, the wait covers only a process that was just killed.
+const KILLED_EXIT_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Args)]
@@ -96,10 +98,10 @@ impl AgentArgs {
 
     /// An exiting process releases its lock and its addresses one by one.
     async fn retry_while_predecessor_exits<T>(&self, acquire: impl AsyncFn() -> Result<T>) -> Result<T> {
-        let deadline = Instant::now() + PREDECESSOR_EXIT_TIMEOUT;
+        let deadline = Instant::now() + if self.take_over { PREDECESSOR_EXIT_TIMEOUT } else { KILLED_EXIT_TIMEOUT };
         loop {
             match acquire().await {
-                Err(_) if self.take_over && Instant::now() < deadline => tokio::time::sleep(RETRY_INTERVAL).await,
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_INTERVAL).await,
                 result => return result,
             }
         }
