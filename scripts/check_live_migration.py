@@ -161,6 +161,11 @@ class Scenario:
         wait_until(lambda: copy.execute_command("query-migrate").get("status") == "active", "the copy is under way")
         return copy, driver
 
+    def finish_slow_migration(self, copy: Qemu, driver: subprocess.Popen[bytes]) -> None:
+        check_condition(driver.wait(60) == 0, "the driver failed")
+        self.running_copy.process.wait(30)
+        self.running_copy, self.source, self.target = copy, self.target, self.source
+
     def cancel_migration(self) -> None:
         copy, driver = self.start_slow_migration()
         driver.send_signal(signal.SIGINT)
@@ -172,6 +177,14 @@ class Scenario:
         copy.process.kill()
         check_condition(driver.wait(60) != 0, "a migration without a target succeeded")
 
+    def migrate_to_host_without_port(self) -> None:
+        self.target.run_local_command("port", "detach", VM)
+        copy = self.start_copy(self.target)
+        result = self.cluster.control.try_command(*self.cluster.get_client_command(*self.get_migration_arguments(copy)))
+        check_condition("nothing was changed: VM guest has no port" in result.stderr, f"expected a refusal: {result}")
+        self.target.run_local_command("port", "attach", VM, "--tap", "tap0", "--uplink", "uplink")
+        self.migrate_guest(copy)
+
     def kill_driver_until_copy_ends(self) -> Qemu:
         copy, driver = self.start_slow_migration()
         driver.kill()
@@ -181,6 +194,20 @@ class Scenario:
 
     def kill_driver_and_rerun(self) -> None:
         self.migrate_guest(self.kill_driver_until_copy_ends())
+
+    def kill_driver_and_roll_back(self) -> None:
+        copy = self.kill_driver_until_copy_ends()
+        driver = self.cluster.start_client(*self.get_migration_arguments(copy), "--roll-back")
+        check_condition(driver.wait(60) == 0, "the rollback failed")
+        copy.process.wait(30)
+
+    def kill_source_agent_during_copy(self) -> None:
+        """The target has the connections from the staging, and the store opens its gate."""
+        copy, driver = self.start_slow_migration()
+        self.source.kill_agent()
+        self.source.start_agent()
+        self.set_copy_rate(FAST_COPY_BYTES_PER_S)
+        self.finish_slow_migration(copy, driver)
 
     def kill_driver_and_target_after_release(self) -> None:
         copy = self.kill_driver_until_copy_ends()
@@ -197,8 +224,7 @@ class Scenario:
         self.set_copy_rate(FAST_COPY_BYTES_PER_S)
         wait_until(lambda: copy.get_run_state() == "running", "the target runs without the store")
         self.cluster.store_process.send_signal(signal.SIGCONT)
-        check_condition(driver.wait(60) == 0, "the driver failed")
-        self.running_copy, self.source, self.target = copy, self.target, self.source
+        self.finish_slow_migration(copy, driver)
 
     def restart_agent(self) -> None:
         self.source.run_local_command("local", "restart")
@@ -234,10 +260,13 @@ def main() -> None:
             scenario.check_revocation()
             print(f"migration {number}: switchover {switchovers_ms[-1]:.1f} ms, TCP gap {gaps_ms[-1]:.0f} ms")
         for inject_fault in (
+            scenario.migrate_to_host_without_port,
             scenario.cancel_migration,
             scenario.kill_target,
             scenario.kill_driver_and_rerun,
             scenario.kill_driver_and_target_after_release,
+            scenario.kill_driver_and_roll_back,
+            scenario.kill_source_agent_during_copy,
             scenario.pause_store_during_copy,
             scenario.restart_agent,
         ):

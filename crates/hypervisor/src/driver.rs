@@ -43,13 +43,14 @@ impl<F: Firewall> Driver<F> {
             (Sent | Unreachable, Running, Placement::Staged(epoch) | Placement::OnTarget(epoch)) => {
                 return self.finish_migration(epoch, None).await;
             }
-            (_, Running, _)
+            (_, Running | Sent | CopyState::Other(_), _)
             | (Unreachable, _, Placement::OnSource)
             | (CopyState::Other(_) | Deferred | Listening | Loaded, ..)
             | (Running, Unreachable, Placement::OnSource) => {
                 bail!("nothing was changed, because {}", describe_states(&source, &target, placement))
             }
             (Running, Deferred | Listening, Placement::OnSource | Placement::Staged(_)) => {
+                self.firewall.check_hosts().await.context("nothing was changed")?;
                 self.copy_vm(uri, target == Deferred, cancellation).await
             }
             (

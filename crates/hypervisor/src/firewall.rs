@@ -23,6 +23,8 @@ pub enum Placement {
 
 /// Every operation is idempotent.
 pub trait Firewall {
+    /// Refuses agents of the wrong hosts, and a target on which the VM would have no network.
+    fn check_hosts(&self) -> impl Future<Output = Result<()>>;
     fn read_placement(&self) -> impl Future<Output = Result<Placement>>;
     /// Returns the staged epoch.
     fn stage_target(&self) -> impl Future<Output = Result<u64>>;
@@ -53,35 +55,26 @@ impl ClusterFirewall {
             None => Ok(Placement::OnSource),
         }
     }
-
-    /// Refuses sockets of the wrong hosts, and a target on which the VM would have no network.
-    async fn check_agents(&self, vm: &Vm) -> Result<()> {
-        let (source, target) = (self.source_agent.get_status().await?, self.target_agent.get_status().await?);
-        let id = &self.vm;
-        let is_source = vm.host.as_ref().is_none_or(|host| *host == source.host);
-        ensure!(is_source, "the source agent is that of {}, which does not hold VM {id}", source.host);
-        ensure!(target.host == self.target, "the target agent is that of {}, not of {}", target.host, self.target);
-        let has_port =
-            async |agent: &AgentClient| anyhow::Ok(agent.list_ports().await?.iter().any(|port| port.vm == *id));
-        ensure!(
-            has_port(&self.target_agent).await? || !has_port(&self.source_agent).await?,
-            "VM {id} has no port on {}; run `epochwall port attach` there first",
-            self.target
-        );
-        Ok(())
-    }
 }
 
 impl Firewall for ClusterFirewall {
+    async fn check_hosts(&self) -> Result<()> {
+        let (vm, expected_host) = (&self.vm, &self.target);
+        self.source_agent.get_gate(vm).await.context("the source agent does not confirm the VM")?;
+        let host = self.target_agent.get_status().await?.host;
+        ensure!(host == *expected_host, "the target agent is that of {host}, not of {expected_host}");
+        let has_port =
+            async |agent: &AgentClient| anyhow::Ok(agent.list_ports().await?.iter().any(|port| port.vm == *vm));
+        ensure!(
+            has_port(&self.target_agent).await? || !has_port(&self.source_agent).await?,
+            "VM {vm} has no port on {host}; run `epochwall port attach` there first"
+        );
+        Ok(())
+    }
+
     async fn read_placement(&self) -> Result<Placement> {
         match self.client.with_timeout(STORE_READ_TIMEOUT).get_vm(&self.vm).await {
-            Ok(vm) => {
-                let placement = self.get_placement(&vm)?;
-                if placement == Placement::OnSource && self.target_agent.get_status().await.is_ok() {
-                    self.check_agents(&vm).await?;
-                }
-                Ok(placement)
-            }
+            Ok(vm) => self.get_placement(&vm),
             Err(error) if is_unavailable(&error) => match self.target_agent.get_gate(&self.vm).await {
                 Ok(gate) if gate.grant == GrantState::Staged => Ok(Placement::Staged(gate.epoch)),
                 Ok(gate) if gate.grant != GrantState::Revoked => Ok(Placement::OnTarget(gate.epoch)),

@@ -95,6 +95,20 @@ fn migration_without_faults_ends_the_source() {
 }
 
 #[test]
+fn target_that_awaits_no_migration_is_left_alone() {
+    for run_state in ["running", "paused", "prelaunch"] {
+        run_test(async {
+            let testbed = Testbed::start(&[]);
+            testbed.world.lock().copies[TARGET].run_state = run_state;
+            let error = testbed.run_driver().await.unwrap().unwrap_err();
+            assert!(error.to_string().starts_with("nothing was changed"), "{error:#}");
+            let world = testbed.world.lock();
+            assert_eq!((world.copies[TARGET].run_state, world.placement), (run_state, Placement::OnSource));
+        });
+    }
+}
+
+#[test]
 fn rerun_completes_after_a_driver_crash_or_a_lost_handoff_at_any_step() {
     assert_eq!(list_outcomes(Fault::CrashDriver), [Some(TARGET)]);
     assert_eq!(list_outcomes(Fault::LoseHandoff), [Some(TARGET)]);

@@ -259,6 +259,10 @@ impl Testbed {
 }
 
 impl Firewall for Testbed {
+    async fn check_hosts(&self) -> Result<()> {
+        self.call_firewall(false, |_| Ok(())).await
+    }
+
     async fn read_placement(&self) -> Result<Placement> {
         // Without the store, only the target agent's grant is known.
         let needs_store = self.world.lock().placement == Placement::OnSource;

@@ -1,8 +1,9 @@
 //! A new agent process takes over from a running one.
 
 use std::io::{Read, Write};
-use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::unix::net::{UnixDatagram, UnixListener, UnixStream};
 use std::process::Stdio;
+use std::time::Duration;
 
 use epochwall_policy::Direction;
 
@@ -39,6 +40,27 @@ fn migration_survives_restarts_of_both_hosts_and_a_released_epoch_stays_closed()
     assert!(!fixture.send_packet("host-0", Direction::Ingress, &create_inbound_header(80)).is_gate_open());
     assert!(fixture.is_answer_forwarded("host-1", 4000));
     assert_eq!(fixture.read_json("host-0", "vm migrate vm --cutover")["epoch"], epoch);
+}
+
+#[test]
+fn predecessor_names_its_successor_to_the_service_manager() {
+    let fixture = Fixture::start();
+    let path = fixture.cluster.get_directory().join("notify.sock");
+    let manager = UnixDatagram::bind(&path).unwrap();
+    manager.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    let mut command = fixture.create_agent_command("host-0");
+    let mut agent = command.arg("--take-over").env("NOTIFY_SOCKET", path).stderr(Stdio::null()).spawn().unwrap();
+    // A request can reach the first process just before it exits.
+    while !String::from_utf8_lossy(&fixture.run_command("host-0", "local status --json").stdout)
+        .contains(&format!("\"process_id\":{},", agent.id()))
+    {
+        assert_eq!(agent.try_wait().unwrap(), None);
+    }
+    let successor_id = fixture.read_json("host-0", "local restart")["process_id"].clone();
+    assert!(agent.wait().unwrap().success());
+    let mut message = [0; 64];
+    let length = manager.recv(&mut message).unwrap();
+    assert_eq!(String::from_utf8_lossy(&message[..length]).trim(), format!("MAINPID={successor_id}"));
 }
 
 #[test]
