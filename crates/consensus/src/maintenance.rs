@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
-use crate::node::Node;
+use crate::node::{Instance, Node};
+use crate::types::LogId;
 
 /// A leader steps down after this many heartbeat intervals without a majority. Counting intervals instead of time
 /// keeps a paused process from stepping down before it has tried to reach the others.
 const MAX_INTERVALS_WITHOUT_QUORUM: u32 = 12;
-/// A leader hands over when one write to its log takes this long. The followers commit without it meanwhile, but it
+/// A leader hands over when its disk is this far behind the commits. The followers commit without it meanwhile, but it
 /// must hold the unwritten entries in memory.
-const MAX_WRITE_DURATION: Duration = Duration::from_secs(2);
+const MAX_DISK_LAG: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run_compaction(node: Arc<Node>) -> anyhow::Result<()> {
     // Voters apply the same entries, and should not all write their snapshots at the same time.
@@ -44,30 +45,41 @@ pub(crate) async fn run_compaction(node: Arc<Node>) -> anyhow::Result<()> {
 }
 
 pub(crate) async fn run_leader_checks(node: Arc<Node>) -> anyhow::Result<()> {
-    let mut intervals_without_quorum = 0;
+    let (mut intervals_without_quorum, mut unwritten_commit) = (0, None);
     loop {
         sleep(node.config.get_heartbeat_interval()).await;
         let Some(instance) = node.get_leading_instance() else {
-            intervals_without_quorum = 0;
+            (intervals_without_quorum, unwritten_commit) = (0, None);
             continue;
         };
         let has_quorum = instance.get_quorum_age().is_some_and(|age| age < node.config.get_election_timeout());
         intervals_without_quorum = if has_quorum { 0 } else { intervals_without_quorum + 1 };
-        let write_duration = node.storage.log.get_write_duration();
+        let disk_lag = update_disk_lag(&instance, &mut unwritten_commit);
         if intervals_without_quorum >= MAX_INTERVALS_WITHOUT_QUORUM {
             // Its heartbeats may still arrive, and would keep the others from electing a leader.
             let term = node.status.borrow().term;
             tracing::warn!(term, "stepping down: no majority of the voters answers");
             node.step_down(&instance, term).await;
-        } else if write_duration > MAX_WRITE_DURATION
+        } else if disk_lag > MAX_DISK_LAG
             && let Some(successor) = node.find_successor(&instance)
         {
-            tracing::warn!(?write_duration, %successor, "handing over leadership: the disk is stalled");
-            // It times out, because this node cannot save the successor's vote.
+            tracing::warn!(?disk_lag, %successor, "handing over leadership: the disk is slower than the followers'");
+            // It times out if this node cannot save the successor's vote.
             let _ = node.transfer_leadership(&successor).await;
         } else if instance.get_membership().membership().get_joint_config().len() > 1 {
             let node = Arc::clone(&node);
             tokio::spawn(async move { node.finish_abandoned_change(&instance).await });
         }
     }
+}
+
+/// Tracks one committed entry that the leader has not synchronized, and returns for how long that has been so.
+fn update_disk_lag(instance: &Instance, unwritten_commit: &mut Option<(LogId, Instant)>) -> Duration {
+    let receiver = instance.raft.data_metrics();
+    let metrics = receiver.borrow_watched();
+    let synchronized = metrics.replication.as_ref().and_then(|matched| *matched.get(&instance.raft_id)?);
+    let newest_commit = metrics.local_committed.map(|log_id| (log_id, Instant::now()));
+    *unwritten_commit =
+        [*unwritten_commit, newest_commit].into_iter().flatten().find(|(log_id, _)| Some(*log_id) > synchronized);
+    unwritten_commit.map_or(Duration::ZERO, |(_, time)| time.elapsed())
 }

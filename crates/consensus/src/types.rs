@@ -12,7 +12,7 @@ use openraft::vote::leader_id_std::{CommittedLeaderId, LeaderId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::storage::Location;
+use crate::storage::{EntryReference, Location};
 
 openraft::declare_raft_types!(
     pub(crate) Types:
@@ -61,9 +61,12 @@ pub(crate) enum Data {
     Loaded(Bytes),
     /// Only in an append request: the content follows in a message of its own.
     Detached,
-    /// Evicted from the log's cache. openraft reads ahead by entry count, so it is given locations, not contents.
+    /// Evicted from the log's cache.
     #[serde(skip)]
     Stored(Location),
+    /// Only on its way to the state machine.
+    #[serde(skip)]
+    Deferred(EntryReference),
 }
 
 impl Data {
@@ -72,6 +75,7 @@ impl Data {
             Self::Loaded(bytes) => bytes.len(),
             Self::Detached => 0,
             Self::Stored(location) => location.get_length(),
+            Self::Deferred(reference) => reference.length,
         }
     }
 
@@ -81,6 +85,7 @@ impl Data {
             Self::Loaded(bytes) => Ok(bytes.clone()),
             Self::Detached => Err(io::Error::other("the entry's content was not received")),
             Self::Stored(location) => location.read_payload(),
+            Self::Deferred(reference) => reference.load(),
         }
     }
 }

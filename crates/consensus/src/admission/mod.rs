@@ -26,26 +26,34 @@ use crate::node::{Instance, Node};
 use crate::types::{LogId, Membership, Peer, Raft, RaftId, find_voter_id, generate_raft_id, is_voter};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// Added to the interval of a node that waits for an operator, which can take days.
+const IDLE_POLL_DELAY: Duration = Duration::from_millis(200);
+/// Longer than an election, which is no cause for a warning.
+const FIRST_WARNING_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Admits the node, and repeats that whenever it loses its leader or its place in the membership.
+/// Admits the node, and repeats that whenever it loses its leader or its membership.
 pub(crate) async fn run_admission(node: Arc<Node>) -> anyhow::Result<()> {
     if let Some((cluster_id, raft_id)) = node.storage.get_cluster_id().zip(node.storage.proven_raft_id) {
         tracing::info!(raft_id, "the high-water mark proves that the disk is current");
         start_instance(&node, cluster_id, raft_id, None).await?;
     }
     let mut admission = Admission { node, survey: Survey::default(), previous_reports: Vec::new() };
-    let mut next_warning = Instant::now() + Duration::from_secs(1);
+    let mut next_warning = Instant::now() + FIRST_WARNING_DELAY;
     loop {
         admission.finish_recovery().await?;
         if admission.is_settled() {
             admission.survey = Survey::default();
             admission.previous_reports.clear();
-        } else if let Some(obstacle) = admission.run_round().await?
-            && Instant::now() >= next_warning
-        {
-            tracing::warn!("{obstacle}");
-            next_warning = Instant::now() + WARNING_INTERVAL;
+            next_warning = Instant::now() + FIRST_WARNING_DELAY;
+        } else if let Some(obstacle) = admission.run_round().await? {
+            if Instant::now() >= next_warning {
+                tracing::warn!("{obstacle}");
+                next_warning = Instant::now() + WARNING_INTERVAL;
+            }
+            if obstacle == Obstacle::NotVoter {
+                sleep(IDLE_POLL_DELAY).await;
+            }
         }
         sleep(POLL_INTERVAL).await;
     }

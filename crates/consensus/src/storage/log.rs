@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds};
-use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Weak, mpsc};
 
+use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
@@ -26,6 +26,8 @@ const CACHE_BYTES: usize = 32 << 20;
 const CACHE_OVERHEAD_BYTES: usize = 128;
 /// An append request ends with the entry that reaches this size.
 const REQUEST_BYTES: usize = 1 << 20;
+/// The largest content that openraft may hold while it waits for `apply`.
+const READ_AHEAD_CONTENT_BYTES: usize = 8 << 10;
 
 #[derive(Default)]
 struct Index {
@@ -74,8 +76,7 @@ pub struct SharedLog {
     index: Mutex<Index>,
     /// The newest vote, which may not be durable yet.
     vote: watch::Sender<Option<Vote>>,
-    /// When the writer began the batch that it is writing.
-    pub batch_start: Mutex<Option<Instant>>,
+
     pub sync_seconds: Histogram,
     pub failure: Failure,
     #[cfg(test)]
@@ -109,6 +110,24 @@ impl SharedLog {
     }
 }
 
+/// Names a committed entry without keeping its content in memory. It is purged only after it is applied.
+#[derive(Clone)]
+pub struct EntryReference {
+    log: Weak<SharedLog>,
+    log_id: LogId,
+    pub length: usize,
+}
+
+impl EntryReference {
+    pub fn load(&self) -> io::Result<Bytes> {
+        let entry = self.log.upgrade().and_then(|log| log.index.lock().find_entry(self.log_id).cloned());
+        match entry.map(|entry| entry.payload) {
+            Some(EntryPayload::Normal(data)) => data.load(),
+            _ => Err(io::Error::other(format!("entry {} is no longer in the log", self.log_id))),
+        }
+    }
+}
+
 #[derive(Clone)]
 pub struct Log {
     pub shared: Arc<SharedLog>,
@@ -128,7 +147,7 @@ impl Log {
         let shared = SharedLog {
             index: Mutex::new(index),
             vote: watch::Sender::new(vote),
-            batch_start: Mutex::new(None),
+
             sync_seconds: create_latency_histogram(),
             failure,
             #[cfg(test)]
@@ -172,11 +191,6 @@ impl Log {
         newest_purged.map(|entry| entry.log_id.index)
     }
 
-    /// How long the current write has taken so far.
-    pub fn get_write_duration(&self) -> Duration {
-        self.shared.batch_start.lock().map_or(Duration::ZERO, |start| start.elapsed())
-    }
-
     /// Waits until everything submitted so far is durable.
     pub async fn flush(&self) -> io::Result<()> {
         self.execute_operation(Operation::Flush).await
@@ -207,7 +221,7 @@ fn create_stopped_error() -> io::Error {
 }
 
 impl RaftLogReader<Types> for Log {
-    /// Contents that are not in memory are returned as [`Data::Stored`].
+    /// openraft reads 1,024 entries ahead of `apply` whatever their size, so large contents are left in the log.
     async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
     where
         R: RangeBounds<u64> + Clone + Debug + Send,
@@ -219,7 +233,14 @@ impl RaftLogReader<Types> for Log {
             Bound::Unbounded => 0,
         };
         let entries = index.entries.range(index.count_before(start)..);
-        Ok(entries.take_while(|entry| range.contains(&entry.log_id.index)).cloned().collect())
+        let copy_entry = |entry: &Entry| match &entry.payload {
+            EntryPayload::Normal(Data::Loaded(content)) if content.len() > READ_AHEAD_CONTENT_BYTES => {
+                let (log, log_id, length) = (Arc::downgrade(&self.shared), entry.log_id, content.len());
+                Entry { log_id, payload: EntryPayload::Normal(Data::Deferred(EntryReference { log, log_id, length })) }
+            }
+            _ => entry.clone(),
+        };
+        Ok(entries.take_while(|entry| range.contains(&entry.log_id.index)).map(copy_entry).collect())
     }
 
     /// Returns entries with their contents, for replication.

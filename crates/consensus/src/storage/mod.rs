@@ -25,7 +25,7 @@ use openraft::storage::IOFlushed;
 use parking_lot::Mutex;
 
 use self::file::{open_locked, sync_directory};
-pub(crate) use self::log::Log;
+pub(crate) use self::log::{EntryReference, Log};
 use self::mark::{Mark, MarkFile};
 pub use self::offline::{create_cluster, read_stopped_node};
 pub(crate) use self::record::Location;

@@ -116,9 +116,8 @@ impl Writer {
     pub fn run(mut self, requests: &mpsc::Receiver<Request>) {
         let mut callbacks = Vec::new();
         while let Ok(first_request) = requests.recv() {
-            *self.shared.batch_start.lock() = Some(Instant::now());
             let outcome = self.write_batch(first_request, requests, &mut callbacks);
-            *self.shared.batch_start.lock() = None;
+
             if let Err(error) = &outcome {
                 self.shared.failure.report(format!("cannot write the log: {error}"));
             }

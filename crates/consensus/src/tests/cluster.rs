@@ -10,6 +10,7 @@ use bytes::Bytes;
 use epochwall_policy::Id;
 use epochwall_transport::certificates::{Authority, CertificateRequest};
 use epochwall_transport::{Endpoint, Role};
+use futures_util::FutureExt;
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
@@ -325,6 +326,8 @@ impl Cluster {
             tokio::time::sleep(ELECTION_TIMEOUT).await;
             for index in indexes {
                 assert!(self.get_consensus(*index).confirm_leadership().await.is_err(), "store {index} leads");
+                let failure = self.get_consensus(*index).wait_for_failure().now_or_never();
+                assert!(failure.is_none(), "store {index} has failed: {failure:?}");
             }
         }
     }

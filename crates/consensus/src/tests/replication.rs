@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use super::cluster::{Cluster, ELECTION_TIMEOUT};
-use super::{History, wait_until};
+use super::{History, TEST_TIMEOUT, wait_until};
 use crate::{MAX_ENTRY_BYTES, ProposeError, read_stopped_node};
 
 #[tokio::test]
@@ -149,4 +149,23 @@ async fn voters_find_each_other_at_new_addresses() {
         cluster.stores.iter().map(|store| (store.proxy.address.to_string(), format!("https://{}", store.id))).collect();
     let list_members = || cluster.get_status(0).members.into_iter().map(|member| (member.address, member.api_url));
     wait_until("the membership has the new addresses", || list_members().eq(expected.clone())).await;
+}
+
+#[tokio::test]
+async fn entries_that_wait_for_a_slow_state_machine_leave_memory() {
+    let cluster = Cluster::start(1).await;
+    let history = &cluster.get_process(0).history;
+    history.is_stalled.store(true, Ordering::SeqCst);
+    let contents: Vec<Bytes> = (0..12).map(|number| vec![number; 4 << 20].into()).collect();
+    let node = &cluster.get_consensus(0).node;
+    let first_index = node.create_report().last_log_id.unwrap().index + 1;
+    for (content, index) in contents.iter().zip(first_index..) {
+        cluster.get_consensus(0).propose_detached(content.clone());
+        let wait = node.get_instance().unwrap().raft.wait(Some(TEST_TIMEOUT));
+        wait.committed_index_at_least(Some(index), "commit").await.unwrap();
+    }
+    // The first entry is inside `apply`, and the cache holds the last seven.
+    wait_until("the other entries are evicted", || contents[1..5].iter().all(Bytes::is_unique)).await;
+    history.is_stalled.store(false, Ordering::SeqCst);
+    wait_until("every entry is applied", || history.get_contents().ends_with(&contents)).await;
 }
