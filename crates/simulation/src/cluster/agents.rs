@@ -47,7 +47,7 @@ impl Cluster {
         let config = AgentConfig {
             host: self.get_identity(node).clone(),
             failure_domain: "rack-0".to_owned(),
-            zone: None,
+            zone: self.config.has_zones.then(|| format!("zone-{}", node % 2)),
             handoff_address: self.nodes[node].name.to_string(),
             seed_addresses: self.nodes[..self.relays.len()].iter().map(|node| node.name.to_string()).collect(),
             random_seed: self.random.random(),

@@ -21,7 +21,7 @@ impl Cluster {
             nonce: self.random.random(),
             address: self.nodes[node].name.to_string(),
             failure_domain: format!("rack-{}", node % 4),
-            zone: None,
+            zone: self.config.has_zones.then(|| format!("zone-{}", node % 2)),
             is_embedded: self.list_stores().contains(&node),
         };
         self.relays[node] = Some(Relay::new(config, self.read_clock(node)));

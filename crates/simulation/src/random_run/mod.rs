@@ -84,6 +84,7 @@ fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
         // A relay batches the reports of a change that affects 16 of its hosts.
         host_count: if random.random_bool(0.02) { 24 } else { choose(random, &[2, 3, 3]) },
         witness_limit: choose(random, &[0, 3, 3, 5]),
+        has_zones: random.random(),
         backlog_limit_bytes: choose(random, &[200, 2_000, 1 << 20]),
         build_duration: Duration::from_millis(choose(random, &[0, 5, 100])),
         latency: Duration::from_micros(choose(random, &[200, 2_000, 10_000])),

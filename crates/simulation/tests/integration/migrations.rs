@@ -177,3 +177,22 @@ fn staging_a_slow_vm_delays_no_other_change() {
         scenario.enforce_change("db", millis(50));
     });
 }
+
+#[test]
+fn target_that_the_log_activates_never_opens_at_an_older_version() {
+    run_scenario(Config { build_duration: millis(100), ..Config::default() }, |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        // The second change overtakes the first one's build, so the target holds on to the first.
+        for _ in 0..2 {
+            scenario.change_policy("web", Edit::Build);
+            scenario.wait(millis(70));
+        }
+        scenario.inject(Fault::StalledBuilds(target));
+        scenario.inject(Fault::Blocked(source, target));
+        scenario.wait(millis(200));
+        scenario.finish(epoch, Cutover);
+        scenario.wait(millis(1_000));
+        assert_eq!(scenario.get_gate("vm"), None);
+    });
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use epochwall_protocol::leader::Condition;
 use epochwall_protocol::state::Decision;
 use epochwall_simulation::cluster::{Config, Exit, Fault};
-use epochwall_simulation::workload::Edit;
+use epochwall_simulation::workload::{Edit, put_vm};
 
 use crate::scenario::*;
 
@@ -148,5 +148,22 @@ fn hosts_on_witness_leases_are_not_expired_while_their_relays_reconnect() {
         scenario.list_stores().for_each(|store| scenario.restart_node(store, Exit::PowerLoss));
         scenario.elect_leader(0);
         scenario.enforce_change("shared", LEASE);
+    });
+}
+
+#[test]
+fn rules_from_an_earlier_history_are_ignored() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, backup) = (scenario.source, scenario.take_backup());
+        scenario.change_policy("web", Edit::Fetch);
+        scenario.converge();
+        let message_count = scenario.count_replayable_messages();
+        scenario.restore_backup(backup).unwrap();
+        scenario.wait(TIMEOUT);
+        scenario.replay_messages(message_count);
+        scenario.accept(put_vm("new", &["web"]));
+        scenario.place("new", source);
+        scenario.wait(millis(100));
+        assert_eq!(find_host(scenario, "new"), Some(source));
     });
 }

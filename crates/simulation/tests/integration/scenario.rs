@@ -146,6 +146,12 @@ impl Scenario {
         self.converge();
     }
 
+    /// Delivers the first `message_count` messages of the run again.
+    pub fn replay_messages(&mut self, message_count: usize) {
+        (0..message_count).for_each(|index| self.replay_message(index));
+        self.wait(millis(100));
+    }
+
     /// Makes the oracle check P6 for `hosts`.
     pub fn require_availability(&mut self, hosts: &[NodeId]) {
         self.oracle.healthy_hosts = hosts.iter().map(|&host| self.get_identity(host).clone()).collect();
