@@ -13,6 +13,7 @@ from synthetic import CLOUD_GENERATORS, HOSTILE_GENERATORS
 SMALL_RULE_COUNT = 800
 LARGE_RULE_COUNT = 20_000
 INTERLEAVED_POLICY_COUNT = 40
+WORST_CASE_FILLER_COUNTS = (0, 14_000, 17_000, 19_000)
 TRACE_GENERATORS = {
     "uniform": rules.generate_uniform_trace,
     "skewed": rules.generate_skewed_trace,
@@ -63,9 +64,9 @@ def write_case(random: Random, directory: Path, policies: Sequence[Sequence[Rule
         rules.write_trace(directory / f"{name}.trace", headers)
 
 
-def write_worst_case(random: Random, directory: Path, header_count: int) -> None:
+def write_worst_case(random: Random, directory: Path, filler_count: int, header_count: int) -> None:
     directory.mkdir(parents=True, exist_ok=True)
-    policy, headers = worst_case.generate_case(random, LARGE_RULE_COUNT, header_count)
+    policy, headers = worst_case.generate_case(random, LARGE_RULE_COUNT, filler_count, header_count)
     rules.write_rules(directory / "00.rules", policy)
     rules.write_trace(directory / "miss.trace", ([*header, 0] for header in headers))
 
@@ -80,7 +81,9 @@ def main() -> None:
     for name, policies in list_cases(Random(arguments.seed), arguments.classbench_directory):
         random = Random(f"{arguments.seed} {name}")
         write_case(random, arguments.output_directory / name, policies, arguments.header_count)
-    write_worst_case(Random(arguments.seed), arguments.output_directory / "worst/false-candidates", arguments.header_count)
+    for filler_count in WORST_CASE_FILLER_COUNTS:
+        directory = arguments.output_directory / f"worst/filler-{filler_count}"
+        write_worst_case(Random(arguments.seed), directory, filler_count, arguments.header_count // 8)
 
 
 if __name__ == "__main__":

@@ -1,17 +1,21 @@
 """Rules and packets built against Epochwall's own bound.
 
-A remainder of n rules lets a cell contain n / 256 range endpoints in each field. Each box below spends that allowance in
-every field: its rules cover only the lower half of the box in one field, and its packets lie in the upper half of all
-fields. Every rule of the box is then a false candidate, and nothing matches. Many boxes in random order defeat the
-branch predictor and the first-level cache.
+A lookup is slowest when its cell in each field contains many range endpoints, and the rules that end there match in
+every other field. Each box below has such rules: they cover only the lower half of the box in one field, and its
+packets lie in the upper half of all fields, so nothing matches. Filler rules with distinct endpoints use up the cells,
+which raises the endpoints that a cell may contain. More filler gives each packet more false candidates, but leaves
+fewer boxes, and so easier work for the caches and the branch predictor.
 """
 
 from random import Random
 
-from rules import ANY_PROTOCOL, ANY_RULE, TCP, Range, Rule, generate_header
+from rules import ANY_PROTOCOL, ANY_RULE, TCP, UDP, Range, Rule, create_prefix, generate_header
 
-BOX_BITS = 6
 FIELD_BITS = (32, 32, 16, 16)
+# The boxes lie in the lower half of each field, and the filler in the upper half.
+BOX_BITS = 9
+MAX_CELLS = 512
+MIN_CELL_ENDPOINTS = 32
 
 
 def create_box(box_index: int, halves: dict[int, int], protocols: Range) -> Rule:
@@ -26,13 +30,24 @@ def create_box(box_index: int, halves: dict[int, int], protocols: Range) -> Rule
     return (ranges[0], ranges[1], ranges[2], ranges[3], protocols)
 
 
-def generate_case(random: Random, rule_count: int, header_count: int) -> tuple[list[Rule], list[list[int]]]:
-    endpoint_limit = rule_count // 256
-    box_count = (rule_count - endpoint_limit) // (4 * endpoint_limit)
-    policy = [create_box(box, {field: 0}, ANY_PROTOCOL) for box in range(box_count) for field in range(4)] * endpoint_limit
-    # Protocol 255 has one endpoint, so these rules are false candidates for every packet.
-    policy += [(*ANY_RULE[:4], (255, 255))] * endpoint_limit
-    policy += [create_box(0, {0: 0}, ANY_PROTOCOL)] * (rule_count - len(policy))
+def generate_filler(random: Random) -> Rule:
+    source, destination = (create_prefix(1 << 31 | random.getrandbits(31), 32) for _ in range(2))
+    ports = [sorted(random.sample(range(32768, 65535), 2)) for _ in range(2)]
+    return (source, destination, (ports[0][0], ports[0][1]), (ports[1][0], ports[1][1]), TCP)
+
+
+def generate_case(
+    random: Random, rule_count: int, filler_count: int, header_count: int
+) -> tuple[list[Rule], list[list[int]]]:
+    cell_endpoints = max(MIN_CELL_ENDPOINTS, 2 * filler_count // MAX_CELLS)
+    box_count = (rule_count - filler_count - MIN_CELL_ENDPOINTS - 1) // (4 * cell_endpoints)
+    boxes = range(1, box_count + 1)
+    policy = [create_box(box, {field: 0}, ANY_PROTOCOL) for box in boxes for field in range(4)] * cell_endpoints
+    # Protocol 255 has one endpoint, so these rules share a cell with UDP.
+    policy += [(*ANY_RULE[:4], (255, 255))] * MIN_CELL_ENDPOINTS
+    policy += [generate_filler(random) for _ in range(rule_count - len(policy) - 1)]
     random.shuffle(policy)
-    upper_corners = [create_box(box, dict.fromkeys(range(4), 1), TCP) for box in range(1, box_count)]
+    # This rule shadows the filler, so the build expects short scans and keeps the filler out of hash tables.
+    policy.insert(0, (*ANY_RULE[:4], TCP))
+    upper_corners = [create_box(box, dict.fromkeys(range(4), 1), UDP) for box in boxes]
     return policy, [generate_header(random, corner) for corner in random.choices(upper_corners, k=header_count)]

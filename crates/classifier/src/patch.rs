@@ -13,7 +13,7 @@ const MAX_PATCHED_CHAIN_BLOCKS: usize = SLOT_LENGTH_MASK as usize;
 /// A build makes chains of one block. A chain longer than this asks for a rebuild.
 const REBUILD_CHAIN_BLOCKS: usize = 3;
 /// The patched blocks or removed rules that a part of any size tolerates.
-const MIN_REBUILD_THRESHOLD: usize = 16;
+const MIN_REBUILD_THRESHOLD: usize = 32;
 
 /// A rule that was removed from a remainder can cost each lookup one block.
 const REBUILD_REMAINDER_REMOVALS: usize = 32;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fearless_simd::{Level, dispatch, prelude::*, u32x16, u64x8};
 
-use super::cells::{CutTree, Endpoints, MAX_CELLS, SortedCuts};
+use super::cells::{CutTree, Endpoints, SortedCuts};
 use super::{GROUP_RULES, Line, PAIR_COUNT, RankedField, Remainder, list_all_groups};
 use crate::batch::iter_bits;
 use crate::block::{BLOCK_LANES, Block};
@@ -117,20 +117,21 @@ fn cut_fields<const W: usize>(entries: &[Entry<W>], row_budget: usize) -> (Vec<V
     let endpoints: Vec<_> = Field::iter_all::<W>()
         .map(|field| Endpoints::collect(entries.iter().map(|entry| entry.get_range(field)), field.max_value))
         .collect();
-    // A field has at most two endpoints per rule, so `max_limit` gives it at most `MAX_CELLS` cells.
-    let max_limit = (2 * entries.len() / MAX_CELLS).max(RELAXED_INNER_ENDPOINTS);
-    let mut inner_limit = 0;
-    loop {
-        let (cuts, inner_counts): (Vec<_>, Vec<_>) =
-            endpoints.iter().map(|endpoints| endpoints.choose_cuts(inner_limit)).unzip();
-        let cell_counts = cuts.iter().map(|cuts| cuts.len() + 1);
-        let is_affordable =
-            cell_counts.clone().all(|count| count <= MAX_CELLS) && cell_counts.sum::<usize>() <= row_budget;
-        if is_affordable || inner_limit == max_limit {
-            return (cuts, inner_counts.into_iter().sum());
+    let cut_all = |inner_limit| -> (Vec<_>, Vec<_>) {
+        endpoints.iter().map(|endpoints| endpoints.choose_cuts(inner_limit)).unzip()
+    };
+    let mut inner_limit = RELAXED_INNER_ENDPOINTS;
+    let (mut cuts, mut inner_counts) = cut_all(inner_limit);
+    let is_affordable = |cuts: &[Vec<u32>]| cuts.iter().map(|cuts| cuts.len() + 1).sum::<usize>() <= row_budget;
+    while inner_limit > 0 && is_affordable(&cuts) {
+        inner_limit = inner_limit * 2 / 3;
+        let finer = cut_all(inner_limit);
+        if !is_affordable(&finer.0) {
+            break;
         }
-        inner_limit = (inner_limit * 3 / 2 + 1).min(max_limit);
+        (cuts, inner_counts) = finer;
     }
+    (cuts, inner_counts.into_iter().sum())
 }
 
 /// Toggles each rule's bit where its range starts and after it ends, then accumulates the toggles from row to row.

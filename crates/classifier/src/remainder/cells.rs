@@ -10,12 +10,16 @@ use crate::lanes::{LANE_COUNT, Lanes};
 /// The values that one two-vector permutation or comparison reads.
 const PAGE_CELLS: usize = 2 * LANE_COUNT;
 const PAGE_LEVELS: u32 = PAGE_CELLS.ilog2();
-pub(super) const MAX_CELLS: usize = LANE_COUNT * PAGE_CELLS;
+const MAX_CELLS: usize = LANE_COUNT * PAGE_CELLS;
 
 type Page = [Lanes; 2];
 
-/// The values after which some range starts or at which one ends, in order, each with its count of ranges.
-pub(super) struct Endpoints(Vec<(u32, u32)>);
+/// The values after which some range starts or at which one ends.
+pub(super) struct Endpoints {
+    /// The distinct values in order, each with its count of ranges.
+    runs: Vec<(u32, u32)>,
+    endpoint_count: usize,
+}
 
 impl Endpoints {
     /// Takes inclusive ranges within `0..=max_value`.
@@ -26,23 +30,35 @@ impl Endpoints {
             values.extend((last < max_value).then_some(last));
         }
         values.sort_unstable();
-        Self(values.chunk_by(u32::eq).map(|run| (run[0], run.len() as u32)).collect())
+        let runs = values.chunk_by(u32::eq).map(|run| (run[0], run.len() as u32)).collect();
+        Self { runs, endpoint_count: values.len() }
     }
 
-    /// Returns the last value of each cell but the last, and the most endpoints that lie inside one cell.
-    /// Each cut consumes more than `inner_limit` endpoints.
-    pub fn choose_cuts(&self, inner_limit: usize) -> (Vec<u32>, usize) {
+    /// Returns the last value of each cell but the last, and the most endpoints that lie inside one cell. That count
+    /// exceeds `inner_limit` only to stay within [`MAX_CELLS`], and never exceeds the endpoints divided by it.
+    pub fn choose_cuts(&self, mut inner_limit: usize) -> (Vec<u32>, usize) {
+        // Each cut consumes more endpoints than the limit, so this one gives fewer than `MAX_CELLS` cuts.
+        let safe_limit = self.endpoint_count / MAX_CELLS;
+        loop {
+            if let Some(result) = self.try_cuts(inner_limit) {
+                return result;
+            }
+            inner_limit = (inner_limit + safe_limit.div_ceil(8)).min(safe_limit);
+        }
+    }
+
+    fn try_cuts(&self, inner_limit: usize) -> Option<(Vec<u32>, usize)> {
         let mut cuts = Vec::new();
         let (mut inner_count, mut max_inner_count) = (0, 0);
-        for &(value, count) in &self.0 {
+        for &(value, count) in &self.runs {
             inner_count += count as usize;
             if inner_count > inner_limit {
-                cuts.push(value);
+                (cuts.len() + 1 < MAX_CELLS).then(|| cuts.push(value))?;
                 inner_count = 0;
             }
             max_inner_count = max_inner_count.max(inner_count);
         }
-        (cuts, max_inner_count)
+        Some((cuts, max_inner_count))
     }
 }
 
