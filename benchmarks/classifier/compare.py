@@ -1,4 +1,4 @@
-"""Times `epochwall bench classify` and DPDK's rte_acl alternately on the cases of generate.py, and compares every match.
+"""Times `epochwall bench classify` and DPDK's rte_acl alternately on the cases of generate.py, comparing all matches.
 
 Prints a Markdown table. It needs Debian's libdpdk-dev, gcc and pkg-config.
 """
@@ -158,7 +158,7 @@ def main() -> None:
         sys.exit(f"no case in {arguments.case_directory} matches {arguments.cases}")
 
     os.sched_setaffinity(0, {arguments.core})
-    ratios_by_group = defaultdict(list)
+    ratios_by_group: dict[str, list[float]] = defaultdict(list)
     with tempfile.TemporaryDirectory() as temporary_directory:
         settings = Settings(
             epochwall=arguments.epochwall,

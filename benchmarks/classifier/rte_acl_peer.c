@@ -207,17 +207,20 @@ static void serve_request(const char *trace_path, const char *matches_path, doub
 	static const char *const names[] = {[RTE_ACL_CLASSIFY_SCALAR] = "scalar", [RTE_ACL_CLASSIFY_SSE] = "sse",
 		[RTE_ACL_CLASSIFY_AVX2] = "avx2", [RTE_ACL_CLASSIFY_NEON] = "neon",
 		[RTE_ACL_CLASSIFY_AVX512X16] = "avx512x16", [RTE_ACL_CLASSIFY_AVX512X32] = "avx512x32"};
+	/* An algorithm that once reaches less than half of the best rate is not measured again. */
+	static bool is_excluded[RTE_DIM(names)];
 	size_t packet_count = read_trace(trace_path), best_algorithm = 0;
-	double best_rate = 0;
+	double rates[RTE_DIM(names)] = {0};
 	for (size_t algorithm = 0; algorithm < RTE_DIM(names); algorithm++) {
-		if (!names[algorithm] || rte_acl_set_ctx_classify(contexts[0], algorithm))
+		if (!names[algorithm] || is_excluded[algorithm] || rte_acl_set_ctx_classify(contexts[0], algorithm))
 			continue;
-		double rate = measure_rate(packet_count, algorithm, duration);
-		if (rate > best_rate) {
-			best_rate = rate;
+		rates[algorithm] = measure_rate(packet_count, algorithm, duration);
+		if (rates[algorithm] > rates[best_algorithm])
 			best_algorithm = algorithm;
-		}
 	}
+	double best_rate = rates[best_algorithm];
+	for (size_t algorithm = 0; algorithm < RTE_DIM(names); algorithm++)
+		is_excluded[algorithm] = rates[algorithm] < best_rate / 2;
 	FILE *file = open_file(matches_path, "w");
 	for (size_t index = 0; index < packet_count; index++)
 		fprintf(file, "%d\n", (int)results[index] - 1);

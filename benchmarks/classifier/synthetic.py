@@ -66,6 +66,19 @@ def generate_blocklist_rule(random: Random) -> Rule:
     return (generate_prefix(random, length), ANY_ADDRESS, ANY_PORT, ANY_PORT, ANY_PROTOCOL)
 
 
+def generate_network_acl_rule(random: Random) -> Rule:
+    """Stateless rules between subnets: each is the request or the reply direction of a service."""
+    client, server = (
+        create_prefix(PRIVATE_NETWORK | random.getrandbits(20) << 4, random.choice((16, 19, 20, 22, 24, 24, 26, 28)))
+        for _ in range(2)
+    )
+    ports, protocols = generate_service(random)
+    client_ports = ANY_PORT if ports == ANY_PORT else (1024, 65535)
+    if random.random() < 0.5:
+        return (client, server, client_ports, ports, protocols)
+    return (server, client, ports, client_ports, protocols)
+
+
 def generate_prefix_pair_rule(random: Random) -> Rule:
     """All 33 x 33 pairs of prefix lengths."""
     source, destination = (generate_prefix(random, random.randint(0, 32)) for _ in range(2))
@@ -128,10 +141,26 @@ def generate_random_rule(random: Random) -> Rule:
     return (source, destination, ports[0], ports[1], random.choice((TCP, UDP, ANY_PROTOCOL)))
 
 
+def generate_diagonal_rule(random: Random) -> Rule:
+    """Port squares along the diagonal, under short nested prefixes."""
+    ports = generate_narrow_range(random, 3000)
+    source, destination = (create_prefix(0x0A141E28, random.randint(0, 12)) for _ in range(2))
+    return (source, destination, ports, ports, TCP)
+
+
+def generate_prefix_midpoint_rule(random: Random) -> Rule:
+    """Short prefixes, and narrow port ranges that all span 32767-32768."""
+    source, destination = (generate_prefix(random, random.randint(0, 8)) for _ in range(2))
+    ports = [(32767 - random.randrange(2000), 32768 + random.randrange(2000)) for _ in range(2)]
+    return (source, destination, ports[0], ports[1], TCP)
+
+
+# The index was not tuned on network-acl, diagonal and prefix-midpoint.
 CLOUD_GENERATORS: dict[str, RuleGenerator] = {
     "security-group": generate_security_group_rule,
     "microsegment": generate_microsegment_rule,
     "blocklist": generate_blocklist_rule,
+    "network-acl": generate_network_acl_rule,
 }
 HOSTILE_GENERATORS: dict[str, RuleGenerator] = {
     "prefix-pairs": generate_prefix_pair_rule,
@@ -144,4 +173,6 @@ HOSTILE_GENERATORS: dict[str, RuleGenerator] = {
     "port-stripes": generate_port_stripe_rule,
     "hot-buckets": generate_hot_bucket_rule,
     "random-scale": generate_random_rule,
+    "diagonal": generate_diagonal_rule,
+    "prefix-midpoint": generate_prefix_midpoint_rule,
 }

@@ -11,7 +11,7 @@ use crate::remainder::GROUP_RULES;
 
 const TABLE_CYCLES: f32 = 2.0;
 const PROBE_CYCLES: f32 = 6.0;
-const REMAINDER_CYCLES: f32 = 16.0;
+const REMAINDER_CYCLES: f32 = 20.0;
 const GROUP_CYCLES: f32 = 14.0;
 /// Up to this many groups, a remainder is assumed to be scanned in full.
 const MAX_UNSAMPLED_GROUPS: usize = 4;

@@ -30,7 +30,9 @@ impl Outcome {
     /// Replaces [`IS_CONTESTED`] by the token bits of the part.
     #[inline(always)]
     pub(crate) fn finish(self, part_token: u32) -> Self {
-        if self == Self::NO_MATCH { self } else { Self(self.0 & !IS_CONTESTED | u64::from(part_token)) }
+        // Only `NO_MATCH` has both action bits. Arithmetic keeps its bits set without an unpredictable branch.
+        let kept_bit = self.0 >> 1 & self.0 >> 2 & IS_CONTESTED;
+        Self(self.0 & !IS_CONTESTED | kept_bit | u64::from(part_token))
     }
 
     /// Returns `None` if no rule matched.

@@ -13,6 +13,8 @@ use crate::part::Part;
 use crate::tables::{AddressLanes, MAX_TABLES, SLOT_BLOCK_SHIFT, SLOT_FILTER_MASK, SLOT_LENGTH_MASK};
 
 const PACKET_SHIFT: u32 = SLOT_FILTER_MASK.trailing_zeros();
+/// Most parts have no more tables than this, so a test for more is predictable.
+const USUAL_TABLES: usize = 4;
 const LIST_CAPACITY: usize = BATCH_SIZE * MAX_TABLES + LANE_COUNT;
 
 /// The blocks that probes point to, copied from their owner so that loops keep the slices in registers.
@@ -99,7 +101,7 @@ impl ProbeScratch {
         }
         for (addresses, part) in self.addresses.iter_mut().zip(used_parts) {
             let Some(part) = part else { continue };
-            let (low, high) = addresses.slot_indexes.0.split_at_mut(MAX_TABLES / 2);
+            let (low, high) = addresses.slot_indexes.0.split_at_mut(USUAL_TABLES);
             read_slots(&part.slots, low);
             if part.table_count > low.len() { read_slots(&part.slots, high) } else { high.fill(0) }
         }

@@ -3,6 +3,8 @@
 //! Each round finds the next candidate block of every unfinished packet and checks those blocks as probes. Neither
 //! step has a branch that depends on a packet. The few packets that outlast the rounds finish one by one.
 
+use std::hint::select_unpredictable;
+
 use fearless_simd::{prelude::*, u8x64, u32x16, u64x8};
 
 use super::{GROUP_BLOCKS, GROUP_RULES, LINE_BYTES, MAX_REMAINDER_RULES, PAIR_COUNT, Remainder, list_all_groups};
@@ -116,7 +118,10 @@ impl RemainderScratch {
         // A constant field count unrolls the intersection.
         let padded_count = [3, 5].into_iter().find(|&count| count >= fields.len()).unwrap_or(W + 3);
         self.row_offsets[fields.len()..padded_count].fill([0; _]);
+        let is_exact = remainder.max_false_candidates + remainder.removed_count == 0 && remainder.group_count == 1;
         match padded_count {
+            3 if is_exact => self.read_exact_rows(simd, batch, packets, 3, view),
+            5 if is_exact => self.read_exact_rows(simd, batch, packets, 5, view),
             3 => self.search_rows(simd, batch, probes, 3, |_| Some(view)),
             5 if W + 3 > 5 => self.search_rows(simd, batch, probes, 5, |_| Some(view)),
             _ => self.search_rows(simd, batch, probes, W + 3, |_| Some(view)),
@@ -136,8 +141,8 @@ impl RemainderScratch {
         for remainder_index in 0.. {
             let mut packets = 0;
             for packet in iter_bits(batch.list_contested(simd)) {
-                remainders[packet] = parts[packet].and_then(|part| part.remainders.get(remainder_index));
-                packets |= u64::from(remainders[packet].is_some()) << packet;
+                let remainder_count = parts[packet].map_or(0, |part| part.remainders.len());
+                packets |= u64::from(remainder_index < remainder_count) << packet;
             }
             if packets == 0 {
                 return;
@@ -145,7 +150,8 @@ impl RemainderScratch {
             self.open_groups = [0; _];
             let mut has_later_remainder = false;
             for packet in iter_bits(packets) {
-                let Some(remainder) = remainders[packet] else { continue };
+                let Some(part) = parts[packet] else { continue };
+                let remainder = remainders[packet].insert(&part.remainders[remainder_index]);
                 self.select_rows(simd, remainder, packet, &batch.keys[packet]);
                 has_later_remainder |= remainder.group_count as usize * GROUP_RULES == MAX_REMAINDER_RULES;
             }
@@ -179,6 +185,26 @@ impl RemainderScratch {
                     (cells[rows.field.index] >> rows.summary_shift) * rows.summary_stride + rows.first_summary;
             }
             self.open_groups[packet] = remainder.read_summaries(indexes);
+        }
+    }
+
+    /// Searches a single group whose candidates all match, so that the first needs no check.
+    #[inline(always)]
+    fn read_exact_rows<S: Simd, const W: usize>(
+        &self,
+        simd: S,
+        batch: &mut Batch<W>,
+        packets: u64,
+        field_count: usize,
+        view: View<'_, W>,
+    ) {
+        for packet in iter_bits(packets) {
+            let candidates = view.intersect_rows(simd, &self.row_offsets[..field_count], packet, 0);
+            let blocks = candidates.simd_ne(0).to_bitmask();
+            let block_number = select_unpredictable(blocks == 0, 0, blocks.trailing_zeros() as usize);
+            let lane = u32::from(candidates[block_number]).trailing_zeros() as usize % BLOCK_LANES;
+            let outcome = view.blocks.get_outcome(block_number, lane);
+            batch.offer_outcome(packet, select_unpredictable(blocks == 0, Outcome::NO_MATCH, outcome), false);
         }
     }
 
@@ -258,16 +284,22 @@ fn count_trailing_zeros<S: Simd>(values: u64x8<S>) -> u64x8<S> {
 }
 
 impl<const W: usize> View<'_, W> {
-    /// Intersects the packet's rows in one group. Returns one bit per block.
+    /// Returns one bit per rule of `group`.
     #[inline(always)]
-    fn list_candidates<S: Simd>(self, simd: S, row_offsets: &[Column<u32>], packet: usize, group: usize) -> u64 {
+    fn intersect_rows<S: Simd>(self, simd: S, row_offsets: &[Column<u32>], packet: usize, group: usize) -> u8x64<S> {
         let rows = &self.rows[group * LINE_BYTES..];
         let mut candidates = u8x64::splat(simd, u8::MAX);
         for offsets in row_offsets {
             let offset = offsets[packet] as usize;
             candidates &= u8x64::from_slice(simd, &rows[offset..offset + LINE_BYTES]);
         }
-        candidates.simd_ne(0).to_bitmask()
+        candidates
+    }
+
+    /// Returns one bit per block of `group`.
+    #[inline(always)]
+    fn list_candidates<S: Simd>(self, simd: S, row_offsets: &[Column<u32>], packet: usize, group: usize) -> u64 {
+        self.intersect_rows(simd, row_offsets, packet, group).simd_ne(0).to_bitmask()
     }
 
     #[inline(always)]

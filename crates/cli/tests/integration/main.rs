@@ -1,5 +1,6 @@
 //! End-to-end tests of the `epochwall` binary.
 
+mod bench_classify;
 mod client;
 mod fleet;
 mod local;
