@@ -164,6 +164,7 @@ fn build_config(host: &Id, process_count: u8) -> AgentConfig {
     let random_seed = epochwall_protocol::compute_digest(format!("{host}/{process_count}").as_bytes());
     let (failure_domain, handoff_address) = Default::default();
     AgentConfig {
+        zone: None,
         host: host.clone(),
         failure_domain,
         zone: None,
