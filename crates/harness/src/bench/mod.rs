@@ -35,7 +35,7 @@ use crate::workload::Workload;
 
 const HOSTS_PER_RELAY: usize = 1000;
 const MIN_RELAY_COUNT: usize = 2;
-/// More threads would only add wake-ups: the driver needs less than one core at 3,000 changes per second.
+/// More threads would only add wake-ups: the driver needs about one core at 3,000 changes per second.
 const DRIVER_THREAD_COUNT: usize = 4;
 const CONNECTION_COUNT: usize = 64;
 const READ_BACK_POLICY_COUNT: usize = 200;

@@ -11,10 +11,20 @@ use tokio::io::unix::AsyncFd;
 
 /// Tokio's timer rounds up to a millisecond twice, so it covers only the time until this long before the deadline.
 const COARSE_TIMER_MARGIN: Duration = Duration::from_millis(3);
+/// About the time that a sleeping thread takes to wake.
+const SPIN_MARGIN: Duration = Duration::from_micros(120);
 
-/// Returns at `deadline`, woken by a timerfd.
-#[allow(unsafe_code)]
+/// Returns at `deadline`, never earlier.
 pub async fn sleep_precisely(deadline: Instant) -> io::Result<()> {
+    sleep_on_timerfd(deadline - SPIN_MARGIN).await?;
+    while Instant::now() < deadline {
+        std::hint::spin_loop();
+    }
+    Ok(())
+}
+
+#[allow(unsafe_code)]
+async fn sleep_on_timerfd(deadline: Instant) -> io::Result<()> {
     if deadline > Instant::now() + 2 * COARSE_TIMER_MARGIN {
         tokio::time::sleep_until((deadline - COARSE_TIMER_MARGIN).into()).await;
     }
