@@ -141,3 +141,15 @@ async fn a_disk_from_before_the_cluster_grew_does_not_lead_alone() {
     cluster.start_stores([1]).await;
     cluster.wait_until_converged().await;
 }
+
+#[tokio::test]
+async fn a_peer_of_another_cluster_does_not_affect_recovery() {
+    let mut cluster = Cluster::create(3, 4).await;
+    cluster.start_stores(0..3).await;
+    cluster.wait_until_converged().await;
+    cluster.power_off_stores(0..3).await;
+    cluster.initialize_store(3, 2, 4).unwrap();
+    cluster.start_stores([3, 0, 1, 2]).await;
+    cluster.check_histories(&[0, 1, 2]).await;
+    assert_eq!(cluster.get_raft_id(3), None);
+}

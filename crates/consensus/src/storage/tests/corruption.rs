@@ -84,9 +84,8 @@ async fn any_subset_of_a_torn_batch_leaves_the_synchronized_entries_and_a_writab
         assert!(entries.len() as u64 >= last_index);
         assert_eq!(entries, list_entries(entries.len() as u64));
         assert_eq!(open.0.lost_log_id, None);
-        // The rest of the torn batch must not reappear behind a new record.
         let next_index = entries.len() as u64 + 1;
-        open.append(2, next_index..=next_index, 256 - 48).await;
+        open.append(2, next_index..=next_index, 256).await;
         drop(open);
         let open = disk.open();
         assert_eq!(open.read_entries().await, [entries, vec![(2, next_index)]].concat());
@@ -150,4 +149,36 @@ async fn damage_after_opening_fails_the_read() {
     std::fs::write(&path, bytes).unwrap();
     let error = openraft::RaftLogReader::limited_get_log_entries(&mut open.0.log.clone(), 1, 2).await.unwrap_err();
     assert!(error.to_string().starts_with(&format!("{}: checksum mismatch", path.display())), "{error}");
+}
+
+#[tokio::test]
+async fn the_rest_of_a_torn_batch_does_not_reappear() {
+    let disk = Disk::new();
+    // These records are as long as the vote record that the writer adds when it starts.
+    disk.start().await.append(1, 1..=3, 8).await;
+    let (path, _) = list_used_segments(&disk.read_files()).pop().unwrap();
+    let mut bytes = std::fs::read(&path).unwrap();
+    let offset = bytes.windows(8).position(|window| window == [3; 8]).unwrap() - 48;
+    bytes[offset] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    drop(disk.start().await);
+    assert!(!std::fs::read(&path).unwrap().windows(8).any(|window| window == [3; 8]));
+    assert_eq!(disk.open().read_entries().await, list_entries(1));
+}
+
+#[tokio::test]
+async fn a_segment_that_lacks_a_truncation_does_not_join_the_next() {
+    let disk = Disk::new();
+    let open = disk.start().await;
+    let last_index = fill_segments(&disk, &open, 2, 256).await;
+    let old_files = disk.read_files();
+    let (path, _) = list_used_segments(&old_files).pop().unwrap();
+    open.0.log.clone().truncate_after(Some(create_log_id(1, last_index - 1))).await.unwrap();
+    // It fills the segment, so the next entry starts another once that is prepared.
+    open.append(2, last_index..=last_index, old_files[&path].len()).await;
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    open.append(2, last_index + 1..=last_index + 1, 1).await;
+    drop(open);
+    std::fs::write(&path, &old_files[&path]).unwrap();
+    assert_eq!(disk.open().read_entries().await, list_entries(last_index));
 }
