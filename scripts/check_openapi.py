@@ -29,7 +29,7 @@ class GeneratedClient:
         client_type = importlib.import_module(PACKAGE).AuthenticatedClient
         self.client = client_type(cluster.urls[0], token=token, verify_ssl=cluster.create_tls_context())
 
-    def call(self, operation: str, *path_arguments: str, expected_status: int = 200, **bodies: object) -> Any:
+    def call(self, operation: str, *path_arguments: str, expected_status: int = 200, **bodies: object) -> Any:  # noqa: ANN401
         """`bodies` is empty, or maps the name of the request's model to its fields."""
         models = [getattr(self.models, model).from_dict(fields) for model, fields in bodies.items()]
         body = {"body": models[0]} if models else {}

@@ -43,7 +43,7 @@ class ApiConnection:
         response = self.connection.getresponse()
         return response.status, response.read()
 
-    def call(self, method: str, path: str, body: object = None) -> Any:
+    def call(self, method: str, path: str, body: object = None) -> Any:  # noqa: ANN401
         encoded = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
         status, content = self.send(method, path, encoded)
         check_condition(status == 200, f"{method} {path} returned {status}: {content!r}")

@@ -4,10 +4,10 @@ use crate::types::{ChangeState, Problem};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    /// The server answered with problem details.
+    /// The server answered with problem details, or a write was sent and no node said what became of it (504).
     #[error("{} (HTTP {})", .0.detail, .0.status)]
     Problem(Box<Problem>),
-    /// No node answered in time. A write may still take effect.
+    /// No node answered in time.
     #[error("no store node answered: {0}")]
     Unreachable(String),
     #[error("the agent at {} did not answer: {reason}", socket.display())]

@@ -89,7 +89,8 @@ impl Client {
         Self { timeout, ..self.clone() }
     }
 
-    /// Returns a client whose calls fail before their timeout if no node accepts a connection for `connect_timeout`.
+    /// Returns a client whose calls fail before their timeout once no node has reached a leader for `connect_timeout`.
+    /// A write that may have taken effect is still repeated until its timeout.
     pub fn with_connect_timeout(&self, connect_timeout: Duration) -> Self {
         Self { connect_timeout, ..self.clone() }
     }
@@ -149,16 +150,14 @@ impl Client {
     }
 
     async fn send(&self, call: Call) -> Result<Response<Incoming>, ClientError> {
-        let mut last_contact = Instant::now();
-        let deadline = last_contact + call.timeout;
+        let deadline = Instant::now() + call.timeout;
         let node_count = self.nodes.nodes.len();
         let mut probe_timeout = INITIAL_PROBE_TIMEOUT;
-        // Set once an attempt has ended without saying whether it took effect.
-        let mut is_uncertain = false;
-        // The revision and epoch, once an attempt has reported the write committed.
-        let mut commit = None;
+        let mut effect = PossibleEffect::default();
+        let mut outage_start = None;
         let mut attempt_count = 0;
         loop {
+            let attempt_start = Instant::now();
             let index = self.nodes.get_preferred_index();
             let node = &self.nodes.nodes[index];
             let result = tokio::select! {
@@ -170,34 +169,29 @@ impl Client {
                     Err(Failure::from_message(node, "the node stopped responding"))
                 }
             };
-            let Failure { mut error, is_retryable, was_sent } = match result {
+            let Failure { error, is_retryable, was_sent } = match result {
                 Ok(response) => return Ok(response),
                 Err(failure) => failure,
             };
-            if let ClientError::Problem(problem) = &mut error {
-                commit = problem.revision.map(|revision| (revision, problem.epoch)).or(commit);
-                // Only the log knows whether the earlier attempt took effect, and these answers did not consult it.
-                if is_uncertain && (problem.status >= 500 || matches!(problem.status, 401 | 429)) {
-                    problem.state = Some(commit.map_or(ChangeState::Unknown, |_| ChangeState::Committed));
-                    (problem.revision, problem.epoch) =
-                        (commit.map(|(revision, _)| revision), commit.and_then(|(_, epoch)| epoch));
-                }
+            if call.method != Method::GET && was_sent && !error.is_definite_refusal() {
+                effect.record_attempt(&error);
             }
             if !is_retryable {
-                return Err(error);
+                return Err(effect.annotate_error(error));
             }
-            is_uncertain |= call.method != Method::GET && was_sent && !error.is_definite_refusal();
             self.nodes.record_failure(index);
             attempt_count += 1;
             if attempt_count % node_count == 0 {
                 probe_timeout = (probe_timeout * 2).min(call.timeout.max(INITIAL_PROBE_TIMEOUT));
                 sleep(RETRY_DELAY).await;
             }
-            if was_sent {
-                last_contact = Instant::now();
+            if was_sent && attempt_start.elapsed() > self.connect_timeout {
+                // The node held the call for a long time, so this is a new outage.
+                outage_start = None;
             }
-            if Instant::now() >= deadline || last_contact.elapsed() >= self.connect_timeout {
-                return Err(error);
+            let outage_duration = outage_start.get_or_insert_with(Instant::now).elapsed();
+            if Instant::now() >= deadline || effect.state.is_none() && outage_duration >= self.connect_timeout {
+                return Err(effect.annotate_error(error));
             }
         }
     }
@@ -224,6 +218,41 @@ impl Client {
             decode_json::<Problem>(response).await.map_or_else(|error| error, |p| ClientError::Problem(p.into()));
         let is_retryable = status == StatusCode::SERVICE_UNAVAILABLE || matches!(error, ClientError::Unreachable(_));
         Err(Failure { error, is_retryable, was_sent: true })
+    }
+}
+
+/// What the failed attempts at one write may have done.
+#[derive(Default)]
+struct PossibleEffect {
+    /// `None` while every attempt certainly changed nothing.
+    state: Option<ChangeState>,
+    revision: Option<u64>,
+    epoch: Option<u64>,
+}
+
+impl PossibleEffect {
+    fn record_attempt(&mut self, error: &ClientError) {
+        if let Some(&Problem { state, revision: revision @ Some(_), epoch, .. }) = error.get_problem() {
+            *self = Self { state, revision, epoch };
+        }
+        self.state.get_or_insert(ChangeState::Unknown);
+    }
+
+    /// Adds the effect to an error that did not consult the log, which alone knows whether an attempt took effect.
+    fn annotate_error(self, error: ClientError) -> ClientError {
+        let Self { state: state @ Some(_), revision, epoch } = self else { return error };
+        let problem = match error {
+            ClientError::Problem(problem) if problem.status >= 500 || matches!(problem.status, 401 | 429) => *problem,
+            ClientError::Problem(_) => return error,
+            _ => Problem {
+                kind: format!("{}timeout", Problem::KIND_PREFIX),
+                title: "Gateway Timeout".to_owned(),
+                status: StatusCode::GATEWAY_TIMEOUT.as_u16(),
+                detail: format!("{error}; the write may have taken effect"),
+                ..Problem::default()
+            },
+        };
+        ClientError::Problem(Box::new(Problem { state, revision, epoch, ..problem }))
     }
 }
 

@@ -11,8 +11,8 @@ use serde::Deserialize;
 
 use super::exit_code::UsageError;
 
-/// How long a command keeps trying while every node refuses connections.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a command keeps trying while no node is reachable or has a leader.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 #[command(next_help_heading = "Connection")]

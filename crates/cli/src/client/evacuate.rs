@@ -90,7 +90,20 @@ impl EvacuateArgs {
             "{failed_count} of {} VMs did not move; run the command again to retry",
             moves.len()
         );
+        if !self.dry_run {
+            let hosts = context.client.list_all_hosts(&HostFilter::default()).await?;
+            for host in hosts.iter().filter(|host| self.is_source(host) && host.vm_count > 0) {
+                let filter = VmFilter { host: Some(host.id.clone()), ..VmFilter::default() };
+                if let Some(vm) = context.client.list_all_vms(&filter).await?.first() {
+                    bail!("VM {} was placed on {} meanwhile; run the command again to move it", vm.id, host.id);
+                }
+            }
+        }
         Ok(())
+    }
+
+    fn is_source(&self, host: &Host) -> bool {
+        self.hosts.contains(&host.id) || self.rack.as_ref() == Some(&host.failure_domain)
     }
 
     async fn plan_moves(&self, client: &Client) -> Result<Vec<Move>> {
@@ -98,9 +111,7 @@ impl EvacuateArgs {
         if let Some(id) = self.hosts.iter().chain(&self.to).find(|&id| !hosts.iter().any(|host| host.id == *id)) {
             bail!("host {id} does not exist");
         }
-        let is_source =
-            |host: &&Host| self.hosts.contains(&host.id) || self.rack.as_ref() == Some(&host.failure_domain);
-        let (sources, others): (Vec<_>, Vec<_>) = hosts.iter().partition(is_source);
+        let (sources, others): (Vec<_>, Vec<_>) = hosts.iter().partition(|host| self.is_source(host));
         ensure!(!sources.is_empty(), "no host is in rack {:?}", self.rack.as_deref().unwrap_or_default());
         let is_target =
             |host: &&Host| host.state == HostState::Live && (self.to.is_empty() || self.to.contains(&host.id));

@@ -31,6 +31,10 @@ pub struct UnconfirmedChange {
     pub revision: u64,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the node that answered has no leader, so this status may be stale; a majority of the voters must run")]
+pub struct NoLeaderError;
+
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     // The reader of the output, such as `head`, has closed it.
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
@@ -42,6 +46,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         _ if error.is::<UnconfirmedChange>() => 6,
         Some(ClientError::Problem(problem)) => get_problem_exit_code(problem),
         Some(ClientError::Unreachable(_) | ClientError::AgentUnreachable { .. }) => 7,
+        None if error.is::<NoLeaderError>() => 7,
         None if error.is::<UsageError>() => 2,
         _ => 1,
     })

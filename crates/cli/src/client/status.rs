@@ -9,6 +9,7 @@ use epochwall_client::{Client, ClientError};
 use serde::Serialize;
 
 use super::Context;
+use super::exit_code::NoLeaderError;
 use super::output::{format_count, format_fields, format_list, format_optional, format_table, print_line};
 use super::vm::format_migration;
 
@@ -48,8 +49,7 @@ pub async fn print_status(context: &Context) -> Result<()> {
     context.print(&status, |status| format_status(status, None))?;
     match status.cluster.leader {
         Some(_) => Ok(()),
-        None => Err(anyhow::Error::new(ClientError::Unreachable("a majority of the voters must run".into()))
-            .context("the cluster has no leader, so this status may be stale")),
+        None => Err(NoLeaderError.into()),
     }
 }
 
@@ -95,7 +95,10 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
         ("Hosts", hosts),
         ("VMs", format_count(cluster.vm_count)),
         ("Policies", format_count(cluster.policy_count)),
-        ("Waiting changes", format_count(cluster.waiting_change_count)),
+        (
+            "Waiting changes",
+            format_optional(cluster.leader.as_ref().map(|_| format_count(cluster.waiting_change_count))),
+        ),
         ("Lease", format!("{} ms", cluster.lease.duration_ms)),
         ("Witnesses", format_list(&cluster.lease.witnesses)),
     ]);

@@ -1,10 +1,12 @@
 //! What callers see while hosts and store nodes fail.
 
+use std::net::TcpStream;
+
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use serde_json::Value::Null;
 use serde_json::json;
 
-use super::fixture::{TestCluster, assert_contains, create_rule, list_fields, wait_until};
+use super::fixture::{BINARY, TestCluster, assert_contains, create_rule, list_fields, wait_until, write_script};
 
 #[test]
 fn timeout_and_status_name_the_awaited_host() {
@@ -43,6 +45,8 @@ fn timeout_and_status_name_the_awaited_host() {
 
     cluster.resume_node("host-1").unwrap();
     tenant.run(&format!("cluster wait {}", problem["revision"])).expect(0, "enforced");
+    cluster.pause_node("store-0").unwrap();
+    operator.run("token revoke globex --timeout-ms 1").expect(6, "may have taken effect");
 }
 
 #[test]
@@ -113,4 +117,19 @@ fn write_survives_a_leader_change_and_is_refused_without_a_majority() {
     assert_eq!(voters["voters"].as_array().unwrap().len(), 2);
     let voters = operator.run(&format!("cluster add-voter {first_leader} --json")).expect_json();
     assert_eq!(voters["voters"], json!(["store-0", "store-1", "store-2"]));
+}
+
+#[test]
+fn idle_connections_beyond_the_descriptor_limit_lock_nobody_out() {
+    let directory = tempfile::tempdir().unwrap();
+    let binary = directory.path().join("epochwall");
+    write_script(&binary, &format!("ulimit -n 128 && exec '{BINARY}' \"$@\""));
+    let cluster = TestCluster::start_with_binary(&binary, &ClusterConfig::new(1, 0, 1));
+    let address = cluster.get_manifest().api[0].trim_start_matches("https://");
+    let _idle_connections: Vec<_> = (0..200).map(|_| TcpStream::connect(address).unwrap()).collect();
+    // The timeout is shorter than that of the idle connections' handshakes.
+    cluster
+        .get_operator()
+        .run("vm create web-1 --tenant acme --host host-0 --timeout-ms 5000")
+        .expect(0, "open on host-0");
 }

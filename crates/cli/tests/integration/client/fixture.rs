@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::ops::Deref;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -38,7 +39,11 @@ impl Deref for TestCluster {
 
 impl TestCluster {
     pub fn start(config: &ClusterConfig) -> Self {
-        let cluster = LocalCluster::start(BINARY, config).unwrap();
+        Self::start_with_binary(Path::new(BINARY), config)
+    }
+
+    pub fn start_with_binary(binary: &Path, config: &ClusterConfig) -> Self {
+        let cluster = LocalCluster::start(binary, config).unwrap();
         Self { http: create_http_client(load_tls_config(&cluster.get_manifest().ca_file).unwrap()), cluster }
     }
 
@@ -167,6 +172,14 @@ pub fn run_command(mut command: Command, arguments: &str, input: &str) -> Run {
     let output = child.wait_with_output().unwrap();
     let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
     Run { arguments: arguments.to_owned(), exit_code: output.status.code(), stdout, stderr }
+}
+
+/// A child process writes the file: a descriptor of this process could be inherited by another test's fork, and would
+/// keep the script from being executed.
+pub fn write_script(path: &Path, script: &str) {
+    let mut command = Command::new("sh");
+    command.args(["-c", "cat > \"$0\" && chmod +x \"$0\""]).arg(path);
+    run_command(command, "", &format!("#!/bin/sh\n{script}\n")).expect(0, "");
 }
 
 #[must_use]

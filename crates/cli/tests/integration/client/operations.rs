@@ -5,7 +5,7 @@ use std::fs;
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use serde_json::json;
 
-use super::fixture::{TestCluster, create_rule, list_fields, wait_until};
+use super::fixture::{TestCluster, create_rule, list_fields, wait_until, write_script};
 
 #[test]
 fn evacuation_empties_a_rack_a_host_and_a_dead_host() {
@@ -29,12 +29,7 @@ fn evacuation_empties_a_rack_a_host_and_a_dead_host() {
     assert_eq!(count_all(), [3, 3, 0, 0]);
 
     // `mkdir` fails while another hook runs, so this evacuation succeeds only if it runs one migration at a time.
-    let hook = cluster.get_directory().join("hook");
-    fs::write(cluster.get_directory().join("hook.txt"), "#!/bin/sh\nmkdir lock && sleep 0.05 && rmdir lock\n").unwrap();
-    // A file that this process wrote could still be open in a concurrently forked child, and then cannot be executed.
-    assert!(
-        std::process::Command::new("install").arg(hook.with_extension("txt")).arg(&hook).status().unwrap().success()
-    );
+    write_script(&cluster.get_directory().join("hook"), "mkdir lock && sleep 0.05 && rmdir lock");
     let run = operator.run("host evacuate --rack rack-a --concurrency 1 --hook ./hook");
     assert!(run.expect(0, "open at epoch").stderr.contains("finished 1 of 6 VMs"), "{run:?}");
     assert_eq!(count_all(), [0, 0, 3, 3]);
