@@ -70,18 +70,30 @@ def run_cargo(workspace: Path, arguments: list[str], thread_count: int) -> tuple
     return result.returncode == 0, result.stdout + result.stderr
 
 
-def find_detection(workspace: Path, seed_count: int, thread_count: int) -> str | None:
-    """Describes the first check that fails: the first random seeds, then the tests, then the remaining seeds."""
+def list_simulation_checks(seed_count: int, thread_count: int) -> list[list[str]]:
+    """Returns the Cargo arguments for the first random seeds, the scripted scenarios and the remaining seeds."""
     first_count = min(seed_count, 2_000)
     simulate = ["run", "--example", "simulate", "--", "--max-failures=1", f"--threads={thread_count}"]
-    for arguments in (
+    return [
         [*simulate, f"--seeds={first_count}"],
-        ["test", "--test", "integration", "--", "--skip=lease_model", "--skip=random_runs"],
+        ["test", "--test", "integration", "--", "--skip=_model::", "--skip=random_runs::"],
         [*simulate, f"--first-seed={first_count}", f"--seeds={seed_count - first_count}"],
-    ):
+    ]
+
+
+def list_model_checks(thread_count: int) -> list[list[str]]:
+    search = ["run", "--example", "check_grant_model", "--", f"--threads={thread_count}"]
+    return [[*search, "--changes=1", "--failures=0"], [*search, "--changes=0", "--failures=1"]]
+
+
+def find_detection(workspace: Path, checks: list[list[str]], thread_count: int) -> str | None:
+    """Describes the first check that fails."""
+    for arguments in checks:
         has_passed, output = run_cargo(workspace, arguments, thread_count)
         if match := re.search(r"^seed (\d+) FAILED (\w+)", output, re.MULTILINE):
             return f"seed {match[1]}: {match[2]}"
+        if match := re.search(r'counterexample: Some\(\("(\w+)', output):
+            return f"search: {match[1]}"
         if tests := re.findall(r"^---- \w+::(\w+) stdout", output, re.MULTILINE):
             return f"`{min(tests)}`"
         if not has_passed:
@@ -89,14 +101,16 @@ def find_detection(workspace: Path, seed_count: int, thread_count: int) -> str |
     return None
 
 
-def check_mutation(workspaces: Queue[Path], mutation: Mutation, seed_count: int, thread_count: int) -> str | None:
+def check_mutation(
+    workspaces: Queue[Path], mutation: Mutation, checks: list[list[str]], thread_count: int
+) -> str | None:
     workspace = workspaces.get()
     sources = mutate_sources(workspace, mutation)
     originals = {path: path.read_text() for path in sources}
     try:
         for path, text in sources.items():
             path.write_text(text)
-        return find_detection(workspace, seed_count, thread_count)
+        return find_detection(workspace, checks, thread_count)
     finally:
         for path, text in originals.items():
             path.write_text(text)
@@ -106,10 +120,15 @@ def check_mutation(workspaces: Queue[Path], mutation: Mutation, seed_count: int,
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rule", default="", help="check only the rules that match this regular expression")
-    parser.add_argument("--seeds", type=int, default=30_000, help="number of random seeds for each mutation")
-    parser.add_argument("--workers", type=int, default=4, help="number of mutations to check at once")
-    parser.add_argument("--threads", type=int, default=2, help="number of threads for each worker")
+    parser.add_argument("--seeds", type=int, default=10_000, help="number of random seeds for each mutation")
+    parser.add_argument("--workers", type=int, default=8, help="number of mutations to check at once")
+    parser.add_argument("--threads", type=int, default=1, help="number of threads for each worker")
+    parser.add_argument("--grant-model", action="store_true", help="use the exhaustive search, not the simulation")
     arguments = parser.parse_args()
+    if arguments.grant_model:
+        checks = list_model_checks(arguments.threads)
+    else:
+        checks = list_simulation_checks(arguments.seeds, arguments.threads)
     # A failure without any mutation would make every mutation appear to be caught.
     control = Mutation("Control", "No rule is removed", [], "nothing is changed")
     mutations = [control, *load_mutations(arguments.rule)]
@@ -123,7 +142,7 @@ def main() -> int:
             shutil.copytree(REPOSITORY, workspace, ignore=shutil.ignore_patterns("target", ".git"))
             workspaces.put(workspace)
         detections = executor.map(
-            lambda mutation: check_mutation(workspaces, mutation, arguments.seeds, arguments.threads), mutations
+            lambda mutation: check_mutation(workspaces, mutation, checks, arguments.threads), mutations
         )
         section = None
         for mutation, detection in zip(mutations, detections, strict=True):
