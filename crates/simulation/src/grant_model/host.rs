@@ -167,7 +167,6 @@ fn build_config(host: &Id, process_count: u8) -> AgentConfig {
         zone: None,
         host: host.clone(),
         failure_domain,
-        zone: None,
         handoff_address,
         seed_addresses: vec![RELAY_ADDRESS.into()],
         random_seed,
