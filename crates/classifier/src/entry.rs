@@ -9,8 +9,10 @@
 //! | 24-31, 40-63 | the low byte and the high bytes of the priority |
 
 use epochwall_policy::{Direction, Rule, ipnet::IpNet};
+use fearless_simd::{mask32x16, prelude::*, u16x32, u32x16};
 
 use crate::key::{Field, PacketKey, count_bits_after, pack_ports, split_addresses};
+use crate::lanes::KeyLanes;
 use crate::shape::Shape;
 
 pub(crate) const PROTOCOL_SHIFT: u32 = 8;
@@ -90,11 +92,7 @@ impl<const W: usize> Entry<W> {
     #[inline(always)]
     pub fn get_range(&self, field: Field) -> (u32, u32) {
         let (first, last) = match field.word.checked_sub(W) {
-            None => {
-                let host_bits = self.count_host_bits(field.word % 2).saturating_sub(count_bits_after::<W>(field.word));
-                let address = self.addresses[field.word];
-                (address, address | !u32::MAX.unbounded_shl(host_bits))
-            }
+            None => (self.addresses[field.word], self.addresses[field.word] | !self.get_network_mask(field.word)),
             Some(0) => (self.first_ports, self.last_ports),
             Some(_) => match self.attributes as u32 & PROTOCOL_MASK {
                 0 => (0, u32::MAX),
@@ -102,6 +100,20 @@ impl<const W: usize> Entry<W> {
             },
         };
         (first >> field.shift & field.max_value, last >> field.shift & field.max_value)
+    }
+
+    /// Returns the lanes of `keys` that match.
+    #[inline(always)]
+    pub fn match_keys<S: Simd>(&self, simd: S, keys: &KeyLanes<W>) -> mask32x16<S> {
+        let ports: u16x32<S> = keys.get_word(W).load(simd).bitcast();
+        let first_ports: u16x32<S> = u32x16::splat(simd, self.first_ports).bitcast();
+        let last_ports: u16x32<S> = u32x16::splat(simd, self.last_ports).bitcast();
+        let mut mismatch: u32x16<S> = (first_ports.saturating_sub(ports) | ports.saturating_sub(last_ports)).bitcast();
+        mismatch |= keys.get_word(W + 1).load(simd) & (self.attributes as u32 & PROTOCOL_MASK);
+        for word in 0..W {
+            mismatch |= (keys.get_word(word).load(simd) ^ self.addresses[word]) & self.get_network_mask(word);
+        }
+        mismatch.simd_eq(0)
     }
 
     /// Returns a rule that restricts only the ports, and ignores `ignored_bits` of them.
@@ -145,6 +157,12 @@ impl<const W: usize> Entry<W> {
             let product = u128::from(hash ^ word) * 0x9e37_79b9_7f4a_7c15;
             product as u64 ^ (product >> 64) as u64
         })
+    }
+
+    /// Returns the bits of address word number `word` that the rule fixes.
+    #[inline(always)]
+    fn get_network_mask(&self, word: usize) -> u32 {
+        u32::MAX.unbounded_shl(self.count_host_bits(word % 2).saturating_sub(count_bits_after::<W>(word)))
     }
 
     /// `address_index` is 0 for the source and 1 for the destination.

@@ -5,9 +5,9 @@
 
 use fearless_simd::{mask32x16, prelude::*, u32x16};
 
-use crate::batch::{BATCH_SIZE, Batch};
+use crate::batch::{BATCH_SIZE, BATCH_VECTORS, Batch};
 use crate::block::{BLOCK_LANES, Block};
-use crate::lanes::{LANE_COUNT, append_lanes, number_lanes};
+use crate::lanes::{KeyLanes, LANE_COUNT, append_lanes, number_lanes};
 use crate::outcome::Outcome;
 use crate::part::Part;
 use crate::tables::{AddressLanes, MAX_TABLES, SLOT_BLOCK_SHIFT, SLOT_FILTER_MASK, SLOT_LENGTH_MASK};
@@ -52,30 +52,43 @@ pub(crate) struct ProbeScratch {
     matched_lanes: [u32; LIST_CAPACITY],
     /// The probes that matched, with the lowest matching lane in place of the chain length.
     hits: [u32; LIST_CAPACITY],
+    /// The hits that were recorded before the probes are checked.
+    hit_count: usize,
 }
 
 impl ProbeScratch {
     pub fn new() -> Self {
-        Self { addresses: [AddressLanes::default(); _], probes: [0; _], matched_lanes: [0; _], hits: [0; _] }
+        Self {
+            addresses: [AddressLanes::default(); _],
+            probes: [0; _],
+            matched_lanes: [0; _],
+            hits: [0; _],
+            hit_count: 0,
+        }
     }
 
     /// Hashes 16 packets per vector, so they must all search `part`.
     #[inline(always)]
     pub fn search_part<S: Simd, const W: usize>(&mut self, simd: S, batch: &mut Batch<W>, part: &Part<W>) {
         let columns = batch.get_columns();
-        let mut row_count = 0;
+        let (mut row_count, mut hashed_count) = (0, 0);
         for table in 0..part.table_count {
+            if let Some(slot_index) = part.directory.find_only_slot(table) {
+                self.scan_chain(simd, columns, part.get_blocks(), part.slots[slot_index]);
+                continue;
+            }
             for keys in columns {
                 self.addresses[row_count] = part.directory.locate_keys(simd, table, keys);
                 row_count += 1;
             }
+            hashed_count += 1;
         }
         let slots = part.slots.as_slice();
         for addresses in &mut self.addresses[..row_count] {
             read_slots(slots, &mut addresses.slot_indexes.0);
         }
         let (mut row, mut probe_count) = (0, 0);
-        for _ in 0..part.table_count {
+        for _ in 0..hashed_count {
             for vector in 0..columns.len() {
                 self.append_probes(row, number_lanes(simd, vector * LANE_COUNT), &mut probe_count);
                 row += 1;
@@ -83,6 +96,32 @@ impl ProbeScratch {
         }
         let blocks = part.get_blocks();
         self.check_probes(simd, batch, probe_count, false, |_| Some(blocks));
+    }
+
+    /// Records the hits in a chain that every packet reaches, by comparing one rule at a time with 16 packets.
+    #[inline(always)]
+    fn scan_chain<S: Simd, const W: usize>(
+        &mut self,
+        simd: S,
+        columns: &[KeyLanes<W>],
+        blocks: Blocks<'_, W>,
+        slot: u32,
+    ) {
+        let first_block = (slot >> SLOT_BLOCK_SHIFT) as usize;
+        let mut hits = [u32x16::splat(simd, u32::MAX); BATCH_VECTORS];
+        for block_number in (first_block..first_block + (slot & SLOT_LENGTH_MASK) as usize).rev() {
+            for lane in (0..BLOCK_LANES).rev() {
+                let entry = blocks.get(block_number).get_entry(lane);
+                let hit = u32x16::splat(simd, (block_number << SLOT_BLOCK_SHIFT | lane) as u32);
+                for (hits, keys) in hits.iter_mut().zip(columns) {
+                    *hits = entry.match_keys(simd, keys).select(hit, *hits);
+                }
+            }
+        }
+        for (vector, hits) in hits.into_iter().enumerate() {
+            let packets = number_lanes(simd, vector * LANE_COUNT) << PACKET_SHIFT;
+            append_lanes(&mut self.hits, &mut self.hit_count, hits | packets, hits.simd_ne(u32::MAX));
+        }
     }
 
     /// Hashes one packet for 16 tables per vector, so each packet may search a different part.
@@ -145,7 +184,7 @@ impl ProbeScratch {
         is_final: bool,
         get_blocks: impl Fn(usize) -> Option<Blocks<'a, W>>,
     ) {
-        let mut hit_count = 0;
+        let mut hit_count = std::mem::take(&mut self.hit_count);
         while probe_count > 0 {
             for (&probe, matched_lanes) in self.probes[..probe_count].iter().zip(&mut self.matched_lanes) {
                 let (packet, block_number) = split_probe(probe);

@@ -85,6 +85,12 @@ impl<const W: usize> Directory<W> {
         self.shapes[table]
     }
 
+    /// Returns the slot of every key if `table` has the empty shape, under which all keys hash to zero.
+    #[inline(always)]
+    pub fn find_only_slot(&self, table: usize) -> Option<usize> {
+        (self.shapes[table] == Shape::default()).then_some(self.first_slots.0[table] as usize)
+    }
+
     /// Locates one key in every table.
     #[inline(always)]
     pub fn locate_key<S: Simd>(&self, simd: S, key: &PacketKey<W>) -> AddressLanes {

@@ -143,3 +143,27 @@ fn an_index_lists_the_rules_of_its_last_eight_small_deltas() {
     assert_eq!(after_large_delta.list_changes_since(latest.get_id()), None);
     assert_eq!(after_large_delta.list_changes_since(after_removal.get_id()), None);
 }
+
+/// Each field needs a table of its own, and the added rule one more.
+#[test]
+fn a_rule_that_fits_no_table_is_found_beside_any_number_of_tables() {
+    let mut generator = RuleGenerator::new(6);
+    for field_count in 1..=4 {
+        let mut rules: Vec<_> =
+            (1..=4000).map(|number| Rule { protocol: Some(protocol::TCP), ..create_rule(number) }).collect();
+        for rule in &mut rules {
+            let host = format!("10.0.{}.{}/32", rule.priority / 256, rule.priority % 256).parse().ok();
+            match rule.priority % field_count {
+                0 => rule.source = host,
+                1 => rule.destination = host,
+                2 => rule.source_ports = PortRange::single(rule.priority as u16),
+                _ => rule.destination_ports = PortRange::single(rule.priority as u16),
+            }
+        }
+        let set = RuleSet::from_rules(rules.clone()).unwrap();
+        let delta = create_delta(&[], &[Rule { priority: 2000, ..create_rule(0) }]);
+        let index = PolicyIndex::build(&set).apply_delta(&delta).unwrap();
+        let packets = generate_packets(&mut generator, &rules, 200);
+        assert_matches_reference(&index, &set.apply_delta(&delta).unwrap(), &packets, &format!("{field_count} fields"));
+    }
+}

@@ -90,3 +90,22 @@ fn the_largest_policy_of_host_rules_takes_at_most_48_bytes_per_rule() {
     assert!(index.get_lookup_cost(Direction::Ingress, false) > 0);
     assert_eq!(index.get_lookup_cost(Direction::Ingress, true), 0);
 }
+
+/// Host rules go to a table and wide rules to the remainder, with interleaved priorities. Few distinct ranges give
+/// exact rows; many wide rules exceed what the build examines for each host rule.
+#[test]
+fn wide_rules_override_host_rules_only_by_precedence() {
+    for (rule_count, wide_period, port_step) in [(3000, 10, 4096), (3000, 10, 1), (60_000, 5, 1)] {
+        check_rule_set(&format!("one wide rule in {wide_period}"), rule_count, |random, rule| {
+            let is_late = rule.priority as usize > rule_count * 3 / 4;
+            rule.protocol = Some(if is_late { protocol::UDP } else { protocol::TCP });
+            if rule.priority % wide_period == 0 {
+                let [below, above] = [(); 2].map(|()| random.random_range(0..32768) / port_step * port_step);
+                rule.source = generate_prefix(random, false, 3);
+                rule.destination_ports = PortRange { first: 32767 - below, last: 32768 + above };
+            } else {
+                rule.source = generate_prefix(random, false, 32);
+            }
+        });
+    }
+}
