@@ -162,7 +162,7 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Returns when [`Self::handle_timeout`] is next due. Any other call can change it.
     pub fn get_next_deadline(&self) -> Option<Time> {
-        let request_at = self.uplinks.primary.map(|_| self.schedule.request_at);
+        let request_at = self.uplinks.primary.map(|_| self.schedule.get_deadline());
         [self.uplinks.deadline, request_at, self.vm_deadline].into_iter().flatten().min()
     }
 
@@ -227,5 +227,6 @@ impl<I: RuleIndex> Agent<I> {
         self.send_requests(now);
         self.send_report(now);
         self.request_rules();
+        self.schedule_probe(now);
     }
 }

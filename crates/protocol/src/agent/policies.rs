@@ -89,6 +89,10 @@ impl<I: RuleIndex> PolicyCache<I> {
         self.has_work = true;
     }
 
+    pub fn has_fetches(&self) -> bool {
+        !self.fetches.is_empty()
+    }
+
     /// A new subscription does not answer the fetches of the previous one.
     pub fn forget_fetches(&mut self) {
         self.fetches.clear();

@@ -12,6 +12,7 @@ use crate::{Revision, Time, compute_digest};
 /// Scales the link timeouts until a session states the real duration.
 const ASSUMED_LEASE: Duration = Duration::from_secs(5);
 const RENEWALS_PER_LEASE: u32 = 5;
+const PROBES_PER_LEASE: u32 = 20;
 /// The interval at which a request to open or end a session is repeated.
 const SESSION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// One in this many renewals also goes through the standby link, which would otherwise fail unnoticed.
@@ -54,8 +55,16 @@ impl Secrets {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Schedule {
     pub request_at: Time,
+    /// An earlier renewal, which tests the primary link while an open gate waits for a fetch.
+    probe_at: Option<Time>,
     is_unanswered: bool,
     request_count: u64,
+}
+
+impl Schedule {
+    pub fn get_deadline(&self) -> Time {
+        self.probe_at.map_or(self.request_at, |probe_at| probe_at.min(self.request_at))
+    }
 }
 
 impl<I: RuleIndex> Agent<I> {
@@ -141,10 +150,19 @@ impl<I: RuleIndex> Agent<I> {
         }
     }
 
+    /// A gate closes after half a lease without its rules, which is as long as ordinary renewals take to detect a dead link.
+    pub(super) fn schedule_probe(&mut self, now: Time) {
+        let is_waiting = self.policies.has_fetches()
+            && self.vms.list_unsettled().any(|(_, vm)| vm.open_epoch.is_some() && vm.versions.get_lag().is_some());
+        let probe_at = self.schedule.probe_at.unwrap_or(now + self.get_lease_duration() / PROBES_PER_LEASE);
+        self.schedule.probe_at = is_waiting.then_some(probe_at);
+    }
+
     pub(super) fn send_requests(&mut self, now: Time) {
-        if now < self.schedule.request_at || self.uplinks.primary.is_none() {
+        if now < self.schedule.get_deadline() || self.uplinks.primary.is_none() {
             return;
         }
+        self.schedule.probe_at = None;
         self.schedule.request_at = now + SESSION_RETRY_INTERVAL;
         let request = match &self.session {
             None if self.is_stopping => return,

@@ -131,6 +131,14 @@ impl Cluster {
     pub(super) fn send(&mut self, id: LinkId, end: usize, message: Message) {
         let arrival = self.now + self.generate_latency();
         let link = &mut self.network.links[id as usize];
+        if link.is_broken && link.is_closed[end] && !link.is_closed[1 - end] && self.nodes[link.nodes[end]].is_running {
+            // The machine no longer knows the connection, and answers with a reset.
+            let (rebooted, sender) = (link.nodes[end], link.nodes[1 - end]);
+            if self.can_send(sender, rebooted) && self.can_send(rebooted, sender) {
+                self.transmit(rebooted, sender, Some((id, 1 - end)), arrival - self.now, Message::Close);
+            }
+            return;
+        }
         if link.is_closed[end] || link.is_closed[1 - end] && !matches!(message, Message::Close) {
             return;
         }

@@ -1,5 +1,6 @@
 //! Chooses the faults of a run.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
@@ -66,6 +67,8 @@ pub(super) const KIND_COUNT: usize = 21;
 const EXITS: [Exit; 4] = [Exit::Crash, Exit::PowerLoss, Exit::Shutdown, Exit::Upgrade];
 /// The time that the tolerable profile leaves between the repair of one control-plane fault and the next fault.
 const QUIET_PERIOD: Duration = Duration::from_secs(7);
+/// The time that it leaves for a leadership transfer to complete.
+const TRANSFER_PERIOD: Duration = Duration::from_millis(100);
 
 impl Run {
     pub(super) fn inject_fault(&mut self) -> Result<(), String> {
@@ -177,16 +180,27 @@ impl Run {
         }
         let has_witnesses = !cluster.get_state().get_witness_set().members.is_empty();
         let relay = cluster.random.random_range(0..cluster.list_dedicated_relays().end);
+        let primary = cluster.find_primary_relay(host + 1).unwrap_or(relay);
         let (leader, variant) = (cluster.get_leader().unwrap_or(0), cluster.random.random_range(0..3));
-        let faults = match cluster.random.random_range(0..5) {
+        let node = choose(&mut cluster.random, &[leader, relay, primary]);
+        let list_cuts = |peers: Range<NodeId>| {
+            let cuts = peers.map(|peer| [Fault::Blocked(node, peer), Fault::Blocked(peer, node)]);
+            cuts.flat_map(|cuts| cuts[[0..1, 1..2, 0..2][variant].clone()].to_vec()).collect()
+        };
+        let faults = match cluster.random.random_range(0..8) {
             0 if has_witnesses => {
                 let relay = Some(relay).filter(|relay| !stores.contains(relay));
                 stores.chain(relay).map(|node| list_failures(node)[variant]).collect()
             }
             0 | 1 => vec![list_failures(leader)[variant]],
-            2 => cluster.find_primary_relay(host + 1).map(|relay| list_failures(relay)[variant]).into_iter().collect(),
-            3 => vec![list_failures(relay)[variant]],
-            _ => return cluster.elect_leader((leader + 1) % stores.end),
+            2 | 3 => vec![list_failures(node)[variant]],
+            4 => list_cuts(stores),
+            5 => list_cuts(cluster.list_hosts()),
+            6 => vec![[Fault::StalledDisk, Fault::StalledApply, Fault::StalledProposals][variant](node % stores.end)],
+            _ => {
+                self.quiet_until = cluster.get_time() + TRANSFER_PERIOD;
+                return cluster.elect_leader((leader + 1) % stores.end);
+            }
         };
         self.quiet_until = self.inject_for_random_duration(faults) + QUIET_PERIOD;
     }

@@ -167,3 +167,17 @@ fn rules_from_an_earlier_history_are_ignored() {
         assert_eq!(find_host(scenario, "new"), Some(source));
     });
 }
+
+#[test]
+fn open_gate_survives_a_relay_that_fails_before_it_answers_a_fetch() {
+    run_scenario(Config { build_duration: millis(300), ..Config::default() }, |scenario| {
+        let source = scenario.source;
+        scenario.require_availability(&[source]);
+        let phase = scenario.generate_duration(LEASE / 5);
+        scenario.wait(phase);
+        let relay = scenario.find_primary_relay(source).unwrap();
+        scenario.inject(Fault::Blocked(source, relay));
+        let revision = scenario.change_policy("web", Edit::Fetch);
+        scenario.wait_for(LEASE / 2, Condition::Acknowledged(revision));
+    });
+}
