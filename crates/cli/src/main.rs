@@ -2,6 +2,7 @@
 //! one machine may run thousands of agents.
 
 mod bench;
+mod check;
 mod client;
 mod dev;
 mod node;
@@ -28,6 +29,8 @@ enum Command {
     /// Run a benchmark
     #[command(subcommand)]
     Bench(bench::BenchCommand),
+    /// Record a cluster under load and faults, and judge the record against the promises
+    Check(check::CheckCommand),
     /// Start a small cluster, filter traffic, change a rule, migrate a VM and cut off a host
     Demo,
     /// Start and stop clusters for development and benchmarks
@@ -47,6 +50,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Client(command) => command.run(),
         Command::Node(command) => command.run(),
         Command::Bench(command) => bench::run_command(command),
+        Command::Check(command) => check::run_command(command),
         Command::Demo => epochwall_harness::demo::run_demo(&std::env::current_exe()?),
         Command::Dev(command) => dev::run(command),
         Command::Certificate(command) => epochwall_transport::certificates::run(command),

@@ -1,0 +1,119 @@
+//! The kinds of fault. None destroys more than one store's disk.
+
+use std::fmt;
+
+use anyhow::{Result, ensure};
+
+use crate::load::MigrationStep;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Kill,
+    Stop,
+    Pause,
+    Partition,
+    PartitionInbound,
+    PartitionOutbound,
+    /// A kill that also removes the stores' memory-backed files.
+    PowerLoss,
+    /// Of several stores, all lose power and the first also loses its disk.
+    EmptyDisk,
+    OldDisk,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    Leader,
+    Follower,
+    StoreMajority,
+    AllStores,
+    /// With a step, the relay of the migration's source or target.
+    Relay,
+    AllRelays,
+    WitnessMajority,
+    StoresAndWitness,
+    StoresAndWitnessMajority,
+    /// Under a partition, the rack reaches only a deposed leader and that relay.
+    LeaderRelayAndRack,
+    AllNodes,
+    Host,
+    Rack,
+    Source,
+    Target,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct FaultKind {
+    pub action: Action,
+    pub target: Target,
+    pub step: Option<MigrationStep>,
+}
+
+impl Target {
+    pub fn has_only_hosts(self) -> bool {
+        matches!(self, Self::Host | Self::Rack | Self::Source | Self::Target)
+    }
+}
+
+/// Such as `kill:leader` or `pause:source:cutover`.
+impl fmt::Display for FaultKind {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(output, "{}:{}", format_variant(self.action), format_variant(self.target))?;
+        self.step.map_or(Ok(()), |step| write!(output, ":{}", format_variant(step)))
+    }
+}
+
+/// Returns the variant's name in kebab case.
+fn format_variant(variant: impl fmt::Debug) -> String {
+    let mut name = String::new();
+    for character in format!("{variant:?}").chars() {
+        name.extend((character.is_uppercase() && !name.is_empty()).then_some('-'));
+        name.push(character.to_ascii_lowercase());
+    }
+    name
+}
+
+/// Returns the kinds with the given names, or all if there are none.
+pub fn select_kinds(names: &[String]) -> Result<Vec<FaultKind>> {
+    let mut kinds = list_kinds();
+    let known_names: Vec<_> = kinds.iter().map(FaultKind::to_string).collect();
+    for name in names {
+        ensure!(known_names.contains(name), "unknown fault kind {name:?}; the kinds are {}", known_names.join(", "));
+    }
+    kinds.retain(|kind| names.is_empty() || names.contains(&kind.to_string()));
+    Ok(kinds)
+}
+
+fn list_kinds() -> Vec<FaultKind> {
+    use Action::*;
+    use MigrationStep::*;
+    let basic = &[Kill, Pause, Partition][..];
+    let without_disks = &[Kill, Stop, Pause, Partition, PartitionInbound, PartitionOutbound][..];
+    let with_disks = &[without_disks, &[EmptyDisk, OldDisk]].concat()[..];
+    let store_actions = &[with_disks, &[PowerLoss]].concat()[..];
+    let untimed = [
+        (Target::Leader, store_actions),
+        (Target::Follower, store_actions),
+        (Target::StoreMajority, &[Kill, Pause, PowerLoss]),
+        (Target::AllStores, &[Kill, Pause, Partition, PowerLoss, EmptyDisk, OldDisk]),
+        (Target::Relay, without_disks),
+        (Target::AllRelays, basic),
+        (Target::WitnessMajority, basic),
+        (Target::StoresAndWitness, &[Kill, Pause]),
+        (Target::StoresAndWitnessMajority, &[Kill, Pause]),
+        (Target::LeaderRelayAndRack, &[Partition, PartitionInbound, PartitionOutbound]),
+        (Target::AllNodes, &[PowerLoss]),
+        (Target::Host, with_disks),
+        (Target::Rack, without_disks),
+    ];
+    let mut kinds = Vec::new();
+    for (target, actions) in untimed {
+        kinds.extend(actions.iter().map(|&action| FaultKind { action, target, step: None }));
+    }
+    for target in [Target::Leader, Target::Relay, Target::Source, Target::Target] {
+        for step in [Prepare, Staged, Release, Cutover, Abort] {
+            kinds.extend(basic.iter().map(|&action| FaultKind { action, target, step: Some(step) }));
+        }
+    }
+    kinds
+}

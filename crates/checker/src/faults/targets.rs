@@ -1,0 +1,75 @@
+//! Chooses the nodes of a fault, and tells when they have rejoined.
+
+use anyhow::{Context, Result, ensure};
+use epochwall_client::types::{Cluster, HostState};
+use epochwall_client::{create_http_client, load_tls_config};
+use epochwall_harness::cluster::{Manifest, Role};
+use epochwall_policy::Id;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::catalog::Target;
+use crate::load::Load;
+
+fn list_ids(manifest: &Manifest, role: Role) -> Vec<Id> {
+    manifest.iter_nodes(role).map(|node| node.id.clone()).collect()
+}
+
+/// For the source or target of a migration, which are not yet known, returns any host.
+pub fn choose_nodes(target: Target, manifest: &Manifest, status: &Cluster, random: &mut StdRng) -> Vec<Id> {
+    let [mut stores, mut relays, hosts] = [Role::Store, Role::Relay, Role::Agent].map(|role| list_ids(manifest, role));
+    let mut witnesses = status.lease.witnesses.clone();
+    [&mut stores, &mut relays, &mut witnesses].into_iter().for_each(|ids| ids.shuffle(random));
+    let (leader, followers): (Vec<_>, Vec<_>) =
+        stores.iter().cloned().partition(|id| status.leader.as_ref() == Some(id));
+    let host = hosts.choose(random).expect("a cluster has hosts");
+    let rack_name = &manifest.find_node(host.as_str()).expect("the host is in the manifest").failure_domain;
+    let rack = manifest.iter_nodes(Role::Agent).filter(|node| node.failure_domain == *rack_name);
+    let rack: Vec<_> = rack.map(|node| node.id.clone()).collect();
+    let take = |ids: &[Id], count| ids.iter().take(count).cloned().collect::<Vec<_>>();
+    let take_majority = |ids: &[Id]| take(ids, ids.len() / 2 + 1);
+    match target {
+        Target::Leader => leader,
+        Target::Follower => take(&followers, 1),
+        Target::StoreMajority => take_majority(&stores),
+        Target::AllStores => stores,
+        Target::Relay => take(&relays, 1),
+        Target::AllRelays => relays,
+        Target::WitnessMajority => take_majority(&witnesses),
+        Target::StoresAndWitness => [stores, take(&witnesses, 1)].concat(),
+        Target::StoresAndWitnessMajority => [stores, take_majority(&witnesses)].concat(),
+        Target::LeaderRelayAndRack => [leader, take(&relays, 1), rack].concat(),
+        Target::AllNodes => [stores, relays, hosts].concat(),
+        Target::Host | Target::Source | Target::Target => vec![host.clone()],
+        Target::Rack => rack,
+    }
+}
+
+/// Returns whether `nodes` include both a majority of the stores and enough witnesses to leave no majority.
+pub fn suspends_leases(nodes: &[Id], manifest: &Manifest, status: &Cluster) -> bool {
+    let has_majority_left = |ids: &[Id]| 2 * ids.iter().filter(|id| !nodes.contains(id)).count() > ids.len();
+    !has_majority_left(&list_ids(manifest, Role::Store)) && !has_majority_left(&status.lease.witnesses)
+}
+
+/// Fails unless each of `nodes` serves again.
+pub async fn check_rejoined(load: &Load, manifest: &Manifest, nodes: &[Id]) -> Result<()> {
+    let status = load.client.get_cluster().await?;
+    ensure!(status.leader.is_some(), "the stores have no leader");
+    let hosts = load.client.list_all_hosts(&Default::default()).await?;
+    for id in nodes {
+        let role = manifest.find_node(id.as_str())?.role;
+        if role == Role::Agent {
+            ensure!(hosts.iter().any(|host| host.id == *id && host.state == HostState::Live), "{id} is not live");
+            continue;
+        }
+        let relay = status.relays.iter().find(|relay| relay.id == *id);
+        ensure!(relay.is_some_and(|relay| relay.is_healthy && relay.lag.is_some()), "{id} does not serve as a relay");
+        if role == Role::Store {
+            let member = status.members.iter().find(|member| member.id == *id && member.is_voter);
+            let url = format!("{}/readyz", member.with_context(|| format!("{id} is not a voter"))?.api_url);
+            let response = create_http_client(load_tls_config(&manifest.ca_file)?).get(url.parse()?).await?;
+            ensure!(response.status().is_success(), "{url} answers {}", response.status());
+        }
+    }
+    Ok(())
+}

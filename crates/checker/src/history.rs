@@ -1,0 +1,277 @@
+//! The history file: one JSON record per line, with times in microseconds on the checker's monotonic clock.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write as _};
+use std::path::Path;
+use std::sync::mpsc;
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail};
+use epochwall_policy::{Id, Rule};
+use serde::{Deserialize, Serialize};
+
+use crate::packet::Packet;
+use crate::rules::Padding;
+
+pub const FORMAT_VERSION: u32 = 1;
+
+pub type Time = u64;
+pub const NEVER: Time = Time::MAX;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Record {
+    Start(Settings),
+    Write(Write),
+    Read(Read),
+    Probe(Probe),
+    Release(Release),
+    Fault(Fault),
+    /// A violation that shows during the run, such as a node that exits or does not rejoin.
+    Violation(Violation),
+    End(Time),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Settings {
+    pub format_version: u32,
+    /// The wall-clock time of time 0, for finding an event in the nodes' logs.
+    pub unix_time_ms: u64,
+    pub seed: u64,
+    pub host_count: usize,
+    pub lease_ms: u64,
+    /// Whether the history has every fault that excuses a drop. Otherwise drops are only counted.
+    pub are_faults_known: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    PutPolicy {
+        rules: Vec<Rule>,
+        padding: Padding,
+    },
+    /// Replaces the rules with the same ids.
+    PatchPolicy {
+        rules: Vec<Rule>,
+    },
+    /// `policies` is in evaluation order, and begins with `operator_count` operator policies.
+    PutVm {
+        policies: Vec<Id>,
+        operator_count: usize,
+    },
+    DeleteVm,
+    Place {
+        host: Id,
+        expected_epoch: Option<u64>,
+    },
+    Prepare {
+        target: Id,
+    },
+    Cutover {
+        epoch: u64,
+    },
+    Abort {
+        epoch: u64,
+    },
+}
+
+/// All attempts of one write, which share an idempotency key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    pub object: Id,
+    pub operation: Operation,
+    pub sent: Time,
+    pub commit: Option<Commit>,
+    /// When a response first said `enforced`.
+    pub acknowledged: Option<Time>,
+    /// The problem code of a 4xx response.
+    pub refusal: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub received: Time,
+    pub revision: u64,
+    pub epoch: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub object: Id,
+    pub store: Id,
+    pub sent: Time,
+    pub received: Time,
+    /// Sent after the last write and the last fault.
+    pub is_final: bool,
+    pub value: ReadValue,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadValue {
+    Policy { version: u64, digest: u64 },
+    NoPolicy,
+    Vm(VmValue),
+    NoVm,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VmValue {
+    pub version: u64,
+    pub policies: Vec<Id>,
+    pub host: Option<Id>,
+    pub epoch: u64,
+    pub latest_epoch: u64,
+    pub staged_epoch: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    pub vm: Id,
+    pub host: Id,
+    pub packet: Packet,
+    pub sent: Time,
+    /// When the reply arrived or the probe timed out.
+    pub received: Time,
+    pub reply: Option<Reply>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reply {
+    /// 0 if the frame was forwarded, otherwise the drop reason.
+    pub verdict: u8,
+    pub epoch: u64,
+    pub version: u64,
+}
+
+impl Probe {
+    /// Returns the reply if the host had an open gate.
+    pub fn get_open_reply(&self) -> Option<Reply> {
+        self.reply.filter(|reply| reply.epoch != 0)
+    }
+}
+
+/// A hypervisor's local call that the source did not refuse.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Release {
+    pub vm: Id,
+    /// The staged epoch.
+    pub epoch: u64,
+    pub sent: Time,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    pub name: String,
+    pub nodes: Vec<Id>,
+    pub start: Time,
+    pub end: Time,
+    /// When the nodes had rejoined.
+    pub recovered: Time,
+    /// Neither a majority of the stores nor a majority of the witnesses was left to renew leases.
+    pub suspends_leases: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Promise {
+    P1,
+    P2,
+    P3,
+    P4,
+    P5,
+    P6,
+    Connections,
+    Durability,
+    Linearizability,
+    Recovery,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub time: Time,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct History {
+    pub settings: Settings,
+    pub writes: Vec<Write>,
+    pub reads: Vec<Read>,
+    pub probes: Vec<Probe>,
+    pub releases: Vec<Release>,
+    pub faults: Vec<Fault>,
+    pub violations: Vec<Violation>,
+    pub end: Time,
+}
+
+impl History {
+    /// Refuses the history of an interrupted run, which lacks the writes that were in flight.
+    pub fn read(path: &Path) -> Result<Self> {
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        let mut history = Self::default();
+        for (index, line) in BufReader::new(file).lines().enumerate() {
+            let parse_line = || anyhow::Ok(serde_json::from_str(&line?)?);
+            match parse_line().with_context(|| format!("{}: line {} is not a record", path.display(), index + 1))? {
+                Record::Start(settings) if settings.format_version == FORMAT_VERSION => history.settings = settings,
+                _ if index == 0 => bail!("{} is not a history of format version {FORMAT_VERSION}", path.display()),
+                Record::Start(_) => bail!("{}: line {} starts a second history", path.display(), index + 1),
+                Record::Write(write) => history.writes.push(write),
+                Record::Read(read) => history.reads.push(read),
+                Record::Probe(probe) => history.probes.push(probe),
+                Record::Release(release) => history.releases.push(release),
+                Record::Fault(fault) => history.faults.push(fault),
+                Record::Violation(violation) => history.violations.push(violation),
+                Record::End(end) => return Ok(Self { end, ..history }),
+            }
+        }
+        bail!("{} has no end record; the run was interrupted", path.display())
+    }
+}
+
+/// Writes records on a thread of its own, so that a slow disk does not delay the timestamps.
+pub struct Recorder {
+    start: Instant,
+    sender: mpsc::Sender<Record>,
+}
+
+impl Recorder {
+    /// The returned thread ends once it has written [`Record::End`].
+    pub fn create(path: &Path, settings: Settings) -> Result<(Self, JoinHandle<Result<()>>)> {
+        let file = File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let (sender, receiver) = mpsc::channel();
+        let thread = std::thread::spawn(move || {
+            let mut writer = BufWriter::with_capacity(1 << 20, file);
+            for record in receiver {
+                serde_json::to_writer(&mut writer, &record)?;
+                writer.write_all(b"\n")?;
+                if matches!(record, Record::End(_)) {
+                    break;
+                }
+            }
+            Ok(writer.flush()?)
+        });
+        let recorder = Self { start: Instant::now(), sender };
+        recorder.append(Record::Start(settings));
+        Ok((recorder, thread))
+    }
+
+    pub fn read_clock(&self) -> Time {
+        self.start.elapsed().as_micros() as Time
+    }
+
+    pub fn append(&self, record: Record) {
+        // Fails only after the end record, or after a write error that the thread returns.
+        let _ = self.sender.send(record);
+    }
+
+    pub fn report_violation(&self, promise: Promise, message: String) {
+        self.append(Record::Violation(Violation { promise, time: self.read_clock(), message }));
+    }
+}
+
+pub fn format_time(time: Time) -> String {
+    format!("{}.{:06} s", time / 1_000_000, time % 1_000_000)
+}

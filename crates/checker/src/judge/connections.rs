@@ -1,0 +1,59 @@
+//! Tracked connections: a reply passes only on a connection of the same VM, and survives migrations and rule changes.
+
+use std::collections::HashMap;
+
+use super::Report;
+use super::availability::Outages;
+use super::model::VmModel;
+use crate::history::{Probe, Promise, Time, format_time};
+use crate::packet::{CONNECTION_PORT, Packet};
+use crate::rules::is_permitted;
+
+/// Below the shortest connection timeout, the 30 s of unanswered UDP.
+const CONNECTION_LIFETIME: Time = 25_000_000;
+
+/// `probes` are those of one VM. A connection's first packet is sent only once.
+pub fn check_probes(vm: &VmModel, probes: &[&Probe], outages: &Outages, report: &mut Report) {
+    let openings: HashMap<_, _> = (probes.iter())
+        .filter(|probe| probe.packet.destination_port == CONNECTION_PORT && !probe.packet.is_reply)
+        .map(|probe| (Packet { is_reply: true, ..probe.packet }, *probe))
+        .collect();
+    for probe in probes.iter().filter(|probe| probe.packet.is_reply) {
+        let Some(reply) = probe.get_open_reply() else { continue };
+        let (Some(grant), Some(state_index)) = (vm.grants.get(&reply.epoch), vm.find_state_index(reply.version)) else {
+            continue;
+        };
+        let opening = openings.get(&probe.packet).filter(|opening| opening.sent <= probe.received);
+        if opening.is_some_and(|opening| opening.reply.is_none()) {
+            continue;
+        }
+        let connection = opening.and_then(|opening| {
+            let first_reply = opening.reply.filter(|reply| reply.verdict == 0)?;
+            let first_grant = vm.grants.get(&first_reply.epoch)?;
+            (first_grant.incarnation == grant.incarnation).then_some((opening, first_reply.epoch, first_grant))
+        });
+        let Some((opening, first_epoch, first_grant)) = connection else {
+            if reply.verdict == 0 {
+                report.add_violation(Promise::P5, probe.received, "this VM opened no such connection", probe);
+            }
+            continue;
+        };
+        if !is_permitted(&vm.states[state_index].policies, &probe.packet) {
+            report.counts.revoked_connection_replies += 1;
+            continue;
+        }
+        let must_survive = opening.received < probe.sent
+            && probe.received - opening.sent < CONNECTION_LIFETIME
+            && first_grant.table_epoch == grant.table_epoch
+            && first_epoch <= reply.epoch
+            && (vm.grants.range(first_epoch..=reply.epoch))
+                .all(|(_, grant)| outages.is_healthy(&grant.host, opening.sent, probe.received));
+        if must_survive && reply.verdict == 0 {
+            report.counts.migrated_connection_replies += u64::from(opening.host != probe.host);
+        } else if must_survive && outages.is_complete {
+            let (host, time) = (&opening.host, format_time(opening.sent));
+            let reason = format!("the connection that {host} opened at {time} under epoch {first_epoch} is lost");
+            report.add_violation(Promise::Connections, probe.received, &reason, probe);
+        }
+    }
+}

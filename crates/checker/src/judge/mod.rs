@@ -1,0 +1,67 @@
+//! Judges a history offline.
+
+mod availability;
+mod connections;
+mod maximum;
+mod model;
+mod reads;
+mod report;
+mod safety;
+
+use std::collections::HashMap;
+
+pub use report::Report;
+
+use self::availability::Outages;
+use self::model::{Model, VmModel};
+use crate::history::{History, NEVER, Operation, Promise, Write};
+
+pub fn judge_history(mut history: History) -> Report {
+    let mut report = Report::new(&history);
+    check_completion(&history, &mut report);
+    // A write of unknown outcome may explain anything that follows it. It is a violation by itself.
+    let horizon = history.writes.iter().filter(|write| is_unresolved(write)).map(|write| write.sent).min();
+    history.probes.retain(|probe| probe.received < horizon.unwrap_or(NEVER));
+    history.reads.retain(|read| read.received < horizon.unwrap_or(NEVER));
+
+    let model = Model::build(&history, &mut report);
+    reads::check_order(&history, &model, &mut report);
+    let outages = Outages::new(&history);
+    let mut probes_by_vm = HashMap::<_, Vec<_>>::new();
+    history.probes.iter().for_each(|probe| probes_by_vm.entry(&probe.vm).or_default().push(probe));
+    let unknown_vm = VmModel::default();
+    for (vm_id, probes) in probes_by_vm {
+        let vm = model.vms.get(vm_id).unwrap_or(&unknown_vm);
+        safety::check_probes(vm, &probes, &mut report);
+        availability::check_probes(vm, &probes, &outages, &mut report);
+        connections::check_probes(vm, &probes, &outages, &mut report);
+    }
+    if report.counts.forwarded_probes == 0 {
+        report.add_violation(Promise::P6, history.end, "no probe was forwarded", &history.settings);
+    }
+    report.select_examples();
+    report
+}
+
+fn is_unresolved(write: &Write) -> bool {
+    write.commit.is_none() && write.refusal.is_none()
+}
+
+fn check_completion(history: &History, report: &mut Report) {
+    for write in &history.writes {
+        let is_policy_write = matches!(write.operation, Operation::PutPolicy { .. } | Operation::PatchPolicy { .. });
+        // A placement may wait for a dead host, so the load gives up on it and places the VM elsewhere.
+        let must_be_acknowledged =
+            is_policy_write || matches!(write.operation, Operation::PutVm { .. } | Operation::DeleteVm);
+        let (promise, reason) = match (write.commit, &write.refusal) {
+            (None, None) => (Promise::Recovery, "the write was neither committed nor refused"),
+            (Some(_), Some(_)) => (Promise::Durability, "the repeat of a committed write was refused"),
+            (None, Some(_)) if is_policy_write => (Promise::Linearizability, "a valid write was refused"),
+            (Some(_), None) if must_be_acknowledged && write.acknowledged.is_none() => {
+                (Promise::Recovery, "the write was never acknowledged")
+            }
+            _ => continue,
+        };
+        report.add_violation(promise, write.sent, reason, write);
+    }
+}

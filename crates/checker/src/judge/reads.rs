@@ -1,0 +1,137 @@
+//! Linearizability and durability.
+//!
+//! Each read is true of a range of revisions. That range must reach the greatest revision that any response had shown
+//! before the read was sent, and each write must get a greater one.
+
+use std::collections::HashMap;
+
+use epochwall_policy::Rule;
+
+use super::Report;
+use super::maximum::RunningMaximum;
+use super::model::{Model, VmModel};
+use crate::history::{History, Promise, Read, ReadValue, Time, VmValue, format_time};
+use crate::rules::{Padding, compute_digest};
+
+/// The revisions `start..end`, of which the first was written by a call sent at `sent`.
+#[derive(Clone, Copy)]
+struct Validity {
+    start: u64,
+    sent: Time,
+    end: u64,
+}
+
+impl Validity {
+    fn start_at(&mut self, revision: u64, sent: Time) {
+        (self.start, self.sent) = (self.start.max(revision), self.sent.max(sent));
+    }
+
+    fn end_at(&mut self, revision: Option<u64>) {
+        self.end = self.end.min(revision.unwrap_or(u64::MAX));
+    }
+}
+
+const ALWAYS: Validity = Validity { start: 0, sent: 0, end: u64::MAX };
+
+pub fn check_order(history: &History, model: &Model, report: &mut Report) {
+    let mut padding_digests = HashMap::new();
+    let mut reads = Vec::new();
+    for read in &history.reads {
+        match find_validity(model, read, &mut padding_digests) {
+            Some(validity) if validity.start < validity.end && validity.sent <= read.received => {
+                reads.push((read, validity))
+            }
+            _ => report.add_violation(get_promise(read), read.received, "no committed write explains the value", read),
+        }
+    }
+    let commits = history.writes.iter().filter_map(|write| write.commit);
+    // A host applies only committed changes.
+    let probed_versions = history.probes.iter().filter_map(|probe| {
+        let version = probe.get_open_reply()?.version;
+        model.vms.get(&probe.vm)?.find_state_index(version).map(|_| (probe.received, version))
+    });
+    let known_revisions = RunningMaximum::new(
+        (commits.map(|commit| (commit.received, commit.revision)))
+            .chain(reads.iter().map(|(read, validity)| (read.received, validity.start)))
+            .chain(probed_versions),
+    );
+    let find_excess = |sent, end| {
+        let (time, revision) = known_revisions.find_before(sent).filter(|(_, revision)| *revision >= end)?;
+        Some(format!("revision {revision} was known to be committed at {}", format_time(time)))
+    };
+    for (read, validity) in reads {
+        if let Some(excess) = find_excess(read.sent, validity.end) {
+            let reason = format!("revision {} replaced this value, and {excess}", validity.end);
+            report.add_violation(get_promise(read), read.received, &reason, read);
+        }
+    }
+    for (write, commit) in history.writes.iter().filter_map(|write| Some((write, write.commit?))) {
+        if let Some(excess) = find_excess(write.sent, commit.revision) {
+            report.add_violation(Promise::Durability, commit.received, &excess, write);
+        }
+    }
+}
+
+fn get_promise(read: &Read) -> Promise {
+    if read.is_final { Promise::Durability } else { Promise::Linearizability }
+}
+
+fn find_validity(model: &Model, read: &Read, padding_digests: &mut HashMap<Padding, u64>) -> Option<Validity> {
+    let policy_states = model.policies.get(&read.object).map_or(&[][..], Vec::as_slice);
+    let mut validity = ALWAYS;
+    match &read.value {
+        ReadValue::NoPolicy => validity.end_at(policy_states.first().map(|state| state.revision)),
+        ReadValue::Policy { version, digest } => {
+            let index = policy_states.binary_search_by_key(version, |state| state.revision).ok()?;
+            let state = &policy_states[index];
+            let padding = state.content.padding;
+            let padding_digest = padding_digests.entry(padding).or_insert_with(|| compute_digest(padding.iter_rules()));
+            let rule_digest = compute_digest(state.content.rules.iter().map(|rule| Rule::clone(rule)));
+            (padding_digest.wrapping_add(rule_digest) == *digest).then_some(())?;
+            validity.start_at(state.revision, state.sent);
+            validity.end_at(policy_states.get(index + 1).map(|state| state.revision));
+        }
+        ReadValue::NoVm => {
+            // Any absence explains the read, so the latest one that can is the one to test.
+            let states = model.vms.get(&read.object).map_or(&[][..], |vm| &vm.states);
+            let deletion = states.iter().rposition(|state| state.incarnation.is_none() && state.sent <= read.received);
+            validity.end_at(states.get(deletion.map_or(0, |index| index + 1)).map(|state| state.revision));
+        }
+        ReadValue::Vm(value) => return find_vm_validity(model.vms.get(&read.object)?, value),
+    }
+    Some(validity)
+}
+
+fn find_vm_validity(vm: &VmModel, value: &VmValue) -> Option<Validity> {
+    let index = vm.find_state_index(value.version)?;
+    let state = &vm.states[index];
+    let incarnation = state.incarnation.filter(|_| *state.policy_ids == *value.policies)?;
+    let mut validity = ALWAYS;
+    validity.start_at(state.revision, state.sent);
+    validity.end_at(vm.states.get(index + 1).map(|state| state.revision));
+    let mut later_grants = vm.grants.range(value.latest_epoch.checked_add(1)?..).map(|(_, grant)| grant);
+    validity.end_at(later_grants.find(|grant| grant.incarnation >= incarnation).map(|grant| grant.revision));
+    if value.latest_epoch == 0 {
+        return (value.host.is_none() && value.staged_epoch.is_none()).then_some(validity);
+    }
+    let grant = vm.grants.get(&value.latest_epoch).filter(|grant| grant.incarnation == incarnation)?;
+    validity.start_at(grant.revision, grant.sent);
+    let expected_epoch = match (&grant.staging, value.staged_epoch) {
+        (None, None) => value.latest_epoch,
+        (Some(staging), None) => {
+            let (revision, sent) = staging.resolution?;
+            validity.start_at(revision, sent);
+            value.latest_epoch
+        }
+        (Some(staging), Some(epoch)) if epoch == value.latest_epoch => {
+            validity.end_at(staging.resolution.map(|(revision, _)| revision));
+            // A migration that has lost its source shows no host.
+            if value.host.is_none() {
+                return Some(validity);
+            }
+            staging.source_epoch
+        }
+        _ => return None,
+    };
+    (value.epoch == expected_epoch && value.host.as_ref() == Some(&vm.grants[&expected_epoch].host)).then_some(validity)
+}

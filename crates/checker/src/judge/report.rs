@@ -1,0 +1,165 @@
+//! What a history contained, and which promises it broke.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::history::{History, Operation, Promise, Settings, Time, Violation, format_time};
+
+const EXAMPLES_PER_PROMISE: usize = 10;
+const MAX_MESSAGE_LENGTH: usize = 600;
+
+#[derive(Debug, Default, Serialize)]
+pub struct Counts {
+    pub faults: usize,
+    pub acknowledged_writes: usize,
+    pub reads: usize,
+    pub probes: usize,
+    pub forwarded_probes: u64,
+    pub denied_probes: u64,
+    pub closed_gate_probes: u64,
+    pub unanswered_probes: u64,
+    /// Verdicts that the VM's previous version would have reversed.
+    pub flipped_verdicts: u64,
+    /// Probes for which P6 required an open gate.
+    pub healthy_host_probes: u64,
+    /// Probes that found a placed VM's gate closed, or got no reply, where a fault may explain it.
+    pub excused_drops: u64,
+    /// Replies forwarded by another host than the one that opened the connection.
+    pub migrated_connection_replies: u64,
+    pub revoked_connection_replies: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    settings: Settings,
+    duration_seconds: u64,
+    pub(super) counts: Counts,
+    committed_writes: BTreeMap<&'static str, usize>,
+    refusals: BTreeMap<String, usize>,
+    faults: BTreeMap<String, usize>,
+    /// From the end of a fault until its nodes had rejoined.
+    longest_recovery_ms: u64,
+    violation_count: usize,
+    pub(super) violation_counts: BTreeMap<Promise, usize>,
+    /// The earliest ones of each promise.
+    pub(super) violations: Vec<Violation>,
+}
+
+impl Report {
+    pub(super) fn new(history: &History) -> Self {
+        let counts = Counts {
+            faults: history.faults.len(),
+            acknowledged_writes: history.writes.iter().filter(|write| write.acknowledged.is_some()).count(),
+            reads: history.reads.len(),
+            probes: history.probes.len(),
+            ..Counts::default()
+        };
+        let commits = history.writes.iter().filter(|write| write.commit.is_some());
+        let operation_names = commits.map(|write| get_operation_name(&write.operation));
+        let recovery_times = history.faults.iter().map(|fault| fault.recovered.saturating_sub(fault.end) / 1000);
+        let mut report = Self {
+            settings: history.settings.clone(),
+            duration_seconds: history.end / 1_000_000,
+            counts,
+            committed_writes: count_values(operation_names.chain(history.releases.iter().map(|_| "release"))),
+            refusals: count_values(history.writes.iter().filter_map(|write| write.refusal.clone())),
+            faults: count_values(history.faults.iter().map(|fault| fault.name.clone())),
+            longest_recovery_ms: recovery_times.max().unwrap_or(0),
+            violation_count: 0,
+            violation_counts: BTreeMap::new(),
+            violations: Vec::new(),
+        };
+        history.violations.iter().for_each(|violation| report.push_violation(violation.clone()));
+        report
+    }
+
+    pub fn get_violation_count(&self) -> usize {
+        self.violation_count
+    }
+
+    pub(super) fn add_violation(&mut self, promise: Promise, time: Time, reason: &str, record: &impl Serialize) {
+        let record = serde_json::to_string(record).expect("a record serializes");
+        self.push_violation(Violation { promise, time, message: format!("{reason}: {record:.MAX_MESSAGE_LENGTH$}") });
+    }
+
+    fn push_violation(&mut self, violation: Violation) {
+        self.violation_count += 1;
+        *self.violation_counts.entry(violation.promise).or_default() += 1;
+        self.violations.push(violation);
+        if self.violations.len() >= 1000 * EXAMPLES_PER_PROMISE {
+            self.select_examples();
+        }
+    }
+
+    pub(super) fn select_examples(&mut self) {
+        self.violations.sort_by_key(|violation| (violation.promise, violation.time));
+        let groups = self.violations.chunk_by(|left, right| left.promise == right.promise);
+        self.violations = groups.flat_map(|group| group.iter().take(EXAMPLES_PER_PROMISE)).cloned().collect();
+    }
+}
+
+fn get_operation_name(operation: &Operation) -> &'static str {
+    match operation {
+        Operation::PutPolicy { .. } => "put_policy",
+        Operation::PatchPolicy { .. } => "patch_policy",
+        Operation::PutVm { .. } => "put_vm",
+        Operation::DeleteVm => "delete_vm",
+        Operation::Place { .. } => "place",
+        Operation::Prepare { .. } => "prepare",
+        Operation::Cutover { .. } => "cutover",
+        Operation::Abort { .. } => "abort",
+    }
+}
+
+fn count_values<T: Ord>(values: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
+    let mut counts = BTreeMap::new();
+    values.for_each(|value| *counts.entry(value).or_default() += 1);
+    counts
+}
+
+fn format_counts(counts: impl IntoIterator<Item = (impl fmt::Display, impl fmt::Display)>) -> String {
+    let parts: Vec<_> = counts.into_iter().map(|(name, count)| format!("{count} {name}")).collect();
+    if parts.is_empty() { "none".into() } else { parts.join(", ") }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { settings, counts, duration_seconds, longest_recovery_ms, .. } = self;
+        let Settings { host_count, lease_ms, seed, unix_time_ms, .. } = settings;
+        writeln!(output, "Run:         {duration_seconds} s, {host_count} hosts, lease {lease_ms} ms, seed {seed}")?;
+        writeln!(output, "Time 0:      {unix_time_ms} ms of Unix time")?;
+        writeln!(output, "Faults:      {}", format_counts(&self.faults))?;
+        writeln!(output, "             {} in all; the longest recovery took {longest_recovery_ms} ms", counts.faults)?;
+        writeln!(output, "Writes:      {}", format_counts(&self.committed_writes))?;
+        writeln!(output, "             {} acknowledged", counts.acknowledged_writes)?;
+        writeln!(output, "Refusals:    {}", format_counts(&self.refusals))?;
+        writeln!(output, "Reads:       {}", counts.reads)?;
+        let verdicts = [
+            ("forwarded", counts.forwarded_probes),
+            ("denied", counts.denied_probes),
+            ("at a closed gate", counts.closed_gate_probes),
+            ("unanswered", counts.unanswered_probes),
+        ];
+        writeln!(output, "Probes:      {}: {}", counts.probes, format_counts(verdicts))?;
+        writeln!(output, "             {} verdicts differ from the previous version's", counts.flipped_verdicts)?;
+        let replies = [
+            ("replies after a migration", counts.migrated_connection_replies),
+            ("after a revocation", counts.revoked_connection_replies),
+        ];
+        writeln!(output, "Connections: {}", format_counts(replies))?;
+        let (healthy_count, drop_count) = (counts.healthy_host_probes, counts.excused_drops);
+        match settings.are_faults_known {
+            true => {
+                writeln!(output, "P6:          {healthy_count} probes of healthy hosts; {drop_count} drops elsewhere")
+            }
+            false => writeln!(output, "P6:          not judged, because the faults are unknown; {drop_count} drops"),
+        }?;
+        for violation in &self.violations {
+            writeln!(output, "{:?} at {}: {}", violation.promise, format_time(violation.time), violation.message)?;
+        }
+        let violation_counts = self.violation_counts.iter().map(|(promise, count)| (format!("of {promise:?}"), count));
+        write!(output, "Violations:  {}", format_counts(violation_counts))
+    }
+}

@@ -1,0 +1,84 @@
+//! P1 to P5: what an open gate may do. No fault excuses any of it.
+
+use super::Report;
+use super::maximum::RunningMaximum;
+use super::model::VmModel;
+use crate::history::{Probe, Promise, Reply, format_time};
+use crate::rules::is_permitted;
+
+/// `probes` are those of one VM.
+pub fn check_probes(vm: &VmModel, probes: &[&Probe], report: &mut Report) {
+    let open_probes = || probes.iter().filter_map(|probe| Some((*probe, probe.get_open_reply()?)));
+    let epochs = RunningMaximum::new(open_probes().map(|(probe, reply)| (probe.received, reply.epoch)));
+    let versions = RunningMaximum::new(open_probes().map(|(probe, reply)| (probe.received, reply.version)));
+    for probe in probes {
+        let Some(reply) = probe.reply else {
+            report.counts.unanswered_probes += 1;
+            continue;
+        };
+        let mut add_violation = |promise, reason: &str| report.add_violation(promise, probe.received, reason, probe);
+        if reply.epoch == 0 {
+            if reply.verdict == 0 {
+                add_violation(Promise::P5, "a host without an open gate forwarded the packet");
+            }
+            report.counts.closed_gate_probes += 1;
+            continue;
+        }
+        for (promise, name, value, maximum) in
+            [(Promise::P3, "epoch", reply.epoch, &epochs), (Promise::P4, "version", reply.version, &versions)]
+        {
+            if let Some((time, greatest)) = maximum.find_before(probe.sent).filter(|(_, greatest)| *greatest > value) {
+                add_violation(promise, &format!("a gate had already shown {name} {greatest} at {}", format_time(time)));
+            }
+        }
+        for (promise, reason) in [check_grant(vm, probe, reply), check_rules(vm, probe, reply)].into_iter().flatten() {
+            add_violation(promise, &reason);
+        }
+        report.counts.forwarded_probes += u64::from(reply.verdict == 0);
+        report.counts.denied_probes += u64::from(reply.verdict != 0);
+        report.counts.flipped_verdicts += u64::from(is_flipped(vm, probe, reply));
+    }
+}
+
+fn check_grant(vm: &VmModel, probe: &Probe, reply: Reply) -> Option<(Promise, String)> {
+    let reason = match vm.grants.get(&reply.epoch) {
+        None => "no write issued this epoch".into(),
+        Some(grant) if grant.host != probe.host => format!("this epoch belongs to {}", grant.host),
+        Some(grant) if probe.received < grant.may_open_from => "the gate opened before any cutover or release".into(),
+        Some(grant) if probe.sent > grant.fenced_from => {
+            format!("this epoch's revocation was acknowledged at {}", format_time(grant.fenced_from))
+        }
+        Some(_) => return None,
+    };
+    Some((Promise::P3, reason))
+}
+
+/// The reported version is only a claim: it must be current, and the verdict must be the one that its rules give.
+fn check_rules(vm: &VmModel, probe: &Probe, reply: Reply) -> Option<(Promise, String)> {
+    let state = vm.find_state_index(reply.version).map(|index| &vm.states[index]);
+    let Some(state) = state.filter(|state| state.incarnation.is_some() && state.sent <= probe.received) else {
+        return Some((Promise::P2, "no committed write gave the VM this version".into()));
+    };
+    if vm.grants.get(&reply.epoch).is_some_and(|grant| Some(grant.incarnation) != state.incarnation) {
+        return Some((Promise::P2, "the version and the epoch belong to different VMs with this id".into()));
+    }
+    if probe.sent > state.obsolete_from {
+        return Some((Promise::P1, format!("a later change was acknowledged at {}", format_time(state.obsolete_from))));
+    }
+    match (reply.verdict == 0, is_permitted(&state.policies, &probe.packet)) {
+        (true, false) => Some((Promise::P5, "the rules of this version deny the packet".into())),
+        // Whether a reply has a tracked connection is judged in `connections`.
+        (false, true) if !probe.packet.is_reply => {
+            Some((Promise::P2, "the rules of this version permit the packet".into()))
+        }
+        _ => None,
+    }
+}
+
+/// Returns whether the VM's previous version would have given the other verdict.
+fn is_flipped(vm: &VmModel, probe: &Probe, reply: Reply) -> bool {
+    vm.find_state_index(reply.version).filter(|index| *index > 0).is_some_and(|index| {
+        let is_permitted_at = |index: usize| is_permitted(&vm.states[index].policies, &probe.packet);
+        is_permitted_at(index) != is_permitted_at(index - 1)
+    })
+}

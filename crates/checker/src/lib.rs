@@ -1,0 +1,15 @@
+//! Checks a cluster against its promises.
+//!
+//! A run records every API call and probe on one clock while nodes fail. The judge then works from that history alone.
+//! This crate sees nodes only through their public interfaces, and shares no matching or protocol code with them.
+
+mod faults;
+mod history;
+mod judge;
+mod load;
+mod packet;
+mod rules;
+mod run;
+
+pub use judge::Report;
+pub use run::{CheckOptions, run_check};

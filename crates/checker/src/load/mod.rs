@@ -1,0 +1,197 @@
+//! The concurrent load: policy writers, VM drivers, probers and readers. They record, and judge nothing.
+
+mod policies;
+mod probes;
+mod reads;
+mod steps;
+mod traffic;
+mod vms;
+mod writes;
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::atomic::AtomicU32;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use epochwall_client::Client;
+use epochwall_client::local::{AGENT_SOCKET_NAME, AgentClient};
+use epochwall_harness::cluster::{Manifest, Role};
+use epochwall_harness::probe::Prober;
+use epochwall_policy::Id;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+
+pub use self::steps::{MigrationStep, StepWatchers};
+use crate::history::Recorder;
+use crate::rules::{Padding, create_id};
+
+const VMS_PER_HOST: usize = 2;
+const VMS_PER_POLICY: usize = 5;
+const MIN_POLICY_COUNT: usize = 6;
+/// The timeout of one attempt. A write is repeated under its idempotency key until it has an outcome.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub struct LoadSettings {
+    pub hosts: Vec<Id>,
+    pub seed: u64,
+    pub lease: Duration,
+    pub recovery_timeout: Duration,
+    /// Whether the agents' Unix sockets are on this machine.
+    pub has_local_agents: bool,
+}
+
+pub struct Load {
+    pub recorder: Recorder,
+    pub client: Client,
+    /// Each of these clients reaches only one store.
+    pub stores: Vec<(Id, Client)>,
+    pub settings: LoadSettings,
+    pub steps: StepWatchers,
+    /// The VMs on these hosts are probed and changed more often.
+    pub faulty_hosts: Mutex<HashSet<Id>>,
+    prober: Prober,
+    agents: HashMap<Id, AgentClient>,
+    tenant: Id,
+    policies: Vec<PolicyTarget>,
+    vms: Vec<VmTarget>,
+    /// Set when the load stops. Everything must have completed by then.
+    recovery_deadline: OnceLock<Instant>,
+    stopped: Notify,
+}
+
+struct PolicyTarget {
+    id: Id,
+    /// The number of writes begun, which selects the port that the policy allows.
+    generation: AtomicU32,
+    padding: Mutex<Padding>,
+}
+
+struct VmTarget {
+    id: Id,
+    view: Mutex<VmView>,
+    /// Ends the driver's pause, because the VM's host seems to have failed.
+    alarm: Notify,
+}
+
+/// Where to aim probes. The judge does not use it.
+#[derive(Clone, Default)]
+struct VmView {
+    host: Option<Id>,
+    /// The current, staged and former hosts, newest first.
+    recent_hosts: VecDeque<Id>,
+    policy_indexes: Vec<usize>,
+    connection_count: u32,
+}
+
+impl Load {
+    pub async fn new(manifest: &Manifest, recorder: Recorder, settings: LoadSettings) -> Result<Arc<Self>> {
+        // The name is not seeded, so that runs can share a cluster.
+        let tenant = create_id(format!("check-{:06x}", rand::random_range(0..1 << 24)));
+        let vm_count = settings.hosts.len() * VMS_PER_HOST;
+        let create_policy = |index| PolicyTarget {
+            id: create_id(format!("{tenant}.p{index}")),
+            generation: AtomicU32::default(),
+            padding: Mutex::default(),
+        };
+        let create_vm = |index| VmTarget {
+            id: create_id(format!("{tenant}-vm{index}")),
+            view: Mutex::default(),
+            alarm: Notify::new(),
+        };
+        let mut stores = Vec::new();
+        for (node, url) in manifest.iter_nodes(Role::Store).zip(&manifest.api) {
+            let client = Client::new(&[url], &manifest.ca_file, &manifest.token)?;
+            stores.push((node.id.clone(), client.with_timeout(CALL_TIMEOUT)));
+        }
+        let agents = (manifest.iter_nodes(Role::Agent).filter(|_| settings.has_local_agents))
+            .map(|node| (node.id.clone(), AgentClient::new(node.data_directory.join(AGENT_SOCKET_NAME))));
+        Ok(Arc::new(Self {
+            recorder,
+            client: manifest.create_client()?.with_timeout(CALL_TIMEOUT),
+            stores,
+            steps: StepWatchers::default(),
+            faulty_hosts: Mutex::default(),
+            prober: Prober::new(manifest).await?,
+            agents: agents.collect(),
+            policies: (0..MIN_POLICY_COUNT.max(vm_count / VMS_PER_POLICY)).map(create_policy).collect(),
+            vms: (0..vm_count).map(create_vm).collect(),
+            tenant,
+            settings,
+            recovery_deadline: OnceLock::new(),
+            stopped: Notify::new(),
+        }))
+    }
+
+    /// Runs the load until `faults` completes, waits for the cluster to recover, and reads every object once more.
+    pub async fn run_during<T>(self: &Arc<Self>, faults: impl Future<Output = T>) -> T {
+        let start_load = async {
+            join_all((0..self.policies.len()).map(|index| policies::create_policy(self, index))).await;
+            let (mut writers, mut observers) = (JoinSet::new(), JoinSet::new());
+            policies::spawn_writers(self, &mut writers);
+            for index in 0..self.vms.len() {
+                writers.spawn(vms::drive_vm(self.clone(), index));
+                observers.spawn(probes::watch_vm(self.clone(), index));
+            }
+            for index in 0..self.stores.len() {
+                observers.spawn(reads::read_continuously(self.clone(), index));
+            }
+            writers.join_all().await;
+            observers.join_all().await;
+        };
+        let stop_load = async {
+            let result = faults.await;
+            self.recovery_deadline.get_or_init(|| Instant::now() + self.settings.recovery_timeout);
+            self.stopped.notify_waiters();
+            result
+        };
+        let ((), result) = tokio::join!(start_load, stop_load);
+        join_all((0..self.stores.len()).map(|index| reads::read_final_state(self, index))).await;
+        // A probe that is still in flight has its own reference, and may have opened a connection.
+        while Arc::strong_count(self) > 1 {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        result
+    }
+
+    /// Deletes the VMs and policies that the load created.
+    pub async fn delete_objects(&self) -> Result<()> {
+        let options = epochwall_client::WriteOptions::without_waiting();
+        for vm in &self.vms {
+            self.client.delete_vm(&vm.id, &options).await?;
+        }
+        for policy in &self.policies {
+            self.client.delete_policy(&policy.id, &options).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns a generator that depends only on the seed and the arguments.
+    pub fn create_random(&self, purpose: &str, index: usize) -> StdRng {
+        let name = format!("{} {purpose} {index}", self.settings.seed);
+        let hash = ring::digest::digest(&ring::digest::SHA256, name.as_bytes());
+        StdRng::from_seed(hash.as_ref().try_into().expect("SHA-256 has 32 bytes"))
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.recovery_deadline.get().is_some()
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.recovery_deadline.get().is_some_and(|deadline| Instant::now() > *deadline)
+    }
+
+    /// Sleeps for a random time around `mean`, or until the load stops. Returns whether it still runs.
+    async fn pause(&self, mean: Duration, random: &mut StdRng) -> bool {
+        let stopped = self.stopped.notified();
+        if !self.is_stopped() {
+            let _ = tokio::time::timeout(mean.mul_f64(random.random_range(0.0..2.0)), stopped).await;
+        }
+        !self.is_stopped()
+    }
+}

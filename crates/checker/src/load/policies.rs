@@ -1,0 +1,95 @@
+//! Changes policies, and probes their VMs at the moment of each acknowledgement.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use tokio::task::JoinSet;
+
+use super::writes::{Confirmation, PendingWrite};
+use super::{Load, traffic};
+use crate::history::Operation;
+use crate::rules::Padding;
+
+/// Attached to a quarter of the VMs, and changed by two writers at once.
+pub const WIDE_POLICY_INDEX: usize = 0;
+const CHANGES_PER_SECOND: u32 = 100;
+const MIN_CHANGE_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_UNACKNOWLEDGED_WRITES: usize = 3;
+/// Over 64 KiB, so that these policies travel apart from the ordered stream.
+const PADDING_RULE_COUNT: u32 = 3000;
+const PROBED_VM_COUNT: usize = 3;
+
+pub async fn create_policy(load: &Load, index: usize) {
+    let operation = create_put(load, index, 0, &mut load.create_random("policy", index));
+    let pending = load.commit_write(&load.policies[index].id, operation, true).await;
+    load.finish_write(pending, Confirmation::RepeatWrite, Duration::MAX).await;
+}
+
+pub fn spawn_writers(load: &Arc<Load>, tasks: &mut JoinSet<()>) {
+    for (writer_index, index) in (0..load.policies.len()).chain([WIDE_POLICY_INDEX]).enumerate() {
+        tasks.spawn(change_policy(load.clone(), index, load.create_random("writer", writer_index)));
+    }
+}
+
+async fn change_policy(load: Arc<Load>, index: usize, mut random: StdRng) {
+    let policy = &load.policies[index];
+    let interval = match index {
+        WIDE_POLICY_INDEX => 4 * MIN_CHANGE_INTERVAL,
+        _ => MIN_CHANGE_INTERVAL.max(Duration::from_secs(load.policies.len() as u64) / CHANGES_PER_SECOND),
+    };
+    let mut confirmations = JoinSet::new();
+    while load.pause(interval, &mut random).await {
+        let generation = policy.generation.fetch_add(1, Ordering::Relaxed) + 1;
+        let operation = match random.random_bool(0.1) {
+            true => create_put(&load, index, generation, &mut random),
+            false => create_patch(index, generation, &mut random),
+        };
+        let mut pending = load.commit_write(&policy.id, operation.clone(), random.random()).await;
+        if index != WIDE_POLICY_INDEX && pending.write.acknowledged.is_none() && random.random_bool(0.2) {
+            // A write that changes nothing must wait for the one that it repeats.
+            pending.write.acknowledged = load.commit_write(&policy.id, operation, true).await.write.acknowledged;
+        }
+        confirmations.spawn(confirm_change(load.clone(), pending, index, generation, StdRng::from_rng(&mut random)));
+        if confirmations.len() >= MAX_UNACKNOWLEDGED_WRITES {
+            confirmations.join_next().await;
+        }
+    }
+    confirmations.join_all().await;
+}
+
+fn create_put(load: &Load, index: usize, generation: u32, random: &mut StdRng) -> Operation {
+    let count = if index % 8 == 1 { PADDING_RULE_COUNT } else { 0 };
+    let padding = Padding { count, port: traffic::get_generation_port(generation) };
+    *load.policies[index].padding.lock() = padding;
+    let mut rules = vec![traffic::create_marker_rule(index, generation)];
+    rules.extend(traffic::create_connection_rules(random));
+    rules.extend((0..traffic::RANDOM_RULE_COUNT).map(|rule_index| traffic::create_random_rule(rule_index, random)));
+    Operation::PutPolicy { rules, padding }
+}
+
+fn create_patch(index: usize, generation: u32, random: &mut StdRng) -> Operation {
+    let rule_index = random.random_range(0..traffic::RANDOM_RULE_COUNT);
+    let mut rules =
+        vec![traffic::create_marker_rule(index, generation), traffic::create_random_rule(rule_index, random)];
+    if random.random_bool(0.25) {
+        rules.extend(traffic::create_connection_rules(random));
+    }
+    Operation::PatchPolicy { rules }
+}
+
+async fn confirm_change(load: Arc<Load>, pending: PendingWrite, index: usize, generation: u32, mut random: StdRng) {
+    let method = if random.random() { Confirmation::RepeatWrite } else { Confirmation::GetChange };
+    // The VMs are chosen first, so that the probes follow the acknowledgement at once.
+    let mut vms: Vec<_> = load.vms.iter().filter(|vm| vm.view.lock().policy_indexes.contains(&index)).collect();
+    vms.shuffle(&mut random);
+    vms.sort_by_cached_key(|vm| !load.has_faulty_host(&vm.view.lock()));
+    load.finish_write(pending, method, Duration::MAX).await;
+    for vm in vms.into_iter().take(PROBED_VM_COUNT) {
+        let packet = traffic::create_marker_packet(index, generation - random.random_range(0..2), &mut random);
+        load.probe_recent_hosts(vm, packet, 2);
+    }
+}

@@ -1,0 +1,84 @@
+//! Probes each VM on its current, staged and former hosts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_policy::Id;
+use rand::Rng;
+
+use super::{Load, VmTarget, VmView, traffic};
+use crate::history::{Probe, Record, Reply};
+use crate::packet::Packet;
+
+const PROBE_ROUNDS_PER_SECOND: u32 = 1200;
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(30);
+const FAULTY_HOST_PROBE_INTERVAL: Duration = Duration::from_millis(80);
+
+impl Load {
+    /// Returns whether the host answered from an open gate.
+    pub(super) async fn send_probe(&self, vm: &Id, host: &Id, packet: Packet) -> bool {
+        let (direction, frame) = packet.build_frame();
+        let sent = self.recorder.read_clock();
+        let reply = self.prober.send_frame(host.as_str(), vm.as_str(), direction, &frame).await.ok();
+        let received = self.recorder.read_clock();
+        let reply = reply.map(|reply| Reply { verdict: reply.verdict, epoch: reply.epoch, version: reply.version });
+        let probe = Probe { vm: vm.clone(), host: host.clone(), packet, sent, received, reply };
+        let is_open = probe.get_open_reply().is_some();
+        self.recorder.append(Record::Probe(probe));
+        is_open
+    }
+
+    fn spawn_probe(self: &Arc<Self>, vm: &Id, host: &Id, packet: Packet) {
+        let (load, vm, host) = (self.clone(), vm.clone(), host.clone());
+        tokio::spawn(async move { load.send_probe(&vm, &host, packet).await });
+    }
+
+    /// Probes the current host and the `count` newest ones, without waiting for the replies.
+    pub(super) fn probe_recent_hosts(self: &Arc<Self>, vm: &VmTarget, packet: Packet, count: usize) {
+        let view = vm.view.lock();
+        for (index, host) in view.recent_hosts.iter().enumerate() {
+            if index < count || view.host.as_ref() == Some(host) {
+                self.spawn_probe(&vm.id, host, packet);
+            }
+        }
+    }
+
+    pub(super) fn open_connection(self: &Arc<Self>, vm: &VmTarget) {
+        let mut view = vm.view.lock();
+        if let Some(host) = &view.host {
+            self.spawn_probe(&vm.id, host, Packet::create_connection(view.connection_count));
+            view.connection_count += 1;
+        }
+    }
+
+    pub(super) fn has_faulty_host(&self, view: &VmView) -> bool {
+        let faulty_hosts = self.faulty_hosts.lock();
+        view.recent_hosts.iter().any(|host| faulty_hosts.contains(host))
+    }
+}
+
+pub async fn watch_vm(load: Arc<Load>, index: usize) {
+    let (vm, mut random) = (&load.vms[index], load.create_random("prober", index));
+    let normal_interval = MIN_PROBE_INTERVAL.max(Duration::from_secs(load.vms.len() as u64) / PROBE_ROUNDS_PER_SECOND);
+    let (mut interval, mut was_faulty) = (normal_interval, false);
+    while load.pause(interval, &mut random).await {
+        let view = vm.view.lock().clone();
+        let is_faulty = view.host.as_ref().is_some_and(|host| load.faulty_hosts.lock().contains(host));
+        if is_faulty && !was_faulty && random.random() {
+            vm.alarm.notify_waiters();
+        }
+        was_faulty = is_faulty;
+        let has_faulty_host = load.has_faulty_host(&view);
+        interval = if has_faulty_host { normal_interval.min(FAULTY_HOST_PROBE_INTERVAL) } else { normal_interval };
+        if random.random_bool(0.15) {
+            load.open_connection(vm);
+            continue;
+        }
+        let packet = traffic::create_random_packet(&load, &view, &mut random);
+        for host in &view.recent_hosts {
+            if view.host.as_ref() == Some(host) || load.faulty_hosts.lock().contains(host) || random.random_bool(0.15) {
+                load.spawn_probe(&vm.id, host, packet);
+            }
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Drives one VM through attachments, migrations, aborts, cold moves, and deletion with reuse of its id.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_client::types::Vm;
+use epochwall_policy::Id;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::policies::WIDE_POLICY_INDEX;
+use super::writes::Confirmation;
+use super::{Load, MigrationStep, RETRY_DELAY, VmTarget, traffic};
+use crate::history::{Operation, Promise, Record, Release, Write};
+
+const ACTIONS_PER_SECOND: u32 = 50;
+const MIN_ACTION_INTERVAL: Duration = Duration::from_millis(800);
+const MEAN_PRECOPY_TIME: Duration = Duration::from_millis(150);
+const RECENT_HOST_COUNT: usize = 4;
+/// The pause between probes while a gate moves. It doubles after each.
+const FIRST_HANDOFF_PROBE_DELAY: Duration = Duration::from_millis(1);
+const MAX_HANDOFF_PROBE_DELAY: Duration = Duration::from_millis(100);
+
+struct Driver<'a> {
+    load: &'a Arc<Load>,
+    vm: &'a VmTarget,
+    index: usize,
+    random: StdRng,
+    confirmations: JoinSet<()>,
+}
+
+pub async fn drive_vm(load: Arc<Load>, index: usize) {
+    let (vm, random) = (&load.vms[index], load.create_random("driver", index));
+    let mut driver = Driver { load: &load, vm, index, random, confirmations: JoinSet::new() };
+    let interval = MIN_ACTION_INTERVAL.max(Duration::from_secs(load.vms.len() as u64) / ACTIONS_PER_SECOND);
+    loop {
+        if load.is_overdue() {
+            let message = format!("the gate of {} did not open on {:?}", vm.id, vm.view.lock().host);
+            load.recorder.report_violation(Promise::Recovery, message);
+            break;
+        }
+        let Some(placed_vm) = driver.ensure_placed().await else {
+            sleep(RETRY_DELAY).await;
+            continue;
+        };
+        if load.is_stopped() {
+            // Nothing moves the VM any more, so its host must recover by itself.
+            match driver.is_gate_open(&placed_vm).await {
+                true => break,
+                false => sleep(RETRY_DELAY).await,
+            }
+            continue;
+        }
+        let is_running = tokio::select! {
+            is_running = load.pause(interval, &mut driver.random) => is_running,
+            () = vm.alarm.notified() => true,
+        };
+        if is_running {
+            driver.change_vm(&placed_vm).await;
+        }
+        while driver.confirmations.try_join_next().is_some() {}
+    }
+    driver.confirmations.join_all().await;
+}
+
+impl Driver<'_> {
+    /// Returns the VM if it is placed and not migrating. Otherwise takes one step toward that.
+    async fn ensure_placed(&mut self) -> Option<Vm> {
+        let Some(vm) = self.load.read_vm(&self.vm.id).await.ok()? else {
+            self.put_vm().await;
+            return None;
+        };
+        self.vm.view.lock().host = vm.host.clone();
+        match (&vm.migration, &vm.host) {
+            (Some(migration), _) => drop(self.move_gate(Operation::Abort { epoch: migration.epoch }).await),
+            (None, None) => self.place_vm(&[], (vm.latest_epoch != 0).then_some(vm.latest_epoch)).await,
+            (None, Some(_)) => return Some(vm),
+        }
+        None
+    }
+
+    async fn is_gate_open(&mut self, vm: &Vm) -> bool {
+        let packet = traffic::create_random_packet(self.load, &self.vm.view.lock(), &mut self.random);
+        self.load.send_probe(&vm.id, vm.host.as_ref().expect("the VM is placed"), packet).await
+    }
+
+    async fn change_vm(&mut self, vm: &Vm) {
+        let host = vm.host.as_ref().expect("the VM is placed");
+        let is_open = self.is_gate_open(vm).await;
+        self.load.open_connection(self.vm);
+        match self.random.random_range(0..100) {
+            0..40 if !is_open => self.place_vm(&[host], Some(vm.latest_epoch)).await,
+            0..55 => self.migrate_vm(host).await,
+            55..78 => self.put_vm().await,
+            78..88 => self.place_vm(&[host], Some(vm.latest_epoch)).await,
+            // A late call, which must be refused.
+            88..92 => self.place_vm(&[host], Some(vm.latest_epoch - 1)).await,
+            _ => self.change_rules(Operation::DeleteVm).await,
+        }
+    }
+
+    async fn put_vm(&mut self) {
+        let (load, random) = (self.load, &mut self.random);
+        let previous_indexes = self.vm.view.lock().policy_indexes.clone();
+        let mut indexes = previous_indexes.clone();
+        while indexes == previous_indexes {
+            let count = random.random_range(1..=3);
+            indexes = rand::seq::index::sample(random, load.policies.len() - 1, count).iter().map(|i| i + 1).collect();
+            indexes.extend(random.random_bool(0.25).then_some(WIDE_POLICY_INDEX));
+            indexes.shuffle(random);
+        }
+        let policies = indexes.iter().map(|index| load.policies[*index].id.clone()).collect();
+        let operator_count = random.random_range(0..2);
+        self.vm.view.lock().policy_indexes = indexes;
+        self.change_rules(Operation::PutVm { policies, operator_count }).await;
+    }
+
+    /// Returns at commit, so that the next call can overtake the acknowledgement.
+    async fn change_rules(&mut self, operation: Operation) {
+        let pending = self.load.commit_write(&self.vm.id, operation, self.random.random()).await;
+        let (load, index, mut random) = (self.load.clone(), self.index, StdRng::from_rng(&mut self.random));
+        self.confirmations.spawn(async move {
+            load.finish_write(pending, Confirmation::RepeatWrite, Duration::MAX).await;
+            let packet = traffic::create_random_packet(&load, &load.vms[index].view.lock(), &mut random);
+            load.probe_recent_hosts(&load.vms[index], packet, RECENT_HOST_COUNT);
+        });
+    }
+
+    /// Often returns a former host, which may still hold an old epoch.
+    fn choose_host(&mut self, excluded: &[&Id]) -> Id {
+        let recent_hosts = &mut self.vm.view.lock().recent_hosts;
+        let host = loop {
+            let former_host = recent_hosts.make_contiguous().choose(&mut self.random).cloned();
+            let any_host = self.load.settings.hosts.choose(&mut self.random).cloned();
+            let host = former_host.filter(|_| self.random.random_bool(0.3)).or(any_host);
+            if let Some(host) = host.filter(|host| !excluded.contains(&host)) {
+                break host;
+            }
+        };
+        recent_hosts.retain(|other| *other != host);
+        recent_hosts.push_front(host.clone());
+        // The hosts that hold grants stay in the list.
+        if recent_hosts.len() > RECENT_HOST_COUNT {
+            let index = recent_hosts.iter().rposition(|other| !excluded.contains(&other));
+            recent_hosts.remove(index.expect("at most two hosts are excluded"));
+        }
+        host
+    }
+
+    async fn place_vm(&mut self, excluded: &[&Id], expected_epoch: Option<u64>) {
+        let host = self.choose_host(excluded);
+        self.move_gate(Operation::Place { host, expected_epoch }).await;
+    }
+
+    async fn migrate_vm(&mut self, source: &Id) {
+        let (load, target) = (self.load, self.choose_host(&[source]));
+        let announce_step = |step| load.steps.announce_step(step, source, &target);
+        announce_step(MigrationStep::Prepare).await;
+        let prepare = self.move_gate(Operation::Prepare { target: target.clone() }).await;
+        let Some(epoch) = prepare.acknowledged.and(prepare.commit).and_then(|commit| commit.epoch) else { return };
+        announce_step(MigrationStep::Staged).await;
+        if self.random.random_bool(0.2) {
+            self.put_vm().await;
+        }
+        load.pause(MEAN_PRECOPY_TIME, &mut self.random).await;
+        load.open_connection(self.vm);
+        if let Some(agent) = load.agents.get(source).filter(|_| self.random.random_bool(0.4)) {
+            announce_step(MigrationStep::Release).await;
+            let (vm, sent) = (self.vm.id.clone(), load.recorder.read_clock());
+            let result = self.probe_during(agent.release_vm(&vm, epoch)).await;
+            if !result.is_err_and(|error| error.get_status().is_some_and(|status| status < 500)) {
+                load.recorder.append(Record::Release(Release { vm, epoch, sent }));
+            }
+            load.pause(MEAN_PRECOPY_TIME, &mut self.random).await;
+        }
+        let (step, operation, opposite) = match self.random.random_range(0..100) {
+            0..70 => (MigrationStep::Cutover, Operation::Cutover { epoch }, Operation::Abort { epoch }),
+            70..93 => (MigrationStep::Abort, Operation::Abort { epoch }, Operation::Cutover { epoch }),
+            _ => return self.place_vm(&[source, &target], Some(epoch)).await,
+        };
+        announce_step(step).await;
+        if self.move_gate(operation).await.commit.is_some() && self.random.random_bool(0.1) {
+            // This must be refused.
+            self.move_gate(opposite).await;
+        }
+    }
+
+    /// Gives up on the acknowledgement after three leases, because the new host may be down.
+    async fn move_gate(&mut self, operation: Operation) -> Write {
+        let (load, vm, wait) = (self.load, self.vm, self.random.random_bool(0.7));
+        let call = async {
+            let pending = load.commit_write(&vm.id, operation, wait).await;
+            load.finish_write(pending, Confirmation::RepeatWrite, 3 * load.settings.lease).await
+        };
+        let write = self.probe_during(call).await;
+        let packet = traffic::create_reply_packet(&vm.view.lock(), &mut self.random);
+        load.probe_recent_hosts(vm, packet, RECENT_HOST_COUNT);
+        write
+    }
+
+    async fn probe_during<T>(&mut self, call: impl Future<Output = T>) -> T {
+        let (mut call, mut delay) = (std::pin::pin!(call), FIRST_HANDOFF_PROBE_DELAY);
+        loop {
+            if let Ok(result) = tokio::time::timeout(delay, &mut call).await {
+                return result;
+            }
+            let packet = traffic::create_random_packet(self.load, &self.vm.view.lock(), &mut self.random);
+            self.load.probe_recent_hosts(self.vm, packet, 2);
+            delay = MAX_HANDOFF_PROBE_DELAY.min(2 * delay);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Repeats a write under its idempotency key until it has an outcome, and records it.
+
+use std::time::{Duration, Instant};
+
+use epochwall_client::types::{Change, ChangeState, Placement, PolicyPatch, VmSpec};
+use epochwall_client::{ClientError, WriteOptions};
+use epochwall_policy::{Id, Rule, RuleSet};
+
+use super::{Load, RETRY_DELAY};
+use crate::history::{Commit, Operation, Promise, Record, Write};
+
+/// The documented ways to learn that a committed write is enforced.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Confirmation {
+    RepeatWrite,
+    GetChange,
+}
+
+pub struct PendingWrite {
+    pub write: Write,
+    idempotency_key: String,
+    is_superseded: bool,
+}
+
+impl Load {
+    /// Returns when the write is committed or refused, or recovery is overdue. With `wait` it may be acknowledged too.
+    pub(super) async fn commit_write(&self, object: &Id, operation: Operation, wait: bool) -> PendingWrite {
+        let (object, sent) = (object.clone(), self.recorder.read_clock());
+        let write = Write { object, operation, sent, commit: None, acknowledged: None, refusal: None };
+        let idempotency_key = format!("{:032x}", rand::random::<u128>());
+        let mut pending = PendingWrite { write, idempotency_key, is_superseded: false };
+        while pending.write.commit.is_none() && pending.write.refusal.is_none() && !self.is_overdue() {
+            let result = self.send_write(&pending, wait).await;
+            self.handle_response(&mut pending, result, wait).await;
+        }
+        pending
+    }
+
+    /// Waits for the acknowledgement, at most for `timeout` or until recovery is overdue, and records the write.
+    pub(super) async fn finish_write(
+        &self,
+        mut pending: PendingWrite,
+        method: Confirmation,
+        timeout: Duration,
+    ) -> Write {
+        let start = Instant::now();
+        while let Write { commit: Some(commit), acknowledged: None, refusal: None, .. } = pending.write
+            && !pending.is_superseded
+            && start.elapsed() < timeout
+            && !self.is_overdue()
+        {
+            let result = match method {
+                Confirmation::RepeatWrite => self.send_write(&pending, true).await,
+                Confirmation::GetChange => self.client.get_change(commit.revision, &WriteOptions::default()).await,
+            };
+            self.handle_response(&mut pending, result, true).await;
+        }
+        self.recorder.append(Record::Write(pending.write.clone()));
+        pending.write
+    }
+
+    async fn send_write(&self, pending: &PendingWrite, wait: bool) -> Result<Change, ClientError> {
+        let options =
+            &WriteOptions { wait, idempotency_key: Some(pending.idempotency_key.clone()), ..Default::default() };
+        let (client, id) = (&self.client, &pending.write.object);
+        let create_rule_set = |rules: Vec<Rule>| RuleSet::from_rules(rules).expect("generated rules are valid");
+        match &pending.write.operation {
+            Operation::PutPolicy { rules, padding } => {
+                let rules = create_rule_set(rules.iter().cloned().chain(padding.iter_rules()).collect());
+                client.put_policy(id, &rules, options).await
+            }
+            Operation::PatchPolicy { rules } => {
+                let remove = rules.iter().map(|rule| rule.id.clone()).collect();
+                client.patch_policy(id, &PolicyPatch { add: create_rule_set(rules.clone()), remove }, options).await
+            }
+            Operation::PutVm { policies, operator_count } => {
+                let (operator_policies, policies) = policies.split_at(*operator_count);
+                let spec = VmSpec::new(self.tenant.clone(), policies.to_vec());
+                client
+                    .put_vm(id, &VmSpec { operator_policies: Some(operator_policies.to_vec()), ..spec }, options)
+                    .await
+            }
+            Operation::DeleteVm => client.delete_vm(id, options).await,
+            Operation::Place { host, expected_epoch } => {
+                client.place_vm(id, &Placement { host: host.clone(), expected_epoch: *expected_epoch }, options).await
+            }
+            Operation::Prepare { target } => client.prepare_migration(id, target, options).await,
+            Operation::Cutover { epoch } => client.cut_over_migration(id, *epoch, options).await,
+            Operation::Abort { epoch } => client.abort_migration(id, *epoch, options).await,
+        }
+    }
+
+    async fn handle_response(&self, pending: &mut PendingWrite, result: Result<Change, ClientError>, wait: bool) {
+        let received = self.recorder.read_clock();
+        let write = &mut pending.write;
+        let (revision, epoch) = match result.as_ref().map_err(ClientError::get_problem) {
+            Ok(change) => {
+                write.acknowledged = (wait && change.state == ChangeState::Enforced).then_some(received);
+                (change.revision, change.epoch)
+            }
+            Err(Some(problem)) if problem.state == Some(ChangeState::Committed) && problem.revision.is_some() => {
+                pending.is_superseded = problem.status == 409;
+                (problem.revision.unwrap_or_default(), problem.epoch)
+            }
+            Err(Some(problem)) if problem.status < 500 && problem.status != 429 && problem.state.is_none() => {
+                write.refusal = Some(problem.get_code().to_owned());
+                return;
+            }
+            Err(_) => return tokio::time::sleep(RETRY_DELAY).await,
+        };
+        let commit = write.commit.get_or_insert(Commit { received, revision, epoch });
+        if commit.revision != revision {
+            let (object, first_revision) = (&write.object, commit.revision);
+            let message = format!("a write to {object} got revision {first_revision}, and its repeat got {revision}");
+            self.recorder.report_violation(Promise::Durability, message);
+        }
+    }
+}

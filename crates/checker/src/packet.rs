@@ -1,0 +1,75 @@
+//! The packets that probes carry.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use epochwall_policy::{Direction, protocol};
+use etherparse::PacketBuilder;
+use serde::{Deserialize, Serialize};
+
+/// The destination port of tracked connections, which the VM opens. No rule matches their replies.
+pub const CONNECTION_PORT: u16 = 31_000;
+/// Source ports start here and destination ports end before it, so no first packet is the reply to another.
+pub const FIRST_SOURCE_PORT: u16 = 32_768;
+
+const VM_IPV4_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 5);
+const VM_IPV6_ADDRESS: Ipv6Addr = Ipv6Addr::new(0xfd00, 0, 0, 0, 0, 0, 0, 5);
+
+/// The first packet of a TCP or UDP connection between the VM and `peer`, or the reply to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Packet {
+    /// Of the first packet, like the ports.
+    pub direction: Direction,
+    pub protocol: u8,
+    pub peer: IpAddr,
+    pub source_port: u16,
+    pub destination_port: u16,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_reply: bool,
+}
+
+impl Packet {
+    /// Returns the first packet of a VM's tracked connection number `index`.
+    pub fn create_connection(index: u32) -> Self {
+        Self {
+            direction: Direction::Egress,
+            protocol: if index.is_multiple_of(2) { protocol::TCP } else { protocol::UDP },
+            peer: Ipv4Addr::from_bits(Ipv4Addr::new(172, 16, 0, 1).to_bits() + (index >> 14)).into(),
+            source_port: FIRST_SOURCE_PORT + (index % (1 << 14)) as u16,
+            destination_port: CONNECTION_PORT,
+            is_reply: false,
+        }
+    }
+
+    /// Returns the source and destination of the first packet.
+    pub fn get_addresses(&self) -> (IpAddr, IpAddr) {
+        let vm_address = if self.peer.is_ipv4() { VM_IPV4_ADDRESS.into() } else { VM_IPV6_ADDRESS.into() };
+        match self.direction {
+            Direction::Ingress => (self.peer, vm_address),
+            Direction::Egress => (vm_address, self.peer),
+        }
+    }
+
+    /// Returns the Ethernet frame and the direction in which it travels.
+    pub fn build_frame(&self) -> (Direction, Vec<u8>) {
+        let (mut addresses, mut ports) = (self.get_addresses(), (self.source_port, self.destination_port));
+        let mut direction = self.direction;
+        if self.is_reply {
+            (addresses, ports) = ((addresses.1, addresses.0), (ports.1, ports.0));
+            direction = if direction == Direction::Ingress { Direction::Egress } else { Direction::Ingress };
+        }
+        let ethernet = PacketBuilder::ethernet2([2, 0, 0, 0, 0, 1], [2, 0, 0, 0, 0, 2]);
+        let ip = match addresses {
+            (IpAddr::V4(source), IpAddr::V4(destination)) => ethernet.ipv4(source.octets(), destination.octets(), 64),
+            (IpAddr::V6(source), IpAddr::V6(destination)) => ethernet.ipv6(source.octets(), destination.octets(), 64),
+            _ => unreachable!("the VM's address has the family of the peer's"),
+        };
+        let mut frame = Vec::new();
+        let result = match (self.protocol, self.is_reply) {
+            (protocol::TCP, false) => ip.tcp(ports.0, ports.1, 1, u16::MAX).syn().write(&mut frame, &[]),
+            (protocol::TCP, true) => ip.tcp(ports.0, ports.1, 1, u16::MAX).syn().ack(2).write(&mut frame, &[]),
+            _ => ip.udp(ports.0, ports.1).write(&mut frame, &[]),
+        };
+        result.expect("a frame without a payload is valid");
+        (direction, frame)
+    }
+}

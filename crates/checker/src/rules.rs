@@ -1,0 +1,105 @@
+//! The checker's own matcher, written from docs/rules.md.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::sync::Arc;
+
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Action, Direction, Id, PortRange, Rule};
+use serde::{Deserialize, Serialize};
+
+use crate::packet::Packet;
+
+const FIRST_PADDING_ADDRESS: u32 = Ipv4Addr::new(100, 64, 0, 0).to_bits();
+
+/// Rules that make a policy large without making the history large. Each allows one source address to reach `port`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Padding {
+    pub count: u32,
+    pub port: u16,
+}
+
+impl Padding {
+    pub fn get_address(index: u32) -> IpAddr {
+        Ipv4Addr::from_bits(FIRST_PADDING_ADDRESS + index).into()
+    }
+
+    pub fn iter_rules(self) -> impl Iterator<Item = Rule> {
+        (0..self.count).map(move |index| self.create_rule(index))
+    }
+
+    fn create_rule(self, index: u32) -> Rule {
+        Rule {
+            protocol: Some(epochwall_policy::protocol::UDP),
+            source: Some(Self::get_address(index).into()),
+            destination_ports: PortRange::single(self.port),
+            ..Rule::new(create_id(format!("padding-{index}")), 50, Direction::Ingress, Action::Allow)
+        }
+    }
+
+    /// Returns the only rule that can match a packet from `peer`.
+    fn find_rule(self, peer: IpAddr) -> Option<Rule> {
+        let IpAddr::V4(peer) = peer else { return None };
+        let index = peer.to_bits().wrapping_sub(FIRST_PADDING_ADDRESS);
+        (index < self.count).then(|| self.create_rule(index))
+    }
+}
+
+/// One version of a policy.
+#[derive(Clone, Debug, Default)]
+pub struct PolicyContent {
+    pub rules: Vec<Arc<Rule>>,
+    pub padding: Padding,
+}
+
+impl PolicyContent {
+    pub fn replace_rules(&mut self, rules: &[Rule]) {
+        self.rules.retain(|old_rule| rules.iter().all(|rule| rule.id != old_rule.id));
+        self.rules.extend(rules.iter().cloned().map(Arc::new));
+    }
+
+    fn find_action(&self, packet: &Packet) -> Option<Action> {
+        let padding_rule = self.padding.find_rule(packet.peer);
+        let rules = self.rules.iter().map(Arc::as_ref).chain(&padding_rule);
+        let rank_action = |action| match action {
+            Action::Deny => 0,
+            Action::Allow => 1,
+            Action::AllowStateless => 2,
+        };
+        let matches = rules.filter(|rule| is_match(rule, packet));
+        matches.min_by_key(|rule| (rule.priority, rank_action(rule.action))).map(|rule| rule.action)
+    }
+}
+
+fn is_match(rule: &Rule, packet: &Packet) -> bool {
+    let (source, destination) = packet.get_addresses();
+    let has_address = |prefix: Option<IpNet>, address| prefix.is_none_or(|prefix| prefix.contains(&address));
+    let has_port = |range: PortRange, port| (range.first..=range.last).contains(&port);
+    rule.direction == packet.direction
+        && rule.protocol.is_none_or(|protocol| protocol == packet.protocol)
+        && has_address(rule.source, source)
+        && has_address(rule.destination, destination)
+        && has_port(rule.source_ports, packet.source_port)
+        && has_port(rule.destination_ports, packet.destination_port)
+}
+
+/// Returns whether `policies` permit the packet. A reply also needs a tracked connection.
+pub fn is_permitted(policies: &[Arc<PolicyContent>], packet: &Packet) -> bool {
+    match policies.iter().find_map(|policy| policy.find_action(packet)) {
+        Some(Action::Allow) => true,
+        Some(Action::AllowStateless) => !packet.is_reply,
+        Some(Action::Deny) | None => false,
+    }
+}
+
+/// Returns the wrapping sum of the rules' hashes, which does not depend on their order.
+pub fn compute_digest(rules: impl Iterator<Item = Rule>) -> u64 {
+    let hash_rule = |rule| {
+        let hash = ring::digest::digest(&ring::digest::SHA256, &serde_json::to_vec(&rule).expect("a rule serializes"));
+        u64::from_le_bytes(std::array::from_fn(|index| hash.as_ref()[index]))
+    };
+    rules.map(hash_rule).fold(0, u64::wrapping_add)
+}
+
+pub fn create_id(text: impl AsRef<str>) -> Id {
+    Id::new(text.as_ref()).expect("generated ids are valid")
+}

@@ -1,0 +1,154 @@
+//! One check, from starting or finding a cluster to the report.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::value_parser;
+use epochwall_harness::cluster::{ClusterConfig, LocalCluster, Manifest, NodeOptions, Role};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+
+use crate::faults::{FaultKind, inject_faults, select_kinds};
+use crate::history::{FORMAT_VERSION, History, Promise, Record, Recorder, Settings};
+use crate::judge::{Report, judge_history};
+use crate::load::{Load, LoadSettings};
+
+const HISTORY_FILE: &str = "history.jsonl";
+/// A cold move during a migration needs a third host.
+const MIN_HOST_COUNT: u16 = 3;
+const SECONDS_PER_FAULT: u64 = 7;
+const MAX_THREAD_COUNT: usize = 6;
+
+#[derive(Debug, clap::Args)]
+pub struct CheckOptions {
+    /// Drive the running cluster whose cluster.json is in this directory, and inject no faults
+    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["faults", "fault_kinds", "stores", "relays", "NodeOptions"])]
+    cluster: Option<PathBuf>,
+    /// With --cluster: judge P6 too, because no host will fail or be cut off
+    #[arg(long, requires = "cluster")]
+    expect_no_drops: bool,
+    /// Judge a saved history.jsonl instead of running
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "directory", "duration", "faults", "hosts", "seed"])]
+    history: Option<PathBuf>,
+    /// Keep the history and the nodes' logs here [default: a temporary directory, kept only after a violation]
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    directory: Option<PathBuf>,
+    /// Number of hosts; with --cluster, the size of the sample that gets VMs
+    #[arg(long, default_value_t = 24, value_parser = value_parser!(u16).range(i64::from(MIN_HOST_COUNT)..=10_000))]
+    hosts: u16,
+    /// Number of store nodes
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u8).range(3..=7))]
+    stores: u8,
+    /// Number of relays
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u8).range(1..))]
+    relays: u8,
+    /// Duration of the load; it is extended until the last fault has ended
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u64).range(1..=86_400))]
+    duration: u64,
+    /// Number of faults [default: one for every 7 seconds]
+    #[arg(long, value_name = "COUNT")]
+    faults: Option<u16>,
+    /// Inject only these kinds of fault, such as kill:leader,pause:source:cutover [default: all]
+    #[arg(long, value_name = "KINDS", value_delimiter = ',')]
+    fault_kinds: Vec<String>,
+    /// Seed of the load and the faults [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// How long the cluster may take to recover from each fault, and after the last
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u64).range(1..=86_400))]
+    recovery_timeout: u64,
+    #[command(flatten)]
+    node_options: NodeOptions,
+}
+
+/// `binary` is the `epochwall` executable. Progress goes to standard error.
+pub fn run_check(binary: &Path, options: &CheckOptions) -> Result<Report> {
+    if let Some(path) = &options.history {
+        return Ok(judge_history(History::read(path)?));
+    }
+    let fault_kinds = select_kinds(&options.fault_kinds)?;
+    let mut temporary_directory = tempfile::Builder::new().prefix("epochwall-check-").tempdir()?;
+    let directory = options.directory.clone().unwrap_or_else(|| temporary_directory.path().to_owned());
+    std::fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    let path = directory.join(HISTORY_FILE);
+    ensure!(!path.exists(), "{} already exists; use a new --dir", path.display());
+
+    let (manifest, cluster) = match &options.cluster {
+        Some(cluster_directory) => (Manifest::read(cluster_directory)?, None),
+        None => {
+            let config = ClusterConfig::new(options.stores.into(), options.relays.into(), options.hosts.into());
+            let config = ClusterConfig { options: options.node_options.clone(), ..config.with_proxies() };
+            let cluster = LocalCluster::start_in(binary, &directory, &config)?;
+            (cluster.get_manifest().clone(), Some(cluster))
+        }
+    };
+    let thread_count = std::thread::available_parallelism()?.get().clamp(2, MAX_THREAD_COUNT);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+    runtime.block_on(record_history(options, &manifest, cluster.as_ref(), &fault_kinds, &path))?;
+    drop((runtime, cluster));
+
+    let report = judge_history(History::read(&path)?);
+    if options.directory.is_some() || report.get_violation_count() > 0 {
+        temporary_directory.disable_cleanup(options.directory.is_none());
+        eprintln!("The history is in {}.", path.display());
+    }
+    Ok(report)
+}
+
+async fn record_history(
+    options: &CheckOptions,
+    manifest: &Manifest,
+    cluster: Option<&LocalCluster>,
+    fault_kinds: &[FaultKind],
+    path: &Path,
+) -> Result<()> {
+    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let agents = manifest.iter_nodes(Role::Agent).filter(|node| node.probe_address.is_some());
+    let hosts =
+        agents.map(|node| node.id.clone()).choose_multiple(&mut StdRng::seed_from_u64(seed), options.hosts.into());
+    let host_count = hosts.len();
+    ensure!(
+        host_count >= MIN_HOST_COUNT.into(),
+        "the check needs {MIN_HOST_COUNT} hosts with a probe port, not {host_count}"
+    );
+    let lease_ms = manifest.create_client()?.get_cluster().await?.lease.duration_ms;
+    let settings = Settings {
+        format_version: FORMAT_VERSION,
+        unix_time_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
+        seed,
+        host_count,
+        lease_ms,
+        are_faults_known: cluster.is_some() || options.expect_no_drops,
+    };
+    let (recorder, writer) = Recorder::create(path, settings)?;
+    let settings = LoadSettings {
+        hosts,
+        seed,
+        lease: Duration::from_millis(lease_ms),
+        recovery_timeout: Duration::from_secs(options.recovery_timeout),
+        has_local_agents: cluster.is_some(),
+    };
+    let load = Load::new(manifest, recorder, settings).await?;
+    eprintln!("Running the load on {host_count} hosts for {} s with seed {seed}.", options.duration);
+    let duration = Duration::from_secs(options.duration);
+    match cluster {
+        Some(cluster) => {
+            let fault_count = options.faults.map_or((options.duration / SECONDS_PER_FAULT) as usize, usize::from);
+            load.run_during(inject_faults(cluster, &load, fault_kinds, fault_count, duration)).await;
+            if let Err(error) = cluster.check_running() {
+                load.recorder.report_violation(Promise::Recovery, format!("{error:#}"));
+            }
+        }
+        None => {
+            load.run_during(tokio::time::sleep(duration)).await;
+            if let Err(error) = load.delete_objects().await {
+                eprintln!("warning: the check's VMs and policies, named check-*, were not all deleted: {error:#}");
+            }
+        }
+    }
+    load.recorder.append(Record::End(load.recorder.read_clock()));
+    let result = writer.join().map_err(|_| anyhow!("the history writer panicked"))?;
+    result.with_context(|| format!("cannot write {}", path.display()))
+}
