@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Measures packets/s and TCP throughput through an agent's ports, nftables and an unfiltered bridge. Needs root.
 
-Each filter gets one core for everything from the uplink's receive queue to the VM's interface: receive packet steering
-moves the kernel's share there, and the agent is pinned there. The packet rate is the highest delivered rate over a
-rising series of offered rates.
+With steering, each filter gets one core for everything from the uplink's receive queue to the VM's interface: receive
+packet steering moves the kernel's share there, and the agent is pinned there. Without it, the kernel's share runs on
+the sender's core. A packet rate is the highest delivered rate over a rising series of offered rates.
 """
 
 import argparse
@@ -22,13 +22,20 @@ from testbed.generator import FrameGenerator
 from testbed.namespaces import Namespace, open_testbed, wait_until
 
 NEW_FLOW_COUNT = 1_000_000
-STEP_DURATION_S, RATE_FACTOR, FIRST_RATE = 0.5, 1.25, 5000
+STEP_DURATION_S, RATE_FACTOR, FIRST_RATE = 0.5, 1.15, 1000
 IPERF_RULE = create_rule("iperf", "ingress", "tcp", destination_ports="5201", priority=2**32 - 1)
 
 
-def steer_packets(namespace: Namespace, interface: str, core: int) -> None:
-    mask = f"{1 << core % 32:x}" + ",00000000" * (core // 32)
+def steer_packets(namespace: Namespace, interface: str, core: int | None) -> None:
+    mask = "0" if core is None else f"{1 << core % 32:x}" + ",00000000" * (core // 32)
     namespace.run_command("sh", "-c", f"echo {mask} > /sys/class/net/{interface}/queues/rx-0/rps_cpus")
+
+
+def discard_on_arrival(vm: Namespace) -> None:
+    """The interface still counts the frames. Dropping them at once costs less than passing them to another core."""
+    steer_packets(vm, "eth0", None)
+    vm.run_command("tc", "qdisc", "add", "dev", "eth0", "clsact")
+    vm.run_command("tc", "filter", "add", "dev", "eth0", "ingress", "bpf", "direct-action", "bytecode", "1,6 0 0 2")
 
 
 def count_delivered(link: FilteredLink) -> int:
@@ -44,10 +51,10 @@ def measure_packet_rate(link: FilteredLink, generator: FrameGenerator) -> float:
             sent_count = generator.send_frames(sender, offered_rate, STEP_DURATION_S)
             time.sleep(0.05)
             best_rate = max(best_rate, (count_delivered(link) - initial_count) / STEP_DURATION_S)
-            if best_rate < offered_rate / RATE_FACTOR**2:
+            if best_rate < offered_rate / RATE_FACTOR**3:
                 return best_rate
-            is_far_from_limit = offered_rate < 100_000 and best_rate * STEP_DURATION_S >= 0.999 * sent_count
-            offered_rate *= RATE_FACTOR ** (2 if is_far_from_limit else 1)
+            is_far_from_limit = offered_rate < 200_000 and best_rate * STEP_DURATION_S >= 0.999 * sent_count
+            offered_rate *= RATE_FACTOR ** (4 if is_far_from_limit else 1)
 
 
 def measure_throughput(link: FilteredLink, client_core: int, server_core: int) -> float:
@@ -88,11 +95,15 @@ def main() -> None:
         for _ in range(arguments.repeats):
             for name, link in links.items():
                 results["TCP, Gbit/s", name].append(measure_throughput(link, sender_core, receiver_core))
-        for _ in range(arguments.repeats):
+        for link in links.values():
+            discard_on_arrival(link.vm)
+        for figure, core in (("with steering", filter_core), ("without steering", None)) * arguments.repeats:
             for name, link in links.items():
-                results["new flows, 1000 packets/s", name].append(measure_packet_rate(link, generator) / 1000)
+                steer_packets(link.host, "uplink", core)
+                results[f"1000 new flows/s, {figure}", name].append(measure_packet_rate(link, generator) / 1000)
+        print(f"nftables needs {indexed_rule_set.count('flags interval')} interval sets")
         for (figure, name), values in results.items():
-            print(f"{figure:28}{name:26}{statistics.median(values):8.1f}  ({min(values):.1f} to {max(values):.1f})")
+            print(f"{figure:36}{name:26}{statistics.median(values):8.1f}  ({min(values):.1f} to {max(values):.1f})")
 
 
 if __name__ == "__main__":

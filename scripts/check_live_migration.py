@@ -34,6 +34,7 @@ RULES = [
     REVOCABLE_RULE,
 ]
 SLOW_COPY_BYTES_PER_S, FAST_COPY_BYTES_PER_S = 1 << 20, 1 << 30
+DOWNTIME_LIMIT_MS = 30
 
 
 class Scenario:
@@ -142,7 +143,8 @@ class Scenario:
         ]
 
     def set_copy_rate(self, bytes_per_s: int) -> None:
-        self.running_copy.execute_command("migrate-set-parameters", {"max-bandwidth": bytes_per_s})
+        parameters = {"max-bandwidth": bytes_per_s, "downtime-limit": DOWNTIME_LIMIT_MS}
+        self.running_copy.execute_command("migrate-set-parameters", parameters)
 
     def migrate_guest(self, copy: Qemu) -> int:
         """Returns the driver's switchover time in microseconds."""
