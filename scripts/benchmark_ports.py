@@ -23,6 +23,8 @@ from testbed.namespaces import Namespace, open_testbed, wait_until
 
 NEW_FLOW_COUNT = 1_000_000
 STEP_DURATION_S, RATE_FACTOR, FIRST_RATE = 0.5, 1.15, 1000
+# Below this rate, a step without loss is followed by a larger one.
+COARSE_STEP_LIMIT = 60_000
 IPERF_RULE = create_rule("iperf", "ingress", "tcp", destination_ports="5201", priority=2**32 - 1)
 
 
@@ -53,7 +55,7 @@ def measure_packet_rate(link: FilteredLink, generator: FrameGenerator) -> float:
             best_rate = max(best_rate, (count_delivered(link) - initial_count) / STEP_DURATION_S)
             if best_rate < offered_rate / RATE_FACTOR**3:
                 return best_rate
-            is_far_from_limit = offered_rate < 200_000 and best_rate * STEP_DURATION_S >= 0.999 * sent_count
+            is_far_from_limit = offered_rate < COARSE_STEP_LIMIT and best_rate * STEP_DURATION_S >= 0.999 * sent_count
             offered_rate *= RATE_FACTOR ** (4 if is_far_from_limit else 1)
 
 

@@ -79,6 +79,43 @@ fn running_agent_continues_after_a_refused_or_failed_takeover() {
     }
 }
 
+fn read_message(stream: &mut UnixStream) -> Vec<u8> {
+    let mut message = vec![0; 8];
+    stream.read_exact(&mut message).unwrap();
+    let length = u64::from_le_bytes(message[..].try_into().unwrap());
+    stream.take(length).read_to_end(&mut message).unwrap();
+    message
+}
+
+#[test]
+fn running_agent_resumes_its_workers_and_its_migration_if_the_successor_dies_before_the_commit() {
+    let fixture = Fixture::start();
+    // Records a real successor's request.
+    let [socket, moved_socket] =
+        ["takeover.sock", "moved.sock"].map(|name| fixture.get_data_directory("host-0").join(name));
+    std::fs::rename(&socket, &moved_socket).unwrap();
+    let listener = UnixListener::bind(&socket).unwrap();
+    let mut successor =
+        fixture.create_agent_command("host-0").arg("--take-over").stderr(Stdio::null()).spawn().unwrap();
+    let request = read_message(&mut listener.accept().unwrap().0);
+    assert!(!successor.wait().unwrap().success());
+
+    fixture.read_json("host-0", "vm migrate vm --to host-1 --prepare");
+    let mut stream = UnixStream::connect(moved_socket).unwrap();
+    stream.write_all(&request).unwrap();
+    let (_answer, _snapshot) = (read_message(&mut stream), read_message(&mut stream));
+    stream.read_exact(&mut [0; 3]).unwrap();
+    // The workers still forward, so this connection goes to the successor in place of the migration's target.
+    fixture.send_query("host-0", 4000);
+    stream.write_all(&[0; 8]).unwrap();
+    let _remainder = read_message(&mut stream);
+    drop(stream);
+
+    assert!(fixture.send_packet("host-0", Direction::Ingress, &create_inbound_header(80)).is_forwarded());
+    fixture.read_json("host-0", "vm migrate vm --cutover");
+    assert!(fixture.is_answer_forwarded("host-1", 4000));
+}
+
 /// The test plays the other release, first as the successor and then as the predecessor.
 #[test]
 fn releases_with_different_formats_fall_back_to_a_clean_restart() {
@@ -98,7 +135,7 @@ fn releases_with_different_formats_fall_back_to_a_clean_restart() {
     let mut successor =
         fixture.create_agent_command("host-0").arg("--take-over").stderr(Stdio::null()).spawn().unwrap();
     let (mut stream, _) = listener.accept().unwrap();
-    assert!(stream.read(&mut [0; 1024]).unwrap() > 0);
+    read_message(&mut stream);
     stream.write_all(&SHUTTING_DOWN).unwrap();
     drop(stream);
     // A placement returns when the gate is open.
