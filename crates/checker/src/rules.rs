@@ -103,3 +103,28 @@ pub fn compute_digest(rules: impl Iterator<Item = Rule>) -> u64 {
 pub fn create_id(text: impl AsRef<str>) -> Id {
     Id::new(text.as_ref()).expect("generated ids are valid")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_policy(rules: &[(u32, Action)]) -> Arc<PolicyContent> {
+        let create_rule = |&(priority, action)| Rule::new(create_id("rule"), priority, Direction::Egress, action);
+        Arc::new(PolicyContent { rules: rules.iter().map(create_rule).map(Arc::new).collect(), ..Default::default() })
+    }
+
+    #[test]
+    fn the_first_matching_policy_decides_by_priority_and_then_action() {
+        use Action::*;
+        let packet = Packet::create_connection(0);
+        let get_verdicts = |policies: &[&[(u32, Action)]]| {
+            let policies: Vec<_> = policies.iter().map(|rules| create_policy(rules)).collect();
+            (is_permitted(&policies, &packet), is_permitted(&policies, &Packet { is_reply: true, ..packet }))
+        };
+        assert_eq!(get_verdicts(&[&[]]), (false, false));
+        assert_eq!(get_verdicts(&[&[(2, Deny), (1, AllowStateless)]]), (true, false));
+        assert_eq!(get_verdicts(&[&[(1, AllowStateless), (1, Allow)]]), (true, true));
+        assert_eq!(get_verdicts(&[&[(1, Allow), (1, Deny)]]), (false, false));
+        assert_eq!(get_verdicts(&[&[], &[(9, Allow)], &[(0, Deny)]]), (true, true));
+    }
+}

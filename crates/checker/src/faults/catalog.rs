@@ -22,7 +22,7 @@ pub enum Action {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Target {
+pub enum Scope {
     Leader,
     Follower,
     StoreMajority,
@@ -45,11 +45,11 @@ pub enum Target {
 #[derive(Clone, Copy, Debug)]
 pub struct FaultKind {
     pub action: Action,
-    pub target: Target,
+    pub scope: Scope,
     pub step: Option<MigrationStep>,
 }
 
-impl Target {
+impl Scope {
     pub fn has_only_hosts(self) -> bool {
         matches!(self, Self::Host | Self::Rack | Self::Source | Self::Target)
     }
@@ -58,7 +58,7 @@ impl Target {
 /// Such as `kill:leader` or `pause:source:cutover`.
 impl fmt::Display for FaultKind {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(output, "{}:{}", format_variant(self.action), format_variant(self.target))?;
+        write!(output, "{}:{}", format_variant(self.action), format_variant(self.scope))?;
         self.step.map_or(Ok(()), |step| write!(output, ":{}", format_variant(step)))
     }
 }
@@ -92,27 +92,27 @@ fn list_kinds() -> Vec<FaultKind> {
     let with_disks = &[without_disks, &[EmptyDisk, OldDisk]].concat()[..];
     let store_actions = &[with_disks, &[PowerLoss]].concat()[..];
     let untimed = [
-        (Target::Leader, store_actions),
-        (Target::Follower, store_actions),
-        (Target::StoreMajority, &[Kill, Pause, PowerLoss]),
-        (Target::AllStores, &[Kill, Pause, Partition, PowerLoss, EmptyDisk, OldDisk]),
-        (Target::Relay, without_disks),
-        (Target::AllRelays, basic),
-        (Target::WitnessMajority, basic),
-        (Target::StoresAndWitness, &[Kill, Pause]),
-        (Target::StoresAndWitnessMajority, &[Kill, Pause]),
-        (Target::LeaderRelayAndRack, &[Partition, PartitionInbound, PartitionOutbound]),
-        (Target::AllNodes, &[PowerLoss]),
-        (Target::Host, with_disks),
-        (Target::Rack, without_disks),
+        (Scope::Leader, store_actions),
+        (Scope::Follower, store_actions),
+        (Scope::StoreMajority, &[Kill, Pause, PowerLoss]),
+        (Scope::AllStores, &[Kill, Pause, Partition, PowerLoss, EmptyDisk, OldDisk]),
+        (Scope::Relay, without_disks),
+        (Scope::AllRelays, basic),
+        (Scope::WitnessMajority, basic),
+        (Scope::StoresAndWitness, &[Kill, Pause]),
+        (Scope::StoresAndWitnessMajority, &[Kill, Pause]),
+        (Scope::LeaderRelayAndRack, &[Partition, PartitionInbound, PartitionOutbound]),
+        (Scope::AllNodes, &[PowerLoss]),
+        (Scope::Host, with_disks),
+        (Scope::Rack, without_disks),
     ];
     let mut kinds = Vec::new();
-    for (target, actions) in untimed {
-        kinds.extend(actions.iter().map(|&action| FaultKind { action, target, step: None }));
+    for (scope, actions) in untimed {
+        kinds.extend(actions.iter().map(|&action| FaultKind { action, scope, step: None }));
     }
-    for target in [Target::Leader, Target::Relay, Target::Source, Target::Target] {
+    for scope in [Scope::Leader, Scope::Relay, Scope::Source, Scope::Target] {
         for step in [Prepare, Staged, Release, Cutover, Abort] {
-            kinds.extend(basic.iter().map(|&action| FaultKind { action, target, step: Some(step) }));
+            kinds.extend(basic.iter().map(|&action| FaultKind { action, scope, step: Some(step) }));
         }
     }
     kinds

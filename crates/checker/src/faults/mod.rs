@@ -1,7 +1,7 @@
 //! Injects faults in two concurrent sequences: one of stores and relays, and one of hosts.
 
 mod catalog;
-mod targets;
+mod nodes;
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use tokio::sync::RwLock;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::catalog::{Action, Target};
+use self::catalog::{Action, Scope};
 pub use self::catalog::{FaultKind, select_kinds};
 use crate::history::{Fault, Promise, Record, format_time};
 use crate::load::Load;
@@ -48,7 +48,7 @@ pub async fn inject_faults(cluster: &LocalCluster, load: &Load, kinds: &[FaultKi
         kinds
     };
     let schedule = std::iter::repeat_with(shuffle_kinds).flatten().take(count);
-    let (host_faults, other_faults): (Vec<_>, Vec<_>) = schedule.partition(|kind| kind.target.has_only_hosts());
+    let (host_faults, other_faults): (Vec<_>, Vec<_>) = schedule.partition(|kind| kind.scope.has_only_hosts());
     let exclusion = &RwLock::default();
     let run_sequence = async |index, kinds: Vec<FaultKind>| {
         let random = load.create_random("injector", index);
@@ -69,8 +69,8 @@ pub async fn inject_faults(cluster: &LocalCluster, load: &Load, kinds: &[FaultKi
 impl Injector<'_> {
     async fn run_fault(&mut self, kind: FaultKind) -> Result<()> {
         let (load, manifest) = (self.load, self.cluster.get_manifest());
-        let _guards = match kind.target {
-            Target::AllNodes => (Some(self.exclusion.write().await), None),
+        let _guards = match kind.scope {
+            Scope::AllNodes => (Some(self.exclusion.write().await), None),
             _ => (None, Some(self.exclusion.read().await)),
         };
         let get_status = async || {
@@ -79,7 +79,7 @@ impl Injector<'_> {
             Ok(status)
         };
         let status = retry_until_recovered(load, get_status).await?;
-        let mut nodes = targets::choose_nodes(kind.target, manifest, &status, &mut self.random);
+        let mut nodes = nodes::choose_nodes(kind.scope, manifest, &status, &mut self.random);
         let old_disk = match nodes.first().filter(|_| kind.action == Action::OldDisk) {
             Some(id) => Some(self.take_old_disk(id).await?),
             None => None,
@@ -88,11 +88,11 @@ impl Injector<'_> {
         if let Some(step) = kind.step {
             let reached = timeout(load.settings.recovery_timeout, load.steps.watch_step(step)).await;
             let reached = reached_step.insert(reached.context("no migration reached this step")??);
-            let is_source = kind.target == Target::Source || kind.target == Target::Relay && self.random.random();
+            let is_source = kind.scope == Scope::Source || kind.scope == Scope::Relay && self.random.random();
             let host = if is_source { &reached.source } else { &reached.target };
-            if kind.target.has_only_hosts() {
+            if kind.scope.has_only_hosts() {
                 nodes = vec![host.clone()];
-            } else if kind.target == Target::Relay
+            } else if kind.scope == Scope::Relay
                 && let Some(relay) = load.client.get_host(host).await.ok().and_then(|host| host.relay)
             {
                 nodes = vec![relay];
@@ -102,7 +102,7 @@ impl Injector<'_> {
         }
 
         let start = load.recorder.read_clock();
-        load.faulty_hosts.lock().extend(nodes.iter().filter(|_| kind.target != Target::AllNodes).cloned());
+        load.faulty_hosts.lock().extend(nodes.iter().filter(|_| kind.scope != Scope::AllNodes).cloned());
         let partition = block_in_place(|| self.start_fault(kind.action, &nodes));
         drop(reached_step);
         let lease_count = FAULT_LEASE_COUNTS.choose(&mut self.random).expect("the list is not empty");
@@ -111,7 +111,7 @@ impl Injector<'_> {
             block_in_place(|| self.end_fault(kind.action, &nodes, old_disk.as_ref()).and(partition.map(drop)));
         let end = load.recorder.read_clock();
         if result.is_ok() {
-            result = retry_until_recovered(load, async || targets::check_rejoined(load, manifest, &nodes).await).await;
+            result = retry_until_recovered(load, async || nodes::check_rejoined(load, manifest, &nodes).await).await;
         }
         load.faulty_hosts.lock().retain(|id| !nodes.contains(id));
 
@@ -120,7 +120,7 @@ impl Injector<'_> {
         let names = nodes.iter().take(6).map(Id::as_str).collect::<Vec<_>>().join(" ");
         let ellipsis = if nodes.len() > 6 { " …" } else { "" };
         eprintln!("{}: {name} ({names}{ellipsis}) for {duration_ms} ms, recovery {recovery_ms} ms", format_time(start));
-        let suspends_leases = targets::suspends_leases(&nodes, manifest, &status);
+        let suspends_leases = nodes::suspends_leases(&nodes, manifest, &status);
         load.recorder.append(Record::Fault(Fault { name, nodes, start, end, recovered, suspends_leases }));
         self.cluster.check_running().and(result)
     }

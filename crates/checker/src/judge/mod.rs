@@ -7,6 +7,8 @@ mod model;
 mod reads;
 mod report;
 mod safety;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashMap;
 

@@ -8,7 +8,7 @@ use epochwall_policy::Id;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::catalog::Target;
+use super::catalog::Scope;
 use crate::load::Load;
 
 fn list_ids(manifest: &Manifest, role: Role) -> Vec<Id> {
@@ -16,7 +16,7 @@ fn list_ids(manifest: &Manifest, role: Role) -> Vec<Id> {
 }
 
 /// For the source or target of a migration, which are not yet known, returns any host.
-pub fn choose_nodes(target: Target, manifest: &Manifest, status: &Cluster, random: &mut StdRng) -> Vec<Id> {
+pub fn choose_nodes(scope: Scope, manifest: &Manifest, status: &Cluster, random: &mut StdRng) -> Vec<Id> {
     let [mut stores, mut relays, hosts] = [Role::Store, Role::Relay, Role::Agent].map(|role| list_ids(manifest, role));
     let mut witnesses = status.lease.witnesses.clone();
     [&mut stores, &mut relays, &mut witnesses].into_iter().for_each(|ids| ids.shuffle(random));
@@ -28,20 +28,20 @@ pub fn choose_nodes(target: Target, manifest: &Manifest, status: &Cluster, rando
     let rack: Vec<_> = rack.map(|node| node.id.clone()).collect();
     let take = |ids: &[Id], count| ids.iter().take(count).cloned().collect::<Vec<_>>();
     let take_majority = |ids: &[Id]| take(ids, ids.len() / 2 + 1);
-    match target {
-        Target::Leader => leader,
-        Target::Follower => take(&followers, 1),
-        Target::StoreMajority => take_majority(&stores),
-        Target::AllStores => stores,
-        Target::Relay => take(&relays, 1),
-        Target::AllRelays => relays,
-        Target::WitnessMajority => take_majority(&witnesses),
-        Target::StoresAndWitness => [stores, take(&witnesses, 1)].concat(),
-        Target::StoresAndWitnessMajority => [stores, take_majority(&witnesses)].concat(),
-        Target::LeaderRelayAndRack => [leader, take(&relays, 1), rack].concat(),
-        Target::AllNodes => [stores, relays, hosts].concat(),
-        Target::Host | Target::Source | Target::Target => vec![host.clone()],
-        Target::Rack => rack,
+    match scope {
+        Scope::Leader => leader,
+        Scope::Follower => take(&followers, 1),
+        Scope::StoreMajority => take_majority(&stores),
+        Scope::AllStores => stores,
+        Scope::Relay => take(&relays, 1),
+        Scope::AllRelays => relays,
+        Scope::WitnessMajority => take_majority(&witnesses),
+        Scope::StoresAndWitness => [stores, take(&witnesses, 1)].concat(),
+        Scope::StoresAndWitnessMajority => [stores, take_majority(&witnesses)].concat(),
+        Scope::LeaderRelayAndRack => [leader, take(&relays, 1), rack].concat(),
+        Scope::AllNodes => [stores, relays, hosts].concat(),
+        Scope::Host | Scope::Source | Scope::Target => vec![host.clone()],
+        Scope::Rack => rack,
     }
 }
 

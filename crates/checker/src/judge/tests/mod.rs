@@ -1,0 +1,5 @@
+//! Each check must fail on a doctored history, and pass on the nearest correct one.
+
+mod fixture;
+mod gates;
+mod store;

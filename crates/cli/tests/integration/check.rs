@@ -1,0 +1,83 @@
+//! `epochwall check` on real clusters.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use epochwall_client::WriteOptions;
+use epochwall_harness::cluster::{ClusterConfig, LocalCluster};
+use serde_json::Value;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_epochwall");
+
+fn create_command(arguments: &str, path: &Path) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(["check", "--json"]).args(arguments.split(' ')).arg(path);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+#[track_caller]
+fn parse_report(output: &Output, expected_exit_code: i32) -> Value {
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert_eq!(output.status.code(), Some(expected_exit_code), "{stderr}\n{stdout}");
+    serde_json::from_str(&stdout).unwrap_or_else(|error| panic!("{error}: {stderr}"))
+}
+
+#[test]
+fn a_cluster_keeps_its_promises_under_faults() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "--hosts 8 --relays 3 --lease-ms 2000 --duration 15 --faults 7 --seed 1 --fault-kinds \
+        kill:leader:cutover,empty-disk:follower,power-loss:all-stores,partition:relay:staged,\
+        pause:source:staged,partition-inbound:host,kill:target:release --dir";
+    let report = parse_report(&create_command(arguments, directory.path()).output().unwrap(), 0);
+    assert_eq!(report["counts"]["faults"], 7);
+    for name in ["reads", "flipped_verdicts", "healthy_host_probes", "migrated_connection_replies"] {
+        assert!(report["counts"][name].as_u64().unwrap() > 0, "no {name} in {report}");
+    }
+
+    let path = directory.path().join("history.jsonl");
+    assert_eq!(parse_report(&create_command("--history", &path).output().unwrap(), 0), report);
+
+    // The same history, had every open gate forwarded every packet.
+    let mut lines = Vec::new();
+    for line in fs::read_to_string(&path).unwrap().lines() {
+        let mut record: Value = serde_json::from_str(line).unwrap();
+        if let Some(reply) = record.pointer_mut("/probe/reply").filter(|reply| reply["epoch"].as_u64() > Some(0)) {
+            reply["verdict"] = 0.into();
+        }
+        lines.push(record.to_string());
+    }
+    fs::write(&path, lines.join("\n")).unwrap();
+    let doctored_report = parse_report(&create_command("--history", &path).output().unwrap(), 1);
+    assert!(doctored_report["violation_counts"]["P5"].as_u64() > Some(0), "{doctored_report}");
+
+    fs::write(&path, lines[..lines.len() - 1].join("\n")).unwrap();
+    let output = create_command("--history", &path).output().unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("no end record"));
+}
+
+#[tokio::test]
+async fn rules_that_no_recorded_write_explains_are_a_violation() {
+    let cluster = LocalCluster::start(BINARY, &ClusterConfig::new(1, 0, 3)).unwrap();
+    let (client, directory) = (cluster.create_client().unwrap(), tempfile::tempdir().unwrap());
+    let mut command = create_command("--duration 3 --cluster", cluster.get_directory());
+    let check = command.arg("--dir").arg(directory.path()).spawn().unwrap();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let policies = loop {
+        let policies = client.list_all_policies(&Default::default()).await.unwrap();
+        if policies.iter().any(|policy| policy.vm_count > 0) {
+            break policies;
+        }
+        assert!(Instant::now() < deadline, "the check attached no policy");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    };
+    for policy in policies {
+        client.put_policy(&policy.id, &Default::default(), &WriteOptions::default()).await.unwrap();
+    }
+    let report = parse_report(&check.wait_with_output().unwrap(), 1);
+    assert!(report["violation_counts"]["P2"].as_u64() > Some(0), "{report}");
+    assert!(client.list_all_vms(&Default::default()).await.unwrap().is_empty());
+    assert!(client.list_all_policies(&Default::default()).await.unwrap().is_empty());
+}
