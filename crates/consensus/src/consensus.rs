@@ -245,6 +245,7 @@ async fn run_tasks(
     tasks.spawn(admission::run_admission(Arc::clone(node)));
     tasks.spawn(status::run_status_updates(Arc::clone(node)));
     tasks.spawn(maintenance::run_compaction(Arc::clone(node)));
+    tasks.spawn(maintenance::run_campaign_delays(Arc::clone(node)));
     tasks.spawn(maintenance::run_leader_checks(Arc::clone(node)));
     tasks.spawn(run_read_index_requests(Arc::clone(node), read_index_requests));
     tasks.spawn(run_detached_proposals(Arc::clone(node), detached_proposals));

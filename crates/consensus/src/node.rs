@@ -1,7 +1,7 @@
 //! The state that a node's tasks share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use openraft::Instant;
@@ -46,9 +46,17 @@ pub(crate) struct Instance {
     pub required_log_id: Mutex<Option<LogId>>,
     /// Whether the leader last reported a membership without this voter. A removed node's own log may not show that.
     pub is_excluded: AtomicBool,
+    /// Set while an election in which this node has voted may still be waiting for slow disks.
+    pub is_campaign_delayed: AtomicBool,
 }
 
 impl Instance {
+    /// Must follow every change of `required_log_id` to `None`, and of `is_campaign_delayed`.
+    pub fn update_campaign_permission(&self) {
+        let may_campaign = self.required_log_id.lock().is_none() && !self.is_campaign_delayed.load(Ordering::Relaxed);
+        self.raft.runtime_config().elect(may_campaign);
+    }
+
     /// The newest membership, committed or not.
     pub fn get_membership(&self) -> Arc<StoredMembership> {
         Arc::clone(&self.raft.server_metrics().borrow_watched().membership_config)

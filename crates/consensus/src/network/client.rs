@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::anyhow;
 use epochwall_policy::Id;
@@ -24,6 +25,9 @@ use super::snapshot::send_snapshot;
 use super::{RAFT_SERVICE, REQUEST_TIMEOUT, RaftRequest, Request, run_with_timeout};
 use crate::storage::SnapshotFile;
 use crate::types::{Peer, RaftId, Snapshot, Types, Vote};
+
+/// The reply to a vote request waits for the disk.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Opens links to other stores.
 pub struct Connector {
@@ -97,8 +101,7 @@ impl Client {
     }
 
     async fn call<T: DeserializeOwned>(&self, request: RaftRequest) -> Result<T, RPCError<Types>> {
-        let reply =
-            async { run_with_timeout(REQUEST_TIMEOUT, self.open_link(request).await?.receiver.receive()).await };
+        let reply = async { run_with_timeout(VOTE_TIMEOUT, self.open_link(request).await?.receiver.receive()).await };
         reply.await.map_err(|error| self.convert_error(error).into())
     }
 

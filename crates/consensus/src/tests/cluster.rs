@@ -85,6 +85,18 @@ impl Cluster {
         Self::create(voter_count, voter_count).await.start_all().await
     }
 
+    /// Three voters led by store 0, with an election timeout that a busy machine does not reach.
+    pub async fn start_with_stable_leader() -> Self {
+        let mut cluster = Self::create(3, 3).await;
+        cluster.stores.iter_mut().for_each(|store| store.config.election_timeout_ms = 3000);
+        cluster.start_stores(0..3).await;
+        wait_until("every store runs Raft", || (0..3).all(|index| cluster.get_raft_id(index).is_some())).await;
+        cluster.get_consensus(0).node.get_instance().unwrap().raft.trigger().elect(false).await.unwrap();
+        cluster.move_leadership(0).await;
+        cluster.wait_until_converged().await;
+        cluster
+    }
+
     pub async fn start_all(mut self) -> Self {
         self.start_stores(0..self.stores.len()).await;
         self.wait_until_converged().await;
@@ -292,10 +304,12 @@ impl Cluster {
     pub async fn check_histories(&mut self, indexes: &[usize]) {
         let is_settled = |index: &usize| {
             let node = &self.get_consensus(*index).node;
-            let has_one_id_per_name = node.get_instance().is_some_and(|instance| {
-                instance.get_membership().membership().nodes().count() == self.get_status(*index).members.len()
+            let is_membership_final = node.get_instance().is_some_and(|instance| {
+                let stored = instance.get_membership();
+                stored.nodes().count() == self.get_status(*index).members.len()
+                    && stored.get_node(&instance.raft_id) == Some(&node.own_peer)
             });
-            self.get_status(*index).is_admitted && has_one_id_per_name
+            self.get_status(*index).is_admitted && is_membership_final
         };
         wait_until("the stores are admitted", || indexes.iter().all(is_settled)).await;
         self.write_entry(0).await;

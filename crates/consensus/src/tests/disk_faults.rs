@@ -9,9 +9,7 @@ use super::wait_until;
 
 #[tokio::test]
 async fn commits_do_not_wait_for_one_followers_disk() {
-    let mut cluster = Cluster::start(3).await;
-    cluster.move_leadership(0).await;
-    cluster.wait_until_converged().await;
+    let mut cluster = Cluster::start_with_stable_leader().await;
     let get_last_index = |cluster: &Cluster| cluster.get_consensus(2).node.create_report().last_log_id.unwrap().index;
     let first_index = get_last_index(&cluster);
     cluster.get_disk_faults(2).is_stalled.store(true, Ordering::SeqCst);
@@ -26,8 +24,7 @@ async fn commits_do_not_wait_for_one_followers_disk() {
 #[tokio::test]
 async fn nothing_commits_before_a_majority_has_synchronized_it() {
     for stalled_indexes in [[1, 2], [0, 1]] {
-        let cluster = Cluster::start(3).await;
-        cluster.move_leadership(0).await;
+        let cluster = Cluster::start_with_stable_leader().await;
         stalled_indexes
             .iter()
             .for_each(|index| cluster.get_disk_faults(*index).is_stalled.store(true, Ordering::SeqCst));
@@ -38,9 +35,7 @@ async fn nothing_commits_before_a_majority_has_synchronized_it() {
 
 #[tokio::test]
 async fn a_leader_with_a_stalled_disk_commits_and_then_hands_over() {
-    let mut cluster = Cluster::start(3).await;
-    cluster.move_leadership(0).await;
-    cluster.wait_until_converged().await;
+    let mut cluster = Cluster::start_with_stable_leader().await;
     cluster.get_disk_faults(0).is_stalled.store(true, Ordering::SeqCst);
     cluster.get_consensus(0).propose("stalled".into()).await.unwrap();
     wait_until("another store leads", || cluster.find_leader().is_some_and(|leader| leader != 0)).await;
@@ -73,8 +68,8 @@ async fn a_full_disk_stops_one_node_and_loses_nothing() {
 
 #[tokio::test]
 async fn disks_slower_than_the_election_timeout_still_elect_a_leader() {
-    let mut cluster = Cluster::start(3).await;
-    (0..3).for_each(|index| *cluster.get_disk_faults(index).latency.lock() = 2 * ELECTION_TIMEOUT);
+    let mut cluster = Cluster::start(5).await;
+    (0..5).for_each(|index| *cluster.get_disk_faults(index).latency.lock() = 2 * ELECTION_TIMEOUT);
     cluster.kill_stores([cluster.wait_for_leader().await]).await;
     cluster.wait_until_converged().await;
 }

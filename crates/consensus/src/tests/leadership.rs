@@ -2,8 +2,10 @@
 
 use std::sync::atomic::Ordering;
 
+use tokio::time::timeout;
+
 use super::cluster::{Cluster, ELECTION_TIMEOUT};
-use super::wait_until;
+use super::{TEST_TIMEOUT, wait_until};
 use crate::ProposeError;
 
 #[tokio::test]
@@ -14,9 +16,10 @@ async fn an_isolated_leader_confirms_nothing_and_its_entries_are_replaced() {
     let (old_leader, term) = (cluster.get_consensus(0).clone(), cluster.get_status(0).term);
     assert_eq!(old_leader.confirm_leadership().await, Ok(term));
     cluster.isolate_store(0);
-    let (confirmation, proposal) = tokio::join!(old_leader.confirm_leadership(), old_leader.propose("lost".into()));
+    let proposal = timeout(TEST_TIMEOUT, old_leader.propose("lost".into()));
+    let (confirmation, proposal) = tokio::join!(old_leader.confirm_leadership(), proposal);
     assert!(confirmation.is_err());
-    assert!(matches!(proposal, Err(ProposeError::OutcomeUnknown | ProposeError::NotLeader)));
+    assert!(matches!(proposal, Ok(Err(ProposeError::OutcomeUnknown | ProposeError::NotLeader))));
     wait_until("store 0 has stepped down", || !cluster.get_status(0).is_leader).await;
     cluster.write_entries(5).await;
     cluster.heal_network();
@@ -44,9 +47,7 @@ async fn an_isolated_or_restarted_node_does_not_raise_its_term() {
 
 #[tokio::test]
 async fn a_leader_transfers_leadership_before_it_shuts_down() {
-    let mut cluster = Cluster::start(3).await;
-    cluster.move_leadership(0).await;
-    cluster.wait_until_converged().await;
+    let mut cluster = Cluster::start_with_stable_leader().await;
     cluster.get_consensus(0).shut_down().await;
     assert!(!cluster.get_status(0).is_leader);
     assert!(cluster.get_status(0).term <= cluster.get_status(1).term.max(cluster.get_status(2).term));
@@ -56,9 +57,7 @@ async fn a_leader_transfers_leadership_before_it_shuts_down() {
 
 #[tokio::test]
 async fn confirmation_does_not_wait_for_the_state_machine_or_the_log() {
-    let mut cluster = Cluster::start(3).await;
-    cluster.move_leadership(0).await;
-    cluster.wait_until_converged().await;
+    let mut cluster = Cluster::start_with_stable_leader().await;
     let term = cluster.get_status(0).term;
     let set_stalled = |cluster: &Cluster, is_stalled, disk_count| {
         (0..3).for_each(|index| cluster.get_process(index).history.is_stalled.store(is_stalled, Ordering::SeqCst));

@@ -11,11 +11,15 @@ mod replication;
 mod returning;
 mod total_loss;
 
+use std::fmt::Debug;
 use std::io::{self, Read};
+use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 
 use crate::{CommittedEntry, SnapshotWriter, StateMachine};
@@ -108,4 +112,12 @@ async fn wait_for_value<T>(description: &str, mut get_value: impl FnMut() -> Opt
 
 async fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
     wait_for_value(description, || is_met().then_some(())).await;
+}
+
+/// Runs the cases of one test together, because they spend most of their time waiting for timeouts.
+async fn check_concurrently<T: Copy + Debug>(cases: impl IntoIterator<Item = T>, check: impl AsyncFn(T)) {
+    let run_case = async |case| {
+        assert!(AssertUnwindSafe(check(case)).catch_unwind().await.is_ok(), "case {case:?} failed");
+    };
+    join_all(cases.into_iter().map(run_case)).await;
 }

@@ -8,12 +8,12 @@ use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use super::cluster::{Cluster, ELECTION_TIMEOUT};
-use super::{History, TEST_TIMEOUT, wait_until};
+use super::{History, TEST_TIMEOUT, check_concurrently, wait_until};
 use crate::{MAX_ENTRY_BYTES, ProposeError, read_stopped_node};
 
 #[tokio::test]
 async fn entries_and_raft_ids_survive_a_restart_of_every_process() {
-    for voter_count in [1, 3, 5] {
+    check_concurrently([1, 3, 5], async |voter_count| {
         let mut cluster = Cluster::start(voter_count).await;
         cluster.write_entries(20).await;
         let list_raft_ids = |cluster: &Cluster| (0..voter_count).map(|index| cluster.get_raft_id(index)).collect();
@@ -24,7 +24,8 @@ async fn entries_and_raft_ids_survive_a_restart_of_every_process() {
         assert!(cluster.get_status(cluster.wait_for_leader().await).term > term, "a term was led twice");
         cluster.wait_until_converged().await;
         assert_eq!(raft_ids, list_raft_ids(&cluster));
-    }
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -63,10 +64,7 @@ async fn refused_proposals_are_not_appended() {
 
 #[tokio::test]
 async fn the_largest_entry_reaches_a_follower_from_the_leaders_disk() {
-    let mut cluster = Cluster::create(3, 3).await;
-    cluster.stores.iter_mut().for_each(|store| store.config.election_timeout_ms = 600);
-    let mut cluster = cluster.start_all().await;
-    cluster.move_leadership(0).await;
+    let mut cluster = Cluster::start_with_stable_leader().await;
     cluster.kill_stores([2]).await;
     // It exceeds the cache, which evicts it and everything before it.
     for length in [100, 100_000, MAX_ENTRY_BYTES, 100] {
@@ -103,8 +101,7 @@ async fn compaction_deletes_segments_and_a_lagging_follower_gets_the_snapshot() 
 
 #[tokio::test]
 async fn a_read_barrier_waits_for_entries_committed_before_it() {
-    let mut cluster = Cluster::start(3).await;
-    cluster.move_leadership(0).await;
+    let mut cluster = Cluster::start_with_stable_leader().await;
     cluster.get_process(1).history.is_stalled.store(true, Ordering::SeqCst);
     cluster.write_entry(0).await;
     let barrier = timeout(3 * ELECTION_TIMEOUT, cluster.get_consensus(1).wait_for_read_barrier()).await;

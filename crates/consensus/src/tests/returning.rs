@@ -1,7 +1,7 @@
 //! One voter returns with an old, empty or damaged disk.
 
 use super::cluster::Cluster;
-use super::wait_until;
+use super::{check_concurrently, wait_until};
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -12,6 +12,9 @@ enum Fault {
     DamagedLog,
     DamagedSnapshot,
 }
+
+const FAULTS: [Fault; 5] =
+    [Fault::OldDisk, Fault::OldDiskAfterReboot, Fault::EmptyDisk, Fault::DamagedLog, Fault::DamagedSnapshot];
 
 /// Returns a cluster in which store 1 is stopped, and has lost acknowledged entries that only store 0 still has.
 async fn create_fault(fault: Fault) -> Cluster {
@@ -62,28 +65,14 @@ async fn check_rejoin_under_new_id(fault: Fault) {
     cluster.wait_until_converged().await;
 }
 
-macro_rules! define_tests {
-    ($($module:ident: $fault:ident,)*) => {$(
-        mod $module {
-            #[tokio::test]
-            async fn forms_no_majority() {
-                super::check_no_majority_forms(super::Fault::$fault).await;
-            }
-
-            #[tokio::test]
-            async fn rejoins_under_a_new_id() {
-                super::check_rejoin_under_new_id(super::Fault::$fault).await;
-            }
-        }
-    )*};
+#[tokio::test]
+async fn a_voter_that_lost_entries_forms_no_majority() {
+    check_concurrently(FAULTS, check_no_majority_forms).await;
 }
 
-define_tests! {
-    old_disk: OldDisk,
-    old_disk_after_reboot: OldDiskAfterReboot,
-    empty_disk: EmptyDisk,
-    damaged_log: DamagedLog,
-    damaged_snapshot: DamagedSnapshot,
+#[tokio::test]
+async fn a_voter_that_lost_entries_rejoins_under_a_new_id() {
+    check_concurrently(FAULTS, check_rejoin_under_new_id).await;
 }
 
 #[tokio::test]

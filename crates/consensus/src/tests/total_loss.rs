@@ -1,11 +1,11 @@
 //! No majority of admitted voters is left.
 
-use super::cluster::Cluster;
-use super::wait_until;
+use super::cluster::{Cluster, ELECTION_TIMEOUT};
+use super::{check_concurrently, wait_until};
 
 #[tokio::test]
 async fn recovery_from_a_total_power_loss_waits_for_every_voter() {
-    for voter_count in [3, 5] {
+    check_concurrently([3, 5], async |voter_count| {
         let mut cluster = Cluster::start(voter_count).await;
         cluster.write_entries(5).await;
         cluster.power_off_stores(0..voter_count).await;
@@ -17,7 +17,8 @@ async fn recovery_from_a_total_power_loss_waits_for_every_voter() {
         cluster.kill_stores(0..voter_count).await;
         cluster.start_stores(1..voter_count).await;
         cluster.wait_until_converged().await;
-    }
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -43,7 +44,7 @@ async fn only_the_most_advanced_log_can_win() {
 
 #[tokio::test]
 async fn a_recovering_voter_neither_elects_nor_is_elected_by_an_admitted_voter_that_lags() {
-    for is_recovering_voter_ahead in [false, true] {
+    check_concurrently([false, true], async |is_recovering_voter_ahead| {
         let mut cluster = Cluster::start(3).await;
         let mut old_disk = cluster.copy_disk(1).await;
         cluster.commit_without_store_2().await;
@@ -62,7 +63,8 @@ async fn a_recovering_voter_neither_elects_nor_is_elected_by_an_admitted_voter_t
         cluster.assert_unavailable(&[1, 2]).await;
         cluster.heal_network();
         cluster.wait_until_converged().await;
-    }
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -80,13 +82,14 @@ async fn one_intact_log_restores_a_damaged_and_an_empty_disk() {
 
 #[tokio::test]
 async fn the_intact_prefixes_of_torn_logs_recover() {
-    let mut cluster = Cluster::start(3).await;
-    // Its proposer is taken to have lost power before the reply.
+    let mut cluster = Cluster::start_with_stable_leader().await;
+    // It must be the last write. Its proposer is taken to have lost power before the reply.
     cluster.get_consensus(cluster.wait_for_leader().await).propose("torn".into()).await.unwrap();
     let is_applied = |index| cluster.get_process(index).history.get_contents().contains(&"torn".into());
     wait_until("every log has the entry", || (0..3).all(is_applied)).await;
     cluster.power_off_stores(0..3).await;
     (0..3).for_each(|index| cluster.corrupt_file(index, "log", b"torn"));
+    cluster.stores.iter_mut().for_each(|store| store.config.election_timeout_ms = ELECTION_TIMEOUT.as_millis() as u64);
     cluster.start_stores(0..3).await;
     cluster.wait_until_converged().await;
 }
