@@ -48,9 +48,9 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
             }
         })?;
         cluster.relays.sort_by(|left, right| left.id.cmp(&right.id));
-        scan_hosts(&store, Paging::parse("")?, |host| {
-            cluster.live_host_count += usize::from(host.state == HostState::Live);
-            cluster.silent_host_count += usize::from(host.state == HostState::Silent);
+        scan_hosts(&store, Paging::parse("")?, |_, _, state| {
+            cluster.live_host_count += usize::from(state == HostState::Live);
+            cluster.silent_host_count += usize::from(state == HostState::Silent);
             true
         })?;
         Ok(encode_json(&cluster))

@@ -18,6 +18,8 @@ use crate::call::{CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::parameters::{Paging, PathId, parse_query};
 
+/// Counting the closed gates of a host that is down or behind looks up each of its VMs.
+const DESCRIPTIONS_PER_LOCK: usize = 16;
 const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns a host.
@@ -39,33 +41,45 @@ pub async fn list_hosts(Extension(call): CallExtension) -> Result<Response> {
     call.read_state(|_| Ok(())).await?;
     let store = call.api.store.clone();
     call.run_blocking(move || {
-        let mut hosts = Vec::new();
-        scan_hosts(&store, paging.clone(), |host| {
-            if filter.state.is_none_or(|state| state == host.state)
-                && filter.failure_domain.as_ref().is_none_or(|domain| *domain == host.failure_domain)
+        let mut indexes = Vec::new();
+        scan_hosts(&store, paging.clone(), |state, index, host_state| {
+            if filter.state.is_none_or(|expected| expected == host_state)
+                && filter.failure_domain.as_ref().is_none_or(|domain| *domain == state.get_host(index).failure_domain)
             {
-                hosts.push(host);
+                indexes.push(index);
             }
-            hosts.len() <= paging.limit
+            indexes.len() <= paging.limit
         })?;
-        Ok(encode_json(&paging.collect_page(hosts.into_iter(), |host| host.id.to_string())))
+        let mut hosts = Vec::new();
+        for indexes in indexes.chunks(DESCRIPTIONS_PER_LOCK) {
+            store.read_leader(|leader, state, now| {
+                hosts.extend(indexes.iter().map(|&index| describe_host(leader, state, index, now)))
+            })?;
+        }
+        let mut page = paging.collect_page(hosts.into_iter(), |host| host.id.to_string());
+        page.items.retain(|host| filter.state.is_none_or(|expected| expected == host.state));
+        Ok(encode_json(&page))
     })
     .await
 }
 
 /// Passes each host after `paging.after` to `visit` until that returns false. Holds the apply lock only briefly.
-pub fn scan_hosts(store: &Store, mut paging: Paging, mut visit: impl FnMut(Host) -> bool) -> Result<()> {
-    loop {
-        let hosts: Vec<_> = store.read_leader(|leader, state, now| {
-            let indexes = state.get_hosts_by_id().range::<str, _>(paging.get_range()).take(ROWS_PER_LOCK);
-            indexes.map(|(_, &host)| describe_host(leader, state, host, now)).collect()
-        })?;
-        let Some(last) = hosts.last() else { return Ok(()) };
-        paging.after = last.id.to_string();
-        if !hosts.into_iter().all(&mut visit) {
-            return Ok(());
-        }
+pub fn scan_hosts(
+    store: &Store,
+    mut paging: Paging,
+    mut visit: impl FnMut(&State, HostIndex, HostState) -> bool,
+) -> Result<()> {
+    while let Some(last) = store.read_leader(|leader, state, now| {
+        let mut hosts = state.get_hosts_by_id().range::<str, _>(paging.get_range()).take(ROWS_PER_LOCK);
+        hosts
+            .try_fold(None, |_, (id, &index)| {
+                visit(state, index, get_host_state(leader, state, index, now)).then_some(Some(id))
+            })?
+            .cloned()
+    })? {
+        paging.after = last.to_string();
     }
+    Ok(())
 }
 
 /// Expires a stopped host's session after one lease, without its witnesses' confirmation.
@@ -110,18 +124,21 @@ fn find_host(state: &State, id: &Id) -> Result<HostIndex> {
     })
 }
 
+fn get_host_state(leader: &Leader, state: &State, index: HostIndex, now: Time) -> HostState {
+    match leader.get_silence(state, index, now) {
+        None => HostState::Down,
+        Some(silence) if silence < state.lease / 2 && leader.is_session_active(state, index) => HostState::Live,
+        Some(_) => HostState::Silent,
+    }
+}
+
 fn describe_host(leader: &Leader, state: &State, index: HostIndex, now: Time) -> Host {
     let host = state.get_host(index);
     let status = leader.get_host_status(state, index, now);
-    let has_reported = status.applied_revision.is_some();
     Host {
         id: host.id.clone(),
         failure_domain: host.failure_domain.clone(),
-        state: match status.silence {
-            None => HostState::Down,
-            Some(silence) if silence < state.lease / 2 && has_reported && !status.is_expiring => HostState::Live,
-            Some(_) => HostState::Silent,
-        },
+        state: get_host_state(leader, state, index, now),
         session: state.get_session_id(index),
         relay: status.relay,
         applied_revision: status.applied_revision.unwrap_or(0),

@@ -85,6 +85,11 @@ impl Leader {
         state.get_session_id(host).map(|_| now.saturating_sub(self.hosts[host as usize].renewed_at))
     }
 
+    /// Returns whether the host's session has reported in this term, and may still be renewed.
+    pub fn is_session_active(&self, state: &State, host: HostIndex) -> bool {
+        self.get_report(state, host).is_some() && !self.expiries.contains_key(&host)
+    }
+
     /// Returns the age of the oldest change that is not yet acknowledged.
     pub fn get_longest_wait(&self, now: Time) -> Duration {
         let oldest = self.acknowledgements.pending.values().next();
