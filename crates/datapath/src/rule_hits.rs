@@ -1,86 +1,74 @@
-//! The hit counts of one policy for one VM, by rule fingerprint, so that they survive changes to other rules.
+//! The hit counts of one policy for one VM.
 
-use epochwall_classifier::iter_fingerprints;
+use epochwall_classifier::{PolicyIndex, iter_fingerprints};
 use epochwall_policy::{Id, MAX_RULES_PER_POLICY, RuleSet};
 
-use crate::memory::prefetch;
-
-/// A rule has up to two fingerprints, so a table this full holds mostly removed rules. It then starts again.
+/// A rule has up to two fingerprints, so a map this large holds mostly removed rules. It then starts again.
 const MAX_FINGERPRINTS: usize = 4 * MAX_RULES_PER_POLICY;
 
-#[derive(Clone, Copy, Default)]
-struct Slot {
-    fingerprint: u64,
-    /// Zero marks a free slot.
-    count: u64,
-}
-
-/// A hash table with linear probing. Unlike a library's map, it lets a batch prefetch.
-#[derive(Clone)]
+/// Packets count by token, which is dense but valid for one index only. When the index changes, those counts are
+/// added to the totals, whose fingerprints survive changes to other rules.
+#[derive(Clone, Default)]
 pub(crate) struct RuleHits {
-    /// The length is a power of two, and at most half are used.
-    slots: Vec<Slot>,
-    used_count: usize,
-    /// Odd and secret, so that a tenant cannot choose colliding rules.
-    multiplier: u64,
+    index_id: u64,
+    /// Indexed by the high and then the low half of a token.
+    token_counts: Vec<Vec<u32>>,
+    /// The tokens whose count is not zero, with their fingerprints.
+    counted_tokens: Vec<(u32, u64)>,
+    totals: foldhash::HashMap<u64, u64>,
 }
 
-impl Default for RuleHits {
-    fn default() -> Self {
-        Self { slots: vec![Slot::default(); 2], used_count: 0, multiplier: rand::random::<u64>() | 1 }
-    }
+#[inline(always)]
+fn split_token(token: u32) -> (usize, usize) {
+    ((token >> 16) as usize, (token & 0xffff) as usize)
 }
 
 impl RuleHits {
-    #[inline(always)]
-    fn get_first_index(&self, fingerprint: u64) -> usize {
-        (fingerprint.wrapping_mul(self.multiplier) >> (64 - self.slots.len().trailing_zeros())) as usize
-    }
-
-    /// Returns the slot that has `fingerprint`, or the free one where it belongs.
-    #[inline(always)]
-    fn find_index(&self, fingerprint: u64) -> usize {
-        let mut index = self.get_first_index(fingerprint);
-        while self.slots[index].fingerprint != fingerprint && self.slots[index].count != 0 {
-            index = (index + 1) & (self.slots.len() - 1);
-        }
-        index
-    }
-
-    #[inline(always)]
-    pub fn prefetch_slot(&self, fingerprint: u64) {
-        prefetch(&self.slots[self.get_first_index(fingerprint)]);
-    }
-
-    #[inline(always)]
-    pub fn add_hit(&mut self, fingerprint: u64) {
-        let index = self.find_index(fingerprint);
-        let slot = &mut self.slots[index];
-        self.used_count += usize::from(slot.count == 0);
-        *slot = Slot { fingerprint, count: slot.count + 1 };
-        if self.used_count > self.slots.len() / 2 {
-            self.grow_table();
+    /// Must be called before tokens of `index` are counted.
+    pub fn adopt_index(&mut self, index: &PolicyIndex) {
+        if std::mem::replace(&mut self.index_id, index.get_id()) != index.get_id() {
+            self.flush_counts();
         }
     }
 
-    #[cold]
-    fn grow_table(&mut self) {
-        if self.used_count > MAX_FINGERPRINTS {
-            *self = Self::default();
-            return;
+    #[inline(always)]
+    pub fn add_hit(&mut self, index: &PolicyIndex, token: u32) {
+        let (row, column) = split_token(token);
+        match self.token_counts.get_mut(row).and_then(|counts| counts.get_mut(column)) {
+            Some(count) if (1..u32::MAX).contains(count) => *count += 1,
+            _ => self.start_count(index, token),
         }
-        let slots = vec![Slot::default(); 2 * self.slots.len()];
-        for slot in std::mem::replace(&mut self.slots, slots).into_iter().filter(|slot| slot.count != 0) {
-            let index = self.find_index(slot.fingerprint);
-            self.slots[index] = slot;
+    }
+
+    #[inline(never)]
+    fn start_count(&mut self, index: &PolicyIndex, token: u32) {
+        let (row, column) = split_token(token);
+        self.token_counts.resize_with(self.token_counts.len().max(row + 1), Vec::new);
+        let counts = &mut self.token_counts[row];
+        counts.resize(counts.len().max(column + 1), 0);
+        if counts[column] == u32::MAX {
+            self.flush_counts();
+        }
+        self.token_counts[row][column] = 1;
+        self.counted_tokens.push((token, index.get_fingerprint(token).expect("the token comes from this index")));
+    }
+
+    fn flush_counts(&mut self) {
+        if self.totals.len() > MAX_FINGERPRINTS {
+            self.totals.clear();
+        }
+        for (token, fingerprint) in self.counted_tokens.drain(..) {
+            let (row, column) = split_token(token);
+            *self.totals.entry(fingerprint).or_default() +=
+                u64::from(std::mem::take(&mut self.token_counts[row][column]));
         }
     }
 
     /// Returns the rules that have hits. Rules that differ only in their ids each get the count of all of them.
-    pub fn resolve_rules(&self, rules: &RuleSet) -> Vec<(Id, u64)> {
+    pub fn resolve_rules(mut self, rules: &RuleSet) -> Vec<(Id, u64)> {
+        self.flush_counts();
         let resolve_rule = |rule| {
-            let count: u64 =
-                iter_fingerprints(&rule).map(|fingerprint| self.slots[self.find_index(fingerprint)].count).sum();
+            let count: u64 = iter_fingerprints(&rule).filter_map(|fingerprint| self.totals.get(&fingerprint)).sum();
             (count > 0).then_some((rule.id, count))
         };
         rules.iter().filter_map(resolve_rule).collect()

@@ -112,7 +112,8 @@ impl PolicyTracker {
             (prefix_changed_at, prefix_replaced_at) =
                 (prefix_changed_at.max(changed_at), prefix_replaced_at.max(replaced_at));
             let hits = previous.iter_mut().find(|state| state.id == *id).map(|state| std::mem::take(&mut state.hits));
-            let (id, index_id, hits) = (id.clone(), index.get_id(), hits.unwrap_or_default());
+            let (id, index_id, mut hits) = (id.clone(), index.get_id(), hits.unwrap_or_default());
+            hits.adopt_index(index);
             self.policies.push(PolicyState {
                 id,
                 index_id,
@@ -208,21 +209,13 @@ impl PolicyTracker {
         iter_bits(unresolved).for_each(|query_index| queries[query_index].policy_position = NO_POLICY);
     }
 
-    /// Returns the policy position and rule fingerprint of each match, and starts loading their counters.
     #[inline(always)]
-    pub(super) fn prefetch_hits(&self, gate: &Gate, queries: &[Query<'_>]) -> ArrayVec<(u8, u64), BATCH_SIZE> {
-        let mut hits = ArrayVec::new();
-        hits.extend(queries.iter().filter_map(|query| Some((query.policy_position, query.get_rule(gate)?.1))));
-        for &(position, fingerprint) in &hits {
-            self.policies[usize::from(position)].hits.prefetch_slot(fingerprint);
-        }
-        hits
-    }
-
-    #[inline(always)]
-    pub(super) fn count_hits(&mut self, hits: &[(u8, u64)]) {
-        for &(position, fingerprint) in hits {
-            self.policies[usize::from(position)].hits.add_hit(fingerprint);
+    pub(super) fn count_hits(&mut self, gate: &Gate, queries: &[Query<'_>]) {
+        for query in queries {
+            if let Some(token) = query.outcome.and_then(Outcome::get_token) {
+                let position = usize::from(query.policy_position);
+                self.policies[position].hits.add_hit(&gate.policies[position].1, token);
+            }
         }
     }
 

@@ -104,7 +104,7 @@ impl VmState {
         let mut queries = ArrayVec::<_, BATCH_SIZE>::new();
         queries.extend(iter_bits(selected).map(|index| Query::new(&packets[index].flow.key, direction)));
         self.policies.classify(gate, &mut queries);
-        let hits = self.policies.prefetch_hits(gate, &queries);
+        self.policies.count_hits(gate, &queries);
         for (index, query) in iter_bits(selected).zip(&queries) {
             let Packet { flow, hash, frame_index } = &packets[index];
             verdicts[usize::from(*frame_index)] = match query.get_action() {
@@ -126,7 +126,6 @@ impl VmState {
                 Some(Action::Allow | Action::AllowStateless) => Verdict::Forward,
             };
         }
-        self.policies.count_hits(&hits);
     }
 
     /// Whether the table has a connection with `key` whose first packet the current rules allow.
