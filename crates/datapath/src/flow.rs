@@ -86,6 +86,8 @@ pub(crate) struct Flow {
     pub key: FlowKey,
     /// The sequence number of an ingress TCP segment, or the acknowledgement number of an egress one.
     pub remote_sequence: u32,
+    /// The sequence numbers that the segment's data and FIN occupy.
+    pub sequence_length: u16,
     /// Zero for other protocols.
     pub tcp_flags: u8,
     /// Whether the packet may create a table entry.

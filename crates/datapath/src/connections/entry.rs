@@ -20,9 +20,6 @@ pub(super) const STATE_FLAGS: u8 = 0x3f;
 /// Another table may have a copy of this entry.
 pub(super) const EXPORTED: u8 = 0x40;
 
-/// How far past the VM's last acknowledgement a remote RST is plausible: two offloaded frames.
-const RESET_WINDOW: u32 = 1 << 17;
-
 /// One cache line.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
@@ -33,8 +30,8 @@ pub(crate) struct Entry {
     pub(super) hash: u32,
     /// The rule generation that decided `action` and `policy_position`. Zero if this host has not judged the entry.
     pub generation: u32,
-    /// The VM's last TCP acknowledgement number.
-    pub(super) acknowledged: u32,
+    /// The TCP sequence number that the VM expects: its last acknowledgement, plus what has since arrived in order.
+    pub(super) next_sequence: u32,
     pub(super) flags: u8,
     /// A [`TimeoutClass`], derived from the protocol and `flags`.
     pub(super) timeout_class: u8,
@@ -138,13 +135,24 @@ impl Entry {
         }
     }
 
-    /// The VM is trusted about its own socket. A remote RST counts only near the VM's last acknowledgement; if it
-    /// is forged all the same, the VM's challenge ACK (RFC 5961) restores the entry.
+    #[inline(always)]
+    pub(super) fn advance_sequence(&mut self, flow: &Flow, direction: Direction) {
+        let next_sequence = flow.remote_sequence.wrapping_add(flow.sequence_length.into());
+        self.next_sequence = match direction {
+            Direction::Egress => flow.remote_sequence,
+            Direction::Ingress if flow.remote_sequence == self.next_sequence => next_sequence,
+            Direction::Ingress => self.next_sequence,
+        };
+    }
+
+    /// The VM is trusted about its own socket, and any segment of its own undoes a reset. A remote RST counts only
+    /// with the exact sequence number (RFC 5961), or that of the FIN before it.
     fn compute_tcp_flags(&self, flow: &Flow, direction: Direction, is_reply: bool) -> u8 {
         let is_local = direction == Direction::Egress;
         let mut flags = self.flags;
         if flow.tcp_flags & RST != 0 {
-            let is_plausible = is_local || flow.remote_sequence.wrapping_sub(self.acknowledged) < RESET_WINDOW;
+            let is_plausible =
+                is_local || self.next_sequence.wrapping_sub(flow.remote_sequence) <= u32::from(flags & REMOTE_FIN != 0);
             return if is_plausible { flags | RESET } else { flags };
         }
         if is_local {

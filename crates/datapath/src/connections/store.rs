@@ -128,9 +128,7 @@ impl ConnectionStore {
     pub fn record_packet(&mut self, index: u32, flow: &Flow, direction: Direction, now: u64) {
         let entry = self.get_mut(index);
         let flags = entry.compute_flags(flow, direction);
-        if direction == Direction::Egress {
-            entry.acknowledged = flow.remote_sequence;
-        }
+        entry.advance_sequence(flow, direction);
         if flags != entry.flags {
             entry.set_flags(flags);
             self.mark_changed(index);

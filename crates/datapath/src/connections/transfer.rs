@@ -1,7 +1,7 @@
 //! The format in which connections move to another host or process, and the rules for merging them.
 //!
 //! A chunk is a version byte and then records. A record is, in little-endian order: the key's transport word (48
-//! bits), the state flags (8), the VM's last acknowledgement (32), the remaining milliseconds (32; zero removes the
+//! bits), the state flags (8), the expected TCP sequence number (32), the remaining milliseconds (32; zero removes the
 //! entry), and the local and remote addresses (32 or 128 each).
 
 use bytes::{Buf, BufMut};
@@ -29,7 +29,7 @@ pub enum ImportError {
 pub(super) struct Record {
     key: FlowKey,
     flags: u8,
-    acknowledged: u32,
+    next_sequence: u32,
     remaining_time: u32,
 }
 
@@ -38,7 +38,7 @@ impl Record {
     fn encode(&self, chunk: &mut Vec<u8>) {
         chunk.put_slice(&self.key.transport.to_le_bytes()[..TRANSPORT_LENGTH]);
         chunk.put_u8(self.flags);
-        chunk.put_u32_le(self.acknowledged);
+        chunk.put_u32_le(self.next_sequence);
         chunk.put_u32_le(self.remaining_time);
         for [low, high] in [self.key.local, self.key.remote] {
             if self.key.is_ipv6() {
@@ -54,14 +54,14 @@ impl Record {
     fn decode(input: &mut &[u8]) -> Option<Self> {
         let transport = input.try_get_uint_le(TRANSPORT_LENGTH).ok()?;
         let flags = input.try_get_u8().ok()?;
-        let (acknowledged, remaining_time) = (input.try_get_u32_le().ok()?, input.try_get_u32_le().ok()?);
+        let (next_sequence, remaining_time) = (input.try_get_u32_le().ok()?, input.try_get_u32_le().ok()?);
         let mut decode_address = || match transport & FlowKey::IPV6 {
             0 => Some([input.try_get_u32_le().ok()?.into(), 0]),
             _ => Some([input.try_get_u64_le().ok()?, input.try_get_u64_le().ok()?]),
         };
         let key = FlowKey { local: decode_address()?, remote: decode_address()?, transport };
         let is_valid = flags & !STATE_FLAGS == 0 && transport < FlowKey::ECHO << 1;
-        is_valid.then_some(Self { key, flags, acknowledged, remaining_time })
+        is_valid.then_some(Self { key, flags, next_sequence, remaining_time })
     }
 }
 
@@ -92,7 +92,7 @@ impl ConnectionStore {
                 match self.find_any(&key, self.hash_key(&key)) {
                     // A newer connection with the same key has its own record, which replaces the copy.
                     Some(index) => self.get_mut(index).flags |= EXPORTED,
-                    None => Record { key, flags: 0, acknowledged: 0, remaining_time: 0 }.encode(&mut chunk),
+                    None => Record { key, flags: 0, next_sequence: 0, remaining_time: 0 }.encode(&mut chunk),
                 }
                 continue;
             }
@@ -109,7 +109,7 @@ impl ConnectionStore {
             Record {
                 key: entry.key,
                 flags: entry.flags & STATE_FLAGS,
-                acknowledged: entry.acknowledged,
+                next_sequence: entry.next_sequence,
                 remaining_time,
             }
             .encode(&mut chunk);
@@ -137,7 +137,7 @@ impl ConnectionStore {
     #[inline]
     fn merge_record(&mut self, record: &Record, hash: u32, now: u64) -> Option<()> {
         let mut imported = Entry::new(record.key, hash, record.flags);
-        imported.acknowledged = record.acknowledged;
+        imported.next_sequence = record.next_sequence;
         let longest_time = self.timeouts.get_timeout(&imported) + self.timeouts.get_expiry_slack(&imported);
         imported.expiry = now + longest_time.min(record.remaining_time.into());
         let is_removal = record.remaining_time == 0;

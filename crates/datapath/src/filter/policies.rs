@@ -25,19 +25,19 @@ pub(super) struct Query<'a> {
     /// The generation of the previous result; zero if there is none.
     pub generation: u32,
     pub policy_position: u8,
-    /// `None` if no rule matches or the previous result stands.
-    pub outcome: Option<Outcome>,
+    /// No match also if the previous result stands.
+    pub outcome: Outcome,
 }
 
 impl<'a> Query<'a> {
     #[inline(always)]
     pub fn new(key: &'a FlowKey, direction: Direction) -> Self {
-        Self { key, direction, generation: 0, policy_position: NO_POLICY, outcome: None }
+        Self { key, direction, generation: 0, policy_position: NO_POLICY, outcome: Outcome::default() }
     }
 
     #[inline(always)]
     pub fn get_action(&self) -> Option<Action> {
-        self.outcome.and_then(Outcome::get_action)
+        self.outcome.get_action()
     }
 
     #[inline(always)]
@@ -48,7 +48,7 @@ impl<'a> Query<'a> {
     #[inline]
     pub fn get_rule<'g>(&self, gate: &'g Gate) -> Option<(&'g Id, u64)> {
         let (policy, index) = gate.policies.get(usize::from(self.policy_position))?;
-        Some((policy, index.get_fingerprint(self.outcome?.get_token()?)?))
+        Some((policy, index.get_fingerprint(self.outcome.get_token()?)?))
     }
 }
 
@@ -176,13 +176,21 @@ impl PolicyTracker {
         create_key: impl Fn([u128; 2], u8, [u16; 2]) -> K,
     ) {
         let mut unresolved = select_bits(queries, |query| query.key.is_ipv6() == is_ipv6);
+        if unresolved == 0 {
+            return;
+        }
+        let mut keys = ArrayVec::<K, BATCH_SIZE>::new();
+        for &Query { key, direction, .. } in &*queries {
+            keys.push(create_key(key.get_addresses(direction), key.get_protocol(), key.get_ports(direction)));
+        }
+        let has_previous_results = queries.iter().any(|query| query.generation != 0);
         for (position, (state, (_, index))) in (0..).zip(self.policies.iter().zip(&gate.policies)) {
             if unresolved == 0 {
                 return;
             }
             // An unchanged policy gives the same result again: no match before the deciding policy, a match in it.
-            let mut searched = 0;
-            for query_index in iter_bits(unresolved) {
+            let mut searched = if has_previous_results { 0 } else { unresolved };
+            for query_index in iter_bits(unresolved & !searched) {
                 let query = &queries[query_index];
                 let is_unchanged = state.changed_at <= query.generation;
                 searched |= u64::from(!is_unchanged | (position > query.policy_position)) << query_index;
@@ -193,16 +201,14 @@ impl PolicyTracker {
             }
             let mut lookups = ArrayVec::<_, BATCH_SIZE>::new();
             for query_index in iter_bits(searched) {
-                let Query { key, direction, .. } = queries[query_index];
-                let key = create_key(key.get_addresses(direction), key.get_protocol(), key.get_ports(direction));
-                lookups.push(Lookup { index, direction, key });
+                lookups.push(Lookup { index, direction: queries[query_index].direction, key: keys[query_index] });
             }
             let mut outcomes = [Outcome::default(); BATCH_SIZE];
             classify_batch(&lookups, &mut outcomes[..lookups.len()]);
-            for (query_index, outcome) in iter_bits(searched).zip(outcomes) {
+            for (query_index, &outcome) in iter_bits(searched).zip(&outcomes) {
                 let (query, is_match) = (&mut queries[query_index], outcome != Outcome::default());
-                query.outcome = is_match.then_some(outcome);
-                query.policy_position = if is_match { position } else { query.policy_position };
+                query.outcome = outcome;
+                query.policy_position = std::hint::select_unpredictable(is_match, position, query.policy_position);
                 unresolved &= !(u64::from(is_match) << query_index);
             }
         }
@@ -212,7 +218,7 @@ impl PolicyTracker {
     #[inline(always)]
     pub(super) fn count_hits(&mut self, gate: &Gate, queries: &[Query<'_>]) {
         for query in queries {
-            if let Some(token) = query.outcome.and_then(Outcome::get_token) {
+            if let Some(token) = query.outcome.get_token() {
                 let position = usize::from(query.policy_position);
                 self.policies[position].hits.add_hit(&gate.policies[position].1, token);
             }

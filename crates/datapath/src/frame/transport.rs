@@ -20,11 +20,12 @@ pub(crate) fn parse_flow(datagram: &Datagram<'_>, direction: Direction) -> Resul
     let is_fragment = datagram.fragment.is_some();
     let truncation = if is_fragment { DropReason::InvalidFragment } else { DropReason::Truncated };
     let (key, can_open) = parse_key(datagram, direction).ok_or(truncation)?;
-    let flow = Flow { key, remote_sequence: 0, tcp_flags: 0, can_open };
+    let flow = Flow { key, remote_sequence: 0, sequence_length: 0, tcp_flags: 0, can_open };
     match datagram.protocol {
         protocol::TCP => {
             let header = payload.first_chunk::<TCP_HEADER_LENGTH>().ok_or(truncation)?;
-            if !(TCP_HEADER_LENGTH..=payload.len()).contains(&(usize::from(header[12] >> 4) * 4)) {
+            let header_length = usize::from(header[12] >> 4) * 4;
+            if !(TCP_HEADER_LENGTH..=payload.len()).contains(&header_length) {
                 return Err(if is_fragment { truncation } else { DropReason::InconsistentLength });
             }
             // The two highest flags signal congestion, and say nothing about the connection's state.
@@ -33,7 +34,8 @@ pub(crate) fn parse_flow(datagram: &Datagram<'_>, direction: Direction) -> Resul
                 return Err(DropReason::InvalidTcpFlags);
             }
             let remote_sequence = read_u32(header, if direction == Direction::Ingress { 4 } else { 8 });
-            Ok(Flow { key, remote_sequence, tcp_flags, can_open: tcp_flags & (SYN | ACK) == SYN })
+            let sequence_length = (payload.len() - header_length) as u16 + u16::from(tcp_flags & FIN != 0);
+            Ok(Flow { key, remote_sequence, sequence_length, tcp_flags, can_open: tcp_flags & (SYN | ACK) == SYN })
         }
         protocol::UDP if !is_fragment && usize::from(read_u16(payload, 4)) != payload.len() => {
             Err(DropReason::InconsistentLength)

@@ -5,7 +5,7 @@ use epochwall_classifier::PolicyIndex;
 use epochwall_policy::Direction::{Egress, Ingress};
 use epochwall_policy::testing::RuleGenerator;
 use epochwall_policy::{
-    Action, Direction, Id, PacketHeader, Rule, RuleDelta, RuleSet, VmIdentity, find_policy_match, protocol,
+    Action, Direction, Id, PacketHeader, PortRange, Rule, RuleDelta, RuleSet, VmIdentity, find_policy_match, protocol,
 };
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -180,4 +180,35 @@ fn after_each_random_change_batches_agree_with_a_reference_filter() {
         }
     }
     assert!(outcome_counts.len() == 4 && outcome_counts.values().all(|&count| count > 1000), "{outcome_counts:?}");
+}
+
+#[test]
+fn a_batch_that_expensive_policies_split_keeps_every_verdict() {
+    let rules: Vec<_> = (1..2000)
+        .map(|number| {
+            let (id, source_ports) =
+                (create_id(&format!("rule-{number}")), PortRange { first: number, last: 40_000 - number });
+            Rule {
+                id,
+                source_ports,
+                destination_ports: PortRange { first: 9000 - number, last: 50_000 + number },
+                ..allow_port(Ingress, 0)
+            }
+        })
+        .collect();
+    let mut vm = TestVm::new(&rules);
+    let policy = vm.gate.policies[0].clone();
+    // So many that at most 16 packets fit in the time of a batch.
+    vm.gate.policies = vec![policy.clone(); 5000_usize.div_ceil(policy.1.get_lookup_cost(Ingress, false) as usize)];
+    vm.publish_gate();
+    let frames: Vec<_> = (0..64)
+        .map(|index| {
+            Packet::create_udp(FAMILIES[0], Ingress, [3000 + index, if index % 3 == 0 { 10_000 } else { 1 }], 0)
+                .to_frame()
+        })
+        .collect();
+    let verdicts = vm.send_batch(Ingress, &frames.iter().map(Vec::as_slice).collect::<Vec<_>>());
+    let expected = (0..64).map(|index| if index % 3 == 0 { Verdict::Forward } else { Verdict::Drop(NoMatchingRule) });
+    assert_eq!(verdicts, expected.collect::<Vec<_>>());
+    assert_eq!(vm.gate.connections.get_counters().get_packet_count(), 64);
 }

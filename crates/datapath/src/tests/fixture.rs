@@ -10,6 +10,7 @@ use super::frames::{FAMILIES, Packet, VM_MAC};
 use crate::filter::{Batch, PortKind};
 use crate::flow::tcp_flag::{ACK, SYN};
 use crate::gate::Gates;
+use crate::mask::select_bits;
 use crate::pipeline::{Pipeline, SharedState};
 use crate::publication::Snapshot;
 use crate::verdict::Verdict;
@@ -87,7 +88,9 @@ impl TestVm {
 
     pub fn send_batch(&mut self, direction: Direction, frames: &[&[u8]]) -> Vec<Verdict> {
         let batch = Batch { direction, frames, port_kind: self.port_kind, can_hold: true };
-        self.pipeline.process_batch("vm", &batch).verdicts.to_vec()
+        let result = self.pipeline.process_batch("vm", &batch);
+        assert_eq!(result.forwarded, select_bits(&result.verdicts, |&verdict| verdict == Verdict::Forward));
+        result.verdicts.to_vec()
     }
 
     pub fn send_frame(&mut self, direction: Direction, frame: &[u8]) -> Verdict {

@@ -39,17 +39,33 @@ fn only_a_syn_under_a_stateful_rule_creates_a_tcp_entry() {
 fn a_blind_reset_leaves_the_connection_established() {
     let mut vm = TestVm::with_limit(&[allow_port(Egress, 0)], 1);
     let [segment, reply] = vm.connect(IPV4, Egress, [40_000, 443]);
-    vm.assert_forwarded(&reply.with_bytes(4, &[0x55; 4]));
-    vm.assert_forwarded(&reply.with_bytes(4, &[0x55; 4]).with_flags(RST));
-    vm.assert_dropped(&Packet::create_udp(IPV4, Egress, [1, 2], 0), TableFull);
-    vm.advance_seconds(FIVE_DAYS - 1);
-    vm.assert_forwarded(&reply);
-
-    // A lucky guess inside the window, which the VM answers with a challenge ACK.
-    vm.assert_forwarded(&reply.with_bytes(6, &[0x55]).with_flags(RST));
+    // The VM expects sequence number 1000.
+    for sequence in [0x5555_5555, 999, 1001u32] {
+        let forged = reply.with_bytes(4, &sequence.to_be_bytes());
+        vm.assert_forwarded(&forged);
+        vm.assert_forwarded(&forged.with_flags(RST));
+        vm.assert_dropped(&Packet::create_udp(IPV4, Egress, [1, 2], 0), TableFull);
+        vm.advance_seconds(FIVE_DAYS - 1);
+    }
+    // The VM's socket survived an exact one.
+    vm.assert_forwarded(&reply.with_flags(RST));
     vm.assert_forwarded(&segment);
     vm.advance_seconds(FIVE_DAYS - 1);
     vm.assert_forwarded(&reply);
+}
+
+#[test]
+fn a_reset_after_unacknowledged_data_closes_the_connection() {
+    for (flags, reset_sequence) in [(ACK, 1100u32), (FIN | ACK, 1100), (FIN | ACK, 1101)] {
+        let mut vm = TestVm::new(&[allow_port(Egress, 0)]);
+        let [_, reply] = vm.connect(IPV4, Egress, [40_000, 443]);
+        let mut data = reply.with_flags(flags);
+        data.payload.extend([0; 100]);
+        vm.assert_forwarded(&data);
+        vm.assert_forwarded(&reply.with_bytes(4, &reset_sequence.to_be_bytes()).with_flags(RST));
+        vm.advance_seconds(60);
+        vm.assert_dropped(&reply, NoMatchingRule);
+    }
 }
 
 #[test]
