@@ -21,7 +21,7 @@ Renewal must survive the store, and an expiry must still prove that the host has
   installed it. With fewer than three dedicated relays the set is empty and only the leader renews.
 - An agent sends one renewal to its relay, and counts the lease from sending. The relay batches renewals to the leader. If
   the leader does not answer, it sends the batch to the witnesses of the newest set that it knows, and grants what a
-  majority approves. Every grant names a generation: the leader's current one, or that of the set that approved.
+  majority approves. Every grant names a generation: the newest that the leader knows to be usable, or that of the set that approved.
 - An agent accepts a grant only if its generation is at least that of the last accepted grant, and only if it extends the
   deadline. Each renewal reports the generation of the last accepted grant. The leader records in the log which sessions have
   moved to a generation, so that old sets can be dropped. A new session starts at the generation current when it opens.

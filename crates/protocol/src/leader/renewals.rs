@@ -92,7 +92,15 @@ impl Leader {
                 tracker.generation = tracker.generation.max(renewal.generation);
             }
         }
-        LeaderToRelay::Renewed { batch, generation: state.get_witness_set().generation, refused, barred }
+        // A grant makes its agent refuse older sets, so it names a new set only once that can renew, or an agent is at it.
+        let generation =
+            renewals.iter().map(|renewal| renewal.generation).fold(self.witnesses.ready_generation, u64::max);
+        LeaderToRelay::Renewed {
+            batch,
+            generation: generation.min(state.get_witness_set().generation),
+            refused,
+            barred,
+        }
     }
 
     /// Returns whether the host has left a change unapplied for a whole lease.

@@ -9,7 +9,7 @@ use super::renewals::Question;
 use super::{Leader, claim_proposal};
 use crate::command::Command;
 use crate::state::{State, Witness};
-use crate::{HostIndex, Time};
+use crate::{HostIndex, Revision, Time};
 
 /// A witness that has been silent for this long is replaced.
 const REPLACEMENT_DELAY: Duration = Duration::from_secs(10);
@@ -22,6 +22,10 @@ pub(super) struct WitnessTracker {
     /// When each member of the current set was first found missing.
     missing_since: BTreeMap<Id, Time>,
     evaluated_at: Option<Time>,
+    /// The current generation at the last evaluation.
+    evaluated_generation: Revision,
+    /// The one before that. Its floor tables and its log entry have had an interval to reach the relays.
+    pub ready_generation: Revision,
     proposed_at: Option<Time>,
 }
 
@@ -33,6 +37,8 @@ impl Leader {
             return;
         }
         self.witnesses.evaluated_at = Some(now);
+        self.witnesses.ready_generation =
+            std::mem::replace(&mut self.witnesses.evaluated_generation, state.get_witness_set().generation);
         if let Some(command) = self.plan_installation(state, now).or_else(|| self.plan_retirement(state))
             && claim_proposal(&mut self.witnesses.proposed_at, now)
         {

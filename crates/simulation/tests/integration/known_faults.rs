@@ -197,6 +197,7 @@ fn restarting_the_leader_and_every_relay_drops_nothing_and_fetches_nothing() {
     run_scenario(Config { host_count: 12, ..Config::default() }, |scenario| {
         let hosts: Vec<_> = scenario.list_hosts().collect();
         scenario.require_availability(&hosts);
+        scenario.populate_hosts();
         let names = ["sessions", "policy fetches", "agent connections"];
         let before = names.map(|name| scenario.get_count(name));
         scenario

@@ -181,3 +181,22 @@ fn open_gate_survives_a_relay_that_fails_before_it_answers_a_fetch() {
         scenario.wait_for(LEASE / 2, Condition::Acknowledged(revision));
     });
 }
+
+#[test]
+fn traffic_survives_a_store_outage_before_a_new_witness_set_has_its_tables() {
+    run_scenario(Config { relay_count: 4, witness_limit: 3, host_count: 24, ..Config::default() }, |scenario| {
+        let (hosts, old_set) =
+            (scenario.list_hosts().collect::<Vec<_>>(), scenario.get_state().get_witness_set().clone());
+        scenario.require_availability(&hosts);
+        scenario.populate_hosts();
+        let [dead, second, third] = [0, 1, 2].map(|index| scenario.find_node(&old_set.members[index].address));
+        let (leader, phase) = (scenario.get_leader().unwrap(), scenario.generate_duration(LEASE / 5));
+        scenario.wait(phase);
+        scenario.inject(Fault::Stopped(dead, Exit::Crash));
+        scenario.run_until(TIMEOUT, |cluster| *cluster.get_state().get_witness_set() != old_set).unwrap();
+        [second, third].into_iter().for_each(|witness| scenario.inject(Fault::Blocked(leader, witness)));
+        scenario.wait(millis(150));
+        scenario.list_stores().for_each(|store| scenario.inject(Fault::Stopped(store, Exit::Crash)));
+        scenario.wait(LEASE * 2);
+    });
+}

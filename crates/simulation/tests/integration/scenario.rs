@@ -114,6 +114,16 @@ impl Scenario {
         self.accept(Command::PlaceVm { id: parse_id(vm), host, expected_epoch })
     }
 
+    /// Gives every host a VM with the policy `shared`.
+    pub fn populate_hosts(&mut self) {
+        for host in self.list_hosts() {
+            let vm = format!("vm-{host}");
+            self.accept(put_vm(&vm, &["shared"]));
+            self.place(&vm, host);
+        }
+        self.converge();
+    }
+
     /// Returns the staged epoch once it is committed.
     pub fn prepare(&mut self, target: NodeId) -> Epoch {
         let target = self.get_identity(target).clone();
