@@ -1,5 +1,7 @@
 //! Confirming, transferring and giving up leadership.
 
+use std::sync::Arc;
+
 use epochwall_policy::Id;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{LinearizableReadError, RaftError};
@@ -8,7 +10,7 @@ use openraft::{Instant, LogIdOptionExt, ReadPolicy};
 use tokio::time::timeout;
 
 use crate::node::{Instance, Node};
-use crate::types::{RaftId, Vote, find_voter_id, is_majority};
+use crate::types::{NO_CANDIDATE, RaftId, Vote, find_voter_id, is_majority};
 use crate::{MembershipError, QuorumError};
 
 pub(crate) struct Confirmation {
@@ -19,7 +21,11 @@ pub(crate) struct Confirmation {
 
 impl Node {
     pub async fn confirm_leadership(&self) -> Result<Confirmation, QuorumError> {
-        let instance = self.get_instance().ok_or(QuorumError::NotLeader)?;
+        let (vote, _) = self.storage.log.shared.get_position();
+        let is_elected = |instance: &Arc<Instance>| {
+            vote.is_some_and(|vote| vote.committed && vote.leader_id.voted_for == instance.raft_id)
+        };
+        let instance = self.get_instance().filter(is_elected).ok_or(QuorumError::NotLeader)?;
         // Raft has its own timeout, but cannot apply it while it waits for a stalled disk to save a vote.
         let round = instance.raft.get_read_linearizer(ReadPolicy::ReadIndex);
         match timeout(2 * self.config.get_election_timeout(), round).await {
@@ -94,10 +100,10 @@ impl Node {
         Some(membership.get_node(&successor)?.name.clone())
     }
 
-    /// Ends the leadership of `term`. openraft has no such call, so the node grants itself a vote in the next term.
+    /// Ends the leadership of `term`. openraft has no such call, so the node votes for no candidate in the next term.
     pub async fn step_down(&self, instance: &Instance, term: u64) {
         let request = VoteRequest {
-            vote: Vote::new(term + 1, crate::types::NO_CANDIDATE),
+            vote: Vote::new(term + 1, NO_CANDIDATE),
             last_log_id: self.storage.log.shared.get_position().1,
             leadership_transfer_from: Some(Vote::new_committed(term, instance.raft_id)),
         };

@@ -87,7 +87,8 @@ impl StoreBuilder<Types, Log, CopyingAdapter, (OpenDisk, Disk)> for Builder {
     }
 }
 
-#[tokio::test]
+/// Time is paused because the suite sleeps after purges, which this log applies at once.
+#[tokio::test(start_paused = true)]
 async fn the_log_and_the_adapter_pass_openrafts_suite() {
     Suite::test_all(Builder).await.unwrap();
 }
