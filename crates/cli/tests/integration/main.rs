@@ -1,6 +1,7 @@
 //! End-to-end tests of the `epochwall` binary.
 
 mod bench_classify;
+mod bench_pipeline;
 mod check;
 mod client;
 mod fleet;

@@ -22,7 +22,6 @@ pub(super) struct Packet {
 impl VmState {
     /// Writes the verdict of each of at most [`BATCH_SIZE`] packets.
     pub(super) fn track_packets(&mut self, context: &Context<'_>, packets: &[Packet], verdicts: &mut [Verdict]) {
-        // A prefetch retires only after its page walk, so walks overlap only in a loop this short.
         packets.iter().for_each(|packet| self.connections.prefetch_bucket(packet.hash));
         let mut entry_indexes = [0; BATCH_SIZE];
         for (packet, entry_index) in packets.iter().zip(&mut entry_indexes) {

@@ -1,0 +1,13 @@
+//! `epochwall bench pipeline`.
+
+use std::process::Command;
+
+#[test]
+fn pipeline_reports_the_rate_over_all_requested_connections() {
+    let arguments = "bench pipeline --scenario steady --flows 1000 --duration-ms 20 --repeats 1 --json";
+    let output = Command::new(env!("CARGO_BIN_EXE_epochwall")).args(arguments.split(' ')).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["steady"]["packets_per_second"]["p50"].is_number(), "{report}");
+    assert!(report["steady"]["connections"].as_u64() >= Some(1000), "{report}");
+}
