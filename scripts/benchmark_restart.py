@@ -49,21 +49,22 @@ def main() -> None:
         rules = load_rules(arguments.binary, arguments.rules, arguments.rule_count, testbed.directory)
         generator = FrameGenerator(generate_frames([convert_to_box(rule) for rule in rules], arguments.connections))
         link, host = create_agent_link(Cluster(testbed, arguments.binary), [*rules, PING_RULE])
-        with link.client.create_socket(socket.AF_PACKET, socket.SOCK_RAW) as sender:
-            sender.bind(("eth0", 0))
-            generator.send_frames(sender, FILL_PACKETS_PER_S, arguments.connections / FILL_PACKETS_PER_S)
+        sender = testbed.cleanup.enter_context(link.client.create_socket(socket.AF_PACKET, socket.SOCK_RAW))
+        sender.bind(("eth0", 0))
 
-        def crash_agent() -> None:
-            host.kill_agent()
+        def replace_agent(signal_number: int) -> None:
+            host.kill_agent(signal_number)
             host.start_agent()
-            time.sleep(1)
+            time.sleep(0.5)
 
         actions: dict[str, Callable[[], object]] = {
             "no restart": lambda: time.sleep(0.1),
             "graceful restart": lambda: host.run_local_command("local", "restart"),
-            "SIGKILL, then a start": crash_agent,
+            "SIGTERM, then a start": lambda: replace_agent(signal.SIGTERM),
+            "SIGKILL, then a start": lambda: replace_agent(signal.SIGKILL),
         }
         for name, action in actions.items():
+            generator.send_frames(sender, FILL_PACKETS_PER_S, arguments.connections / FILL_PACKETS_PER_S)
             gaps_ms, losses = zip(*(measure_gap(link, action) for _ in range(arguments.repeats)), strict=True)
             connection_count = host.run_local_command("local", "counters", VM_ID)["connections"]
             print(f"{name}: gap {statistics.median(gaps_ms):.1f} ms median, {max(gaps_ms):.1f} ms maximum;", end=" ")

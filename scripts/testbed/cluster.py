@@ -60,10 +60,10 @@ class Host:
         check_condition(result.returncode == 0, f"{arguments} failed on {self.id}: {result.stderr}")
         return json.loads(result.stdout)
 
-    def kill_agent(self) -> None:
-        """Sends SIGKILL and waits for the exit. After a graceful restart, the agent is not this script's child."""
+    def kill_agent(self, signal_number: int = signal.SIGKILL) -> None:
+        """Waits for the exit. After a graceful restart, the agent is not this script's child."""
         with open(os.pidfd_open(self.run_local_command("local", "status")["process_id"])) as process:
-            signal.pidfd_send_signal(process.fileno(), signal.SIGKILL)
+            signal.pidfd_send_signal(process.fileno(), signal_number)
             select.select([process], [], [])
 
 

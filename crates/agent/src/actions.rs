@@ -77,9 +77,10 @@ impl AgentNode {
 }
 
 impl Core {
-    fn convert_gate(&self, vm: Id, gate: Gate<Index>) -> epochwall_datapath::Gate {
+    fn convert_gate(&mut self, vm: Id, gate: Gate<Index>) -> epochwall_datapath::Gate {
         let Gate { epoch, version, identity, policies } = gate;
         let policies = policies.into_iter().map(|(id, index)| (id, index.0.clone())).collect();
+        self.saved_tables.restore_table(&vm, epoch, &self.tables[&vm]);
         epochwall_datapath::Gate { connections: self.tables[&vm].clone(), vm, epoch, version, identity, policies }
     }
 }

@@ -7,6 +7,7 @@ mod indexing;
 mod local;
 mod lock;
 mod relay_links;
+mod saved_tables;
 mod takeover;
 mod transfer_source;
 mod transfer_target;
@@ -30,6 +31,7 @@ use tokio::sync::Notify;
 
 pub use self::indexing::Index;
 pub use self::lock::DirectoryLock;
+use self::saved_tables::SavedTables;
 pub use self::takeover::{TAKE_OVER_VARIABLE, Takeover};
 
 /// How long a stopping agent waits for its session to end. Otherwise the session has to expire.
@@ -70,6 +72,7 @@ struct Resources {
 pub struct AgentNode {
     endpoint: Endpoint,
     datapath: Datapath,
+    data_directory: PathBuf,
     resources: Resources,
     ports: local::PortRegistry,
     launcher: takeover::SuccessorLauncher,
@@ -87,6 +90,7 @@ struct Core {
     source_links: BTreeMap<LinkId, Sender>,
     /// The migrations that are staged on other hosts.
     transfers: BTreeMap<Id, transfer_source::Transfer>,
+    saved_tables: SavedTables,
     deadline: Option<Time>,
 }
 
@@ -110,6 +114,7 @@ impl AgentNode {
         };
         let datapath = Datapath::start(&config.datapath).context("cannot start the datapath")?;
         let node = Self::assemble(config, endpoint, agent, datapath, resources)?;
+        node.core.lock().saved_tables = SavedTables::take(&node.data_directory, node.resources.lock.get_boot_id());
         node.update(|_, _| ());
         node.ports.reattach_ports(&node.datapath).await;
         node.spawn_tasks();
@@ -124,15 +129,24 @@ impl AgentNode {
         datapath: Datapath,
         resources: Resources,
     ) -> anyhow::Result<Arc<Self>> {
-        let (tables, relay_links, source_links, transfers) = Default::default();
+        let (tables, relay_links, source_links, transfers, saved_tables) = Default::default();
         Ok(Arc::new(Self {
             endpoint,
             datapath,
             ports: local::PortRegistry::load(&config.data_directory, resources.lock.get_boot_id())?,
+            data_directory: config.data_directory.clone(),
             resources,
             launcher: takeover::SuccessorLauncher::new().context("cannot find this executable")?,
             fixed_settings: config.fixed_settings.clone(),
-            core: Mutex::new(Core { agent, tables, relay_links, source_links, transfers, deadline: None }),
+            core: Mutex::new(Core {
+                agent,
+                tables,
+                relay_links,
+                source_links,
+                transfers,
+                saved_tables,
+                deadline: None,
+            }),
             deadline_changed: Notify::new(),
             state_changed: Notify::new(),
         }))
@@ -148,9 +162,14 @@ impl AgentNode {
         });
     }
 
-    /// Closes every gate, and ends the session so that no change waits for this host.
+    /// Closes every gate, saves the connection tables, and ends the session so that no change waits for this host.
     pub async fn shut_down(self: &Arc<Self>) {
+        let gates: Vec<_> =
+            self.core.lock().tables.keys().filter_map(|vm| self.datapath.get_gate(vm.as_str())).collect();
         self.update(Agent::shut_down);
+        if let Err(error) = SavedTables::write(&self.data_directory, self.resources.lock.get_boot_id(), &gates) {
+            tracing::warn!(%error, "cannot save the connection tables");
+        }
         let wait_for_end = self.wait_until(|agent, _| (!agent.has_session()).then_some(()));
         if tokio::time::timeout(SHUTDOWN_TIMEOUT, wait_for_end).await.is_err() {
             tracing::warn!("the session did not end within {SHUTDOWN_TIMEOUT:?}; it will expire with its lease");

@@ -48,12 +48,8 @@ pub(crate) fn bind_private_socket(path: &Path) -> anyhow::Result<UnixListener> {
 
 impl AgentNode {
     pub(crate) async fn serve_local_api(self: Arc<Self>) -> io::Result<()> {
-        // The router costs memory, which an agent that nobody calls does not spend.
-        // A listener is readable when a client connects, and tokio offers that wait only on its stream type.
-        let readiness = OwnedFd::from(self.resources.api_listener.try_clone()?);
-        tokio::net::UnixStream::from_std(readiness.into())?.readable().await?;
         let listener = tokio::net::UnixListener::from_std(self.resources.api_listener.try_clone()?)?;
-        Box::pin(axum::serve(listener, create_router().with_state(self)).into_future()).await
+        axum::serve(listener, create_router().with_state(self)).await
     }
 }
 

@@ -5,6 +5,7 @@ use std::os::unix::net::{UnixDatagram, UnixListener, UnixStream};
 use std::process::Stdio;
 use std::time::Duration;
 
+use epochwall_harness::cluster::RestartDisk;
 use epochwall_policy::Direction;
 
 use super::fixture::{Fixture, assert_failure, create_inbound_header};
@@ -24,6 +25,25 @@ fn restart_keeps_the_session_and_the_connections_and_follows_changes() {
     fixture.read_json("host-0", "policy patch t.base --remove dns");
     assert!(!fixture.is_answer_forwarded("host-0", 4000));
     assert_eq!(fixture.read_json("host-0", "local status")["session"], previous["session"]);
+}
+
+#[test]
+fn stop_and_start_keep_the_connections_of_an_unchanged_epoch() {
+    let fixture = Fixture::start();
+    let restart_agent = |commands: &[&str]| {
+        fixture.cluster.stop_node("host-0").unwrap();
+        commands.iter().for_each(|command| drop(fixture.read_text("host-0", command)));
+        fixture.cluster.restart_node("host-0", RestartDisk::Current).unwrap();
+        fixture.cluster.wait_until_ready().unwrap();
+    };
+    fixture.send_query("host-0", 4000);
+    restart_agent(&[]);
+    fixture.read_json("host-0", "local wait vm");
+    assert!(fixture.is_answer_forwarded("host-0", 4000));
+
+    restart_agent(&["vm delete vm", "vm create vm --tenant t --policies t.base"]);
+    fixture.read_json("host-0", "vm place vm --host host-0");
+    assert!(!fixture.is_answer_forwarded("host-0", 4000));
 }
 
 #[test]
