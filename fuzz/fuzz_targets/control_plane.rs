@@ -102,7 +102,7 @@ impl Cluster {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Request(command) => self.commit_command(command),
-            Event::Agent(link, message) => self.relay.handle_agent_message(link.into(), message),
+            Event::Agent(link, message) => self.relay.handle_agent_message(link.into(), message, self.now),
             Event::Relay(message) => self.leader.handle_message(&self.replica, FUZZED_RELAY_LINK, message, self.now),
             Event::Witness(request) => drop(self.relay.handle_witness_request(&request, self.now)),
             Event::AdvanceMilliseconds(milliseconds) => {
@@ -132,7 +132,7 @@ impl Cluster {
                 self.leader.handle_message(&self.replica, link, message, self.now);
             }
         } else {
-            return self.relay.poll_update().is_some();
+            return self.relay.poll_update(self.now).is_some();
         }
         true
     }

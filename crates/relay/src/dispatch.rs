@@ -36,7 +36,8 @@ impl Core {
     }
 
     fn take_updates(&mut self, messages: &mut AgentMessages) {
-        for (link, batch) in std::iter::from_fn(|| self.relay.poll_update()).take(WRITE_BATCH_SIZE) {
+        let now = read_clock();
+        for (link, batch) in std::iter::from_fn(|| self.relay.poll_update(now)).take(WRITE_BATCH_SIZE) {
             let Some(sender) = self.senders.get(&link) else { continue };
             messages.extend(batch.into_iter().map(|message| (sender.clone(), message)));
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_protocol::messages::{LeaderToRelay, WitnessRequest};
+use epochwall_protocol::relay::STORE_LINK_TIMEOUT;
 use epochwall_transport::{Backoff, ExpectedPeer, Link, Role, services};
 use tokio::time::timeout;
 
@@ -11,8 +12,6 @@ use crate::RelayNode;
 
 /// The interval at which a store node sends `None` on each link of the [leader](services::LEADER) service.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
-/// A new connection recovers from a partition sooner than TCP's retransmission timer would.
-const STORE_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(300));
 pub(crate) const ANY_STORE: ExpectedPeer = ExpectedPeer::with_roles(&[Role::Store]);
 
@@ -22,7 +21,7 @@ impl RelayNode {
         self.update(|relay, _| relay.handle_agent_link_opened(link, peer.id.clone()));
         let error = loop {
             match receiver.receive().await {
-                Ok(message) => self.update(|relay, _| relay.handle_agent_message(link, message)),
+                Ok(message) => self.update(|relay, now| relay.handle_agent_message(link, message, now)),
                 Err(error) => break error,
             }
         };
@@ -41,7 +40,7 @@ impl RelayNode {
         let mut backoff = Backoff::new(RECONNECT_DELAY_RANGE.0, RECONNECT_DELAY_RANGE.1);
         let mut is_failure_logged = false;
         loop {
-            let connection = timeout(STORE_TIMEOUT, self.endpoint.connect(&address, services::LEADER, ANY_STORE));
+            let connection = timeout(STORE_LINK_TIMEOUT, self.endpoint.connect(&address, services::LEADER, ANY_STORE));
             let error = match connection.await {
                 Ok(Ok(link)) => {
                     (is_failure_logged, ()) = (false, backoff.reset());
@@ -60,7 +59,7 @@ impl RelayNode {
     async fn read_store_link(self: &Arc<Self>, Link { peer, sender, mut receiver, .. }: Link) -> anyhow::Error {
         let link = self.register_link(sender);
         let error = loop {
-            match timeout(STORE_TIMEOUT, receiver.receive::<Option<LeaderToRelay>>()).await {
+            match timeout(STORE_LINK_TIMEOUT, receiver.receive::<Option<LeaderToRelay>>()).await {
                 Ok(Ok(Some(message))) => {
                     if let LeaderToRelay::Leading { term, .. } = message {
                         tracing::info!(leader = %peer.id, term, "store node announced its leadership");

@@ -26,7 +26,7 @@ const RULES_PER_REQUEST: usize = 12_000;
 const VMS_PER_REQUEST: usize = 5000;
 const BULK_CONCURRENCY: usize = 8;
 const CALL_CONCURRENCY: usize = 32;
-const PROBE_CONCURRENCY: usize = 64;
+const PROBE_CONCURRENCY: usize = 512;
 const LOAD_TIMEOUT: Duration = Duration::from_secs(600);
 const GATE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Written after each load, and attached to no VM. Its one rule's id names the workload, and its version tells which

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochwall_policy::Id;
+use smallvec::SmallVec;
 
 use super::{Leader, claim_proposal};
 use crate::command::Command;
@@ -35,7 +36,7 @@ impl Leader {
             // A session that opened after the change replaced the holder, and started from a later state.
             let is_holder_live = state.get_session_id(host).is_some_and(|session| session < revision);
             if is_holder_live && self.get_report(state, host).is_none_or(|report| report.applied < revision) {
-                self.hosts[host as usize].awaited_revisions.push_back(revision);
+                self.hosts[host as usize].awaited_revisions.push(revision);
                 outstanding_count += 1;
             }
         }
@@ -54,7 +55,11 @@ impl Leader {
 
     /// Stops waiting for `host` in every change up to `applied`.
     pub(super) fn confirm_changes(&mut self, host: HostIndex, applied: Revision) {
-        while let Some(revision) = self.hosts[host as usize].awaited_revisions.pop_front_if(|first| *first <= applied) {
+        let awaited = &mut self.hosts[host as usize].awaited_revisions;
+        let confirmed: SmallVec<[Revision; 2]> =
+            awaited.drain(..awaited.partition_point(|&other| other <= applied)).collect();
+        awaited.shrink_to_fit();
+        for revision in confirmed {
             let mut dependents = self.count_down(revision);
             while let Some(dependent) = dependents.pop() {
                 dependents.extend(self.count_down(dependent));

@@ -35,7 +35,13 @@ impl Leader {
         if let Some(contact_start) = self.rounds.get_contact_start(now).filter(have_relays_rejoined) {
             // Every session has the cluster's lease duration. Barring early would be safe in any case.
             let wait = add_drift_margin(state.lease);
-            for (host, tracker) in (0..).zip(&self.hosts) {
+            if now >= self.silent_hosts.1 {
+                let horizon = now + wait / 4;
+                let hosts = (0..).zip(&self.hosts).filter(|(_, tracker)| tracker.renewed_at + wait <= horizon);
+                self.silent_hosts = (hosts.map(|(host, _)| host).collect(), horizon);
+            }
+            for &host in &self.silent_hosts.0 {
+                let tracker = &self.hosts[host as usize];
                 if now >= tracker.renewed_at.max(contact_start) + wait
                     && state.get_session_id(host).is_some()
                     && self.is_expiry_needed(state, host, now)

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_policy::Id;
+use smallvec::SmallVec;
 
 pub use self::status::{AwaitedHost, ChangeStatus, HostStatus, RelayStatus};
 pub use self::watches::{Condition, WatchId};
@@ -60,6 +61,8 @@ pub struct Leader {
     acknowledgements: acknowledgements::Acknowledgements,
     rounds: renewals::QuorumRounds,
     expiries: BTreeMap<HostIndex, expiry::Expiry>,
+    /// The hosts whose lease can run out before the given time, when the list is rebuilt.
+    silent_hosts: (Vec<HostIndex>, Time),
     /// When each recent session nonce was proposed.
     proposed_opens: BTreeMap<[u8; 32], Option<Time>>,
     watches: watches::Watches,
@@ -68,14 +71,16 @@ pub struct Leader {
     actions: VecDeque<LeaderAction>,
 }
 
+/// A wide change visits most trackers twice, so what a report needs comes first and is stored inline.
 #[derive(Clone, Debug, Default)]
+#[repr(C, align(64))]
 struct HostTracker {
     /// The newest report. It counts only while its session is live.
     report: Option<Report>,
     /// The link on which that report arrived.
     relay: Option<LinkId>,
     /// The changes that wait for this host, oldest first.
-    awaited_revisions: VecDeque<Revision>,
+    awaited_revisions: SmallVec<[Revision; 2]>,
     /// The watched VMs on which this host holds a grant.
     watched_vms: Vec<Id>,
     /// The last renewal in this term, or the opening of the session.
@@ -111,6 +116,7 @@ impl Leader {
             acknowledgements: acknowledgements::Acknowledgements::default(),
             rounds: renewals::QuorumRounds::new(now),
             expiries: BTreeMap::new(),
+            silent_hosts: (Vec::new(), now),
             proposed_opens: BTreeMap::new(),
             watches: watches::Watches::default(),
             directory: directory::DirectoryTracker::new(now),
@@ -171,6 +177,14 @@ impl Leader {
                 self.rounds.enqueue(link, renewals::Question::Renewals { batch, renewals }, now);
             }
             RelayToLeader::Reports(reports) => {
+                // Reading every tracker first lets their cache misses overlap.
+                for tracker in reports.iter().filter_map(|(host, _)| self.hosts.get(*host as usize)) {
+                    std::hint::black_box((
+                        tracker.report.is_some(),
+                        tracker.awaited_revisions.len(),
+                        tracker.renewed_at,
+                    ));
+                }
                 reports.into_iter().for_each(|(host, report)| self.handle_report(state, link, host, report, now));
             }
             RelayToLeader::Open { host, request } => self.handle_open(state, host, request, now),

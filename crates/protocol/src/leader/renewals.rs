@@ -105,7 +105,7 @@ impl Leader {
 
     /// Returns whether the host has left a change unapplied for a whole lease.
     fn has_overdue_change(&self, state: &State, host: HostIndex, now: Time) -> bool {
-        let Some(revision) = self.hosts[host as usize].awaited_revisions.front() else { return false };
+        let Some(revision) = self.hosts[host as usize].awaited_revisions.first() else { return false };
         let since = self.acknowledgements.pending[revision].tracked_at.max(self.rounds.in_contact_since);
         state.get_host(host).session.as_ref().is_some_and(|session| now >= since + session.lease)
     }

@@ -6,7 +6,7 @@ use super::subscriber::Subscriber;
 use super::{Relay, RelayAction};
 use crate::command::SessionRequest;
 use crate::messages::{AgentToRelay, Cursor, RelayToAgent, RelayToLeader, Renewal, Report, SessionKey, Subscription};
-use crate::{HistoryId, HostIndex, LinkId, Term};
+use crate::{HistoryId, HostIndex, LinkId, Term, Time};
 
 /// A host's oldest link is closed when it has more than this many.
 const LINKS_PER_HOST_LIMIT: usize = 8;
@@ -58,7 +58,7 @@ impl Relay {
         }
     }
 
-    pub fn handle_agent_message(&mut self, link: LinkId, message: AgentToRelay) {
+    pub fn handle_agent_message(&mut self, link: LinkId, message: AgentToRelay, now: Time) {
         let Some(agent) = self.agents.get_mut(&link) else { return };
         match message {
             AgentToRelay::Open(request) => self.request_session(link, request),
@@ -75,12 +75,12 @@ impl Relay {
             AgentToRelay::Renew { sent_at, generation, cursor, report } => {
                 if let Some(host) = self.check_session(link, report.session) {
                     self.leases.enqueue(link, sent_at, Renewal { host, session: report.session.id, generation });
-                    self.handle_report(link, host, cursor, report, false);
+                    self.handle_report(link, host, (cursor, report), false, now);
                 }
             }
             AgentToRelay::Report { cursor, report } => {
                 if let Some(host) = self.check_session(link, report.session) {
-                    self.handle_report(link, host, cursor, report, true);
+                    self.handle_report(link, host, (cursor, report), true, now);
                 }
             }
             AgentToRelay::Fetch { policy } => {
@@ -101,10 +101,17 @@ impl Relay {
         self.actions.push_back(RelayAction::CloseAgentLink(link));
     }
 
-    fn handle_report(&mut self, link: LinkId, host: HostIndex, cursor: Cursor, report: Report, is_awaited: bool) {
+    fn handle_report(
+        &mut self,
+        link: LinkId,
+        host: HostIndex,
+        (cursor, report): (Cursor, Report),
+        is_awaited: bool,
+        now: Time,
+    ) {
         // The leader feeds first the relay that a host's reports come from, so a standby link forwards none.
         if self.fanout.find_subscriber(host, link).is_some_and(|to| to.session == report.session) {
-            self.fanout.handle_report(host, cursor, report, is_awaited);
+            self.fanout.handle_report(host, cursor, report, is_awaited, now);
         }
     }
 

@@ -2,15 +2,16 @@
 
 use std::collections::VecDeque;
 
+use super::pacing::Pacer;
 use super::subscriber::Subscriber;
 use crate::messages::{Cursor, RelayToAgent, Report};
 use crate::state::{Effects, State};
-use crate::{HostIndex, LinkId};
+use crate::{HostIndex, LinkId, Time};
 
 /// Lower classes are served first: placement, then changes in order of their host count, then new subscriptions.
 type Class = usize;
 const PLACEMENT_CLASS: Class = 0;
-/// From this class on, which has 16 hosts or more, reports are held back until the class has drained.
+/// From this class on, which has 16 hosts or more, updates are paced and reports are held back until the class drains.
 const FIRST_BATCHED_CLASS: Class = 3;
 const SUBSCRIPTION_CLASS: Class = 6;
 const CLASS_COUNT: usize = SUBSCRIPTION_CLASS + 1;
@@ -24,6 +25,8 @@ struct Slot {
     due_class: Option<Class>,
     /// The class of the update that the agent has not acknowledged.
     in_flight_class: Option<Class>,
+    /// When that update was sent, if no paced update was ahead of it.
+    sampled_at: Option<Time>,
     report: Option<Report>,
 }
 
@@ -35,6 +38,7 @@ pub(super) struct Fanout {
     /// A host whose class has changed leaves a stale entry behind.
     queues: [VecDeque<HostIndex>; CLASS_COUNT],
     in_flight_counts: [usize; CLASS_COUNT],
+    pacer: Pacer,
     reports: Vec<(HostIndex, Report)>,
     has_awaited_report: bool,
     are_reports_due: bool,
@@ -61,7 +65,7 @@ impl Fanout {
         if self.slots.len() <= host as usize {
             self.slots.resize_with(host as usize + 1, || None);
         }
-        let slot = Slot { subscriber, due_class: None, in_flight_class: None, report: None };
+        let slot = Slot { subscriber, due_class: None, in_flight_class: None, sampled_at: None, report: None };
         self.slots[host as usize] = Some(Box::new(slot));
         self.subscriber_count += 1;
         self.schedule_update(host, SUBSCRIPTION_CLASS);
@@ -106,17 +110,23 @@ impl Fanout {
     }
 
     pub fn count_queued(&self) -> usize {
-        self.queues.iter().map(VecDeque::len).sum()
+        let count = |queues: &[VecDeque<_>]| queues.iter().map(VecDeque::len).sum::<usize>();
+        let (urgent, paced) = self.queues.split_at(FIRST_BATCHED_CLASS);
+        count(urgent) + count(paced).min(self.pacer.get_capacity())
     }
 
-    pub fn take_update(&mut self, state: &State) -> Option<(LinkId, Vec<RelayToAgent>)> {
-        for class in 0..CLASS_COUNT {
+    pub fn take_update(&mut self, state: &State, now: Time) -> Option<(LinkId, Vec<RelayToAgent>)> {
+        let sampled_at = self.pacer.is_idle().then_some(now);
+        for class in 0..if self.pacer.get_capacity() > 0 { CLASS_COUNT } else { FIRST_BATCHED_CLASS } {
             while let Some(host) = self.queues[class].pop_front() {
                 let is_due = |slot: &&mut Slot| slot.due_class == Some(class) && slot.in_flight_class.is_none();
                 let Some(slot) = self.get_slot(host).filter(is_due) else { continue };
-                slot.in_flight_class = slot.due_class.take();
+                (slot.in_flight_class, slot.sampled_at) = (slot.due_class.take(), sampled_at);
                 let messages = (slot.subscriber.link, slot.subscriber.build_messages(state, host));
                 self.in_flight_counts[class] += 1;
+                if class >= FIRST_BATCHED_CLASS {
+                    self.pacer.add_update(host, now);
+                }
                 return Some(messages);
             }
         }
@@ -124,15 +134,17 @@ impl Fanout {
     }
 
     /// `is_awaited` is false for the copy that accompanies a renewal, which can wait for the next heartbeat.
-    pub fn handle_report(&mut self, host: HostIndex, cursor: Cursor, report: Report, is_awaited: bool) {
+    pub fn handle_report(&mut self, host: HostIndex, cursor: Cursor, report: Report, is_awaited: bool, now: Time) {
         let Some(slot) = self.get_slot(host) else { return };
         slot.report = Some(report.clone());
         let acknowledged_class = slot.in_flight_class.take_if(|_| cursor == slot.subscriber.cursor);
-        let due_class = slot.due_class;
+        let (due_class, sampled_at) = (slot.due_class, slot.sampled_at);
         self.reports.push((host, report));
         let mut is_batched = !is_awaited;
         if let Some(class) = acknowledged_class {
             self.in_flight_counts[class] -= 1;
+            self.pacer.remove_update(host);
+            sampled_at.into_iter().for_each(|time| self.pacer.record_idle_round_trip(now.saturating_sub(time)));
             let is_drained = self.in_flight_counts[class] == 0 && self.queues[class].is_empty();
             is_batched = class >= FIRST_BATCHED_CLASS && !is_drained;
             due_class.into_iter().for_each(|due| self.queues[due].push_back(host));
@@ -141,8 +153,9 @@ impl Fanout {
         self.are_reports_due |= !is_batched || self.reports.len() >= REPORT_BATCH_LIMIT;
     }
 
-    /// Stops holding back the reports that the leader may be waiting for.
-    pub fn release_reports(&mut self) {
+    /// Stops holding back the reports that the leader may be waiting for, and the updates that wait for silent hosts.
+    pub fn tick(&mut self, now: Time) {
+        self.pacer.expire_updates(now);
         self.are_reports_due |= self.has_awaited_report;
     }
 

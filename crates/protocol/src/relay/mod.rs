@@ -4,6 +4,7 @@
 mod agents;
 mod fanout;
 mod leases;
+mod pacing;
 mod subscriber;
 mod uplink;
 
@@ -96,8 +97,8 @@ impl Relay {
 
     /// Returns the most urgent update, followed by any policies that waited for it. An update is built only when it is
     /// polled, and a link has one in flight, so several threads may poll and send in parallel.
-    pub fn poll_update(&mut self) -> Option<(LinkId, Vec<RelayToAgent>)> {
-        self.fanout.take_update(self.state.as_ref()?)
+    pub fn poll_update(&mut self, now: Time) -> Option<(LinkId, Vec<RelayToAgent>)> {
+        self.fanout.take_update(self.state.as_ref()?, now)
     }
 
     /// Returns an upper bound of the number of updates that [`Self::poll_update`] has ready.
@@ -115,7 +116,7 @@ impl Relay {
     }
 
     pub fn tick(&mut self, now: Time) {
-        self.fanout.release_reports();
+        self.fanout.tick(now);
         self.send_heartbeat(now);
         self.ask_witnesses(now);
     }

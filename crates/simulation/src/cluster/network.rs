@@ -308,7 +308,7 @@ impl Cluster {
             (Message::Close, ..) => self.handle_uplink_event(node, id, None),
             (Message::ToAgent(message), ..) => self.handle_uplink_event(node, id, Some(message)),
             (Message::FromAgent(message), ..) => {
-                self.drive_relay(node, |relay, _| relay.handle_agent_message(id, message))
+                self.drive_relay(node, |relay, now| relay.handle_agent_message(id, message, now))
             }
             (Message::ToLeader(message), ..) => {
                 self.drive_leader(node, |leader, replica, now| leader.handle_message(replica, id, message, now));

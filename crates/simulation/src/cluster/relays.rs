@@ -80,7 +80,7 @@ impl Cluster {
         if self.get_relay(node).count_queued_updates() > 0 && self.random.random_bool(0.3) {
             return self.schedule_soon(node, Input::WriteUpdates);
         }
-        while let Some((link, messages)) = self.get_relay(node).poll_update() {
+        while let Some((link, messages)) = self.get_relay(node).poll_update(now) {
             messages.into_iter().for_each(|message| self.send(link, CLIENT, Message::ToAgent(message)));
         }
     }

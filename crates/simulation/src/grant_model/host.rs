@@ -89,7 +89,7 @@ impl Host {
                     RelayAction::SendToLeader(_, message) => outputs.push(Output::ToLeader(message)),
                     action => panic!("an embedded relay without a clock has no reason for {action:?}"),
                 }
-            } else if let Some((_, messages)) = self.relay.poll_update() {
+            } else if let Some((_, messages)) = self.relay.poll_update(NOW) {
                 messages.into_iter().for_each(|message| self.deliver(message));
             } else {
                 break;
@@ -131,7 +131,7 @@ impl Host {
                             progress: None,
                         });
                     }
-                    message => self.relay.handle_agent_message(AGENT_LINK, message),
+                    message => self.relay.handle_agent_message(AGENT_LINK, message, NOW),
                 }
             }
             AgentAction::StoreSecrets(secrets) => self.secrets = secrets,

@@ -1,0 +1,54 @@
+//! Limits the updates of wide changes that are in flight. Without a limit they fill every queue on the way to the hosts
+//! and back, and a narrow change waits behind them there, where the relay can no longer put it first.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::{HostIndex, Time};
+
+/// The window sustains one update in this interval for as long as the hosts answer as fast as they do when idle.
+const UPDATE_INTERVAL: Duration = Duration::from_micros(10);
+const MIN_WINDOW: usize = 24;
+/// A longer round trip says more about one host than about the network.
+const ROUND_TRIP_LIMIT: Duration = Duration::from_millis(20);
+/// An update stops counting after this long plus two round trips, so that silent hosts cannot fill the window.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Pacer {
+    /// A moving average of the time from an update to its report, without other paced updates ahead of it.
+    idle_round_trip: Duration,
+    /// Oldest first.
+    in_flight: VecDeque<(Time, HostIndex)>,
+}
+
+impl Pacer {
+    /// Returns how many more paced updates may be sent now.
+    pub fn get_capacity(&self) -> usize {
+        let window = (self.idle_round_trip.as_micros() / UPDATE_INTERVAL.as_micros()) as usize;
+        window.max(MIN_WINDOW).saturating_sub(self.in_flight.len())
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    pub fn record_idle_round_trip(&mut self, round_trip: Duration) {
+        self.idle_round_trip = (self.idle_round_trip * 15 + round_trip.min(ROUND_TRIP_LIMIT)) / 16;
+    }
+
+    pub fn add_update(&mut self, host: HostIndex, now: Time) {
+        self.in_flight.push_back((now, host));
+    }
+
+    pub fn remove_update(&mut self, host: HostIndex) {
+        if let Some(position) = self.in_flight.iter().position(|&(_, other)| other == host) {
+            self.in_flight.remove(position);
+        }
+    }
+
+    pub fn expire_updates(&mut self, now: Time) {
+        let timeout = ANSWER_TIMEOUT + 2 * self.idle_round_trip;
+        while self.in_flight.pop_front_if(|(sent_at, _)| now >= *sent_at + timeout).is_some() {}
+    }
+}
