@@ -17,7 +17,7 @@ use tokio::runtime::Handle;
 use tokio::time::MissedTickBehavior;
 
 pub use self::links::KEEPALIVE_INTERVAL;
-pub use self::snapshot::send_snapshot;
+pub use self::snapshot::{SnapshotScope, receive_snapshot_scope, send_snapshot};
 
 /// Reads the clock of relays and store nodes. It stops during a suspend, which only lengthens their waits.
 pub fn read_clock() -> Time {

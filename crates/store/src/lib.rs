@@ -12,7 +12,7 @@ use epochwall_consensus::{Consensus, ConsensusConfig};
 use epochwall_policy::Id;
 use epochwall_protocol::Location;
 use epochwall_protocol::leader::LeaderConfig;
-use epochwall_relay::RelayNode;
+use epochwall_relay::{RelayNode, SnapshotScope, receive_snapshot_scope, send_snapshot};
 use epochwall_transport::{Endpoint, Link, Service, services};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -104,14 +104,16 @@ impl Store {
         &self.0.registry
     }
 
-    async fn serve_snapshot(self, link: Link) {
-        let permit_count = if self.read_leader(|_, _, _| ()).is_ok() { SNAPSHOT_LIMIT } else { 1 };
-        let (Ok(_permits), Some(tables)) = (self.0.snapshot_permits.try_acquire_many(permit_count), self.get_tables())
-        else {
-            return;
+    async fn serve_snapshot(self, mut link: Link) {
+        let (Ok(scope), Some(tables)) = (receive_snapshot_scope(&mut link).await, self.get_tables()) else { return };
+        let (tables, permit_count) = match scope {
+            SnapshotScope::Hosts => (tables.copy_hosts(), 0),
+            SnapshotScope::Everything if self.read_leader(|_, _, _| ()).is_ok() => (tables, SNAPSHOT_LIMIT),
+            SnapshotScope::Everything => (tables, 1),
         };
+        let Ok(_permits) = self.0.snapshot_permits.try_acquire_many(permit_count) else { return };
         let relay = link.peer.id.clone();
-        if let Err(error) = epochwall_relay::send_snapshot(link, tables).await {
+        if let Err(error) = send_snapshot(link, tables).await {
             tracing::warn!(%relay, "cannot send a snapshot: {error:#}");
         }
     }

@@ -134,7 +134,7 @@ fn get_host_state(leader: &Leader, state: &State, index: HostIndex, now: Time) -
 
 fn describe_host(leader: &Leader, state: &State, index: HostIndex, now: Time) -> Host {
     let host = state.get_host(index);
-    let status = leader.get_host_status(state, index, now);
+    let status = leader.get_host_status(state, index);
     Host {
         id: host.id.clone(),
         failure_domain: host.failure_domain.clone(),

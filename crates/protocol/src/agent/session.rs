@@ -62,6 +62,12 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
+    pub fn repeat_unanswered_request(&mut self) {
+        if self.is_unanswered {
+            self.request_at = Time::ZERO;
+        }
+    }
+
     pub fn get_deadline(&self) -> Time {
         self.probe_at.map_or(self.request_at, |probe_at| probe_at.min(self.request_at))
     }
@@ -145,9 +151,7 @@ impl<I: RuleIndex> Agent<I> {
 
     pub(super) fn handle_new_primary(&mut self) {
         self.subscribe();
-        if self.schedule.is_unanswered {
-            self.schedule.request_at = Time::ZERO;
-        }
+        self.schedule.repeat_unanswered_request();
     }
 
     /// A gate closes after half a lease without its rules, which is as long as ordinary renewals take to detect a dead link.

@@ -36,6 +36,8 @@ impl<I: RuleIndex> Agent<I> {
         session.cursor = next_cursor;
         if next_cursor.update_count == 1 {
             self.policies.mark_work();
+            // A relay drops the renewals of a session that it does not know yet.
+            self.schedule.repeat_unanswered_request();
         }
         let previous_revision = std::mem::replace(&mut session.received, update.revision);
         let have_vms_changed = previous_revision == 0 || !update.vms.is_empty() || !update.removed_vms.is_empty();

@@ -42,6 +42,10 @@ pub(super) struct Uplinks {
     failures: BTreeMap<String, (u32, Time)>,
     /// The number of links that have timed out since the last answer.
     timeout_count: u32,
+    /// When a link that is needed will be opened.
+    connect_at: Option<Time>,
+    /// Without a ready link, the next attempts wait until this time.
+    next_round_at: Time,
     pub primary: Option<LinkId>,
     /// When [`Self::select_links`] next has work to do.
     pub deadline: Option<Time>,
@@ -59,6 +63,8 @@ impl Uplinks {
             next_link: 0,
             failures: BTreeMap::new(),
             timeout_count: 0,
+            connect_at: None,
+            next_round_at: Time::ZERO,
             primary: None,
             deadline: Some(Time::ZERO),
         };
@@ -111,9 +117,9 @@ impl Uplinks {
     pub fn fail_link(&mut self, link: LinkId, now: Time) {
         let Some(position) = self.links.iter().position(|other| other.id == link) else { return };
         let address = self.links.remove(position).address;
-        let jitter_percent = 50 + (self.compute_score(&link.to_string()) % 100) as u32;
+        let backoff = self.add_jitter(INITIAL_BACKOFF, now);
         let (count, retry_at) = self.failures.entry(address).or_default();
-        *retry_at = now + INITIAL_BACKOFF * (1 << (*count).min(BACKOFF_DOUBLING_LIMIT)) * jitter_percent / 100;
+        *retry_at = now + backoff * (1 << (*count).min(BACKOFF_DOUBLING_LIMIT));
         *count = count.saturating_add(1);
         self.deadline = Some(Time::ZERO);
     }
@@ -127,34 +133,51 @@ impl Uplinks {
                 self.fail_link(link.id, now);
                 self.timeout_count = self.timeout_count.saturating_add(1);
             }
-            self.connect_to_best_relays(now + self.get_timeout(lease), now, actions);
+            self.connect_to_best_relays(lease, now, actions);
             self.assign_roles(actions);
         }
         let retry_times = self.failures.values().map(|&(_, time)| time).filter(|&time| time > now);
-        self.deadline = self.links.iter().filter_map(|link| link.answer_deadline).chain(retry_times).min();
+        self.deadline =
+            self.links.iter().filter_map(|link| link.answer_deadline).chain(retry_times).chain(self.connect_at).min();
         self.primary != old_primary
     }
 
-    fn connect_to_best_relays<I>(&mut self, deadline: Time, now: Time, actions: &mut VecDeque<AgentAction<I>>) {
+    /// A failure makes many agents reconnect at once, so each waits a random time, which is short only without a link.
+    fn connect_to_best_relays<I>(&mut self, lease: Duration, now: Time, actions: &mut VecDeque<AgentAction<I>>) {
+        let addresses = self.choose_new_addresses(now);
+        let planned_at = self.connect_at.take();
+        if addresses.is_empty() {
+            return;
+        }
+        let connect_at = match self.links.iter().any(|link| link.is_ready) && self.timeout_count == 0 {
+            true => planned_at.unwrap_or_else(|| now + self.add_jitter(lease / 5, now) - lease / 10),
+            false => self.next_round_at,
+        };
+        if now < connect_at {
+            self.connect_at = Some(connect_at);
+            return;
+        }
+        self.next_round_at = now + self.add_jitter(lease / 25, now);
+        for address in addresses {
+            let (id, answer_deadline) = (self.next_link, Some(now + self.get_timeout(lease)));
+            self.next_link += 1;
+            actions.push_back(AgentAction::Connect { link: id, address: address.clone() });
+            self.links.push(Uplink { id, address, is_ready: false, answer_deadline, announced_primary: None });
+        }
+    }
+
+    fn choose_new_addresses(&self, now: Time) -> Vec<String> {
         let is_available = |address: &&String| self.failures.get(*address).is_none_or(|&(_, time)| now >= time);
-        let is_connected = |address: &String| self.links.iter().any(|link| link.address == *address && link.is_ready);
         let mut candidates: Vec<_> = self.ranking.iter().filter(is_available).collect();
-        // Without a working link, relays that have not failed come first. Otherwise a few unreachable ones could take turns.
+        // Without a working link, a few unreachable relays must not take turns, so those that have failed least come first.
+        // The best one keeps its rank until it has failed to answer, because a relay that refuses is usually restarting.
         if self.links.iter().all(|link| !link.is_ready) || self.timeout_count > 0 {
-            candidates.sort_by_key(|address| self.failures.get(*address).map_or(0, |&(count, _)| count));
+            let fixed_count = usize::from(self.timeout_count == 0).min(candidates.len());
+            candidates[fixed_count..].sort_by_key(|address| self.failures.get(*address).map_or(0, |&(count, _)| count));
         }
-        let new_addresses = candidates.into_iter().take(LINK_COUNT).filter(|address| !is_connected(address));
-        let new_addresses: Vec<_> = new_addresses.cloned().collect();
-        for address in new_addresses {
-            let connecting_count = self.links.iter().filter(|link| !link.is_ready).count();
-            if connecting_count < LINK_COUNT && self.links.iter().all(|link| link.address != address) {
-                let id = self.next_link;
-                self.next_link += 1;
-                actions.push_back(AgentAction::Connect { link: id, address: address.clone() });
-                let answer_deadline = Some(deadline);
-                self.links.push(Uplink { id, address, is_ready: false, answer_deadline, announced_primary: None });
-            }
-        }
+        let is_new = |address: &&String| self.links.iter().all(|link| link.address != **address);
+        let connecting_count = self.links.iter().filter(|link| !link.is_ready).count();
+        candidates.into_iter().take(LINK_COUNT).filter(is_new).take(LINK_COUNT - connecting_count).cloned().collect()
     }
 
     /// The best ready link is the primary, the next one is the standby, and any others are closed.
@@ -200,6 +223,11 @@ impl Uplinks {
         ranking.extend(seeds);
         self.failures.retain(|address, _| ranking.contains(address));
         self.ranking = ranking;
+    }
+
+    /// Returns between a half and one and a half times `duration`.
+    fn add_jitter(&self, duration: Duration, now: Time) -> Duration {
+        duration * (50 + (self.compute_score(&now.as_nanos().to_string()) % 100) as u32) / 100
     }
 
     fn compute_score(&self, text: &str) -> u64 {

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_policy::Id;
+
 use super::{Leader, RelayTracker};
-use crate::messages::{Directory, DirectoryEntry};
+use crate::messages::{Directory, DirectoryEntry, Hello};
 use crate::state::State;
 use crate::{Revision, Time};
 
@@ -17,6 +19,10 @@ const LAG_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_GRACE: Duration = Duration::from_millis(500);
 /// Store nodes share the load when the dedicated relays would each serve more hosts than this.
 const HOSTS_PER_RELAY_LIMIT: usize = 4_000;
+/// The most hosts that can connect to the store nodes, or to one relay, within a lease without overwhelming them.
+const FAILOVER_HOST_LIMIT: usize = 3_000;
+/// A relay that has been silent for this long is no longer expected back.
+const RETURN_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub(super) struct DirectoryTracker {
@@ -27,15 +33,35 @@ pub(super) struct DirectoryTracker {
     required_revision: Revision,
     /// Since this time, the leader has run without a pause.
     running_since: Time,
+    /// The dedicated relays that are responsive or expected back, each with the time at which it was last responsive.
+    expected_relays: BTreeMap<Id, (DirectoryEntry, Time)>,
+    /// So many relays have failed that their hosts would overwhelm the rest, so the directory keeps them all.
+    is_degraded: bool,
+    /// The last time at which the directory was degraded while a relay loaded its replica. Until then, hosts were not
+    /// to blame for their silence or lag.
+    pub reloading_at: Time,
 }
 
 impl DirectoryTracker {
     pub fn new(now: Time) -> Self {
-        Self { current: None, revisions: VecDeque::new(), required_revision: 0, running_since: now }
+        Self {
+            current: None,
+            revisions: VecDeque::new(),
+            required_revision: 0,
+            running_since: now,
+            expected_relays: BTreeMap::new(),
+            is_degraded: false,
+            reloading_at: now,
+        }
     }
 }
 
 impl RelayTracker {
+    fn create_entry(&self) -> Option<DirectoryEntry> {
+        let Hello { address, failure_domain, zone, .. } = self.hello.clone()?;
+        Some(DirectoryEntry { address, failure_domain, zone, is_preferred: !self.is_store })
+    }
+
     pub(super) fn is_responsive(&self, now: Time) -> bool {
         now < self.heard_at + SILENCE_TIMEOUT
     }
@@ -64,7 +90,7 @@ impl Leader {
         if !self.can_judge_relays(now) {
             return;
         }
-        let relays = self.list_healthy_relays(state, now);
+        let relays = self.select_relays(state, now);
         let current = self.directory.current.as_deref();
         if current.is_some_and(|old| old.relays == relays && old.revoked_serials.len() == state.revoked_serials.len()) {
             return;
@@ -76,19 +102,40 @@ impl Leader {
         self.directory.current = Some(directory);
     }
 
-    fn list_healthy_relays(&self, state: &State, now: Time) -> Vec<DirectoryEntry> {
-        let healthy: BTreeMap<_, _> = (self.relays.values().filter(|relay| self.is_relay_healthy(relay, now)))
-            .filter_map(|relay| Some((&relay.id, (relay.is_store, relay.hello.as_ref()?))))
-            .collect();
-        let dedicated_count = healthy.values().filter(|(is_store, _)| !is_store).count();
-        let needs_store_nodes = dedicated_count * HOSTS_PER_RELAY_LIMIT < state.hosts.len();
-        (healthy.into_values())
-            .map(|(is_store, hello)| DirectoryEntry {
-                address: hello.address.clone(),
-                failure_domain: hello.failure_domain.clone(),
-                zone: hello.zone.clone(),
-                is_preferred: !is_store || needs_store_nodes,
-            })
-            .collect()
+    fn select_relays(&mut self, state: &State, now: Time) -> Vec<DirectoryEntry> {
+        let (mut healthy, mut stores, mut is_any_loading) = (BTreeMap::new(), BTreeMap::new(), false);
+        for relay in self.relays.values().filter(|relay| relay.is_responsive(now)) {
+            let Some(entry) = relay.create_entry() else { continue };
+            if !relay.is_store {
+                is_any_loading |= relay.revision.is_none();
+                self.directory.expected_relays.insert(relay.id.clone(), (entry.clone(), now));
+            }
+            if self.is_relay_healthy(relay, now) {
+                if relay.is_store { &mut stores } else { &mut healthy }.insert(&relay.id, entry);
+            }
+        }
+        let tracker = &mut self.directory;
+        tracker.expected_relays.retain(|_, (_, responsive_at)| now < *responsive_at + RETURN_TIMEOUT);
+        let (host_count, expected_count) = (state.hosts.len(), tracker.expected_relays.len());
+        tracker.is_degraded = host_count > FAILOVER_HOST_LIMIT
+            && if tracker.is_degraded {
+                4 * healthy.len() < 3 * expected_count
+            } else {
+                2 * healthy.len() < expected_count && healthy.len() * FAILOVER_HOST_LIMIT < host_count
+            };
+        if tracker.is_degraded {
+            if is_any_loading {
+                tracker.reloading_at = now;
+            }
+            return tracker.expected_relays.values().map(|(entry, _)| entry.clone()).collect();
+        }
+        // A large fleet that fell back to the store nodes would take them down too, unless it depends on them anyway.
+        let needs_stores = expected_count * HOSTS_PER_RELAY_LIMIT < host_count;
+        if host_count > FAILOVER_HOST_LIMIT && !needs_stores {
+            stores.clear();
+        }
+        let is_preferred = needs_stores || healthy.is_empty();
+        let stores = stores.into_values().map(|entry| DirectoryEntry { is_preferred, ..entry });
+        healthy.into_values().chain(stores).collect()
     }
 }

@@ -17,6 +17,9 @@ const OPEN_REQUEST_LIFETIME: Duration = Duration::from_secs(2);
 /// The time for a relay to notice a dead store link, reconnect and pass on a renewal. It matters only for shorter leases.
 const REJOIN_TIMEOUT: Duration = STORE_LINK_TIMEOUT.saturating_add(Duration::from_millis(1500));
 
+/// The time between two rounds of fences, for each barred session. It keeps a mass expiry from occupying the leader.
+const FENCE_INTERVAL_PER_SESSION: Duration = Duration::from_micros(25);
+
 /// The bar on a host's live session. It lasts until the session or the term ends.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Expiry {
@@ -33,6 +36,8 @@ impl Leader {
         let has_witnesses = state.witness_sets.iter().any(|set| !set.members.is_empty());
         let have_relays_rejoined = |start: &Time| !has_witnesses || now >= *start + REJOIN_TIMEOUT;
         if let Some(contact_start) = self.rounds.get_contact_start(now).filter(have_relays_rejoined) {
+            let contact_start = contact_start.max(self.directory.reloading_at);
+            let steady_relays = self.list_steady_relays(now);
             // Every session has the cluster's lease duration. Barring early would be safe in any case.
             let wait = add_drift_margin(state.lease);
             if now >= self.silent_hosts.1 {
@@ -45,13 +50,17 @@ impl Leader {
                 if now >= tracker.renewed_at.max(contact_start) + wait
                     && state.get_session_id(host).is_some()
                     && self.is_expiry_needed(state, host, now)
+                    && self.list_missing_witnesses(state, host, &steady_relays).is_empty()
                 {
                     self.expiries.entry(host).or_default();
                 }
             }
         }
-        self.send_fences(state);
-        self.propose_expiries(state, now);
+        if now >= self.fence_at {
+            self.fence_at = now + FENCE_INTERVAL_PER_SESSION * self.expiries.len() as u32;
+            self.send_fences(state);
+            self.propose_expiries(state, self.expiries.keys().copied().collect(), now);
+        }
     }
 
     fn is_expiry_needed(&self, state: &State, host: HostIndex, now: Time) -> bool {
@@ -85,11 +94,30 @@ impl Leader {
 
     /// Returns the witnesses that have not confirmed the host's fence, in the sets that lack a majority.
     pub(super) fn list_blocking_witnesses(&self, state: &State, host: HostIndex) -> BTreeSet<Id> {
-        let Some(expiry) = self.expiries.get(&host) else { return BTreeSet::new() };
+        let confirmations = self.expiries.get(&host).map(|expiry| &expiry.confirmations);
+        confirmations.map(|confirmations| self.list_missing_witnesses(state, host, confirmations)).unwrap_or_default()
+    }
+
+    /// Returns the relays that have been in contact for long enough to pass on any renewal that they receive.
+    ///
+    /// Without a majority of its witnesses among them, a host that seems silent may be on witness leases. Barring it
+    /// would hasten no expiry, and would end a healthy session once the contact returns.
+    pub(super) fn list_steady_relays(&self, now: Time) -> BTreeSet<Id> {
+        let relays = self.relays.values().filter(|relay| relay.is_responsive(now));
+        relays.filter(|relay| now >= relay.heard_since + REJOIN_TIMEOUT).map(|relay| relay.id.clone()).collect()
+    }
+
+    /// Returns the host's witnesses that are not `present`, in the sets of which no majority is.
+    pub(super) fn list_missing_witnesses(
+        &self,
+        state: &State,
+        host: HostIndex,
+        present: &BTreeSet<Id>,
+    ) -> BTreeSet<Id> {
         let mut blocking = BTreeSet::new();
         for set in self.list_witness_sets(state, host) {
             let ids = set.members.iter().map(|member| &member.id);
-            let missing: Vec<_> = ids.filter(|id| !expiry.confirmations.contains(*id)).cloned().collect();
+            let missing: Vec<_> = ids.filter(|id| !present.contains(*id)).cloned().collect();
             if !set.is_majority(set.members.len() - missing.len()) {
                 blocking.extend(missing);
             }
@@ -125,12 +153,13 @@ impl Leader {
                 expiry.confirmations.insert(witness.clone());
             }
         }
-        self.propose_expiries(state, now);
+        let hosts = sessions.iter().map(|&(host, _)| host).filter(|host| self.expiries.contains_key(host));
+        self.propose_expiries(state, hosts.collect(), now);
     }
 
-    fn propose_expiries(&mut self, state: &State, now: Time) {
+    fn propose_expiries(&mut self, state: &State, barred_hosts: Vec<HostIndex>, now: Time) {
         let mut sessions = Vec::new();
-        for host in self.expiries.keys().copied().collect::<Vec<_>>() {
+        for host in barred_hosts {
             let Some(session) = &state.get_host(host).session else { continue };
             let is_fenced = self.expiries[&host].is_forced || self.list_blocking_witnesses(state, host).is_empty();
             if is_fenced

@@ -63,6 +63,8 @@ pub struct Leader {
     expiries: BTreeMap<HostIndex, expiry::Expiry>,
     /// The hosts whose lease can run out before the given time, when the list is rebuilt.
     silent_hosts: (Vec<HostIndex>, Time),
+    /// When fences are next sent.
+    fence_at: Time,
     /// When each recent session nonce was proposed.
     proposed_opens: BTreeMap<[u8; 32], Option<Time>>,
     watches: watches::Watches,
@@ -97,6 +99,8 @@ struct RelayTracker {
     is_store: bool,
     hello: Option<Hello>,
     heard_at: Time,
+    /// Since this time, no gap between its heartbeats has reached half a lease.
+    heard_since: Time,
     /// The revision of its replica, as of its last heartbeat.
     revision: Option<Revision>,
     subscriber_count: u32,
@@ -117,6 +121,7 @@ impl Leader {
             rounds: renewals::QuorumRounds::new(now),
             expiries: BTreeMap::new(),
             silent_hosts: (Vec::new(), now),
+            fence_at: now,
             proposed_opens: BTreeMap::new(),
             watches: watches::Watches::default(),
             directory: directory::DirectoryTracker::new(now),
@@ -144,6 +149,7 @@ impl Leader {
             is_store,
             hello: None,
             heard_at: now,
+            heard_since: now,
             revision: None,
             subscriber_count: 0,
             feed: None,
@@ -173,6 +179,9 @@ impl Leader {
             RelayToLeader::Hello(_) => {}
             _ if relay.hello.is_none() => {}
             RelayToLeader::Heartbeat { batch, revision, subscriber_count, renewals } => {
+                if now >= relay.heard_at + state.lease / 2 {
+                    relay.heard_since = now;
+                }
                 (relay.heard_at, relay.revision, relay.subscriber_count) = (now, revision, subscriber_count);
                 self.rounds.enqueue(link, renewals::Question::Renewals { batch, renewals }, now);
             }

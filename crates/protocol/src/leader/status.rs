@@ -13,15 +13,10 @@ use crate::{HostIndex, Revision, Time};
 
 #[derive(Clone, Debug)]
 pub struct HostStatus {
-    /// The time since the last renewal, or since the election. `None` without a session.
-    pub silence: Option<Duration>,
-    /// The session will not be renewed again.
-    pub is_expiring: bool,
     pub relay: Option<Id>,
     pub applied_revision: Option<Revision>,
     /// The number of VMs that are placed on the host and whose gate is not reported open.
     pub closed_gate_count: usize,
-    pub awaited_change_count: usize,
     pub dropped_vm_ms: u64,
 }
 
@@ -42,7 +37,6 @@ pub struct RelayStatus {
 #[derive(Clone, Debug)]
 pub struct ChangeStatus {
     pub revision: Revision,
-    pub age: Duration,
     pub holder_count: usize,
     /// Includes the hosts that the change's prerequisites wait for.
     pub awaited_hosts: Vec<AwaitedHost>,
@@ -56,7 +50,7 @@ pub struct AwaitedHost {
 }
 
 impl Leader {
-    pub fn get_host_status(&self, state: &State, host: HostIndex, now: Time) -> HostStatus {
+    pub fn get_host_status(&self, state: &State, host: HostIndex) -> HostStatus {
         let tracker = &self.hosts[host as usize];
         let report = self.get_report(state, host);
         let is_closed = |id: &&Id| {
@@ -70,17 +64,14 @@ impl Leader {
             false => state.get_host_vms(host).iter().filter(is_closed).count(),
         };
         HostStatus {
-            silence: self.get_silence(state, host, now),
-            is_expiring: self.expiries.contains_key(&host),
             relay: report.and(tracker.relay).and_then(|link| self.relays.get(&link)).map(|relay| relay.id.clone()),
             applied_revision: report.map(|report| report.applied),
             closed_gate_count,
-            awaited_change_count: tracker.awaited_revisions.len(),
             dropped_vm_ms: tracker.report.as_ref().map_or(0, |report| report.dropped_vm_ms),
         }
     }
 
-    /// See [`HostStatus::silence`].
+    /// Returns the time since the last renewal, or since the election. `None` without a session.
     pub fn get_silence(&self, state: &State, host: HostIndex, now: Time) -> Option<Duration> {
         state.get_session_id(host).map(|_| now.saturating_sub(self.hosts[host as usize].renewed_at))
     }
@@ -136,13 +127,16 @@ impl Leader {
             hosts.extend(pending.change.holders.iter().filter(is_awaited));
             revisions.extend(pending.change.prerequisites.iter().filter(|&&earlier| visited.insert(earlier)));
         }
-        let describe_host = |host: HostIndex| AwaitedHost {
-            id: state.get_host(host).id.clone(),
-            blocking_witnesses: self.list_blocking_witnesses(state, host).into_iter().collect(),
+        let steady_relays = self.list_steady_relays(now);
+        let describe_host = |host: HostIndex| {
+            let mut witnesses = self.list_blocking_witnesses(state, host);
+            if !self.expiries.contains_key(&host) && self.get_silence(state, host, now) > Some(state.lease) {
+                witnesses = self.list_missing_witnesses(state, host, &steady_relays);
+            }
+            AwaitedHost { id: state.get_host(host).id.clone(), blocking_witnesses: witnesses.into_iter().collect() }
         };
         Some(ChangeStatus {
             revision,
-            age: now.saturating_sub(pending.tracked_at),
             holder_count: pending.change.holders.len().max(hosts.len()),
             awaited_hosts: hosts.into_iter().map(describe_host).collect(),
         })

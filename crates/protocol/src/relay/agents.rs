@@ -29,9 +29,6 @@ pub(super) struct AgentLink {
 
 impl Relay {
     pub fn handle_agent_link_opened(&mut self, link: LinkId, host_id: Id) {
-        if self.state.is_none() {
-            return self.actions.push_back(RelayAction::CloseAgentLink(link));
-        }
         let links = self.links_by_host.entry(host_id.clone()).or_default();
         links.push(link);
         let surplus_link = (links.len() > LINKS_PER_HOST_LIMIT).then(|| links[0]);
@@ -174,9 +171,8 @@ impl Relay {
     }
 
     pub(super) fn subscribe(&mut self, link: LinkId, subscription: Subscription) {
-        let Some(state) = &self.state else { return };
         let required = (subscription.session.history, subscription.revision.max(subscription.session.id));
-        if (state.history, state.revision) < required {
+        if self.get_position() < Some(required) {
             self.waiting_subscriptions.insert(link, subscription);
         } else if let Some(host) = self.check_session(link, subscription.session) {
             self.fanout.add_subscriber(host, Subscriber::new(link, subscription));
@@ -201,9 +197,10 @@ impl Relay {
         }
     }
 
-    /// Does nothing if the link already has the current directory.
+    /// Does nothing if the link already has the current directory. An agent takes the first one to mean that the relay can
+    /// renew its lease, so without any state the link waits, which is cheaper than another handshake.
     pub(super) fn send_directory(&mut self, link: LinkId) {
-        let stamp = Some(self.directory.stamp);
+        let stamp = self.state.as_ref().map(|_| self.directory.stamp);
         if let Some(agent) = self.agents.get_mut(&link).filter(|agent| agent.directory_stamp != stamp) {
             agent.directory_stamp = stamp;
             self.send_to_agent(link, RelayToAgent::Directory(self.directory.clone()));

@@ -46,7 +46,8 @@ pub enum RelayAction {
     SendToLeader(LinkId, RelayToLeader),
     /// Pass the answer, if any, to [`Relay::handle_witness_reply`].
     AskWitness(Witness, WitnessRequest),
-    /// Fetch the state from any store node, retrying until it can be passed to [`Relay::handle_snapshot`].
+    /// Fetch the state from any store node, retrying until it can be passed to [`Relay::handle_snapshot`]. Its hosts may
+    /// be passed to [`Relay::handle_host_table`] first.
     LoadSnapshot,
     SetRevokedSerials(Vec<String>),
 }
@@ -54,6 +55,7 @@ pub enum RelayAction {
 #[derive(Clone, Debug)]
 pub struct Relay {
     config: RelayConfig,
+    /// While `is_loading`, it holds at most the hosts, which is enough to renew their leases.
     state: Option<State>,
     is_loading: bool,
     directory: Arc<Directory>,
@@ -112,7 +114,7 @@ impl Relay {
 
     /// Returns `None` without a replica.
     pub fn get_revision(&self) -> Option<Revision> {
-        self.state.as_ref().map(|state| state.revision)
+        self.state.as_ref().filter(|_| !self.is_loading).map(|state| state.revision)
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -121,14 +123,35 @@ impl Relay {
         self.ask_witnesses(now);
     }
 
-    /// Replaces the replica. Agents reconnect, because the new one may be of another revision or history.
-    pub fn handle_snapshot(&mut self, state: State) {
-        self.discard_replica();
-        self.is_loading = false;
-        if self.config.is_embedded || state.history >= self.uplink.history {
+    /// Takes the result of [`Tables::copy_hosts`](crate::state::Tables::copy_hosts). A large state takes longer than a
+    /// lease to load, and when many relays restart at once their hosts have nowhere else to renew.
+    pub fn handle_host_table(&mut self, state: State) {
+        if self.is_loading && self.state.is_none() && state.history >= self.uplink.history {
             self.state = Some(state);
+            self.serve_waiting_agents();
         }
+    }
+
+    /// Replaces the replica. Subscribers reconnect, because the new one may be of another revision or history.
+    pub fn handle_snapshot(&mut self, state: State) {
+        if self.state.as_ref().is_some_and(|old| !self.is_loading || old.history != state.history) {
+            self.discard_replica();
+        }
+        self.is_loading = false;
+        self.state = Some(state).filter(|state| self.config.is_embedded || state.history >= self.uplink.history);
         self.greet_leader();
+        self.serve_waiting_agents();
+    }
+
+    fn serve_waiting_agents(&mut self) {
+        self.agents.keys().copied().collect::<Vec<_>>().into_iter().for_each(|link| self.send_directory(link));
+        self.retry_subscriptions();
+    }
+
+    fn retry_subscriptions(&mut self) {
+        for (link, subscription) in std::mem::take(&mut self.waiting_subscriptions) {
+            self.subscribe(link, subscription);
+        }
     }
 
     /// Applies the next committed entry.
@@ -137,9 +160,7 @@ impl Relay {
         let (_, effects) = state.apply(term, request);
         self.fanout.mark_affected(&effects);
         effects.sessions.iter().for_each(|&host| self.announce_session(host));
-        for (link, subscription) in std::mem::take(&mut self.waiting_subscriptions) {
-            self.subscribe(link, subscription);
-        }
+        self.retry_subscriptions();
     }
 
     /// Answers another relay, or this one, whose leader is unreachable.

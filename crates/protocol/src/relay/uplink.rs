@@ -26,7 +26,7 @@ impl Relay {
             _ if self.uplink.link != Some(link) => {}
             LeaderToRelay::SnapshotRequired { history, revision } => {
                 // A replica that was loaded since has sent its own hello. One that an earlier leader has advanced asks again.
-                if self.state.as_ref().is_some_and(|state| (state.history, state.revision) <= (history, revision)) {
+                if self.get_position().is_some_and(|position| position <= (history, revision)) {
                     self.discard_replica();
                 }
                 self.greet_leader();
@@ -85,10 +85,15 @@ impl Relay {
         self.fanout.repeat_reports();
     }
 
+    /// Returns `None` without a whole replica.
+    pub(super) fn get_position(&self) -> Option<(HistoryId, Revision)> {
+        Some((self.state.as_ref()?.history, self.get_revision()?))
+    }
+
     /// Entries are committed whichever leader sent them, so only their position matters.
     fn apply_entries(&mut self, history: HistoryId, first_revision: Revision, entries: &[Entry]) {
-        for (revision, entry) in (first_revision..).zip(entries) {
-            if self.state.as_ref().is_some_and(|state| (state.history, state.revision + 1) == (history, revision)) {
+        for (revision, entry) in (first_revision.max(1)..).zip(entries) {
+            if self.get_position() == Some((history, revision - 1)) {
                 self.apply_entry(entry.term, entry.decode_request());
             }
         }

@@ -69,6 +69,12 @@ impl Tables {
         }
     }
 
+    /// Returns tables that hold only what lease renewal needs.
+    pub fn copy_hosts(&self) -> Self {
+        let (hosts, witness_sets) = (self.hosts.clone(), self.witness_sets.clone());
+        Self { revision: self.revision, hosts, witness_sets, ..Self::new(self.history, self.lease) }
+    }
+
     /// Returns the VM unless it is deleted.
     pub fn get_vm(&self, id: &str) -> Option<&Arc<Vm>> {
         self.vms.get(id).filter(|vm| !vm.is_deleted)
