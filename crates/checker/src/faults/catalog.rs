@@ -19,6 +19,10 @@ pub enum Action {
     /// Of several stores, all lose power and the first also loses its disk.
     EmptyDisk,
     OldDisk,
+    /// One file of the disk is truncated, or has one byte inverted.
+    DamagedDisk,
+    /// A planned change of the leader, to the chosen follower.
+    Transfer,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +39,10 @@ pub enum Scope {
     StoresAndWitnessMajority,
     /// Under a partition, the rack reaches only a deposed leader and that relay.
     LeaderRelayAndRack,
+    /// Under a partition, the rack's leases can still be renewed, so its sessions must not expire.
+    WitnessMajorityAndRack,
+    /// Under a partition, the rack reaches too few witnesses to keep its leases.
+    WitnessMinorityAndRack,
     AllNodes,
     Host,
     Rack,
@@ -90,18 +98,22 @@ fn list_kinds() -> Vec<FaultKind> {
     let basic = &[Kill, Pause, Partition][..];
     let without_disks = &[Kill, Stop, Pause, Partition, PartitionInbound, PartitionOutbound][..];
     let with_disks = &[without_disks, &[EmptyDisk, OldDisk]].concat()[..];
-    let store_actions = &[with_disks, &[PowerLoss]].concat()[..];
+    let store_actions = &[with_disks, &[PowerLoss, DamagedDisk]].concat()[..];
+    let partitions = &[Partition, PartitionInbound, PartitionOutbound][..];
     let untimed = [
         (Scope::Leader, store_actions),
         (Scope::Follower, store_actions),
+        (Scope::Follower, &[Transfer]),
         (Scope::StoreMajority, &[Kill, Pause, PowerLoss]),
-        (Scope::AllStores, &[Kill, Pause, Partition, PowerLoss, EmptyDisk, OldDisk]),
+        (Scope::AllStores, store_actions),
         (Scope::Relay, without_disks),
         (Scope::AllRelays, basic),
-        (Scope::WitnessMajority, basic),
+        (Scope::WitnessMajority, without_disks),
         (Scope::StoresAndWitness, &[Kill, Pause]),
         (Scope::StoresAndWitnessMajority, &[Kill, Pause]),
-        (Scope::LeaderRelayAndRack, &[Partition, PartitionInbound, PartitionOutbound]),
+        (Scope::LeaderRelayAndRack, partitions),
+        (Scope::WitnessMajorityAndRack, partitions),
+        (Scope::WitnessMinorityAndRack, partitions),
         (Scope::AllNodes, &[PowerLoss]),
         (Scope::Host, with_disks),
         (Scope::Rack, without_disks),

@@ -1,6 +1,7 @@
 //! Injects faults in two concurrent sequences: one of stores and relays, and one of hosts.
 
 mod catalog;
+mod disk;
 mod nodes;
 
 use std::collections::HashMap;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::catalog::{Action, Scope};
 pub use self::catalog::{FaultKind, select_kinds};
+use self::disk::damage_file;
 use crate::history::{Fault, Promise, Record, format_time};
 use crate::load::Load;
 
@@ -105,6 +107,10 @@ impl Injector<'_> {
         load.faulty_hosts.lock().extend(nodes.iter().filter(|_| kind.scope != Scope::AllNodes).cloned());
         let partition = block_in_place(|| self.start_fault(kind.action, &nodes));
         drop(reached_step);
+        if kind.action == Action::Transfer {
+            // A transfer may fail, and must be harmless either way.
+            let _ = load.client.transfer_leadership(&nodes[0]).await;
+        }
         let lease_count = FAULT_LEASE_COUNTS.choose(&mut self.random).expect("the list is not empty");
         sleep(load.settings.lease.mul_f64(*lease_count)).await;
         let mut result =
@@ -142,10 +148,11 @@ impl Injector<'_> {
             Action::Partition => cluster.partition_nodes(nodes, PartitionDirection::Both).map(Some),
             Action::PartitionInbound => cluster.partition_nodes(nodes, PartitionDirection::Inbound).map(Some),
             Action::PartitionOutbound => cluster.partition_nodes(nodes, PartitionDirection::Outbound).map(Some),
+            Action::Transfer => Ok(None),
             Action::Pause => apply(LocalCluster::pause_node),
             Action::Stop => apply(LocalCluster::stop_node),
             // Pausing first makes the nodes fail at nearly the same moment.
-            Action::Kill | Action::PowerLoss | Action::EmptyDisk | Action::OldDisk => {
+            Action::Kill | Action::PowerLoss | Action::EmptyDisk | Action::OldDisk | Action::DamagedDisk => {
                 apply(LocalCluster::pause_node).and(apply(LocalCluster::kill_node))
             }
         }
@@ -153,14 +160,20 @@ impl Injector<'_> {
 
     fn end_fault(&mut self, action: Action, nodes: &[Id], old_disk: Option<&DiskSnapshot>) -> Result<()> {
         let is_reboot = match action {
-            Action::Partition | Action::PartitionInbound | Action::PartitionOutbound => return Ok(()),
+            Action::Partition | Action::PartitionInbound | Action::PartitionOutbound | Action::Transfer => {
+                return Ok(());
+            }
             Action::Pause => return nodes.iter().try_for_each(|id| self.cluster.resume_node(id.as_str())),
             Action::Kill | Action::Stop => false,
             Action::PowerLoss => true,
-            Action::EmptyDisk | Action::OldDisk => nodes.len() > 1 || self.random.random(),
+            Action::EmptyDisk | Action::OldDisk | Action::DamagedDisk => nodes.len() > 1 || self.random.random(),
         };
         for (index, id) in nodes.iter().map(Id::as_str).enumerate() {
-            if is_reboot && self.cluster.get_manifest().find_node(id)?.role == Role::Store {
+            let node = self.cluster.get_manifest().find_node(id)?;
+            if index == 0 && action == Action::DamagedDisk {
+                damage_file(&node.data_directory, &mut self.random)?;
+            }
+            if is_reboot && node.role == Role::Store {
                 self.cluster.clear_runtime_directory(id)?;
             }
             let disk = match (index, action, old_disk) {

@@ -39,6 +39,8 @@ pub fn choose_nodes(scope: Scope, manifest: &Manifest, status: &Cluster, random:
         Scope::StoresAndWitness => [stores, take(&witnesses, 1)].concat(),
         Scope::StoresAndWitnessMajority => [stores, take_majority(&witnesses)].concat(),
         Scope::LeaderRelayAndRack => [leader, take(&relays, 1), rack].concat(),
+        Scope::WitnessMajorityAndRack => [take_majority(&witnesses), rack].concat(),
+        Scope::WitnessMinorityAndRack => [take(&witnesses, witnesses.len() / 2), rack].concat(),
         Scope::AllNodes => [stores, relays, hosts].concat(),
         Scope::Host | Scope::Source | Scope::Target => vec![host.clone()],
         Scope::Rack => rack,
