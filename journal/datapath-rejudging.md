@@ -41,3 +41,6 @@ the same generator as all other rules. Only their source ports exclude the traff
 
 Both shortcuts depart from the literal rule, so a property test compares batches with a filter that runs the linear
 matcher on every packet, across random deltas, replacements, reorderings, attachments and detachments.
+
+Seven faults were put into the shortcuts in turn, and that test caught six. It missed a ring that forgets rules without
+falling back to the search, because its connections were never idle for 32 changes. A separate test now covers that.

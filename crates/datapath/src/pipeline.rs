@@ -44,6 +44,11 @@ impl Pipeline {
         Self { shared, worker_index, now: read_clock() }
     }
 
+    /// A port calls this after receiving, so that frames that arrived after the lease ended create no connections.
+    pub fn update_time(&mut self) {
+        self.now = read_clock();
+    }
+
     /// Decides frames that the caller has already received. The caller transmits the forwarded ones at once.
     pub fn process_batch(&mut self, vm: &str, batch: &Batch<'_>) -> BatchResult {
         self.process_batch_with_table(vm, batch, None)

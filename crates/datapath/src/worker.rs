@@ -15,7 +15,6 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 
 use crate::pipeline::Pipeline;
 use crate::ports::{FrameBuffers, NextTurn, Port, create_frame_buffers};
-use crate::read_clock;
 
 /// A busy worker looks for newly readable ports this often.
 const POLL_INTERVAL: Duration = Duration::from_micros(50);
@@ -167,8 +166,9 @@ impl Scheduler {
         let runnable = self.ports.iter_mut().filter(|port| port.next_turn == NextTurn::Immediately);
         let Some(port) = runnable.min_by_key(|port| port.used_time) else { return false };
         self.virtual_time = self.virtual_time.max(port.used_time);
+        let start = self.pipeline.now;
         port.next_turn = port.port.lock().run_turn(&mut self.pipeline, &mut self.buffers);
-        let start = std::mem::replace(&mut self.pipeline.now, read_clock());
+        self.pipeline.update_time();
         port.used_time = self.virtual_time + (self.pipeline.now - start);
         true
     }
@@ -187,7 +187,7 @@ impl Scheduler {
             Err(rustix::io::Errno::INTR) => &mut [],
             Err(error) => panic!("epoll_wait failed: {error}"),
         };
-        self.pipeline.now = read_clock();
+        self.pipeline.update_time();
         for port in &mut self.ports {
             let is_due = matches!(port.next_turn, NextTurn::At(time) if time <= self.pipeline.now);
             if is_due || events.iter().any(|event| event.data.u64() == port.id) {

@@ -42,6 +42,7 @@ impl Port for ProbePort {
             let Ok((length, sender)) = socket.recv_from(&mut buffers[..FRAME_CAPACITY]) else {
                 return held.get_next_turn();
             };
+            pipeline.update_time();
             let request = &buffers[..length];
             let Some(result) = answer_request(socket, pipeline, sender, request, held.has_capacity()) else { continue };
             if result.verdicts[0] == Verdict::Hold {

@@ -83,6 +83,7 @@ impl Port for VmPort {
         let (mut may_have_frames, mut has_first_fragment, mut received_count) = (false, false, 0);
         for direction in Direction::ALL {
             let Some(frames) = devices.get_path(direction).0.receive_frames(buffers) else { continue };
+            pipeline.update_time();
             may_have_frames = true;
             received_count += frames.len() as u64;
             let result = forward_frames(pipeline, direction, &frames, held.has_capacity());
