@@ -124,3 +124,31 @@ fn duplicate_agent_gets_a_session_only_after_the_first_has_expired() {
         assert_eq!(scenario.get_count("sessions"), session_count + 1);
     });
 }
+
+#[test]
+fn report_of_an_ended_session_shows_no_readiness() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        scenario.inject_for(Fault::Paused(source), millis(500));
+        let staged = Condition::Staged { vm: parse_id("vm"), epoch: scenario.prepare(target) };
+        scenario.wait(millis(100));
+        scenario.inject(Fault::Stopped(target, Exit::Shutdown));
+        scenario.wait(millis(1_000));
+        assert!(!scenario.is_resolved(&staged));
+    });
+}
+
+#[test]
+fn update_of_an_earlier_session_does_not_start_the_next_one() {
+    run_scenario(Config::default(), |scenario| {
+        let source = scenario.source;
+        scenario.restart_node(source, Exit::Crash);
+        scenario.wait_for_gate(LEASE, source);
+        let message_count = scenario.count_replayable_messages();
+        scenario.enforce_change("web", LEASE);
+        scenario.restart_node(source, Exit::Crash);
+        scenario.run_until(LEASE, |cluster| cluster.find_agent(source).unwrap().has_session()).unwrap();
+        scenario.replay_messages(message_count);
+        scenario.wait_for_gate(millis(500), source);
+    });
+}
