@@ -198,7 +198,7 @@ impl<M: StateMachine> Consensus<M> {
         self.node.add_voter(id).await
     }
 
-    /// On the leader, removes a store from the cluster. It may be the leader itself.
+    /// On the leader, removes a store from the cluster. It may be the leader itself. A repeated call succeeds.
     pub async fn remove_voter(&self, id: &Id) -> Result<(), MembershipError> {
         self.node.remove_voter(id).await
     }

@@ -104,7 +104,9 @@ impl Node {
         let voter_id = find_voter_id(stored.membership(), name);
         let learner_ids = list_learner_ids(&instance, name);
         if voter_id.is_none() && learner_ids.is_empty() {
-            return Err(MembershipError::NotVoter(name.clone()));
+            // A removal is repeated when its reply is lost, as when it removed the leader. An unknown name is a mistake.
+            let earlier = self.storage.find_membership(|earlier| earlier.nodes().any(|(_, peer)| peer.name == *name));
+            return earlier.map(drop).ok_or_else(|| MembershipError::NotVoter(name.clone()));
         }
         let remaining_ids = stored.membership().voter_ids().filter(|raft_id| Some(*raft_id) != voter_id).collect();
         if !is_majority(&remaining_ids, |raft_id| self.is_responsive(&instance, raft_id)) {

@@ -36,6 +36,7 @@ pub enum Decision {
     /// A majority once held `lost`, and no voter holds it now.
     RefuseLoss {
         lost: LogId,
+        most_advanced: Id,
     },
 }
 
@@ -54,8 +55,8 @@ pub enum Obstacle {
     NoCluster,
     #[error("the reachable stores belong to different clusters: {0:?}")]
     SeveralClusters(BTreeSet<u64>),
-    #[error("there is no leader, and recovery needs every voter; missing: {}", .0.join(", "))]
-    MissingVoters(Vec<String>),
+    #[error("there is no leader, and recovery needs every voter; missing: {}; most advanced log: {most_advanced}", missing.join(", "))]
+    MissingVoters { missing: Vec<String>, most_advanced: Id },
     #[error("the disk lists a single voter, but may be old; waiting for the stores at {}", .0.join(", "))]
     MissingPeers(Vec<String>),
     #[error("this node is not a voter, and stays idle until an operator adds it")]
@@ -100,8 +101,10 @@ pub fn decide_admission(
     let voter_names: BTreeSet<_> = memberships.flat_map(list_voters).map(|(_, peer)| &peer.name).collect();
     let missing: Vec<_> =
         voter_names.iter().filter(|name| find_report(name).is_none()).map(|name| name.to_string()).collect();
-    if !missing.is_empty() {
-        return Decision::Wait(Obstacle::MissingVoters(missing));
+    if !missing.is_empty()
+        && let Some((report, _)) = newest
+    {
+        return Decision::Wait(Obstacle::MissingVoters { missing, most_advanced: report.peer.name.clone() });
     }
     let Some((winner, membership)) = winner else { return Decision::Wait(Obstacle::NoCluster) };
     // No other voter can tell a single voter that its disk predates the cluster's growth.
@@ -122,7 +125,7 @@ pub fn decide_admission(
     if membership.get_joint_config().iter().all(|voters| is_majority(voters, |raft_id| get_loss(raft_id).is_some()))
         && let Some(lost) = membership.voter_ids().filter_map(get_loss).min()
     {
-        return Decision::RefuseLoss { lost };
+        return Decision::RefuseLoss { lost, most_advanced: winner.peer.name.clone() };
     }
 
     // Nodes that recover together adopt the same vote instead of outbidding each other.

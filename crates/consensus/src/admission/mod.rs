@@ -103,9 +103,9 @@ impl Admission {
             }
             Decision::Wait(obstacle) => return Ok(Some(obstacle)),
             Decision::Recover(recovery) => self.recover(cluster_id, recovery).await?,
-            Decision::RefuseLoss { lost } => bail!(
+            Decision::RefuseLoss { lost, most_advanced } => bail!(
                 "a majority of the voters has lost the log through index {}; restore their disks, or accept the loss \
-                 with `epochwall store init --from-data-directory` or `--from-backup`",
+                 with `epochwall store init --from-data-directory` on {most_advanced}, which has the most advanced log",
                 lost.index
             ),
         }

@@ -41,7 +41,8 @@ fn voters_are_counted_by_name_in_the_most_advanced_log() {
         create_report(2, (2, 50), &[&[1, 2, 3, 4], &[11, 2, 3, 4]]),
         create_report(3, (1, 10), &[&[1, 2, 3]]),
     ];
-    assert_eq!(decide(1, &reports), Decision::Wait(Obstacle::MissingVoters(vec!["store-4".to_owned()])));
+    let obstacle = Obstacle::MissingVoters { missing: vec!["store-4".to_owned()], most_advanced: create_peer(2).name };
+    assert_eq!(decide(1, &reports), Decision::Wait(obstacle));
     reports.push(Report { vote: None, last_log_id: None, membership: None, ..create_report(4, (0, 0), &[&[4]]) });
     assert_eq!(decide(1, &reports), create_recovery(11, 3, (2, 50)));
     assert_eq!(decide(4, &reports), create_recovery(4, 3, (2, 50)));
@@ -70,7 +71,10 @@ fn a_loss_is_refused_only_if_a_majority_held_what_no_voter_holds() {
     reports[1].lost_log_id = Some(create_log_id(1, 30));
     assert_eq!(decide(1, &reports), create_recovery(1, 2, (1, 30)));
     reports[1].lost_log_id = Some(create_log_id(1, 31));
-    assert_eq!(decide(3, &reports), Decision::RefuseLoss { lost: create_log_id(1, 31) });
+    assert_eq!(
+        decide(3, &reports),
+        Decision::RefuseLoss { lost: create_log_id(1, 31), most_advanced: create_peer(3).name }
+    );
 }
 
 #[test]

@@ -174,10 +174,15 @@ impl Log {
         index.entries.get(position).map(|entry| entry.log_id.index).filter(|index| *index <= log_id.index)
     }
 
-    pub fn get_last_membership(&self) -> Option<Membership> {
+    /// The newest membership in the log that satisfies `predicate`.
+    pub fn find_membership(&self, predicate: impl Fn(&Membership) -> bool) -> Option<Membership> {
         let index = self.shared.index.lock();
-        let entry = &index.entries[index.count_before(*index.membership_indexes.last()?)];
-        if let EntryPayload::Membership(membership) = &entry.payload { Some(membership.clone()) } else { None }
+        index.membership_indexes.iter().rev().find_map(|entry_index| {
+            match &index.entries[index.count_before(*entry_index)].payload {
+                EntryPayload::Membership(membership) if predicate(membership) => Some(membership.clone()),
+                _ => None,
+            }
+        })
     }
 
     /// The newest index that can be purged while `retained_bytes` of the entries through `snapshot_index` remain.

@@ -167,8 +167,13 @@ impl Storage {
 
     /// The newest membership, committed or not.
     pub fn get_membership(&self) -> Option<Membership> {
+        self.find_membership(|_| true)
+    }
+
+    /// The newest membership in the log or the snapshot that satisfies `predicate`.
+    pub fn find_membership(&self, predicate: impl Fn(&Membership) -> bool) -> Option<Membership> {
         let read_snapshot = || Some(self.snapshots.get_current()?.meta.last_membership.membership().clone());
-        self.log.get_last_membership().or_else(read_snapshot)
+        self.log.find_membership(&predicate).or_else(|| read_snapshot().filter(&predicate))
     }
 
     /// Repairs the directory and starts the log's writer, unless that has been done. Blocks on the disk.

@@ -62,6 +62,7 @@ async fn impossible_changes_are_refused() {
     assert_eq!(leader.remove_voter(&unknown).await, Err(MembershipError::NotVoter(unknown.clone())));
     assert_eq!(leader.add_voter(&unknown).await, Err(MembershipError::UnknownNode(unknown)));
     assert_eq!(leader.remove_voter(&stopped).await, Ok(()));
+    assert_eq!(leader.remove_voter(&stopped).await, Ok(()), "a repeated removal must succeed");
     cluster.wait_until_converged().await;
 }
 

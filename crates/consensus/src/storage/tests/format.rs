@@ -49,7 +49,7 @@ async fn the_golden_files_are_read() {
     let open = disk.open();
     assert_eq!(open.read_entries().await, [(1, 1), (1, 2), (2, 3), (2, 4)]);
     assert_eq!(open.0.log.shared.get_position().0, Some(Vote::new_committed(2, RAFT_ID)));
-    assert_eq!(open.0.log.get_last_membership(), Some(create_membership()));
+    assert_eq!(open.0.log.find_membership(|_| true), Some(create_membership()));
     assert_eq!(open.0.get_cluster_id(), Some(CLUSTER_ID));
     let mut state = String::new();
     open.0.snapshots.get_current().unwrap().create_state_reader().read_to_string(&mut state).unwrap();
