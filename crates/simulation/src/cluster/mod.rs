@@ -13,12 +13,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::command::Request;
 use epochwall_protocol::relay::Relay;
-use epochwall_protocol::state::{State, Tables};
+use epochwall_protocol::state::{Host, State, Tables};
 use epochwall_protocol::{Term, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -36,11 +37,15 @@ pub struct Config {
     pub store_count: usize,
     pub relay_count: usize,
     pub host_count: usize,
+    /// Hosts that exist only in the state. The leader treats a large fleet differently.
+    pub idle_host_count: usize,
     pub witness_limit: usize,
     pub has_zones: bool,
     pub lease: Duration,
     pub backlog_limit_bytes: u64,
     pub build_duration: Duration,
+    /// The time that a relay takes to load a snapshot, after its host table.
+    pub snapshot_duration: Duration,
     /// The longest ordinary delay of a message or of a step inside a node.
     pub latency: Duration,
     /// The probability that a delay is instead up to `long_latency`.
@@ -60,11 +65,13 @@ impl Default for Config {
             store_count: 3,
             relay_count: 3,
             host_count: 3,
+            idle_host_count: 0,
             witness_limit: 5,
             has_zones: false,
             lease: Duration::from_secs(5),
             backlog_limit_bytes: 1 << 20,
             build_duration: Duration::from_millis(5),
+            snapshot_duration: Duration::ZERO,
             latency: Duration::from_millis(1),
             long_latency_probability: 0.0,
             long_latency: Duration::from_millis(100),
@@ -122,8 +129,8 @@ enum Input {
     WriteUpdates,
     AgentTimeout,
     ConnectToStore(NodeId),
-    RequestSnapshot,
-    LoadSnapshot(Box<Tables>),
+    RequestState(relays::Scope),
+    LoadState(relays::Scope, Box<Tables>),
     Append(Box<Request>),
     Commit,
     Apply,
@@ -175,7 +182,11 @@ impl Cluster {
             Node { name: parse_id(&name), clock, incarnation: 0, is_running: false, is_paused: false, blocked_mask: 0 }
         };
         let nodes: Vec<_> = names.map(create_node).collect();
-        let tables = Tables::new(1, config.lease);
+        let mut tables = Tables::new(1, config.lease);
+        tables.hosts.extend((0..config.idle_host_count).map(|index| {
+            let (failure_domain, handoff_address, session) = Default::default();
+            Arc::new(Host { id: parse_id(&format!("idle-{index}")), failure_domain, handoff_address, session })
+        }));
         let mut cluster = Self {
             random,
             oracle: Oracle::default(),
@@ -296,8 +307,8 @@ impl Cluster {
             Input::WriteUpdates => self.drive_relay(node, |_, _| {}),
             Input::AgentTimeout => self.handle_agent_timeout(node),
             Input::ConnectToStore(store) => drop(self.connect(node, store, network::Service::Store)),
-            Input::RequestSnapshot => self.request_snapshot(node),
-            Input::LoadSnapshot(tables) => self.drive_relay(node, |relay, _| relay.handle_snapshot((*tables).into())),
+            Input::RequestState(scope) => self.request_state(node, scope),
+            Input::LoadState(scope, tables) => self.load_state(node, scope, *tables),
             Input::Append(request) if self.has_fault(Fault::StalledProposals(node)) => {
                 self.schedule(node, Duration::from_millis(20), Input::Append(request));
             }

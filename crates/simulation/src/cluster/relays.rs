@@ -15,6 +15,12 @@ use super::{Cluster, Input, NodeId};
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
 const SNAPSHOT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Scope {
+    Hosts,
+    Everything,
+}
+
 impl Cluster {
     pub(super) fn start_relay(&mut self, node: NodeId) {
         let config = RelayConfig {
@@ -35,15 +41,31 @@ impl Cluster {
         self.schedule(node, TICK_INTERVAL, Input::RelayTick);
     }
 
-    pub(super) fn request_snapshot(&mut self, node: NodeId) {
+    /// Each scope may come from another store node, so the snapshot can be older than the host table.
+    pub(super) fn request_state(&mut self, node: NodeId, scope: Scope) {
         let store = self.random.random_range(self.list_stores());
-        match self.stores[store].replica.as_ref().filter(|_| self.is_responsive(store) && self.can_send(store, node)) {
-            Some(replica) => {
-                let tables = Box::new(Tables::clone(&replica.state));
-                self.count("snapshot loads");
-                self.schedule_soon(node, Input::LoadSnapshot(tables));
+        let replica =
+            self.stores[store].replica.as_ref().filter(|_| self.is_responsive(store) && self.can_send(store, node));
+        let (tables, duration) = match (replica, scope) {
+            (None, _) => return self.schedule(node, SNAPSHOT_RETRY_INTERVAL, Input::RequestState(scope)),
+            (Some(replica), Scope::Hosts) => (replica.state.copy_hosts(), Duration::ZERO),
+            (Some(replica), Scope::Everything) => (Tables::clone(&replica.state), self.config.snapshot_duration),
+        };
+        let delay = duration + self.generate_latency();
+        self.schedule(node, delay, Input::LoadState(scope, Box::new(tables)));
+    }
+
+    pub(super) fn load_state(&mut self, node: NodeId, scope: Scope, tables: Tables) {
+        self.trace(node, format_args!("LOADED {scope:?} at revision {}", tables.revision));
+        match scope {
+            Scope::Hosts => {
+                self.drive_relay(node, |relay, _| relay.handle_host_table(tables.into()));
+                self.request_state(node, Scope::Everything);
             }
-            None => self.schedule(node, SNAPSHOT_RETRY_INTERVAL, Input::RequestSnapshot),
+            Scope::Everything => {
+                self.count("snapshot loads");
+                self.drive_relay(node, |relay, _| relay.handle_snapshot(tables.into()));
+            }
         }
     }
 
@@ -72,7 +94,7 @@ impl Cluster {
                 RelayAction::AskWitness(witness, request) => {
                     self.send_unlinked(node, self.find_node(&witness.address), Message::WitnessRequest(request));
                 }
-                RelayAction::LoadSnapshot => self.schedule_soon(node, Input::RequestSnapshot),
+                RelayAction::LoadSnapshot => self.schedule_soon(node, Input::RequestState(Scope::Hosts)),
                 RelayAction::SetRevokedSerials(_) => {}
             }
         }

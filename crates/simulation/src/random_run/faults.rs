@@ -192,6 +192,7 @@ impl Run {
                 let relay = Some(relay).filter(|relay| !stores.contains(relay));
                 stores.chain(relay).map(|node| list_failures(node)[variant]).collect()
             }
+            1 if has_witnesses && variant == 0 => vec![Fault::Partitioned((1 << stores.end) - 1)],
             0 | 1 => vec![list_failures(leader)[variant]],
             2 | 3 => vec![list_failures(node)[variant]],
             4 => list_cuts(stores),

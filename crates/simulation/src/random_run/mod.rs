@@ -83,10 +83,12 @@ fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
         relay_count: choose(random, &[0, 1, 3, 3, 4, 5]),
         // A relay batches the reports of a change that affects 16 of its hosts.
         host_count: if random.random_bool(0.02) { 24 } else { choose(random, &[2, 3, 3]) },
+        idle_host_count: if random.random_bool(0.03) { 3_100 } else { 0 },
         witness_limit: choose(random, &[0, 3, 3, 5]),
         has_zones: random.random(),
         backlog_limit_bytes: choose(random, &[200, 2_000, 1 << 20]),
         build_duration: Duration::from_millis(choose(random, &[0, 5, 100])),
+        snapshot_duration: Duration::from_millis(choose(random, &[0, 0, 200, 3_000])),
         latency: Duration::from_micros(choose(random, &[200, 2_000, 10_000])),
         ..Config::default()
     };
@@ -111,7 +113,7 @@ impl Run {
             let hosts = cluster.list_hosts().skip(1).map(|node| cluster.get_identity(node).clone()).collect();
             cluster.oracle.healthy_hosts = hosts;
         }
-        cluster.run_for(Duration::from_secs(1))?;
+        cluster.run_for(Duration::from_secs(1) + cluster.config.snapshot_duration)?;
         for command in self.list_initial_commands() {
             self.cluster.submit(command.into());
             self.cluster.run_for(Duration::from_millis(25))?;

@@ -200,3 +200,29 @@ fn traffic_survives_a_store_outage_before_a_new_witness_set_has_its_tables() {
         scenario.wait(LEASE * 2);
     });
 }
+
+#[test]
+fn large_fleet_keeps_its_sessions_while_every_relay_reloads_for_longer_than_a_lease() {
+    run_scenario(Config { idle_host_count: 3_100, snapshot_duration: LEASE * 3, ..Config::default() }, |scenario| {
+        let hosts: Vec<_> = scenario.list_hosts().collect();
+        scenario.require_availability(&hosts);
+        scenario.populate_hosts();
+        scenario.list_dedicated_relays().for_each(|relay| scenario.restart_node(relay, Exit::Crash));
+        scenario.enforce_change("shared", LEASE * 4);
+        scenario.wait(LEASE * 2);
+    });
+}
+
+#[test]
+fn hosts_on_witness_leases_keep_their_sessions_when_the_store_is_cut_off_as_a_whole() {
+    for outage in [LEASE, LEASE * 2, LEASE * 8] {
+        run_scenario(Config::default(), |scenario| {
+            let hosts: Vec<_> = scenario.list_hosts().collect();
+            scenario.require_availability(&hosts);
+            scenario.populate_hosts();
+            scenario.inject_for(Fault::Partitioned(0b111), outage);
+            scenario.enforce_change("shared", outage + LEASE);
+            scenario.wait(LEASE * 2);
+        });
+    }
+}

@@ -51,7 +51,7 @@ pub fn run_scenario_once(config: Config, seed: u64, script: impl FnOnce(&mut Sce
     let cluster = Cluster::new(Config { is_traced: std::env::var_os("SIMULATION_TRACE").is_some(), ..config }, seed);
     let source = cluster.list_hosts().start;
     let mut scenario = Scenario { cluster, source, target: source + 1, third: source + 2, serial: 0 };
-    scenario.wait(Duration::from_secs(2));
+    scenario.wait(Duration::from_secs(2) + config.snapshot_duration);
     for policy in ["shared", "web", "db"] {
         scenario.change_policy(policy, Edit::Patch);
     }
