@@ -1,0 +1,59 @@
+# Isolating tenants, and listing a large fleet
+
+## Problem
+
+One tenant at 3,000 requests per second may at most double the others' p99. Each list and status command must answer within
+200 ms at 30,000 hosts and 600,000 VMs, without holding up the apply path.
+
+All figures are from release builds on a 32-core machine that other work kept at a load average of 35 to 120.
+
+## Limits
+
+A tenant is checked after one hash of its token and before its body is read. A follower applies the same limit before it
+forwards, so a flood on a follower reaches the leader only at the quota's rate. A rate alone bounds nothing when one request
+can be 64 MiB, so a tenant also has a budget of outstanding bytes and runs one blocking job at a time.
+
+A refused body is read and discarded. Closing the connection instead would cost a TLS handshake for each 429.
+
+Delaying each 429 was rejected without a measurement: it slows a client that waits for its replies, but makes an open-loop
+client open more connections.
+
+p99 of the quiet tenant in milliseconds, three runs each (`scripts/benchmark_api.py flood`):
+
+| Setup | No flood | Flood on another cluster | Flood on the same cluster |
+|---|---|---|---|
+| Quiet tenant on one connection | 10, 11, 11 | | 544, 275, 1,777 |
+| On ten connections | 10, 12, 426 | 18, 441, 27 | 24, 38, 38 |
+| Again | 18, 17, 13 | 25, 23, 11 | 29, 31, 30 |
+| Again, with `nice -n -15` | 12, 12, 18 | 18, 19, 22 | 18, 27, 24 |
+| No rate limit (quota 100,000; 5 s runs) | 13, 12, 11 | 17, 16, 17 | 49, 21, 30 |
+
+- The first row was the benchmark's fault. One connection at 100 changes per second saturates once a change takes 10 ms, and
+  the queue was in the client.
+- The control run was added when a flood that was refused entirely still doubled the median. Much of the slowdown appears
+  when the flood goes to another cluster, so it comes from the load generators and the shared cores. The profile of the
+  stores during a refused flood is flat: the scheduler takes 30%, and the top user-space entry is `malloc` at 2%.
+- The wrong guess was that the limit would show a large gain at this rate. The store commits all 3,000 changes per second,
+  and the limit's gain is within the noise. It matters for wide policies and higher rates, which were not measured here.
+- The goal is not shown on this machine: several runs exceed twice the p99 without a flood. It needs a run with the load
+  generator on another machine.
+
+## Lists
+
+A list copies the persistent tables in constant time under the apply lock, and reads the copy on a blocking thread. The first
+version had no index besides the VMs of each host.
+
+| Change | Command | Before | After |
+|---|---|---|---|
+| Index of VMs by tenant | A tenant's `vm list` | 58 ms | 9 ms |
+| Index of open migrations | `vm list --migrating`; `cluster status` | 62 ms; 67 ms | 9 ms; 13 ms |
+| A host's state no longer counts its closed gates | `cluster status`, 30,000 hosts | 630 ms | 13 ms |
+| The same | `host list --state silent` | 340 ms | 9 ms |
+
+The scans already met the goal. The indexes were added because a scan cost 50 ms of a core, in a pool that all tenants share
+for parsing large policies. An operator's `--policy` filter still scans, in 67 ms.
+
+The last two rows were invisible with 100 live hosts. They showed on a store restored from a generated backup with 30,000
+hosts, all down, and 600,000 placed VMs. Counting closed gates is free for a host that is current, but looks up every VM of a
+host that is down or awaited: status was slowest during an outage or a wide change, which is when it is used. On that store,
+`host list` takes 21 ms for 1,000 rows and `host list --all` takes 0.43 s. 30,000 live hosts were not measured.
