@@ -29,6 +29,9 @@ replacement of the 20,000-rule policy.
 Option 3 gains nothing for a rule on all addresses and ports: 0.76 (0.72 to 0.80) when all 300 changes are such rules in
 the shared policy. The benchmark keeps that case as `wide-changes`.
 
+Sorting those lookups by direction, which the classifier favours, changed nothing measurable (0.77 to 0.79 against 0.76
+to 0.79, three alternating runs) and was not kept.
+
 Considered and not built: a table of the last change per hashed /16 or /24 needs no history limit, but a private network
 falls into few buckets. Re-judging whole tables in the background spends time on idle connections.
 
