@@ -183,14 +183,14 @@ fn target_that_the_log_activates_never_opens_at_an_older_version() {
     run_scenario(Config { build_duration: millis(100), ..Config::default() }, |scenario| {
         let (source, target) = (scenario.source, scenario.target);
         let epoch = scenario.stage(target);
-        // The second change overtakes the first one's build, so the target holds on to the first.
-        for _ in 0..2 {
+        // Each change overtakes a build, so the target holds on to the last version that it has indexed.
+        for _ in 0..3 {
             scenario.change_policy("web", Edit::Build);
             scenario.wait(millis(70));
         }
         scenario.inject(Fault::StalledBuilds(target));
         scenario.inject(Fault::Blocked(source, target));
-        scenario.wait(millis(200));
+        scenario.wait(millis(300));
         scenario.finish(epoch, Cutover);
         scenario.wait(millis(1_000));
         assert_eq!(scenario.get_gate("vm"), None);
