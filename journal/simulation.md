@@ -1,0 +1,98 @@
+# Simulating the protocol
+
+## Problem
+
+The state, leader, witness, relay and agent machines have no I/O and no clock, and had never run together. Real-process tests reach
+a few hundred faults an hour and cannot repeat a failure. The races that matter need three or four faults within milliseconds.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Run the tokio runtimes and openraft under a deterministic executor | Not built. It would cover the runtimes, but needs stand-ins for TLS, sockets, threads and disks, and spends its time in Raft. |
+| An abstract model of grants and holders | Not built. It checks the design again, not the code. |
+| **A discrete-event simulation of the real machines, with Raft as a log with terms** | Chosen. It has its own thin runtimes, so a bug in the real ones is out of its reach. |
+| **An exhaustive search over the real machines, with leases assumed safe** | Chosen too. [lease-model.md](lease-model.md) covers the assumption. |
+
+## The oracle
+
+The oracle keeps its own ledger of what the accepted commands mean, and stands in for every datapath. From the protocol's state it
+takes only whether a command was accepted, and the epochs that were issued.
+
+- A simulated index is its own rule set. A gate is compared by content with the ledger, not by its version number.
+- A paused agent counts as forwarding until its published deadline, because its workers may still run.
+- Callers wait on every node that believes that it leads, and take the first acknowledgement.
+- A gate that forwards outside its host's live session fails at once, before any change makes it wrong. This catches most lease
+  mutations without the further coincidence of a second host or a change.
+
+## Bugs found
+
+No run of the unmodified machines has broken P1 to P5. All four bugs cost availability, and each is now a scenario that failed
+before its fix.
+
+| Bug | How it showed | Fix |
+|---|---|---|
+| A new leader expired healthy hosts that were on witness leases, while their relays still waited on dead store links. It needs a lease under about 3 s. | P6 in 4 of 20,000 seeds, once P6 runs included 2 s leases | With witnesses, a leader bars nothing until relays have had the link timeout plus 1.5 s. |
+| An open gate closed when the link to its relay failed just before a fetch. Detection took 0.2 + 0.3 lease, and the gate waits 0.5 lease. | P6 in 1 of 38,000 seeds that all checked P6, once they included one-way cuts | The agent renews every 0.05 lease while an open gate waits for a fetch. |
+| A store outage 10 to 20 ms after a witness replacement dropped hosts for the whole outage. They had accepted the new generation, whose members had no floor table yet. | Suspected from reading; 3 of 200 scripted runs at each of those delays, none at 0 ms or from 30 ms on | Grants name a new set 200 to 400 ms after its installation. |
+| A restarted relay loaded no replica until a leader greeted it, and refused agents throughout an election. | 147 connections by 12 hosts in one restart, against a limit of 144 | It loads at its start. |
+
+The third fix narrows the window without closing it. A session that opens within it starts at the new generation, and so do the
+other renewals in its batch. A store that loses a new set's members before they get their tables has the same effect.
+
+The simulation missed one bug that the real-process check found: hosts were barred while the whole store was partitioned from
+every relay. The P6 runs stopped, paused or isolated the store nodes one by one, so no leader kept its quorum. They now include
+that partition.
+
+## Failures that were the simulator's
+
+| Symptom | Cause |
+|---|---|
+| A wait for an open gate never ended | The hypervisor had released that epoch to a later migration. That wait is now exempt only until the cutover. |
+| A migration was refused after recovery | An uncommitted entry committed after the convergence check. Convergence now needs an empty tail. |
+| A lease survived a restore | A scheduled repair restarted the stores during the restore's wait. |
+| P6 at a 2 s lease after the leader rebooted | Dead connections stayed silent. A restarted machine answers with a reset. |
+| P6 when a leader's disk stalled 2 ms after its election | Two failures at once, which those runs exclude. A transfer now gets 100 ms. |
+
+## What made it stronger
+
+The first version passed 60,000 seeds, which proved little: 13 of 123 [removed rules](protocol-mutations.md) went unnoticed in
+6,000 seeds and the scenarios.
+
+| Change | Gain |
+|---|---|
+| Wait for a fence, an expiry proposal or an election, then inject four faults; and require convergence with one host still dead (one commit) | Three survivors fell to random seeds. Expiries per seed rose from 0.6 to 1.0, and simulated time from 15 to 33 s. |
+| Scripted races | The other survivors, apart from one redundant rule. Three of the scripts or mutations were themselves too weak at first, which only running them against the mutation showed. |
+| More kinds of single failure in the P6 runs | The first two bugs above. |
+
+A seed that catches a mutation after thousands of others is luck: one such catch, at seed 2,245, vanished with the next change to
+the simulator, and needed a script.
+
+## Exhaustive search
+
+`check_grant_model` starts with one VM forwarding on the first host. It explores every order of commits, relay progress, index
+builds, handoffs, hypervisor releases and timeouts, with deletion and id reuse. It checks P1 to P5 in every state, and convergence in
+every state that has no internal step left. There is one leader, and reports reach it at once.
+
+| Hosts | Placement commands | Rule changes | Expiries and restarts | States | Time | Violations |
+|---|---|---|---|---|---|---|
+| 2 | 1 | 2 | 0 | 58,156 | 3 s | 0 |
+| 2 | 1 | 0 | 2 | 186,005 | 7 s | 0 |
+| 2 | 1 | 1 | 1 | 221,757 | 11 s | 0 |
+| 2 | 2 | 1 | 0 | 374,371 | 28 s | 0 |
+| 2 | 2 | 0 | 1 | 672,895 | 44 s | 0 |
+| 2 | 3 | 0 | 0 | 441,764 | 49 s | 0 |
+| 3 | 2 | 0 | 0 | 102,267 | 9 s | 0 |
+| 3 | 2 | 1 | 0 | 7,558,141 | 582 s | 0 |
+
+These ran on 3 threads of an overloaded 32-core machine, at commit 8d1f53b. Each further command multiplies the states by 20 to 130,
+because states with different logs never merge. Three hosts with three placements did not finish in 15 minutes.
+
+The machines do not implement `Hash`, so an agent is identified by its `Debug` text, without two message counters. The first
+search never ended: a timeout step stayed enabled for a deleted VM, and advanced the clock forever.
+
+## A floor for a host that the table does not list
+
+The lease model needs such a host to have the floor "table revision + 1", and `WitnessRole` uses 0. They are equivalent. Hosts are
+never removed, and a listed host without a session does get revision + 1. An unlisted host therefore had no session up to that
+revision, and each of its sessions passes either floor.
