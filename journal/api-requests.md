@@ -60,5 +60,7 @@ deposed. The consensus layer steps down by itself after 0.9 s, so that was remov
 - **A repeated token creation is 409.** Deriving the secret from the caller's token and the idempotency key would make it
   repeatable, but a leaked and revoked operator token would then reveal the tokens that it had created.
 - **Fencing names the session.** A repeat after a leader change could otherwise hit the host's next session.
+- **A revision before a restore is 410.** Any revision below the current one and not awaited counted as enforced, which was
+  wrong for the changes that the backup lacked.
 - **The access test enumerates the OpenAPI document**, so a new operation fails it until its roles are listed. It found one
   handler that parsed its body before checking the role.

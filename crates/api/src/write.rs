@@ -8,6 +8,7 @@ use epochwall_client::types::{Change, ChangeState};
 use epochwall_policy::Id;
 use epochwall_protocol::command::{Author, Command, Idempotency, Outcome, Refusal, Request};
 use epochwall_protocol::leader::Condition;
+use epochwall_protocol::state::Tables;
 use epochwall_protocol::{Revision, compute_digest};
 use epochwall_store::{Store, StoreError};
 use ring::digest::{Context, SHA256};
@@ -79,14 +80,15 @@ impl Call {
         let store = &self.api.store;
         loop {
             // The token may have been revoked while the body arrived, or while the VM settled.
-            self.read_local_state(|_| Ok(()))?;
+            let first_revision = self.read_local_state(|state| Ok(get_first_revision(state)))?;
             let result = timeout_at(self.deadline, store.submit(request.clone())).await.map_err(|_| {
                 ApiError::timeout("a majority of the voters did not store the change in time; it may yet be committed")
                     .with_unknown_state()
             })?;
             let Err(StoreError::Refused(refusal @ (Refusal::Settling(vm) | Refusal::VmBeingDeleted(vm)))) = &result
             else {
-                return Ok(result?);
+                // A no-op can depend on a revision before a restore, which `/v1/changes` no longer vouches for.
+                return Ok(result.map(|outcome| Outcome { revision: outcome.revision.max(first_revision), ..outcome })?);
             };
             self.wait_for(Condition::Settled { vm: vm.clone() }).await?.ok_or_else(|| refusal.clone())?;
         }
@@ -103,6 +105,11 @@ impl Call {
             fingerprint: u64::from_le_bytes(hash_parts(&request)),
         }))
     }
+}
+
+/// Returns the first revision of the current history. A restored history starts at its own id, and a new one at 1.
+pub fn get_first_revision(tables: &Tables) -> Revision {
+    if tables.revision >= tables.history { tables.history } else { 1 }
 }
 
 /// Returns the first `N` bytes of the SHA-256 digest of the concatenated `parts`.

@@ -3,6 +3,7 @@
 use axum::Extension;
 use axum::extract::Path;
 use axum::extract::rejection::PathRejection;
+use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::types::{Change, ChangeState, Page, PageQuery};
 use epochwall_policy::Id;
@@ -15,7 +16,7 @@ use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::openapi::ChangeResponses;
 use crate::parameters::{Paging, WaitQuery};
-use crate::write::{describe_timeout, encode_change, find_progress};
+use crate::write::{describe_timeout, encode_change, find_progress, get_first_revision};
 
 /// Waits until a change is enforced. With `wait=false`, reports its progress at once.
 #[utoipa::path(get, path = "/v1/changes/{revision}", tag = "changes", params(("revision" = u64, Path), WaitQuery),
@@ -25,9 +26,16 @@ pub async fn get_change(
     revision: std::result::Result<Path<Revision>, PathRejection>,
 ) -> Result<Response> {
     let Path(revision) = revision.map_err(ApiError::invalid)?;
-    let check_revision = |state: &State| match (1..=state.revision).contains(&revision) {
-        true => Ok(()),
-        false => Err(ApiError::not_found(format!("revision {revision} does not exist"))),
+    let check_revision = |state: &State| {
+        if revision == 0 || revision > state.revision {
+            Err(ApiError::not_found(format!("revision {revision} does not exist")))
+        } else if revision < get_first_revision(state) {
+            let detail =
+                format!("revision {revision} precedes a restore, which may have discarded it; read the policy or VM");
+            Err(ApiError::new(StatusCode::GONE, "history-replaced", detail))
+        } else {
+            Ok(())
+        }
     };
     // An acknowledgement is permanent, so only a refusal needs to be linearizable.
     if call.read_local_state(check_revision).is_err() {

@@ -72,6 +72,10 @@ fn restored_backup_serves_its_rules_and_reuses_no_revision_or_epoch() {
 
     wait_until("the restored placement is open", || cluster.is_forwarded("host-0", "acme-vm", 80));
     assert!(!cluster.is_forwarded("host-0", "acme-vm", 22) && !cluster.is_forwarded("host-1", "acme-vm", 22));
+    tenant.run(&format!("cluster wait {}", lost["revision"])).expect(4, "precedes a restore");
+    tenant
+        .run_with_input("policy apply acme.web -", &json!({"rules": [create_rule(80)]}).to_string())
+        .expect(0, "enforced");
     let vm = tenant.get("/v1/vms/acme-vm");
     let change = tenant.send("PATCH /v1/policies/acme.web", json!({"add": [create_rule(443)]})).expect(200);
     for number in [&vm["epoch"], &vm["version"], &change["revision"]] {
