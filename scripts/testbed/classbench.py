@@ -56,7 +56,9 @@ def distribute_into_sets(boxes: list[Box]) -> list[list[Box]]:
     sets: list[list[Box]] = []
     # The sizes of the two prefixes, then their numbers, lead to each placed box with the index of its set.
     placed = defaultdict[tuple[int, int], dict[tuple[int, int], list[tuple[Box, int]]]](dict)
-    for box in sorted(set(boxes), key=lambda box: (math.prod(map(len, box)), [values[0] for values in box])):
+    for box in sorted(
+        set(boxes), key=lambda box: (math.prod(map(len, box)), [(values[0], values[-1]) for values in box])
+    ):
         conflicts = {
             set_index
             for point in ([values[0] for values in box], [values[-1] for values in box])
