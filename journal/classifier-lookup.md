@@ -40,6 +40,11 @@ are geometric means in Mpps over the groups of `benchmarks/classifier`, for the 
 | 5. Read 4 slots, not 8, unless a part has more tables; remainder cost 16 → 20 | 125 / 139 → 132 / 141 | | | 27 / 32 → 27 / 36 |
 | 6. Two branches on match or miss made arithmetic | | | | 40 / 24 → 42 / 31 |
 
+A seventh change compares the rules of a table that hashes nothing, such as the overlay, one at a time with 16 packets. It
+affects only parts that have such a table: 100 / 102 → 124 / 130 on the large blocklist, and 111 / 162 → 134 / 220 on the small
+security group. On machine A of `docs/classifier.md`, the large sets up to `fw1_10k` and the hostile sets up to `port-overlap`
+were measured just before it.
+
 Row 2 is overstated: its second figure is the best pass and its first the median. The parts of rows 1 and 3 depend on each
 other and were not timed separately. What row 1 contains:
 
@@ -64,6 +69,11 @@ other and were not timed separately. What row 1 contains:
 - **The benchmark's own copy of keys** stalls on memory for about 10% of the time. A software prefetch there gave
   80 / 82 → 91 / 91, and copying 256 keys at a time lost 10%. Neither is used: the prefetch would speed up the benchmark
   and not the product.
+- **Keeping the recent changes as decoded rules** instead of reference-counted deltas, to save atomic updates on a cold
+  cache: 8.3 µs per change either way. Removed.
+- **Tuning on one machine.** On a second, slower EPYC, where AVX-512 gains little over AVX2, the ratio for 800 rules fell from
+  1.9 to 1.5 and the worst case from 1.3 to 0.6 Mpps. The first implementation was still about half as fast there (16.5 against
+  35.1 on `acl1_1k`, 12.8 against 26.8 on `acl1_10k`). The cause was not examined; a 256-bit vector unit would explain it.
 
 ## Not built
 
