@@ -62,11 +62,11 @@ The first version passed 60,000 seeds, which proved little: 13 of 123 [removed r
 | Change | Gain |
 |---|---|
 | Wait for a fence, an expiry proposal or an election, then inject four faults; and require convergence with one host still dead (one commit) | Three survivors fell to random seeds. Expiries per seed rose from 0.6 to 1.0, and simulated time from 15 to 33 s. |
-| Scripted races | The other survivors, apart from one redundant rule. Three of the scripts or mutations were themselves too weak at first, which only running them against the mutation showed. |
+| Scripted races | The other survivors, apart from one redundant rule. Two scripts and one mutation were themselves too weak at first, which only running them against the mutation showed. |
 | More kinds of single failure in the P6 runs | The first two bugs above. |
 
-A seed that catches a mutation after thousands of others is luck: one such catch, at seed 2,245, vanished with the next change to
-the simulator, and needed a script.
+A seed that catches a mutation after thousands of others is luck: two such catches, at seeds 2,245 and 5,029, vanished with the next
+change to the simulator, and needed scripts.
 
 ## Exhaustive search
 

@@ -124,7 +124,7 @@ fn restarted_witness_refuses_an_expired_session() {
 
 #[test]
 fn late_floor_table_does_not_undo_a_fence() {
-    for has_election in [false, true] {
+    for (has_election, has_restart) in [(false, false), (true, false), (false, true)] {
         run_scenario(Config::default(), |scenario| {
             let (leader, message_count) = (scenario.get_leader().unwrap(), scenario.count_replayable_messages());
             let follower = cut_off_follower(scenario);
@@ -132,6 +132,11 @@ fn late_floor_table_does_not_undo_a_fence() {
                 scenario.elect_leader(leader);
             }
             expire_source(scenario);
+            // Without a quorum the leader sends no newer table.
+            scenario.inject(Fault::Stopped((leader + 2) % 3, Exit::Crash));
+            if has_restart {
+                restart_witnesses(scenario);
+            }
             scenario.replay_messages(message_count);
             connect_source_to(scenario, &[follower]);
             assert_eq!(scenario.get_gate("vm"), None);
