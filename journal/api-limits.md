@@ -38,6 +38,15 @@ p99 of the quiet tenant in milliseconds, three runs each (`scripts/benchmark_api
 - The goal is not shown on this machine: several runs exceed twice the p99 without a flood. It needs a run with the load
   generator on another machine.
 
+Counting requests missed a cheaper way to disturb others. A tenant that replaced a 100,000-rule policy eight times per second,
+far below its rate, raised the quiet tenant's p99 from 9, 26 and 12 ms to 92, 64 and 69 ms. Charging those bytes to the write
+rate was rejected, because one large upload would then block the same tenant's urgent one-rule revocation. Bytes beyond 64 KiB per
+request have a rate of their own instead. With it, p99 was 34 ms while the burst lasted and then 11, 10 and 14 ms, against 6 and 20 ms
+without the flood. The burst is large so that a full quota of rules loads without a 429.
+
+The first version reserved 64 MiB for a body of unknown length, which allowed a tenant only two concurrent chunked requests. The
+reservation now grows as bytes arrive.
+
 ## Lists
 
 A list copies the persistent tables in constant time under the apply lock, and reads the copy on a blocking thread. The first

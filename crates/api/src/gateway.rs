@@ -19,6 +19,7 @@ use crate::access::{Caller, read_token_digest};
 use crate::call::Call;
 use crate::dispatch::{self, dispatch_call};
 use crate::error::{ApiError, Result};
+use crate::limits::Admission;
 use crate::openapi::Operation;
 use crate::parameters::CommonParameters;
 use crate::server::Connection;
@@ -54,12 +55,11 @@ async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, bod
     let refusal_time = Instant::now() + dispatch::get_election_allowance(&request.headers);
     let (caller, changes_per_second) = authenticate(api, digest, deadline.min(refusal_time)).await?;
     request.extensions.get::<Arc<Connection>>().inspect(|connection| connection.mark_authenticated());
-    let body_bytes =
-        body.size_hint().upper().map_or(MAX_BODY_BYTES, |size| usize::try_from(size).unwrap_or(usize::MAX));
-    check_body_size(body_bytes)?;
-    let admit = |tenant| api.limits.admit(tenant, changes_per_second, !request.method.is_safe(), body_bytes);
-    let admission = caller.get_tenant().map(admit).transpose()?;
-    let body = timeout(BODY_TIMEOUT, read_body(body)).await.unwrap_or_else(|_| Err(describe_body_timeout()))?;
+    let admit = |tenant| api.limits.admit(tenant, changes_per_second, !request.method.is_safe());
+    let mut admission = caller.get_tenant().map(admit).transpose()?;
+    let body = timeout(BODY_TIMEOUT, read_body(body, admission.as_mut()))
+        .await
+        .unwrap_or_else(|_| Err(describe_body_timeout()))?;
     let (method, uri) = (request.method.clone(), request.uri.clone());
     Ok(Call { api: api.clone(), caller, admission, parameters, deadline, method, uri, body })
 }
@@ -87,25 +87,27 @@ async fn authenticate(api: &Api, digest: [u8; 32], deadline: Instant) -> Result<
     find_caller()
 }
 
-fn check_body_size(size_bytes: usize) -> Result<()> {
-    if size_bytes > MAX_BODY_BYTES {
-        let detail = format!("the request body exceeds the limit of {MAX_BODY_BYTES} bytes");
-        return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body-too-large", detail));
-    }
-    Ok(())
-}
-
 fn describe_body_timeout() -> ApiError {
     ApiError::new(StatusCode::REQUEST_TIMEOUT, "body-timeout", "the request body arrived too slowly")
 }
 
-async fn read_body(body: &mut Body) -> Result<Bytes> {
+/// Reserves a declared length before reading any of it, and a chunked body as it arrives.
+async fn read_body(body: &mut Body, mut admission: Option<&mut Admission>) -> Result<Bytes> {
+    let mut reserve_bytes = |size_bytes: usize| {
+        if size_bytes > MAX_BODY_BYTES {
+            let detail = format!("the request body exceeds the limit of {MAX_BODY_BYTES} bytes");
+            return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body-too-large", detail));
+        }
+        admission.as_mut().map_or(Ok(()), |admission| admission.reserve_body(size_bytes))
+    };
+    let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+    reserve_bytes(declared_bytes)?;
     // The pages of a large allocation are committed only as bytes arrive.
-    let mut bytes = Vec::with_capacity(body.size_hint().lower() as usize);
+    let mut bytes = Vec::with_capacity(declared_bytes);
     while let Some(frame) = timeout(BODY_CHUNK_TIMEOUT, body.frame()).await.map_err(|_| describe_body_timeout())? {
         let frame = frame.map_err(|error| ApiError::invalid(format!("cannot read the request body: {error}")))?;
         let chunk = frame.into_data().unwrap_or_default();
-        check_body_size(bytes.len() + chunk.len())?;
+        reserve_bytes(bytes.len() + chunk.len())?;
         bytes.extend_from_slice(&chunk);
     }
     Ok(bytes.into())

@@ -20,6 +20,10 @@ const MIN_READS_PER_SECOND: u32 = 200;
 /// Each outstanding request holds its body's size, and at least [`MIN_REQUEST_BYTES`], of this budget.
 const OUTSTANDING_BYTES: usize = 2 * MAX_BODY_BYTES;
 const MIN_REQUEST_BYTES: usize = 64 << 10;
+/// The rate of body bytes beyond each request's first [`MIN_REQUEST_BYTES`]. A large write delays every other write
+/// while it is replicated. The burst, 256 MiB, holds the default quota of rules.
+const UPLOAD_BYTES_PER_SECOND: u32 = 4 << 20;
+const UPLOAD_BURST: Duration = Duration::from_secs(64);
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub struct Limits {
@@ -32,6 +36,7 @@ pub struct Limits {
 struct TenantLimits {
     reads: RateLimiter,
     writes: RateLimiter,
+    uploads: Arc<Mutex<RateLimiter>>,
     outstanding_bytes: Arc<Semaphore>,
     /// One permit, so that a tenant's jobs queue behind each other and not in front of other tenants' jobs.
     job: Arc<Semaphore>,
@@ -39,8 +44,32 @@ struct TenantLimits {
 
 /// Held by a tenant's request until it is answered.
 pub struct Admission {
-    _outstanding_bytes: OwnedSemaphorePermit,
+    outstanding_bytes: OwnedSemaphorePermit,
+    uploads: Arc<Mutex<RateLimiter>>,
     job: Arc<Semaphore>,
+}
+
+impl Admission {
+    /// Grows the request's reservation to `body_bytes`, which is at most [`MAX_BODY_BYTES`].
+    pub fn reserve_body(&mut self, body_bytes: usize) -> Result<()> {
+        let extra_bytes = body_bytes.saturating_sub(self.outstanding_bytes.num_permits());
+        if extra_bytes == 0 {
+            return Ok(());
+        }
+        self.outstanding_bytes.merge(reserve_bytes(self.outstanding_bytes.semaphore(), extra_bytes)?);
+        let cost = Duration::from_secs(extra_bytes as u64) / UPLOAD_BYTES_PER_SECOND;
+        self.uploads.lock().acquire(cost, UPLOAD_BURST, Instant::now()).map_err(|delay| {
+            let detail = format!("a tenant's large requests are limited to {UPLOAD_BYTES_PER_SECOND} bytes per second");
+            ApiError::too_many_requests("rate-limited", delay, detail)
+        })
+    }
+}
+
+fn reserve_bytes(budget: &Arc<Semaphore>, size_bytes: usize) -> Result<OwnedSemaphorePermit> {
+    budget.clone().try_acquire_many_owned(size_bytes as u32).map_err(|_| {
+        let detail = "the tenant has too many or too large requests outstanding";
+        ApiError::too_many_requests("rate-limited", BUSY_RETRY_DELAY, detail)
+    })
 }
 
 impl Limits {
@@ -50,12 +79,13 @@ impl Limits {
         Self { tenants: Mutex::default(), tenant_jobs: create_jobs(), operator_jobs: create_jobs() }
     }
 
-    pub fn admit(&self, tenant: &Id, changes_per_second: u32, is_write: bool, body_bytes: usize) -> Result<Admission> {
+    pub fn admit(&self, tenant: &Id, changes_per_second: u32, is_write: bool) -> Result<Admission> {
         let now = Instant::now();
         let mut tenants = self.tenants.lock();
         let limits = tenants.entry(tenant.clone()).or_insert_with(|| TenantLimits {
             reads: RateLimiter::new(now),
             writes: RateLimiter::new(now),
+            uploads: Arc::new(Mutex::new(RateLimiter::new(now))),
             outstanding_bytes: Arc::new(Semaphore::new(OUTSTANDING_BYTES)),
             job: Arc::new(Semaphore::new(1)),
         });
@@ -67,19 +97,15 @@ impl Limits {
                 "reads",
             ),
         };
-        limiter.acquire(rate, now).map_err(|delay| {
+        limiter.acquire(Duration::from_secs(1) / rate.max(1), BURST, now).map_err(|delay| {
             ApiError::too_many_requests(
                 "rate-limited",
                 delay,
                 format!("tenant {tenant} is limited to {rate} {noun} per second"),
             )
         })?;
-        let permit = limits.outstanding_bytes.clone().try_acquire_many_owned(body_bytes.max(MIN_REQUEST_BYTES) as u32);
-        let permit = permit.map_err(|_| {
-            let detail = format!("tenant {tenant} has too many or too large requests outstanding");
-            ApiError::too_many_requests("rate-limited", BUSY_RETRY_DELAY, detail)
-        })?;
-        Ok(Admission { _outstanding_bytes: permit, job: limits.job.clone() })
+        let outstanding_bytes = reserve_bytes(&limits.outstanding_bytes, MIN_REQUEST_BYTES)?;
+        Ok(Admission { outstanding_bytes, uploads: limits.uploads.clone(), job: limits.job.clone() })
     }
 
     /// Waits for the caller's turn to run a blocking job, which must hold the result until it ends.
@@ -103,11 +129,11 @@ impl RateLimiter {
         Self { paid_until: now }
     }
 
-    /// Admits one request, or returns how long until one would be admitted.
-    fn acquire(&mut self, rate_per_second: u32, now: Instant) -> std::result::Result<(), Duration> {
-        let paid_until = self.paid_until.max(now) + Duration::from_secs(1) / rate_per_second.max(1);
-        if paid_until > now + BURST {
-            return Err(paid_until - (now + BURST));
+    /// Admits a request that uses `cost` of the rate, or returns how long until it would be admitted.
+    fn acquire(&mut self, cost: Duration, burst: Duration, now: Instant) -> std::result::Result<(), Duration> {
+        let paid_until = self.paid_until.max(now) + cost;
+        if paid_until > now + burst {
+            return Err(paid_until - (now + burst));
         }
         self.paid_until = paid_until;
         Ok(())
@@ -121,21 +147,26 @@ mod tests {
     #[test]
     fn rate_limiter_admits_one_burst_and_then_the_rate() {
         let start = Instant::now();
-        let mut limiter = RateLimiter::new(start);
-        assert_eq!((0..500).filter(|_| limiter.acquire(200, start).is_ok()).count(), 200);
-        assert_eq!(limiter.acquire(200, start), Err(Duration::from_millis(5)));
+        let (mut limiter, cost) = (RateLimiter::new(start), Duration::from_secs(1) / 200);
+        assert_eq!((0..500).filter(|_| limiter.acquire(cost, BURST, start).is_ok()).count(), 200);
+        assert_eq!(limiter.acquire(cost, BURST, start), Err(Duration::from_millis(5)));
         let times = (1..=3000).map(|index| start + Duration::from_secs(1) * index / 3000);
-        assert_eq!(times.filter(|&now| limiter.acquire(200, now).is_ok()).count(), 200);
+        assert_eq!(times.filter(|&now| limiter.acquire(cost, BURST, now).is_ok()).count(), 200);
     }
 
     #[test]
-    fn outstanding_bodies_limit_only_their_own_tenant() {
+    fn large_bodies_limit_only_large_bodies_of_their_own_tenant() {
         let limits = Limits::new();
-        let admit = |tenant: &str| limits.admit(&tenant.parse().unwrap(), 100, true, MAX_BODY_BYTES);
-        let admissions = [admit("acme").unwrap(), admit("acme").unwrap()];
-        assert_eq!(admit("acme").err().map(|error| error.0.status), Some(429));
-        assert!(admit("globex").is_ok());
+        let admit = |tenant: &str, body_bytes| {
+            let mut admission = limits.admit(&tenant.parse().unwrap(), 100, true)?;
+            admission.reserve_body(body_bytes).map(|()| admission)
+        };
+        let get_refusal = || admit("acme", MAX_BODY_BYTES).err().unwrap().0.detail;
+        let admissions = [(); 2].map(|()| admit("acme", MAX_BODY_BYTES).unwrap());
+        assert!(get_refusal().contains("outstanding"));
         drop(admissions);
-        assert!(admit("acme").is_ok());
+        assert!((0..2).all(|_| admit("acme", MAX_BODY_BYTES).is_ok()));
+        assert!(get_refusal().contains("bytes per second"));
+        assert!(admit("acme", MIN_REQUEST_BYTES).is_ok() && admit("globex", MAX_BODY_BYTES).is_ok());
     }
 }
