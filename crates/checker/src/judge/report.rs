@@ -7,7 +7,9 @@ use serde::Serialize;
 
 use crate::history::{History, Operation, Promise, Settings, Time, Violation, format_time};
 
-const EXAMPLES_PER_PROMISE: usize = 10;
+const EXAMPLES_PER_PROMISE: usize = 20;
+/// One example is kept from each such interval, so that a burst of violations does not hide a later cause.
+const EXAMPLE_INTERVAL: Time = 5_000_000;
 const MAX_MESSAGE_LENGTH: usize = 600;
 
 #[derive(Debug, Default, Serialize)]
@@ -43,7 +45,7 @@ pub struct Report {
     longest_recovery_ms: u64,
     violation_count: usize,
     pub(super) violation_counts: BTreeMap<Promise, usize>,
-    /// The earliest ones of each promise.
+    /// Examples of each promise.
     pub(super) violations: Vec<Violation>,
 }
 
@@ -95,6 +97,7 @@ impl Report {
 
     pub(super) fn select_examples(&mut self) {
         self.violations.sort_by_key(|violation| (violation.promise, violation.time));
+        self.violations.dedup_by_key(|violation| (violation.promise, violation.time / EXAMPLE_INTERVAL));
         let groups = self.violations.chunk_by(|left, right| left.promise == right.promise);
         self.violations = groups.flat_map(|group| group.iter().take(EXAMPLES_PER_PROMISE)).cloned().collect();
     }
