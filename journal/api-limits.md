@@ -5,7 +5,7 @@
 One tenant at 3,000 requests per second may at most double the others' p99. Each list and status command must answer within
 200 ms at 30,000 hosts and 600,000 VMs, without holding up the apply path.
 
-All figures are from release builds on a 32-core machine that other work kept at a load average of 35 to 120.
+All figures are from release builds on a 32-core machine that other work kept at a load average of 18 to 120.
 
 ## Limits
 
@@ -26,6 +26,7 @@ p99 of the quiet tenant in milliseconds, three runs each (`scripts/benchmark_api
 | On ten connections | 10, 12, 426 | 18, 441, 27 | 24, 38, 38 |
 | Again | 18, 17, 13 | 25, 23, 11 | 29, 31, 30 |
 | Again, with `nice -n -15` | 12, 12, 18 | 18, 19, 22 | 18, 27, 24 |
+| Again, at a load average of 18 to 30 | 27, 5, 9 | 15, 7, 28 | 37, 10, 25 |
 | No rate limit (quota 100,000; 5 s runs) | 13, 12, 11 | 17, 16, 17 | 49, 21, 30 |
 
 - The first row was the benchmark's fault. One connection at 100 changes per second saturates once a change takes 10 ms, and
