@@ -1,0 +1,77 @@
+# The history check
+
+## Problem
+
+The simulation runs the real state machines, but not Raft, the runtimes, TLS or the datapath, and its oracle was written
+with the protocol in view. The fleet benchmark probes verdicts, but believes the version that a host reports. Neither shows
+that a user of the real processes gets what the documents promise. `epochwall check` was written from the promises and the
+public documents, without reading the nodes' source.
+
+## Design
+
+**Record first, judge later.** The load only records. A saved history can be judged again after the judge changes, which
+found the fourth episode below, and the judge can be tested on histories of ten records.
+
+**How to order writes.** Three options were considered; only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Search for a linearization, as Knossos and Porcupine do | Exponential in the number of concurrent writes, and a VM's rules depend on several objects, so the history does not split by key |
+| One writer per object | Needs no search, but never tests two writers, and says nothing across objects |
+| Take the returned revisions as a proposed order, and verify it | Sorting is enough. A wrong order cannot hide: each write must outrank every revision known before it was sent, and each read and verdict must match the replay |
+
+Judging 7.0 million probes and 316,000 writes (2.0 GB) takes 35 s.
+
+**A reported version is a claim.** The version must be current during the probe, and the verdict must be the one that the
+checker's own matcher gives for that version. A host that reports a new version over old rules is caught only by a packet
+on which the two differ, so every write moves a marker rule to the next port. In the first long run, 1.05 of 3.72 million
+verdicts differed from those of the previous version.
+
+**Large policies without a large history.** A policy's 3,000 padding rules are recorded as a count and a port. The matcher
+derives the one padding rule that can match from the packet's address.
+
+**No unknown outcomes.** A write is repeated under its idempotency key until it is committed or refused. That removes the
+branching that unknown outcomes cause, and tests idempotency at every failover.
+
+**P6 needs a definition of healthy.** "No fault on this host now" is wrong: a host that was cut off earlier may have no
+session, and cannot get one while the store is down. The judge instead requires that a gate that was *seen open* stays open,
+unless a call moved the VM or a fault touched that host. Faults count for two more leases, since the leader renews a lagging
+session for one lease and that renewal lasts another. Only the loss of both majorities excuses every host.
+
+## The checks can fail
+
+29 unit tests doctor a correct history, most on both sides of the boundary. Two real clusters were also broken from outside,
+each with 8 hosts, a 2 s lease and 14 s of load:
+
+| Breakage | Violations |
+|---|---|
+| Every store's disk rolled back by 3 s, and its high-water mark removed | 92 P1, 201 P2, 473 P3, 144 P5, 248 durability, 1,258 linearizability, 12 recovery |
+| `--witnesses 0`, every store paused for 4 s, `--expect-no-drops` | 1,129 P6 |
+
+## What it found
+
+The first run with 500 hosts (30 minutes, 260 faults) broke none of P1 to P5, and had 2,694 drops on healthy hosts and 230
+lost replies, in four episodes with three causes. Short runs with a 2 s lease and a fault every 2 s showed each cause
+sooner; the first took four minutes.
+
+1. **A leader that kept its quorum but heard no relay barred healthy sessions.** With the three stores partitioned together
+   from everything else for about a lease, the witnesses kept every host forwarding. The leader saw the hosts as silent, with
+   changes waiting, and barred them. When the partition healed, 456 of 500 hosts closed their gates and opened new sessions.
+   Killing or pausing the stores never shows this. The leader now bars no session while its witnesses are out of contact.
+   The run that had shown 5,021 drops, extended with one-way partitions, then showed none.
+2. **Agents took longer than a lease to get past silent relays.** A killed relay refuses a connection at once, and a paused
+   one costs a timeout. With all six relays paused, 4 of 500 hosts lost their sessions in 6.5 s, and 54 in 8 s. With twelve
+   relays and 60 hosts, eight such faults caused 13,844 drops.
+3. **The same delay ran out the half lease that an open gate may wait for a policy.** Partitioning all relays for only 2 s
+   closed one VM's gate.
+
+## Wrong guesses
+
+- The first finding looked like a safety hole, because hosts lost their sessions 20 ms after the heal while their leases were
+  valid. It was not: a barred agent closes its own gates before its session ends.
+- The report first kept the ten earliest violations of each promise. All ten came from one episode, and hid the three
+  others. It now keeps one from every 5 s.
+- The first test against a disturbed cluster rolled policies back to their first version, and the check rightly found
+  nothing: they were still at that version. The test now empties them.
+- The crashes, disk losses and migration steps were expected to be the risky part. Every finding came from a node that was
+  silent but alive.
