@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures what a network and a disk alone cost a confirmed change: round trips, scatter-gather rounds and fdatasync."""
+"""Measures what a network and a disk alone cost a change: round trips, scatter-gather rounds and fdatasync."""
 
 import argparse
 import os
