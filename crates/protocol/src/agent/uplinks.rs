@@ -11,6 +11,8 @@ use crate::messages::{AgentToRelay, Directory, DirectoryEntry};
 use crate::{LinkId, Time, compute_digest};
 
 const LINK_COUNT: usize = 2;
+/// The most concurrent attempts to connect while the agent searches.
+const SEARCH_LINK_LIMIT: usize = 8;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 const BACKOFF_DOUBLING_LIMIT: u32 = 4;
 /// The link timeout doubles after each round of unanswered links, so that an outage causes no reconnection storm.
@@ -42,6 +44,9 @@ pub(super) struct Uplinks {
     failures: BTreeMap<String, (u32, Time)>,
     /// The number of links that have timed out since the last answer.
     timeout_count: u32,
+    /// A link has timed out, and none has connected or answered since. Any number of other relays may be silent too, so
+    /// each round of attempts starts without waiting for the previous one to time out.
+    is_searching: bool,
     /// When a link that is needed will be opened.
     connect_at: Option<Time>,
     /// Without a ready link, the next attempts wait until this time.
@@ -63,6 +68,7 @@ impl Uplinks {
             next_link: 0,
             failures: BTreeMap::new(),
             timeout_count: 0,
+            is_searching: false,
             connect_at: None,
             next_round_at: Time::ZERO,
             primary: None,
@@ -79,7 +85,7 @@ impl Uplinks {
     /// Returns the revoked serial numbers if they have changed.
     pub fn handle_directory(&mut self, link: LinkId, directory: Arc<Directory>) -> Option<Vec<String>> {
         if let Some(link) = self.links.iter_mut().find(|other| other.id == link && !other.is_ready) {
-            (link.is_ready, link.answer_deadline) = (true, None);
+            (link.is_ready, link.answer_deadline, self.is_searching) = (true, None, false);
         }
         self.deadline = Some(Time::ZERO);
         self.adopt_directory(directory)
@@ -98,7 +104,7 @@ impl Uplinks {
         if let Some(link) = self.links.iter_mut().find(|other| other.id == link) {
             link.answer_deadline = None;
             self.failures.remove(&link.address);
-            self.timeout_count = 0;
+            (self.timeout_count, self.is_searching) = (0, false);
         }
     }
 
@@ -129,9 +135,13 @@ impl Uplinks {
         let old_primary = self.primary;
         if self.deadline.is_some_and(|deadline| now >= deadline) {
             while let Some(link) = self.links.iter().find(|link| link.answer_deadline.is_some_and(|time| now >= time)) {
+                // An attempt that times out beside a working link says nothing about that link.
+                let is_alarming = link.is_ready || self.links.iter().all(|other| !other.is_ready);
                 actions.push_back(AgentAction::Disconnect(link.id));
                 self.fail_link(link.id, now);
-                self.timeout_count = self.timeout_count.saturating_add(1);
+                if is_alarming {
+                    (self.timeout_count, self.is_searching) = (self.timeout_count.saturating_add(1), true);
+                }
             }
             self.connect_to_best_relays(lease, now, actions);
             self.assign_roles(actions);
@@ -158,6 +168,7 @@ impl Uplinks {
             return;
         }
         self.next_round_at = now + self.add_jitter(lease / 25, now);
+        self.connect_at = self.is_searching.then_some(self.next_round_at);
         for address in addresses {
             let (id, answer_deadline) = (self.next_link, Some(now + self.get_timeout(lease)));
             self.next_link += 1;
@@ -177,7 +188,19 @@ impl Uplinks {
         }
         let is_new = |address: &&String| self.links.iter().all(|link| link.address != **address);
         let connecting_count = self.links.iter().filter(|link| !link.is_ready).count();
-        candidates.into_iter().take(LINK_COUNT).filter(is_new).take(LINK_COUNT - connecting_count).cloned().collect()
+        if !self.is_searching {
+            let new_addresses = candidates.into_iter().take(LINK_COUNT).filter(is_new);
+            return new_addresses.take(LINK_COUNT.saturating_sub(connecting_count)).cloned().collect();
+        }
+        // A fault that silences many relays usually spares the store nodes, so each round includes one that is listed.
+        candidates.retain(is_new);
+        let is_store = |address: &&String| {
+            self.directory.relays.iter().any(|relay| relay.address == **address && !relay.is_preferred)
+        };
+        if let Some(position) = candidates.iter().position(is_store) {
+            candidates[..=position].rotate_right(1);
+        }
+        candidates.into_iter().take(LINK_COUNT.min(SEARCH_LINK_LIMIT - connecting_count)).cloned().collect()
     }
 
     /// The best ready link is the primary, the next one is the standby, and any others are closed.

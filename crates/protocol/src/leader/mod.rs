@@ -187,12 +187,12 @@ impl Leader {
             }
             RelayToLeader::Reports(reports) => {
                 // Reading every tracker first lets their cache misses overlap.
-                for tracker in reports.iter().filter_map(|(host, _)| self.hosts.get(*host as usize)) {
-                    std::hint::black_box((
-                        tracker.report.is_some(),
-                        tracker.awaited_revisions.len(),
-                        tracker.renewed_at,
-                    ));
+                for &(host, _) in &reports {
+                    let fields = self
+                        .hosts
+                        .get(host as usize)
+                        .map(|t| (t.report.is_some(), t.awaited_revisions.len(), t.renewed_at));
+                    std::hint::black_box((fields, state.get_session_id(host)));
                 }
                 reports.into_iter().for_each(|(host, report)| self.handle_report(state, link, host, report, now));
             }

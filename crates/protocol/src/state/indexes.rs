@@ -33,7 +33,26 @@ pub(super) struct Indexes {
 pub(super) struct Attachments {
     pub vm_count: usize,
     /// The number of grants that each host holds on those VMs.
-    pub grant_counts: BTreeMap<HostIndex, u32>,
+    /// Sorted and contiguous, because every change to the policy reads all of it before any host is told.
+    pub grant_counts: Vec<(HostIndex, u32)>,
+}
+
+impl Attachments {
+    fn add_grant(&mut self, host: HostIndex) {
+        match self.grant_counts.binary_search_by_key(&host, |&(other, _)| other) {
+            Ok(position) => self.grant_counts[position].1 += 1,
+            Err(position) => self.grant_counts.insert(position, (host, 1)),
+        }
+    }
+
+    fn remove_grant(&mut self, host: HostIndex) {
+        let position = self.grant_counts.binary_search_by_key(&host, |&(other, _)| other);
+        let position = position.expect("add_vm indexed every grant");
+        self.grant_counts[position].1 -= 1;
+        if self.grant_counts[position].1 == 0 {
+            self.grant_counts.remove(position);
+        }
+    }
 }
 
 impl Indexes {
@@ -78,7 +97,7 @@ impl Indexes {
         for policy in vm.spec.list_policies() {
             let attachments = self.attachments.entry(policy.clone()).or_default();
             attachments.vm_count += 1;
-            vm.grants.iter().for_each(|grant| *attachments.grant_counts.entry(grant.host).or_default() += 1);
+            vm.grants.iter().for_each(|grant| attachments.add_grant(grant.host));
         }
         for grant in &vm.grants {
             self.host_vms[grant.host as usize].insert(id.clone());
@@ -92,13 +111,7 @@ impl Indexes {
         for policy in vm.spec.list_policies() {
             let attachments = self.attachments.get_mut(policy).expect("add_vm indexed every attached policy");
             attachments.vm_count -= 1;
-            for grant in &vm.grants {
-                let count = attachments.grant_counts.get_mut(&grant.host).expect("add_vm indexed every grant");
-                *count -= 1;
-                if *count == 0 {
-                    attachments.grant_counts.remove(&grant.host);
-                }
-            }
+            vm.grants.iter().for_each(|grant| attachments.remove_grant(grant.host));
             if attachments.vm_count == 0 {
                 self.attachments.remove(policy);
             }
@@ -189,7 +202,11 @@ impl State {
 
     /// Returns the hosts that hold a grant on a VM that the policy is attached to.
     pub fn list_policy_hosts(&self, policy: &str) -> impl Iterator<Item = HostIndex> + use<'_> {
-        self.indexes.attachments.get(policy).into_iter().flat_map(|entry| entry.grant_counts.keys().copied())
+        self.indexes
+            .attachments
+            .get(policy)
+            .into_iter()
+            .flat_map(|entry| entry.grant_counts.iter().map(|&(host, _)| host))
     }
 
     /// Returns the VMs on which each host holds a revoked grant.
