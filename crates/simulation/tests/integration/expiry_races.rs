@@ -123,6 +123,23 @@ fn restarted_witness_refuses_an_expired_session() {
 }
 
 #[test]
+fn restarted_witness_waits_out_the_leases_that_it_has_forgotten() {
+    run_scenario(Config::default(), |scenario| {
+        let source = scenario.source;
+        let partition =
+            Fault::Partitioned(scenario.list_dedicated_relays().chain([source]).map(|node| 1 << node).sum());
+        scenario.inject(partition);
+        let revision = scenario.change_policy("web", Edit::Patch);
+        scenario.wait(LEASE + millis(2_000));
+        assert_eq!(find_host(scenario, "vm"), Some(source));
+        scenario.inject(Fault::Isolated(source));
+        scenario.list_dedicated_relays().for_each(|relay| scenario.restart_node(relay, Exit::Crash));
+        scenario.repair(partition);
+        assert!(scenario.wait_for(TIMEOUT, Condition::Acknowledged(revision)) > LEASE);
+    });
+}
+
+#[test]
 fn late_floor_table_does_not_undo_a_fence() {
     for (has_election, has_restart) in [(false, false), (true, false), (false, true)] {
         run_scenario(Config::default(), |scenario| {
