@@ -4,6 +4,7 @@ import http.client
 import json
 import ssl
 import subprocess
+import sys
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -58,9 +59,9 @@ def start_dev_cluster(binary: Path, *arguments: str) -> Iterator[DevCluster]:
     with tempfile.TemporaryDirectory(prefix="epochwall-") as parent:
         directory = Path(parent, "cluster")
         try:
-            subprocess.run([binary, "dev", "up", "--dir", directory, *arguments], check=True)
+            subprocess.run([binary, "dev", "up", "--dir", directory, *arguments], check=True, stdout=sys.stderr)
             manifest = json.loads((directory / "cluster.json").read_text())
             probes = {node["id"]: node["probe_address"] for node in manifest["nodes"] if node["role"] == "agent"}
             yield DevCluster(directory, manifest["api"], manifest["ca_file"], manifest["token"], probes)
         finally:
-            subprocess.run([binary, "dev", "down", "--force", "--dir", directory], check=False)
+            subprocess.run([binary, "dev", "down", "--force", "--dir", directory], check=False, stdout=sys.stderr)
