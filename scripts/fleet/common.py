@@ -89,11 +89,11 @@ def measure_wait(description: str, is_done: Callable[[], bool], timeout_s: float
     return time.monotonic() - start_time
 
 
-def send_probe(cluster: DevCluster, host: str, vm: str) -> tuple[bool, bool] | None:
+def send_probe(cluster: DevCluster, host: str, vm: str, timeout_s: float = 2) -> tuple[bool, bool] | None:
     """Returns whether the gate is open and whether it forwarded an inbound HTTPS packet, or None without an agent."""
     address, _, port = cluster.probe_addresses[host].rpartition(":")
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-        probe.settimeout(2)
+        probe.settimeout(timeout_s)
         probe.connect((address, int(port)))
         probe.send(bytes(9) + bytes([len(vm)]) + vm.encode() + PROBE_FRAME)
         try:

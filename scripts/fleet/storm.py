@@ -1,9 +1,11 @@
 """The storm, alone and with faults."""
 
+import contextlib
 import subprocess
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from testbed.dev_cluster import start_dev_cluster
@@ -70,9 +72,15 @@ def replay_periods(binary: Path, arguments: list[str], periods: list[Period], po
         write_records(workload / "events.jsonl", sorted(events, key=lambda event: event["time_ms"]))
         write_records(workload / "policies.jsonl", read_records(workload / "policies.jsonl") + policies)
         options: list[str | Path] = ["--workload", workload, "--samples", samples_file, "--dir", cluster]
-        report = run_json(binary, "bench", "fleet", *options, "--relays", "3", *arguments)
+        with ThreadPoolExecutor() as executor:
+            run = executor.submit(run_json, binary, "bench", "fleet", *options, "--relays", "3", *arguments)
+            snapshot_times_s: set[float] = set()
+            while not run.done():
+                with contextlib.suppress(FileNotFoundError):
+                    snapshot_times_s.update(path.stat().st_mtime for path in cluster.glob("data/store-?/snapshot"))
+                time.sleep(0.5)
+        report = run.result()
         samples = [sample for sample in read_records(samples_file) if sample["operation"] == "narrow_ack"]
-        snapshot_times_s = [path.stat().st_mtime for path in cluster.glob("data/store-*/**/*snapshot*")]
     for title, start_s, end_s, _ in periods:
         period_samples = [sample for sample in samples if start_s * 1000 <= sample["time_ms"] < end_s * 1000]
         answered = [sample for sample in period_samples if sample["status"] != "refused" and not sample["is_overload"]]
@@ -83,8 +91,8 @@ def replay_periods(binary: Path, arguments: list[str], periods: list[Period], po
         if failed_count := sum(sample["status"] in ("refused", "failed") for sample in period_samples):
             print(f" failed {failed_count}", end="")
         print(end="; ")
-    if policies:
-        print(f"last snapshot at {max(snapshot_times_s) - report['start_unix_time_ms'] / 1000:.0f} s;", end=" ")
+    offsets_s = sorted(round(time_s - report["start_unix_time_ms"] / 1000) for time_s in snapshot_times_s)
+    print(f"snapshots at {[offset_s for offset_s in offsets_s if offset_s >= 0]} s;", end=" ")
     print(format_outcome(report))
 
 
@@ -140,7 +148,8 @@ def measure_agent_restarts(binary: Path, arguments: list[str]) -> None:
             vms = [vm["id"] for vm in api.call("GET", f"/v1/vms?host={host}&migrating=false")["items"]]
 
             def are_gates_open(host: str = host, vms: list[str] = vms) -> bool:
-                return all((send_probe(cluster, host, vm) or (False,))[0] for vm in vms)
+                # The socket of the killed agent can still accept a probe, which then gets no reply.
+                return all((send_probe(cluster, host, vm, timeout_s=0.01) or (False,))[0] for vm in vms)
 
             kill_time = time.monotonic()
             kill_nodes([node])
