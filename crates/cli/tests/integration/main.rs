@@ -7,3 +7,4 @@ mod client;
 mod fleet;
 mod local;
 mod offline_commands;
+mod outage;

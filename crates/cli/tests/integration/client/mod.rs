@@ -3,6 +3,6 @@
 mod access;
 mod commands;
 mod faults;
-mod fixture;
+pub mod fixture;
 mod operations;
 mod requests;
