@@ -109,10 +109,10 @@ pub fn start_machine(
         if is_new_cluster && manifest.nodes[0].machine == machine {
             copy_directory(&plan_directory.join(INITIAL_DISK_DIRECTORY), &manifest.nodes[0].data_directory)
                 .context("cannot copy the first store's disk")?;
-            rustix::fs::syncfs(std::fs::File::open(&directory)?)?;
         }
         manifest.nodes.retain(|node| node.machine == machine);
         manifest.write(&directory)?;
+        rustix::fs::syncfs(std::fs::File::open(&directory)?)?;
         manifest
     };
     reclaim_runtime_directory(&manifest, &directory)?;

@@ -119,7 +119,9 @@ impl Manifest {
             let mut writer = BufWriter::new(NamedTempFile::new_in(directory)?);
             serde_json::to_writer_pretty(&mut writer, self)?;
             writer.write_all(b"\n")?;
-            writer.into_inner()?.persist(&path)?;
+            let file = writer.into_inner()?;
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
             anyhow::Ok(())
         };
         write_file().with_context(|| format!("cannot write {}", path.display()))
