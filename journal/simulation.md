@@ -27,8 +27,8 @@ takes only whether a command was accepted, and the epochs that were issued.
 
 ## Bugs found
 
-No run of the unmodified machines has broken P1 to P5. All four bugs cost availability, and each is now a scenario that failed
-before its fix.
+No run of the unmodified machines has broken P1 to P5. All five bugs cost availability. The first four have a scenario that failed
+before the fix; the last has only its seed.
 
 | Bug | How it showed | Fix |
 |---|---|---|
@@ -36,6 +36,7 @@ before its fix.
 | An open gate closed when the link to its relay failed just before a fetch. Detection took 0.2 + 0.3 lease, and the gate waits 0.5 lease. | P6 in 1 of 38,000 seeds that all checked P6, once they included one-way cuts | The agent renews every 0.05 lease while an open gate waits for a fetch. |
 | A store outage 10 to 20 ms after a witness replacement dropped hosts for the whole outage. They had accepted the new generation, whose members had no floor table yet. | Suspected from reading; 3 of 200 scripted runs at each of those delays, none at 0 ms or from 30 ms on | Grants name a new set 200 to 400 ms after its installation. |
 | A restarted relay loaded no replica until a leader greeted it, and refused agents throughout an election. | 147 connections by 12 hosts in one restart, against a limit of 144 | It loads at its start. |
+| A gate stayed closed until its policies next changed. A policy was dropped and announced again during its build; a late fetch then patched the index, and no VM was given the result. | No convergence in 1 of 100,000 seeds (84141 at commit 449d40c) | A build whose rules are no longer cached is discarded. |
 
 The third fix narrows the window without closing it. A session that opens within it starts at the new generation, and so do the
 other renewals in its batch. A store that loses a new set's members before they get their tables has the same effect.
@@ -43,6 +44,24 @@ other renewals in its batch. A store that loses a new set's members before they 
 The simulation missed one bug that the real-process check found: hosts were barred while the whole store was partitioned from
 every relay. The P6 runs stopped, paused or isolated the store nodes one by one, so no leader kept its quorum. They now include
 that partition.
+
+## Full runs, and what is open
+
+Each run is 100,000 seeds and about 39 simulated days, and took 4 to 5 minutes on 5 to 8 threads. None broke P1 to P5.
+
+| Commit | Failures |
+|---|---|
+| 5d47421 | None. It had no slow snapshot loads and no large fleets. |
+| 2294681 | 4 of P6. In two, the directory listed only store nodes, all fell silent, and the agent did not try its seed relays in time. The agent's concurrent search passes a scenario for that. |
+| 449d40c | 3 of P6, and the closed gate above. There has been no full run since its fix. |
+
+The remaining P6 failures are open. In each, an open gate closed:
+
+- In a large fleet, every relay reloads its replica at once, for longer than half a lease, and the directory keeps them all. The
+  gate appears to time out waiting for a fetch. The simulator provokes it with a 200-byte backlog. Seeds 91253 and 96015 at
+  2294681, and 90467 at 449d40c.
+- Seeds 48137 and 58047 at 449d40c are not diagnosed. The first has the whole store and one relay isolated, and the second a one-way
+  cut from a store node to the others, in a large fleet with a 2 s lease.
 
 ## Failures that were the simulator's
 

@@ -132,6 +132,11 @@ impl<I: RuleIndex> PolicyCache<I> {
         self.has_work = true;
         let Some((history, id, version, built_rules)) = self.builds.remove(&build) else { return Vec::new() };
         let Some(policy) = self.policies.get_mut(&id).filter(|_| history == self.history) else { return Vec::new() };
+        // The policy was dropped and announced again during the build. An index without its rules would be patched when
+        // they are fetched, and no VM would be given the result.
+        if policy.get_rules_version() < version {
+            return Vec::new();
+        }
         let built = (version, Arc::new(index));
         let previous = policy.index.replace(built.clone());
         policy.needs_rebuild = false;

@@ -226,3 +226,17 @@ fn hosts_on_witness_leases_keep_their_sessions_when_the_store_is_cut_off_as_a_wh
         });
     }
 }
+
+#[test]
+fn agent_finds_its_seed_relays_when_every_listed_node_falls_silent() {
+    run_scenario(Config::default(), |scenario| {
+        let hosts: Vec<_> = scenario.list_hosts().collect();
+        scenario.require_availability(&hosts);
+        let leader = scenario.get_leader().unwrap();
+        scenario.list_dedicated_relays().for_each(|relay| scenario.inject(Fault::Blocked(relay, leader)));
+        scenario.wait(LEASE);
+        assert!(scenario.list_stores().contains(&scenario.find_primary_relay(hosts[0]).unwrap()));
+        scenario.list_stores().for_each(|store| scenario.inject(Fault::Paused(store)));
+        scenario.wait(LEASE * 2);
+    });
+}
