@@ -2,15 +2,14 @@
 
 ## Problem
 
-The simulation runs the real state machines, but not Raft, the runtimes, TLS or the datapath, and its oracle was written
-with the protocol in view. The fleet benchmark probes verdicts, but believes the version that a host reports. Neither shows
-that a user of the real processes gets what the documents promise. `epochwall check` was written from the promises and the
-public documents, without reading the nodes' source.
+The simulation runs the real state machines, but not Raft's storage, the runtimes, TLS or the datapath, and it looks at the
+nodes from inside. It cannot show that a user of the real processes gets what the documents promise. `epochwall check` was
+written from the promises and the public documents, without reading the nodes' source.
 
 ## Design
 
 **Record first, judge later.** The load only records. A saved history can be judged again after the judge changes, which
-found the fourth episode below, and the judge can be tested on histories of ten records.
+revealed one of the episodes below, and the judge can be tested on histories of ten records.
 
 **How to order writes.** Three options were considered; only the last was built.
 
@@ -51,8 +50,8 @@ each with 8 hosts, a 2 s lease and 14 s of load:
 ## What it found
 
 The first run with 500 hosts (30 minutes, 260 faults) broke none of P1 to P5, and had 2,694 drops on healthy hosts and 230
-lost replies, in four episodes with three causes. Short runs with a 2 s lease and a fault every 2 s showed each cause
-sooner; the first took four minutes.
+lost replies, in four episodes with three causes. Runs of four to six minutes with a 2 s lease and a fault every 2 s
+show all three causes too.
 
 1. **A leader that kept its quorum but heard no relay barred healthy sessions.** With the three stores partitioned together
    from everything else for about a lease, the witnesses kept every host forwarding. The leader saw the hosts as silent, with
@@ -61,9 +60,10 @@ sooner; the first took four minutes.
    The run that had shown 5,021 drops, extended with one-way partitions, then showed none.
 2. **Agents took longer than a lease to get past silent relays.** A killed relay refuses a connection at once, and a paused
    one costs a timeout. With all six relays paused, 4 of 500 hosts lost their sessions in 6.5 s, and 54 in 8 s. With twelve
-   relays and 60 hosts, eight such faults caused 13,844 drops.
+   relays and 60 hosts, eight such faults caused 13,844 drops. After a timeout an agent now dials several relays in
+   parallel, a store among them, and the same run has no drop.
 3. **The same delay ran out the half lease that an open gate may wait for a policy.** Partitioning all relays for only 2 s
-   closed one VM's gate.
+   closed one VM's gate. With the parallel search, 70 pauses and partitions of most or all relays under a 2 s lease closed none.
 
 ## Wrong guesses
 
