@@ -29,7 +29,11 @@ replacement of the 20,000-rule policy.
 Option 3 gains nothing for a rule on all addresses and ports: 0.76 (0.72 to 0.80) when all 300 changes are such rules in
 the shared policy. The benchmark keeps that case as `wide-changes`.
 
-Sorting those lookups by direction, which the classifier favours, changed nothing measurable (0.77 to 0.79 against 0.76
+With 1 s measurements the two shared-policy cases came out lower, at 0.79 and 0.64; `docs/packets.md` reports those. The
+cause of the difference was not investigated. In the shared case 32 rules cover only 0.1 s, so rarely used connections
+fall back to the search; a longer ring was not tried.
+
+Sorting the wide case's lookups by direction, which the classifier favours, changed nothing measurable (0.77 to 0.79 against 0.76
 to 0.79, three alternating runs) and was not kept.
 
 Considered and not built: a table of the last change per hashed /16 or /24 needs no history limit, but a private network
