@@ -33,8 +33,8 @@ impl FlowKey {
     /// `addresses` and `ports` are the source and the destination of a packet that travels in `direction`.
     #[inline(always)]
     pub fn new(direction: Direction, is_ipv6: bool, protocol: u8, addresses: [u128; 2], ports: [u16; 2]) -> Self {
-        let [local, remote] = orient(direction, addresses).map(|address| [address as u64, (address >> 64) as u64]);
-        let [local_port, remote_port] = orient(direction, ports).map(u64::from);
+        let [local, remote] = orient_pair(direction, addresses).map(|address| [address as u64, (address >> 64) as u64]);
+        let [local_port, remote_port] = orient_pair(direction, ports).map(u64::from);
         let family = if is_ipv6 { Self::IPV6 } else { 0 };
         Self { local, remote, transport: local_port | remote_port << 16 | u64::from(protocol) << 32 | family }
     }
@@ -59,14 +59,14 @@ impl FlowKey {
     /// Returns the source and the destination of this connection's packets in `direction`.
     #[inline(always)]
     pub fn get_addresses(&self, direction: Direction) -> [u128; 2] {
-        orient(direction, [self.local, self.remote]).map(|[low, high]| u128::from(high) << 64 | u128::from(low))
+        orient_pair(direction, [self.local, self.remote]).map(|[low, high]| u128::from(high) << 64 | u128::from(low))
     }
 
     /// Returns the ports, or the ICMP type and code, of this connection's packets in `direction`.
     #[inline(always)]
     pub fn get_ports(&self, direction: Direction) -> [u16; 2] {
         if self.transport & Self::ECHO == 0 {
-            return orient(direction, [self.transport as u16, (self.transport >> 16) as u16]);
+            return orient_pair(direction, [self.transport as u16, (self.transport >> 16) as u16]);
         }
         let is_request = (self.transport >> 24) as u8 == direction as u8;
         let [request, reply] = get_echo_types(self.is_ipv6());
@@ -96,7 +96,7 @@ pub(crate) struct Flow {
 
 /// Converts between source and destination order, and local and remote order.
 #[inline(always)]
-fn orient<T>(direction: Direction, [first, second]: [T; 2]) -> [T; 2] {
+fn orient_pair<T>(direction: Direction, [first, second]: [T; 2]) -> [T; 2] {
     if direction == Direction::Egress { [first, second] } else { [second, first] }
 }
 

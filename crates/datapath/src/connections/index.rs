@@ -82,13 +82,13 @@ impl HashIndex {
 
     #[inline]
     pub fn find(&self, hash: u32, is_match: impl Fn(u32) -> bool) -> Option<u32> {
-        self.locate(hash, is_match)
+        self.locate_slot(hash, is_match)
             .map(|(step, slot)| self.buckets[self.get_bucket_index(hash, step)].entry_indexes[slot])
     }
 
     /// Returns the distance from the first bucket of `hash`, and the slot.
     #[inline(always)]
-    fn locate(&self, hash: u32, is_match: impl Fn(u32) -> bool) -> Option<(usize, usize)> {
+    fn locate_slot(&self, hash: u32, is_match: impl Fn(u32) -> bool) -> Option<(usize, usize)> {
         for step in 0..self.buckets.len() {
             let bucket = &self.buckets[self.get_bucket_index(hash, step)];
             let mut slots = bucket.match_tag(get_tag(hash));
@@ -123,7 +123,7 @@ impl HashIndex {
 
     #[inline]
     pub fn remove(&mut self, hash: u32, entry_index: u32) {
-        let (distance, slot) = self.locate(hash, |other| other == entry_index).expect("every entry is indexed");
+        let (distance, slot) = self.locate_slot(hash, |other| other == entry_index).expect("every entry is indexed");
         for step in 0..distance {
             let bucket_index = self.get_bucket_index(hash, step);
             self.buckets[bucket_index].overflow_count -= 1;

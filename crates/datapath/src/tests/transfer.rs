@@ -120,3 +120,22 @@ fn bad_chunks_are_refused_whole_and_a_full_table_reports_its_loss() {
         assert_eq!(table.get_counters().connections, 2);
     }
 }
+
+/// Different releases exchange these bytes. A change to them needs a new format version.
+#[test]
+fn format_version_1_has_fixed_bytes() {
+    let ipv4_addresses = b"\x05\0\0\x0a\x09\x71\0\xcb".as_slice();
+    let ipv6_addresses = b"\x05\0\0\0\0\0\0\0\0\0\0\0\xb8\x0d\x01\x20\x09\0\0\0\0\0\0\0\0\0\x01\0\xb8\x0d\x01\x20";
+    for (family, addresses) in [ipv4_addresses, ipv6_addresses].into_iter().enumerate() {
+        let before_time = [1, 0x40, 0x9c, 0xbb, 0x01, 6, family as u8, 0x07, 0xe8, 0x03, 0, 0];
+        let [mut source, mut target] = [(); 2].map(|()| TestVm::new(&[allow_port(Egress, 0)]));
+        let [_, reply] = source.connect(FAMILIES[family], Egress, [40_000, 443]);
+        let chunk = source.gate.connections.export_all().concat();
+        assert_eq!((&chunk[..12], &chunk[16..]), (before_time.as_slice(), addresses));
+
+        // 65,536 ms remain.
+        import_chunks(&target, &[[&before_time, [0, 0, 1, 0].as_slice(), addresses].concat().into()]);
+        target.advance_seconds(60);
+        target.assert_forwarded(&reply);
+    }
+}
