@@ -47,6 +47,14 @@ impl<const W: usize> Batch<W> {
         self.outcomes[packet] = self.outcomes[packet].min(outcome.0) & !(u64::from(is_final) * IS_CONTESTED);
     }
 
+    /// [`Self::offer_outcome`] for every packet. None of `outcomes` is final.
+    #[inline(always)]
+    pub fn offer_outcomes<S: Simd>(&mut self, simd: S, outcomes: &[u64; BATCH_SIZE]) {
+        for (best, offered) in self.outcomes.as_chunks_mut().0.iter_mut().zip(outcomes.as_chunks().0) {
+            *best = u64x8::load_array_ref(simd, best).min(u64x8::load_array_ref(simd, offered)).to_array();
+        }
+    }
+
     /// Returns one bit per packet, set if a remainder may have a better match. The batch must not be empty.
     #[inline(always)]
     pub fn list_contested<S: Simd>(&self, simd: S) -> u64 {

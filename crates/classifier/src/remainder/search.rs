@@ -3,8 +3,6 @@
 //! Each round finds the next candidate block of every unfinished packet and checks those blocks as probes. Neither
 //! step has a branch that depends on a packet. The few packets that outlast the rounds finish one by one.
 
-use std::hint::select_unpredictable;
-
 use fearless_simd::{prelude::*, u8x64, u32x16, u64x8};
 
 use super::{GROUP_BLOCKS, GROUP_RULES, LINE_BYTES, MAX_REMAINDER_RULES, PAIR_COUNT, Remainder, list_all_groups};
@@ -19,6 +17,8 @@ use crate::probes::{Blocks, ProbeScratch};
 const MAX_ROUNDS: usize = 4;
 /// A round has a fixed cost of a few mispredicted loop exits.
 const MIN_ROUND_PACKETS: u32 = 4;
+/// The cells of fewer packets are found faster one packet at a time than for the whole batch in vectors.
+const MIN_VECTOR_PACKETS: u32 = 12;
 
 /// One value per packet.
 type Column<T> = [T; BATCH_SIZE];
@@ -88,10 +88,41 @@ impl RemainderScratch {
         if packets == 0 {
             return;
         }
-        let (fields, view) = (&*remainder.ranked_fields, remainder.get_view());
+        let field_count = if packets.count_ones() < MIN_VECTOR_PACKETS {
+            self.open_groups = [0; _];
+            for packet in iter_bits(packets) {
+                self.select_rows(simd, remainder, packet, &batch.keys[packet]);
+            }
+            W + 3
+        } else {
+            self.select_batch_rows(simd, remainder, packets, batch);
+            remainder.ranked_fields.len()
+        };
+        let view = remainder.get_view();
+        // A constant field count unrolls the intersection.
+        let padded_count = [3, 5].into_iter().find(|&count| count >= field_count).unwrap_or(W + 3);
+        self.row_offsets[field_count..padded_count].fill([0; _]);
+        let is_exact = remainder.max_false_candidates + remainder.removed_count == 0 && remainder.group_count == 1;
+        match padded_count {
+            3 if is_exact => self.read_exact_rows(simd, batch, packets, 3, view),
+            5 if is_exact => self.read_exact_rows(simd, batch, packets, 5, view),
+            3 => self.search_rows(simd, batch, probes, 3, |_| Some(view)),
+            5 if W + 3 > 5 => self.search_rows(simd, batch, probes, 5, |_| Some(view)),
+            _ => self.search_rows(simd, batch, probes, W + 3, |_| Some(view)),
+        }
+    }
+
+    #[inline(always)]
+    fn select_batch_rows<S: Simd, const W: usize>(
+        &mut self,
+        simd: S,
+        remainder: &Remainder<W>,
+        packets: u64,
+        batch: &Batch<W>,
+    ) {
         let has_summaries = !remainder.summaries.is_empty();
         self.summary_indexes = [[0; _]; _];
-        for (index, rows) in fields.iter().enumerate() {
+        for (index, rows) in remainder.ranked_fields.iter().enumerate() {
             let mut values = [u32x16::splat(simd, 0); BATCH_VECTORS];
             for (values, keys) in values.iter_mut().zip(&batch.columns) {
                 *values = (keys.get_word(rows.field.word).load(simd) >> rows.field.shift) & rows.field.max_value;
@@ -114,17 +145,6 @@ impl RemainderScratch {
                 self.open_groups[packet] =
                     remainder.read_summaries(self.summary_indexes.each_ref().map(|indexes| indexes[packet]));
             }
-        }
-        // A constant field count unrolls the intersection.
-        let padded_count = [3, 5].into_iter().find(|&count| count >= fields.len()).unwrap_or(W + 3);
-        self.row_offsets[fields.len()..padded_count].fill([0; _]);
-        let is_exact = remainder.max_false_candidates + remainder.removed_count == 0 && remainder.group_count == 1;
-        match padded_count {
-            3 if is_exact => self.read_exact_rows(simd, batch, packets, 3, view),
-            5 if is_exact => self.read_exact_rows(simd, batch, packets, 5, view),
-            3 => self.search_rows(simd, batch, probes, 3, |_| Some(view)),
-            5 if W + 3 > 5 => self.search_rows(simd, batch, probes, 5, |_| Some(view)),
-            _ => self.search_rows(simd, batch, probes, W + 3, |_| Some(view)),
         }
     }
 
@@ -198,14 +218,16 @@ impl RemainderScratch {
         field_count: usize,
         view: View<'_, W>,
     ) {
+        // A scalar minimum or selection would compile to a branch on each packet's match.
+        let mut outcomes = [Outcome::NO_MATCH.0; BATCH_SIZE];
         for packet in iter_bits(packets) {
             let candidates = view.intersect_rows(simd, &self.row_offsets[..field_count], packet, 0);
-            let blocks = candidates.simd_ne(0).to_bitmask();
-            let block_number = select_unpredictable(blocks == 0, 0, blocks.trailing_zeros() as usize);
-            let lane = u32::from(candidates[block_number]).trailing_zeros() as usize % BLOCK_LANES;
-            let outcome = view.blocks.get_outcome(block_number, lane);
-            batch.offer_outcome(packet, select_unpredictable(blocks == 0, Outcome::NO_MATCH, outcome), false);
+            let block_number = candidates.simd_ne(0).to_bitmask().trailing_zeros() as usize % GROUP_BLOCKS;
+            let lanes = i64::from(candidates[block_number]);
+            let outcome = view.blocks.get_outcome(block_number, lanes.trailing_zeros() as usize % BLOCK_LANES);
+            outcomes[packet] = outcome.0 | ((lanes - 1) >> 63) as u64;
         }
+        batch.offer_outcomes(simd, &outcomes);
     }
 
     /// Searches for the packets that are contested and have an open group.
