@@ -4,7 +4,7 @@ use fearless_simd::{prelude::*, u64x8};
 
 use crate::entry::IS_CONTESTED;
 use crate::key::PacketKey;
-use crate::lanes::{KeyLanes, LANE_COUNT};
+use crate::lanes::LANE_COUNT;
 use crate::outcome::Outcome;
 
 pub(crate) const BATCH_SIZE: usize = 64;
@@ -15,31 +15,12 @@ pub(crate) struct Batch<const W: usize> {
     pub keys: [PacketKey<W>; BATCH_SIZE],
     /// The bits of the best [`Outcome`] so far. [`IS_CONTESTED`] is set while a remainder may have a better one.
     pub outcomes: [u64; BATCH_SIZE],
-    /// The transposed `keys`, if all packets search one part.
-    pub columns: [KeyLanes<W>; BATCH_VECTORS],
     pub packet_count: usize,
 }
 
 impl<const W: usize> Batch<W> {
-    pub const EMPTY: Self = Self {
-        keys: [PacketKey::ZERO; BATCH_SIZE],
-        outcomes: [Outcome::NO_MATCH.0; BATCH_SIZE],
-        columns: [KeyLanes::ZERO; BATCH_VECTORS],
-        packet_count: 0,
-    };
-
-    #[inline(always)]
-    pub fn transpose_keys<S: Simd>(&mut self, simd: S) {
-        for (columns, keys) in self.columns.iter_mut().zip(self.keys.as_chunks().0) {
-            columns.set_keys(simd, keys);
-        }
-    }
-
-    /// Lanes past `packet_count` hold stale keys. Their outcomes are discarded.
-    #[inline(always)]
-    pub fn get_columns(&self) -> &[KeyLanes<W>] {
-        &self.columns[..self.packet_count.div_ceil(LANE_COUNT)]
-    }
+    pub const EMPTY: Self =
+        Self { keys: [PacketKey::ZERO; BATCH_SIZE], outcomes: [Outcome::NO_MATCH.0; BATCH_SIZE], packet_count: 0 };
 
     /// `is_final` says that no rule that is still to be searched has precedence over `outcome`.
     #[inline(always)]
@@ -58,18 +39,24 @@ impl<const W: usize> Batch<W> {
     /// Returns one bit per packet, set if a remainder may have a better match. The batch must not be empty.
     #[inline(always)]
     pub fn list_contested<S: Simd>(&self, simd: S) -> u64 {
-        list_lanes_with_bits(simd, &self.outcomes, IS_CONTESTED) & u64::MAX >> (BATCH_SIZE - self.packet_count)
+        self.list_with_bits(simd, IS_CONTESTED)
+    }
+
+    /// Returns one bit per packet, set if its outcome has any of `bits`. The batch must not be empty.
+    #[inline(always)]
+    pub fn list_with_bits<S: Simd>(&self, simd: S, bits: u64) -> u64 {
+        list_lanes_with_bits(simd, &self.outcomes, bits) & u64::MAX >> (BATCH_SIZE - self.packet_count)
     }
 }
 
 /// Returns one bit per value, set if the value has any of `bits`.
 #[inline(always)]
 pub(crate) fn list_lanes_with_bits<S: Simd>(simd: S, values: &[u64; BATCH_SIZE], bits: u64) -> u64 {
-    let mut bytes = [0; BATCH_SIZE / 8];
-    for (byte, values) in bytes.iter_mut().zip(values.as_chunks().0) {
-        *byte = (u64x8::load_array_ref(simd, values) & bits).simd_ne(0).to_bitmask() as u8;
+    let mut lanes = 0;
+    for (vector, values) in values.as_chunks().0.iter().enumerate() {
+        lanes |= (u64x8::load_array_ref(simd, values) & bits).simd_ne(0).to_bitmask() << (8 * vector);
     }
-    u64::from_le_bytes(bytes)
+    lanes
 }
 
 /// Returns the positions of the set bits, lowest first.

@@ -2,7 +2,7 @@
 
 use fearless_simd::{prelude::*, u16x32, u32x16, u64x8};
 
-use crate::entry::{Entry, IS_CONTESTED, PROTOCOL_MASK};
+use crate::entry::{CONTESTED_MASK, Entry, PROTOCOL_MASK};
 use crate::key::{PacketKey, count_bits_after};
 
 pub(crate) const BLOCK_LANES: usize = 8;
@@ -30,19 +30,19 @@ impl<const W: usize> Block<W> {
         entries.chunks(BLOCK_LANES).map(|chunk| {
             let mut block = Self::VACANT;
             for (lane, entry) in chunk.iter().enumerate() {
-                block.set_entry(lane, entry, true);
+                block.set_entry(lane, entry, CONTESTED_MASK);
             }
             block
         })
     }
 
     #[inline]
-    pub fn set_entry(&mut self, lane: usize, entry: &Entry<W>, is_contested: bool) {
+    pub fn set_entry(&mut self, lane: usize, entry: &Entry<W>, contested_bits: u64) {
         for (word, value) in entry.addresses.into_iter().enumerate() {
             self.addresses.as_flattened_mut()[locate_word(lane, word)] = value;
         }
         self.ports[lane] = [entry.first_ports, !entry.last_ports];
-        self.attributes[lane] = entry.attributes | (u64::from(is_contested) * IS_CONTESTED);
+        self.attributes[lane] = entry.attributes | contested_bits;
     }
 
     #[inline]
@@ -51,7 +51,7 @@ impl<const W: usize> Block<W> {
             addresses: std::array::from_fn(|word| self.addresses.as_flattened()[locate_word(lane, word)]),
             first_ports: self.ports[lane][0],
             last_ports: !self.ports[lane][1],
-            attributes: self.attributes[lane] & !IS_CONTESTED,
+            attributes: self.attributes[lane] & !CONTESTED_MASK,
         }
     }
 

@@ -1,15 +1,18 @@
 //! Builds a part: divides the rules between hash tables and remainders, and packs the slots' rules into blocks.
 
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use fearless_simd::{Level, dispatch, prelude::*};
 
 use crate::block::{BLOCK_LANES, Block};
-use crate::cost::{estimate_cycles_without_tables, estimate_remainder_cycles, estimate_table_cycles};
-use crate::entry::Entry;
+use crate::cost::{
+    choose_first_deferred_table, estimate_cycles_without_tables, estimate_remainder_cycles, estimate_table_cycles,
+};
+use crate::entry::{CONTESTED_MASK, Entry, IS_CONTESTED, IS_CONTESTED_BY_TABLE};
 use crate::key::PacketKey;
 use crate::part::Part;
-use crate::remainder::{GROUP_RULES, MAX_REMAINDER_RULES, Remainder};
+use crate::remainder::{GROUP_RULES, MAX_EXAMINED_POSITION, MAX_REMAINDER_RULES, Remainder};
 use crate::shape_search::ShapeSearch;
 use crate::tables::{
     Directory, MAX_TABLES, RESERVED_SLOTS, SLOT_BLOCK_SHIFT, SLOT_FILTER_MASK, SLOT_LENGTH_MASK, encode_slot,
@@ -35,6 +38,8 @@ struct Builder<'a, const W: usize> {
     slot_indexes: Vec<u32>,
     /// For each table, the index after its last slot.
     slot_ends: Vec<usize>,
+    /// For each table, its estimated cycles per packet and the fraction of the rules that it holds.
+    table_costs: Vec<(f32, f32)>,
 }
 
 /// Returns `None` if there are no `entries`.
@@ -56,6 +61,7 @@ impl<'a, const W: usize> Builder<'a, W> {
             patched_blocks: Vec::new(),
             directory: Directory::EMPTY,
             table_count: 0,
+            deferred_tables: 0,
             remainders: Arc::new([]),
             longest_chains: [0; MAX_TABLES],
             lookup_cost: 0,
@@ -63,7 +69,13 @@ impl<'a, const W: usize> Builder<'a, W> {
             rule_count: entries.len(),
             needs_rebuild: false,
         };
-        Self { entries, part, slot_indexes: vec![UNASSIGNED; entries.len()], slot_ends: Vec::new() }
+        Self {
+            entries,
+            part,
+            slot_indexes: vec![UNASSIGNED; entries.len()],
+            slot_ends: Vec::new(),
+            table_costs: Vec::new(),
+        }
     }
 
     /// Adds tables greedily, then keeps as many as give the lowest estimated cost together with the remainders. The
@@ -85,6 +97,10 @@ impl<'a, const W: usize> Builder<'a, W> {
             let added_cycles = estimate_table_cycles(self.measure_probe_rate(&samples));
             let remainder_cycles = estimate_remainder_cycles(unassigned.len());
             table_cycles += added_cycles;
+            let held_fraction = (earlier_count - unassigned.len()) as f32 / self.entries.len() as f32;
+            // The rules of a table that hashes nothing are compared with 16 packets at once, without probes.
+            let is_scanned = self.part.directory.find_only_slot(self.part.table_count - 1).is_some();
+            self.table_costs.push((if is_scanned { estimate_table_cycles(0.0) } else { added_cycles }, held_fraction));
             if table_cycles + remainder_cycles < best_cycles {
                 best_cycles = table_cycles + remainder_cycles;
                 (best_directory, best_count) = (self.part.directory.clone(), self.part.table_count);
@@ -96,6 +112,7 @@ impl<'a, const W: usize> Builder<'a, W> {
             }
         }
         self.slot_ends.truncate(best_count);
+        self.table_costs.truncate(best_count);
         self.part.slots.truncate(self.slot_ends.last().copied().unwrap_or(RESERVED_SLOTS));
         self.part.slots.shrink_to_fit();
         (self.part.directory, self.part.table_count) = (best_directory, best_count);
@@ -133,9 +150,7 @@ impl<'a, const W: usize> Builder<'a, W> {
         self.part.built_blocks = std::iter::repeat_n(Block::VACANT, block_count).collect();
         self.part.longest_chains[..self.part.table_count].fill(1);
 
-        let leftover: Vec<_> = (self.entries.iter().zip(&self.slot_indexes))
-            .filter_map(|(entry, &slot_index)| (slot_index as usize >= self.part.slots.len()).then_some(*entry))
-            .collect();
+        let leftover = self.list_entries(self.part.slots.len()..);
         let target_bytes = (size_of_val(self.entries) as f32 * TARGET_SIZE_FACTOR) as usize;
         let budget_bytes = (target_bytes.saturating_sub(self.part.get_size_bytes() + size_of_val(leftover.as_slice())))
             .min(leftover.len().max(GROUP_RULES / 4) * MAX_ROW_BYTES_PER_RULE);
@@ -145,6 +160,13 @@ impl<'a, const W: usize> Builder<'a, W> {
         dispatch!(Level::new(), simd => self.write_blocks(simd, first_lanes));
         self.part.lookup_cost = self.part.estimate_lookup_cost();
         self.part
+    }
+
+    /// Returns the entries whose slot index is in `slots`.
+    fn list_entries(&self, slots: impl RangeBounds<usize>) -> Vec<Entry<W>> {
+        (self.entries.iter().zip(&self.slot_indexes))
+            .filter_map(|(entry, &slot_index)| slots.contains(&(slot_index as usize)).then_some(*entry))
+            .collect()
     }
 
     /// Gives each slot consecutive lanes of one block, best-fit and largest first. Returns each slot's first lane, and
@@ -178,17 +200,35 @@ impl<'a, const W: usize> Builder<'a, W> {
 
     #[inline(always)]
     fn write_blocks<S: Simd>(&mut self, simd: S, mut next_lanes: Vec<u8>) {
+        let mut first_deferred_slot = self.part.slots.len();
+        let deferred = choose_first_deferred_table(&self.table_costs).map(|table| {
+            self.part.deferred_tables = (1 << self.part.table_count) - (1 << table);
+            first_deferred_slot = self.slot_ends[table - 1];
+            let mut entries = self.list_entries(first_deferred_slot..self.part.slots.len());
+            entries.truncate(MAX_EXAMINED_POSITION);
+            Remainder::build_for_overlaps(&entries)
+        });
         let blocks = Arc::make_mut(&mut self.part.built_blocks);
-        let mut earlier_leftover_count = 0;
+        let (mut earlier_leftover_count, mut earlier_deferred_count) = (0, 0);
         for (entry, &slot_index) in self.entries.iter().zip(&self.slot_indexes) {
             let Some(lane) = next_lanes.get_mut(slot_index as usize) else {
                 earlier_leftover_count += 1;
                 continue;
             };
-            let is_contested =
-                earlier_leftover_count > 0 && self.part.remainders[0].may_precede(simd, entry, earlier_leftover_count);
+            let mut contested_bits = CONTESTED_MASK;
+            if earlier_leftover_count == 0 || !self.part.remainders[0].may_precede(simd, entry, earlier_leftover_count)
+            {
+                contested_bits ^= IS_CONTESTED;
+            }
+            if slot_index as usize >= first_deferred_slot {
+                earlier_deferred_count += 1;
+            } else if let Some(deferred) = &deferred
+                && (earlier_deferred_count == 0 || !deferred.may_precede(simd, entry, earlier_deferred_count))
+            {
+                contested_bits ^= IS_CONTESTED_BY_TABLE;
+            }
             let block_number = self.part.slots[slot_index as usize] >> SLOT_BLOCK_SHIFT;
-            blocks[block_number as usize].set_entry(usize::from(*lane), entry, is_contested);
+            blocks[block_number as usize].set_entry(usize::from(*lane), entry, contested_bits);
             *lane += 1;
         }
     }

@@ -11,6 +11,7 @@ use crate::remainder::GROUP_RULES;
 
 const TABLE_CYCLES: f32 = 2.0;
 const PROBE_CYCLES: f32 = 6.0;
+const DEFERRAL_CYCLES: f32 = 12.0;
 const REMAINDER_CYCLES: f32 = 20.0;
 const GROUP_CYCLES: f32 = 14.0;
 /// Up to this many groups, a remainder is assumed to be scanned in full.
@@ -21,6 +22,21 @@ const UNRESOLVED_PORT_BITS: u32 = 0x00ff_00ff;
 /// Estimates the cycles per packet of one table in which a packet checks `probe_rate` blocks on average.
 pub(crate) fn estimate_table_cycles(probe_rate: f32) -> f32 {
     TABLE_CYCLES + PROBE_CYCLES * probe_rate
+}
+
+/// Returns the first of the tables that are best searched after the others, only for the packets that still need
+/// them. `tables` has the cycles per packet of each table, and the fraction of the rules that it holds.
+pub(crate) fn choose_first_deferred_table(tables: &[(f32, f32)]) -> Option<usize> {
+    let mut deferred_cycles: f32 = tables.iter().map(|(cycles, _)| cycles).sum();
+    let (mut best_table, mut best_saving, mut held_fraction) = (None, DEFERRAL_CYCLES, 0.0);
+    for (next_table, (cycles, fraction)) in (1..tables.len()).zip(tables) {
+        deferred_cycles -= cycles;
+        held_fraction += fraction;
+        if held_fraction * deferred_cycles > best_saving {
+            (best_table, best_saving) = (Some(next_table), held_fraction * deferred_cycles);
+        }
+    }
+    best_table
 }
 
 /// Estimates the cycles per packet of the remainders, if a packet scans all their rules.
@@ -47,7 +63,7 @@ pub(crate) fn estimate_cycles_without_tables<const W: usize>(entries: &[Entry<W>
         for chunk in entries.chunks(BLOCK_LANES) {
             let mut block = Block::VACANT;
             for (lane, entry) in chunk.iter().enumerate() {
-                block.set_entry(lane, &entry.widen_to_ports(UNRESOLVED_PORT_BITS), true);
+                block.set_entry(lane, &entry.widen_to_ports(UNRESOLVED_PORT_BITS), 0);
             }
             for key in samples {
                 open_count += block.match_key(simd, key).count_ones() as usize * GROUP_RULES;

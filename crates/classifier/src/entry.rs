@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 0-7, 32-39 | the host bit counts of the source and the destination, where a vector shift reads them |
 //! | 8-19 | the protocol's code, or 0 for any protocol |
-//! | 21 | [`IS_CONTESTED`], only inside a block |
+//! | 20-21 | [`IS_CONTESTED_BY_TABLE`] and [`IS_CONTESTED`], only inside a block |
 //! | 22-23 | the action |
 //! | 24-31, 40-63 | the low byte and the high bytes of the priority |
 
@@ -19,6 +19,9 @@ pub(crate) const PROTOCOL_SHIFT: u32 = 8;
 pub(crate) const PROTOCOL_MASK: u32 = 0xfff << PROTOCOL_SHIFT;
 /// Clear if no rule of a remainder both overlaps this rule and has precedence over it.
 pub(crate) const IS_CONTESTED: u64 = 1 << 21;
+/// Clear only if no rule that the build put in a deferred table overlaps this rule and has precedence over it.
+pub(crate) const IS_CONTESTED_BY_TABLE: u64 = 1 << 20;
+pub(crate) const CONTESTED_MASK: u64 = IS_CONTESTED | IS_CONTESTED_BY_TABLE;
 pub(crate) const ACTION_SHIFT: u32 = 22;
 /// The priority and the action.
 pub(crate) const PRECEDENCE_MASK: u64 = 0xffff_ff00_ffc0_0000;

@@ -80,6 +80,15 @@ impl<const W: usize> KeyLanes<W> {
         }
     }
 
+    #[inline(always)]
+    pub fn get_word_mut(&mut self, word: usize) -> &mut Lanes {
+        match word.checked_sub(W) {
+            None => &mut self.addresses[word],
+            Some(0) => &mut self.ports,
+            Some(_) => &mut self.protocol,
+        }
+    }
+
     /// Hashes the bitwise AND of each lane with `other`: 16 masks with one key, or 16 keys with one mask.
     #[inline(always)]
     pub fn hash_masked<S: Simd>(&self, simd: S, other: &PacketKey<W>) -> u32x16<S> {

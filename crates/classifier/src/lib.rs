@@ -19,6 +19,7 @@ mod part;
 mod patch;
 mod probes;
 mod remainder;
+mod selection;
 mod shape;
 mod shape_search;
 mod tables;

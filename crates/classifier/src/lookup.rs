@@ -6,6 +6,7 @@ use epochwall_policy::Direction;
 use fearless_simd::{Level, dispatch, prelude::*};
 
 use crate::batch::{BATCH_SIZE, Batch};
+use crate::entry::IS_CONTESTED_BY_TABLE;
 use crate::index::{PartPair, PolicyIndex};
 use crate::instruction_set::{InstructionSet, call_separately};
 use crate::key::{Ipv4Key, Ipv6Key, Key, PacketKey};
@@ -13,6 +14,7 @@ use crate::outcome::{Outcome, TOKEN_EGRESS, TOKEN_IPV6};
 use crate::part::Part;
 use crate::probes::ProbeScratch;
 use crate::remainder::RemainderScratch;
+use crate::selection::Selection;
 
 /// At least this many consecutive lookups with one index and direction form a batch of their own.
 const MIN_RUN_LENGTH: usize = 8;
@@ -68,8 +70,8 @@ impl Family for Ipv6Key {
 
 /// Reused, because clearing it would cost as much as a whole batch.
 struct Scratch {
-    ipv4_batch: Batch<2>,
-    ipv6_batch: Batch<8>,
+    ipv4_batch: (Batch<2>, [Selection<2>; 2]),
+    ipv6_batch: (Batch<8>, [Selection<8>; 2]),
     stages: Stages,
 }
 
@@ -80,8 +82,8 @@ struct Stages {
 
 thread_local! {
     static SCRATCH: RefCell<Box<Scratch>> = RefCell::new(Box::new(Scratch {
-        ipv4_batch: Batch::EMPTY,
-        ipv6_batch: Batch::EMPTY,
+        ipv4_batch: (Batch::EMPTY, [Selection::EMPTY; _]),
+        ipv6_batch: (Batch::EMPTY, [Selection::EMPTY; _]),
         stages: Stages { probes: ProbeScratch::new(), remainder: RemainderScratch::new() },
     }));
 }
@@ -91,7 +93,7 @@ impl Stages {
     fn classify<S: Simd, const W: usize>(
         &mut self,
         simd: S,
-        batch: &mut Batch<W>,
+        (batch, selections): &mut (Batch<W>, [Selection<W>; 2]),
         lookups: &[Lookup<'_, PacketKey<W>>],
         outcomes: &mut [Outcome],
         get_parts: impl Fn(&PolicyIndex) -> &PartPair<W>,
@@ -107,7 +109,7 @@ impl Stages {
             if run_length >= MIN_RUN_LENGTH {
                 batch.packet_count = run_length;
                 if let Some(part) = &get_parts(first.index)[first.direction as usize] {
-                    self.search_part(simd, batch, part);
+                    self.search_part(simd, batch, selections, part);
                 }
                 let token = get_token(first.direction);
                 for (outcome, best) in outcomes[..run_length].iter_mut().zip(&batch.outcomes) {
@@ -130,22 +132,51 @@ impl Stages {
     }
 
     #[inline(always)]
-    fn search_part<S: Simd, const W: usize>(&mut self, simd: S, batch: &mut Batch<W>, part: &Part<W>) {
+    fn search_part<S: Simd, const W: usize>(
+        &mut self,
+        simd: S,
+        batch: &mut Batch<W>,
+        [all, contested]: &mut [Selection<W>; 2],
+        part: &Part<W>,
+    ) {
         call_separately(
             simd,
             #[inline(always)]
-            || batch.transpose_keys(simd),
+            || all.select_all(simd, batch),
         );
-        call_separately(
-            simd,
-            #[inline(always)]
-            || self.probes.search_part(simd, batch, part),
-        );
+        let all_tables = ((1u32 << part.table_count) - 1) as u16;
+        self.search_tables(simd, batch, all, part, all_tables & !part.deferred_tables);
+        if part.deferred_tables != 0 {
+            call_separately(
+                simd,
+                #[inline(always)]
+                || contested.select_lanes(simd, all, batch.list_with_bits(simd, IS_CONTESTED_BY_TABLE)),
+            );
+            self.search_tables(simd, batch, contested, part, part.deferred_tables);
+        }
         for remainder in part.remainders.iter() {
             call_separately(
                 simd,
                 #[inline(always)]
-                || self.remainder.search_remainder(simd, batch, &mut self.probes, remainder),
+                || self.remainder.search_remainder(simd, batch, &all.columns, &mut self.probes, remainder),
+            );
+        }
+    }
+
+    #[inline(always)]
+    fn search_tables<S: Simd, const W: usize>(
+        &mut self,
+        simd: S,
+        batch: &mut Batch<W>,
+        selection: &Selection<W>,
+        part: &Part<W>,
+        tables: u16,
+    ) {
+        if tables != 0 && selection.vector_count > 0 {
+            call_separately(
+                simd,
+                #[inline(always)]
+                || self.probes.search_tables(simd, batch, selection, part, tables),
             );
         }
     }

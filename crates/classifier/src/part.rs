@@ -25,6 +25,9 @@ pub(crate) struct Part<const W: usize> {
     /// Blocks written by patches. Their numbers follow those of `built_blocks`.
     pub patched_blocks: Vec<Block<W>>,
     pub table_count: usize,
+    /// One bit per table that a packet searches only if the other tables give it no match, or one that has
+    /// [`crate::entry::IS_CONTESTED_BY_TABLE`]. A table that receives a new rule stops being deferred.
+    pub deferred_tables: u16,
     /// In order of precedence.
     pub remainders: Arc<[Remainder<W>]>,
     /// For each table, an upper bound of the blocks in one chain.

@@ -71,6 +71,7 @@ impl<const W: usize> Part<W> {
         let mut chain = shortest?;
         let position = chain.entries.partition_point(|other| other.get_precedence() <= entry.get_precedence());
         chain.entries.insert(position, *entry);
+        self.deferred_tables &= !(1 << chain.table);
 
         let block_count = chain.entries.len().div_ceil(BLOCK_LANES);
         self.needs_rebuild |= block_count > REBUILD_CHAIN_BLOCKS;

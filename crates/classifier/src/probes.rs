@@ -5,11 +5,12 @@
 
 use fearless_simd::{mask32x16, prelude::*, u32x16};
 
-use crate::batch::{BATCH_SIZE, BATCH_VECTORS, Batch};
+use crate::batch::{BATCH_SIZE, BATCH_VECTORS, Batch, iter_bits};
 use crate::block::{BLOCK_LANES, Block};
-use crate::lanes::{KeyLanes, LANE_COUNT, append_lanes, number_lanes};
+use crate::lanes::{LANE_COUNT, append_lanes, number_lanes};
 use crate::outcome::Outcome;
 use crate::part::Part;
+use crate::selection::Selection;
 use crate::tables::{AddressLanes, MAX_TABLES, SLOT_BLOCK_SHIFT, SLOT_FILTER_MASK, SLOT_LENGTH_MASK};
 
 const PACKET_SHIFT: u32 = SLOT_FILTER_MASK.trailing_zeros();
@@ -67,14 +68,21 @@ impl ProbeScratch {
         }
     }
 
-    /// Hashes 16 packets per vector, so they must all search `part`.
+    /// Searches the tables of `part` that have a bit in `tables`, hashing 16 packets of `selection` per vector.
     #[inline(always)]
-    pub fn search_part<S: Simd, const W: usize>(&mut self, simd: S, batch: &mut Batch<W>, part: &Part<W>) {
-        let columns = batch.get_columns();
+    pub fn search_tables<S: Simd, const W: usize>(
+        &mut self,
+        simd: S,
+        batch: &mut Batch<W>,
+        selection: &Selection<W>,
+        part: &Part<W>,
+        tables: u16,
+    ) {
+        let columns = &selection.columns[..selection.vector_count];
         let (mut row_count, mut hashed_count) = (0, 0);
-        for table in 0..part.table_count {
+        for table in iter_bits(tables.into()) {
             if let Some(slot_index) = part.directory.find_only_slot(table) {
-                self.scan_chain(simd, columns, part.get_blocks(), part.slots[slot_index]);
+                self.scan_chain(simd, selection, part.get_blocks(), part.slots[slot_index]);
                 continue;
             }
             for keys in columns {
@@ -89,8 +97,8 @@ impl ProbeScratch {
         }
         let (mut row, mut probe_count) = (0, 0);
         for _ in 0..hashed_count {
-            for vector in 0..columns.len() {
-                self.append_probes(row, number_lanes(simd, vector * LANE_COUNT), &mut probe_count);
+            for packets in &selection.packets[..columns.len()] {
+                self.append_probes(row, packets.load(simd), &mut probe_count);
                 row += 1;
             }
         }
@@ -103,7 +111,7 @@ impl ProbeScratch {
     fn scan_chain<S: Simd, const W: usize>(
         &mut self,
         simd: S,
-        columns: &[KeyLanes<W>],
+        selection: &Selection<W>,
         blocks: Blocks<'_, W>,
         slot: u32,
     ) {
@@ -113,14 +121,15 @@ impl ProbeScratch {
             for lane in (0..BLOCK_LANES).rev() {
                 let entry = blocks.get(block_number).get_entry(lane);
                 let hit = u32x16::splat(simd, (block_number << SLOT_BLOCK_SHIFT | lane) as u32);
-                for (hits, keys) in hits.iter_mut().zip(columns) {
+                for (hits, keys) in hits.iter_mut().zip(&selection.columns[..selection.vector_count]) {
                     *hits = entry.match_keys(simd, keys).select(hit, *hits);
                 }
             }
         }
-        for (vector, hits) in hits.into_iter().enumerate() {
-            let packets = number_lanes(simd, vector * LANE_COUNT) << PACKET_SHIFT;
-            append_lanes(&mut self.hits, &mut self.hit_count, hits | packets, hits.simd_ne(u32::MAX));
+        for (hits, packets) in hits.into_iter().zip(&selection.packets) {
+            let packets = packets.load(simd);
+            let is_hit = hits.simd_ne(u32::MAX) & packets.simd_lt(BATCH_SIZE as u32);
+            append_lanes(&mut self.hits, &mut self.hit_count, hits | (packets << PACKET_SHIFT), is_hit);
         }
     }
 
@@ -158,7 +167,8 @@ impl ProbeScratch {
         let AddressLanes { slot_indexes: slots, filter_bits } = &self.addresses[row];
         let (slots, filter_bits) = (slots.load(packets.simd), filter_bits.load(packets.simd));
         let probes = (slots & !SLOT_FILTER_MASK) | (packets << PACKET_SHIFT);
-        append_lanes(&mut self.probes, probe_count, probes, (slots & filter_bits).simd_eq(filter_bits));
+        let passes_filter = (slots & filter_bits).simd_eq(filter_bits) & packets.simd_lt(BATCH_SIZE as u32);
+        append_lanes(&mut self.probes, probe_count, probes, passes_filter);
     }
 
     /// Appends a probe of a single block for each lane that `mask` selects.

@@ -18,12 +18,21 @@ const RELAXED_INNER_ENDPOINTS: usize = 32;
 const MIN_SUMMARIZED_GROUPS: usize = 3;
 const SUMMARIES_PER_RULE: usize = 4;
 /// [`Remainder::may_precede`] answers `true` once it has done this much work.
-const MAX_EXAMINED_GROUPS: usize = 16;
+pub(crate) const MAX_EXAMINED_POSITION: usize = 16 * GROUP_RULES;
 const MAX_EXAMINED_RULES: usize = 8;
 
 impl<const W: usize> Remainder<W> {
     /// `entries` must be in order of precedence. The rows exceed `budget_bytes` only to bound the cost of a lookup.
     pub fn build(entries: &[Entry<W>], first_position: usize, budget_bytes: usize) -> Self {
+        Self::build_index(entries, first_position, budget_bytes, true)
+    }
+
+    /// Builds coarse rows and no summaries, which is enough for [`Self::may_precede`].
+    pub fn build_for_overlaps(entries: &[Entry<W>]) -> Self {
+        Self::build_index(entries, 0, 0, false)
+    }
+
+    fn build_index(entries: &[Entry<W>], first_position: usize, budget_bytes: usize, has_summaries: bool) -> Self {
         let group_count = entries.len().div_ceil(GROUP_RULES);
         let (cuts, max_false_candidates) = cut_fields(entries, budget_bytes / (group_count * size_of::<Line>()));
         let mut first_rows = [0; _];
@@ -51,7 +60,7 @@ impl<const W: usize> Remainder<W> {
         fields.sort_by_key(|ranked| densities[ranked.field.index]);
 
         let mut summaries = Vec::new();
-        if group_count >= MIN_SUMMARIZED_GROUPS {
+        if has_summaries && group_count >= MIN_SUMMARIZED_GROUPS {
             summaries.push(list_all_groups(group_count as u32));
             let max_side = (SUMMARIES_PER_RULE * entries.len()).isqrt();
             for pair in fields.chunks_mut(2).take(PAIR_COUNT) {
@@ -76,10 +85,10 @@ impl<const W: usize> Remainder<W> {
     /// Returns `false` only if none of the first `rule_count` rules overlaps `entry`.
     #[inline(always)]
     pub fn may_precede<S: Simd>(&self, simd: S, entry: &Entry<W>, rule_count: usize) -> bool {
-        let group_count = rule_count.div_ceil(GROUP_RULES);
-        if group_count > MAX_EXAMINED_GROUPS {
+        if rule_count > MAX_EXAMINED_POSITION {
             return true;
         }
+        let group_count = rule_count.div_ceil(GROUP_RULES);
         let mut first_lines = [0; Field::MAX_COUNT];
         for field in Field::iter_all::<W>() {
             let (first, last) = entry.get_range(field);

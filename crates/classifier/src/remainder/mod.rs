@@ -13,6 +13,7 @@ mod search;
 
 use std::sync::Arc;
 
+pub(crate) use build::MAX_EXAMINED_POSITION;
 use fearless_simd::{prelude::*, u8x64};
 pub(crate) use search::RemainderScratch;
 
@@ -102,7 +103,7 @@ impl<const W: usize> Remainder<W> {
             })?;
         // The lane keeps its precedence, so that the blocks stay sorted.
         let vacant = Entry { attributes: precedence, ..Entry::VACANT };
-        Arc::make_mut(&mut self.blocks)[block_number].set_entry(lane, &vacant, true);
+        Arc::make_mut(&mut self.blocks)[block_number].set_entry(lane, &vacant, 0);
         self.removed_count += 1;
         Some(())
     }

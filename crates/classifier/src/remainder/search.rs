@@ -9,7 +9,7 @@ use super::{GROUP_BLOCKS, GROUP_RULES, LINE_BYTES, MAX_REMAINDER_RULES, PAIR_COU
 use crate::batch::{BATCH_SIZE, BATCH_VECTORS, Batch, iter_bits, list_lanes_with_bits};
 use crate::block::BLOCK_LANES;
 use crate::key::{Field, PacketKey};
-use crate::lanes::{LANE_COUNT, number_lanes};
+use crate::lanes::{KeyLanes, LANE_COUNT, number_lanes};
 use crate::outcome::{Outcome, TOKEN_REMAINDER};
 use crate::part::Part;
 use crate::probes::{Blocks, ProbeScratch};
@@ -81,6 +81,7 @@ impl RemainderScratch {
         &mut self,
         simd: S,
         batch: &mut Batch<W>,
+        columns: &[KeyLanes<W>; BATCH_VECTORS],
         probes: &mut ProbeScratch,
         remainder: &Remainder<W>,
     ) {
@@ -95,7 +96,7 @@ impl RemainderScratch {
             }
             W + 3
         } else {
-            self.select_batch_rows(simd, remainder, packets, batch);
+            self.select_batch_rows(simd, remainder, packets, columns);
             remainder.ranked_fields.len()
         };
         let view = remainder.get_view();
@@ -118,13 +119,13 @@ impl RemainderScratch {
         simd: S,
         remainder: &Remainder<W>,
         packets: u64,
-        batch: &Batch<W>,
+        columns: &[KeyLanes<W>; BATCH_VECTORS],
     ) {
         let has_summaries = !remainder.summaries.is_empty();
         self.summary_indexes = [[0; _]; _];
         for (index, rows) in remainder.ranked_fields.iter().enumerate() {
             let mut values = [u32x16::splat(simd, 0); BATCH_VECTORS];
-            for (values, keys) in values.iter_mut().zip(&batch.columns) {
+            for (values, keys) in values.iter_mut().zip(columns) {
                 *values = (keys.get_word(rows.field.word).load(simd) >> rows.field.shift) & rows.field.max_value;
             }
             let first_row = u32::from(remainder.first_rows[rows.field.index]);

@@ -21,7 +21,7 @@ fn generate_prefix(random: &mut StdRng, is_ipv6: bool, length: u8) -> Option<IpN
     Some(IpNet::new_assert(address, length).trunc())
 }
 
-/// Checks a build, then the removal of some rules, then their return. Returns the built index.
+/// Checks a build, then the removal of some rules, their return, and their move to priority 0. Returns the built index.
 fn check_rule_set(name: &str, rule_count: usize, mut restrict_rule: impl FnMut(&mut StdRng, &mut Rule)) -> PolicyIndex {
     let mut generator = RuleGenerator::new(rule_count as u64);
     let mut rules: Vec<_> =
@@ -43,6 +43,12 @@ fn check_rule_set(name: &str, rule_count: usize, mut restrict_rule: impl FnMut(&
         &packets,
         &format!("{name}, restored"),
     );
+
+    let promoted: Vec<_> = rules[..20].iter().map(|rule| Rule { priority: 0, ..rule.clone() }).collect();
+    let delta = create_delta(&rules[..20], &promoted);
+    let (patched, set) = (index.apply_delta(&delta).unwrap(), set.apply_delta(&delta).unwrap());
+    let packets = generate_packets(&mut generator, &rules, packet_count);
+    assert_matches_reference(&patched, &set, &packets, &format!("{name}, promoted"));
     index
 }
 
@@ -105,6 +111,34 @@ fn wide_rules_override_host_rules_only_by_precedence() {
                 rule.destination_ports = PortRange { first: 32767 - below, last: 32768 + above };
             } else {
                 rule.source = generate_prefix(random, false, 32);
+            }
+        });
+    }
+}
+
+/// Most rules name two hosts and fill the first table. The others overlap them and need several more tables.
+#[test]
+fn rules_of_deferred_tables_override_host_rules_only_by_precedence() {
+    for is_ipv6 in [false, true] {
+        check_rule_set(&format!("deferred tables, is_ipv6 {is_ipv6}"), 8000, |random, rule| {
+            let [source_length, destination_length] = match rule.priority % 20 {
+                0 => [32, 0],
+                1 => [0, 32],
+                2 => [28, 0],
+                3 => [0, 28],
+                _ => [32, 32],
+            };
+            [rule.source, rule.destination] = [source_length, destination_length].map(|length| {
+                let bits: u32 = random.random_range(0..2048);
+                let address: IpAddr = if is_ipv6 {
+                    Ipv6Addr::from_bits(u128::from(bits) << 96).into()
+                } else {
+                    Ipv4Addr::from_bits(bits).into()
+                };
+                Some(IpNet::new_assert(address, length).trunc())
+            });
+            if source_length != destination_length {
+                rule.destination_ports = generate_range(random, 20_000);
             }
         });
     }
