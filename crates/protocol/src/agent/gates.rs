@@ -27,8 +27,10 @@ impl<I: RuleIndex> Agent<I> {
                 // Holding an old version delays the host's report. A closed gate does so only if it would starve otherwise.
                 let may_lag = vm.open_epoch.and(permitted_epoch).is_some()
                     || vm.view.policies.iter().any(|policy| self.policies.is_contended(policy));
-                rule_deadline = Some(superseded_at + rule_timeout).filter(|&deadline| may_lag && now < deadline);
-                if rule_deadline.is_none() {
+                // Closing the gate only lets the report advance, which helps nobody while no relay would pass it on.
+                rule_deadline = self.streaming_since.map(|since| superseded_at.max(since) + rule_timeout);
+                if !may_lag || rule_deadline.is_some_and(|deadline| now >= deadline) {
+                    rule_deadline = None;
                     vm.versions.skip_to_current();
                 }
             }
@@ -50,7 +52,7 @@ impl<I: RuleIndex> Agent<I> {
             }
             let handoff_deadline = vm.grants.expire_handoff(now);
             self.vm_deadline = [self.vm_deadline, rule_deadline, handoff_deadline].into_iter().flatten().min();
-            is_forwarding && vm.is_routine() && rule_deadline.is_none() && handoff_deadline.is_none()
+            is_forwarding && vm.is_routine() && vm.versions.get_lag().is_none() && handoff_deadline.is_none()
         });
         let open_count = self.vms.len() - closed_count;
         self.outage.count_gates(self.residents.values().filter(|resident| resident.is_running).count(), open_count);

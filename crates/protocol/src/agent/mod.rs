@@ -113,6 +113,8 @@ pub struct Agent<I> {
     session: Option<session::Session>,
     schedule: session::Schedule,
     is_stopping: bool,
+    /// When the current subscription delivered its first update.
+    streaming_since: Option<Time>,
     /// Empty until the session's first update.
     vms: hosted_vms::HostedVms<I>,
     policies: policies::PolicyCache<I>,
@@ -145,6 +147,7 @@ impl<I: RuleIndex> Agent<I> {
             session: None,
             schedule: session::Schedule::default(),
             is_stopping: false,
+            streaming_since: None,
             vms: hosted_vms::HostedVms::default(),
             policies: policies::PolicyCache::default(),
             residents: BTreeMap::new(),

@@ -10,6 +10,7 @@ impl<I: RuleIndex> Agent<I> {
         let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
         session.cursor = Cursor { subscription: session.cursor.subscription + 1, update_count: 0 };
         self.policies.forget_fetches();
+        self.streaming_since = None;
         let Some(link) = self.uplinks.primary else { return };
         let subscription = Subscription {
             session: session.key,
@@ -35,6 +36,7 @@ impl<I: RuleIndex> Agent<I> {
         }
         session.cursor = next_cursor;
         if next_cursor.update_count == 1 {
+            self.streaming_since = Some(now);
             self.policies.mark_work();
             // A relay drops the renewals of a session that it does not know yet.
             self.schedule.repeat_unanswered_request();

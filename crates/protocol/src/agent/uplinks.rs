@@ -104,7 +104,10 @@ impl Uplinks {
         if let Some(link) = self.links.iter_mut().find(|other| other.id == link) {
             link.answer_deadline = None;
             self.failures.remove(&link.address);
-            (self.timeout_count, self.is_searching) = (0, false);
+            // The search settled for any relay. Now that one answers, the ranking applies again.
+            if self.timeout_count > 0 {
+                (self.timeout_count, self.is_searching, self.deadline) = (0, false, Some(Time::ZERO));
+            }
         }
     }
 
