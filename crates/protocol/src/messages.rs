@@ -242,7 +242,7 @@ pub struct Hello {
     pub address: String,
     pub failure_domain: String,
     pub zone: Option<String>,
-    /// The relay wants the entries after this revision. `None` if it has no replica, or a store node feeds it.
+    /// The relay requests the entries after this revision. `None` if it has no replica, or a store node feeds it.
     pub stream_after: Option<Revision>,
 }
 

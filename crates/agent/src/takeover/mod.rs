@@ -15,6 +15,8 @@
 mod channel;
 mod predecessor;
 mod successor;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

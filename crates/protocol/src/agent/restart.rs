@@ -15,7 +15,7 @@ use crate::command::SessionSecret;
 use crate::messages::{Directory, PolicyUpdate, VmView};
 use crate::{Revision, Time};
 
-/// Everything but the links and the indexes. The encoding may differ between releases.
+/// Everything but the links and the indexes. A change to the encoding needs a new takeover format version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedAgent {
     secrets: Vec<SessionSecret>,

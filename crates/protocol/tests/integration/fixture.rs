@@ -1,5 +1,6 @@
 //! A state with three hosts, two policies and one placed VM, and shorthands for commands.
 
+use std::path::Path;
 use std::time::Duration;
 
 use epochwall_policy::{Action, Direction, Id, Rule, RuleSet, VmIdentity};
@@ -68,6 +69,16 @@ pub fn encode_snapshot(tables: &Tables) -> Vec<u8> {
     let mut bytes = Vec::new();
     tables.write_snapshot(&mut bytes).unwrap();
     bytes
+}
+
+/// Panics unless `actual` equals the file `golden/<file_name>`, whose name holds the format's version.
+pub fn assert_golden(file_name: &str, actual: &[u8]) {
+    let golden_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/integration/golden");
+    if std::fs::read(golden_directory.join(file_name)).ok().as_deref() != Some(actual) {
+        let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(file_name);
+        std::fs::write(&path, actual).unwrap();
+        panic!("the encoding differs from golden/{file_name}, so it needs a new version; see {}", path.display());
+    }
 }
 
 /// Panics unless the tables differ in nothing but the revision.

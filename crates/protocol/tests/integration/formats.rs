@@ -1,17 +1,14 @@
 //! The disk formats: log entries and snapshots. A golden file changes only together with a format version.
 
-use std::path::Path;
-
 use epochwall_policy::{Action, Direction, PortRange, Rule, RulePatch, RuleSet, VmIdentity};
 use epochwall_protocol::command::{Author, BulkVm, Command, HandoffResult, Idempotency, Request};
 use epochwall_protocol::state::{Decision, Quota, SnapshotError, Tables, Token, TokenRole, VmSpec, Witness};
 
 use crate::fixture::*;
 
-const GOLDEN_LOG: &[u8] = include_bytes!("golden/log-v1.bin");
 const GOLDEN_SNAPSHOT: &[u8] = include_bytes!("golden/snapshot-v1.bin");
 
-fn build_mixed_rules() -> RuleSet {
+pub fn build_mixed_rules() -> RuleSet {
     let build_rule = |(id, action, source, destination): (&str, _, &str, &str)| Rule {
         protocol: Some(6),
         source: Some(source.parse().unwrap()),
@@ -71,18 +68,10 @@ fn list_requests() -> Vec<Request> {
     (0..).zip(commands).map(build_request).collect()
 }
 
-fn assert_golden(file_name: &str, expected: &[u8], actual: &[u8]) {
-    if expected != actual {
-        let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(file_name);
-        std::fs::write(&path, actual).unwrap();
-        panic!("the encoding differs from golden/{file_name}; the new encoding is in {}", path.display());
-    }
-}
-
 #[test]
 fn log_entries_match_the_golden_file() {
     let bytes: Vec<u8> = list_requests().iter().flat_map(Request::encode).collect();
-    assert_golden("log-v1.bin", GOLDEN_LOG, &bytes);
+    assert_golden("log-v1.bin", &bytes);
 }
 
 #[test]
@@ -91,7 +80,7 @@ fn snapshot_matches_the_golden_file_and_round_trips() {
     for request in list_requests() {
         fixture.accept(Request::decode(&request.encode()).unwrap());
     }
-    assert_golden("snapshot-v1.bin", GOLDEN_SNAPSHOT, &encode_snapshot(&fixture.state));
+    assert_golden("snapshot-v1.bin", &encode_snapshot(&fixture.state));
     let restored = Tables::read_snapshot(&mut &GOLDEN_SNAPSHOT[..]).unwrap();
     assert_eq!(format!("{restored:?}"), format!("{:?}", *fixture.state));
 }

@@ -1,4 +1,4 @@
-//! Tests of the replicated state through its commands. The other state machines are tested in `epochwall-simulation`.
+//! Tests of the replicated state through its commands, and of the encodings. The other state machines are tested in `epochwall-simulation`.
 
 mod changes;
 mod fixture;
@@ -6,3 +6,4 @@ mod formats;
 mod placement;
 mod properties;
 mod requests;
+mod wire_formats;

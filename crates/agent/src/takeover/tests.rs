@@ -1,0 +1,51 @@
+//! Pins the encodings that this crate adds to those of `epochwall-protocol`. They change only with their version.
+
+use epochwall_protocol::Time;
+use epochwall_protocol::agent::{Agent, AgentConfig};
+use epochwall_protocol::messages::Handoff;
+use epochwall_transport::{encode, services};
+
+use super::*;
+use crate::Index;
+use crate::transfer_source::{Destination, TransferMessage};
+
+fn parse_id(text: &str) -> Id {
+    text.parse().unwrap()
+}
+
+#[test]
+fn first_exchange_never_changes() {
+    assert_eq!(encode(&Request { format_version: 7, fixed_settings: "abc".into() }), &b"\x07\x03abc"[..]);
+    let answers = [Answer::Accepted, Answer::ShuttingDown, Answer::Refused("no".into())];
+    assert_eq!(encode(&answers), &b"\x00\x01\x02\x02no"[..]);
+}
+
+#[test]
+fn takeover_messages_match_their_version() {
+    assert_eq!(FORMAT_VERSION, 1);
+    let config = AgentConfig {
+        host: parse_id("host"),
+        failure_domain: String::new(),
+        zone: None,
+        handoff_address: String::new(),
+        seed_addresses: Vec::new(),
+        random_seed: [0; 32],
+    };
+    let agent = Agent::<Index>::new(config, Vec::new(), Time::ZERO).save();
+    let expected = [&encode(&agent)[..], b"\x01\x02vm\x01\x05chunk\x00\x7f\x00\x00\x01\x50\x04host"].concat();
+    let tables = TableChunks::from([(parse_id("vm"), vec!["chunk".into()])]);
+    let (listen_address, handoff_address) = (([127, 0, 0, 1], 80).into(), "host".into());
+    assert_eq!(encode(&Snapshot { agent, tables: tables.clone(), listen_address, handoff_address }), expected);
+    let ports = vec![(parse_id("vm"), [DeviceKind::Tap, DeviceKind::PacketSocket])];
+    let remainder = Remainder { table_changes: tables, has_probe_socket: false, ports };
+    assert_eq!(encode(&remainder), &b"\x01\x02vm\x01\x05chunk\x00\x01\x02vm\x01\x00"[..]);
+}
+
+#[test]
+fn handoff_message_matches_its_version() {
+    assert_eq!(services::HANDOFF.name, "epochwall/handoff/1");
+    let handoff = Handoff { history: 2, vm: parse_id("vm"), epoch: 3, version: 4 };
+    let destination = Destination::from(&handoff);
+    let message = TransferMessage { destination, table_chunk: Some("chunk".into()), handoff: Some(handoff) };
+    assert_eq!(encode(&message), &b"\x02\x02vm\x03\x01\x05chunk\x01\x02\x02vm\x03\x04"[..]);
+}
