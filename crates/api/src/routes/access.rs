@@ -165,7 +165,7 @@ fn describe_token(token: &state::Token) -> Token {
 
 fn describe_quota(state: &State, tenant: &Id) -> TenantQuota {
     let state::Quota { max_policies, max_rules, changes_per_second } = state.get_quota(tenant.as_str());
-    let state::Usage { policy_count, rule_count } = state.get_usage(tenant.as_str());
+    let state::Usage { policy_count, rule_count, .. } = state.get_usage(tenant.as_str());
     TenantQuota {
         tenant: tenant.clone(),
         quota: Quota { max_policies, max_rules, changes_per_second },

@@ -85,9 +85,11 @@ impl Indexes {
     pub fn replace_policy(&mut self, id: &Id, old: Option<&Policy>, new: Option<&Policy>) {
         let Some(tenant) = get_policy_owner(id) else { return };
         let count_rules = |policy: Option<&Policy>| policy.map_or(0, |policy| policy.rules.len() as u64);
+        let count_dropped_rules = |policy: Option<&Policy>| policy.map_or(0, Policy::count_dropped_rules) as u64;
         let usage = self.usage.entry(tenant.to_owned()).or_default();
         usage.policy_count = usage.policy_count + u64::from(new.is_some()) - u64::from(old.is_some());
         usage.rule_count = usage.rule_count + count_rules(new) - count_rules(old);
+        usage.dropped_rule_count = usage.dropped_rule_count + count_dropped_rules(new) - count_dropped_rules(old);
         if usage.policy_count == 0 {
             self.usage.remove(tenant);
         }

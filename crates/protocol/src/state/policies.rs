@@ -82,9 +82,18 @@ impl State {
         let Some(tenant) = get_policy_owner(id).and_then(|tenant| tenant.parse::<Id>().ok()) else { return Ok(()) };
         let (usage, quota) = (self.get_usage(tenant.as_str()), self.get_quota(tenant.as_str()));
         let added_rule_count = rules.len().saturating_sub(old.map_or(0, |old| old.rules.len())) as u64;
+        // Without this bound, filling and emptying one policy after another would use unlimited memory. The edit replaces
+        // the last edit of its own policy.
+        let dropped_rule_count = usage.dropped_rule_count - old.map_or(0, Policy::count_dropped_rules) as u64;
         for (resource, used, added, limit) in [
             ("policies", usage.policy_count, u64::from(old.is_none()), quota.max_policies),
             ("rules", usage.rule_count, added_rule_count, quota.max_rules),
+            (
+                "rules including those kept for rollback (edit or delete the policies that shrank)",
+                usage.rule_count + dropped_rule_count,
+                added_rule_count,
+                quota.max_rules.saturating_mul(2),
+            ),
         ] {
             if added > 0 && used + added > limit {
                 return Err(Refusal::QuotaExceeded { tenant, resource, count: used + added, limit });

@@ -22,6 +22,12 @@ impl Policy {
         self.history.last().map_or(0, |entry| entry.version)
     }
 
+    /// Returns by how many rules the last edit shrank the policy. Its history keeps them in memory until the next edit.
+    pub fn count_dropped_rules(&self) -> usize {
+        let edit = self.history.last().and_then(|entry| entry.edit.as_ref());
+        edit.map_or(0, |edit| edit.delta.removed.len().saturating_sub(edit.delta.added.len()))
+    }
+
     /// Returns the edits that lead from `version` to the current version, if they are all retained.
     pub fn get_edits_since(&self, version: Revision) -> Option<impl DoubleEndedIterator<Item = &Arc<PolicyEdit>>> {
         let is_successor = |entry: &Arc<PolicyVersion>| entry.edit.as_ref().is_some_and(|edit| edit.base == version);
@@ -240,4 +246,6 @@ impl Default for Quota {
 pub struct Usage {
     pub policy_count: u64,
     pub rule_count: u64,
+    /// The sum of [`Policy::count_dropped_rules`].
+    pub dropped_rule_count: u64,
 }

@@ -103,6 +103,22 @@ fn quota_refuses_growth_and_allows_shrinking() {
 }
 
 #[test]
+fn quota_bounds_the_rules_that_emptied_policies_keep_for_rollback() {
+    let mut fixture = Fixture::new();
+    let quota = Some(Quota { max_rules: 10, ..Quota::default() });
+    fixture.accept(Command::SetQuota { tenant: parse_id("globex"), quota });
+    let author = Some(Author { name: parse_id("token"), is_tenant: true, unix_time_ms: 0 });
+    let put = |id, rule_count| Request { author: author.clone(), ..put_policy(id, 0..rule_count).into() };
+    for id in ["globex.a", "globex.b", "globex.a"] {
+        fixture.accept(put(id, 10));
+        fixture.accept(put(id, 0));
+    }
+    assert!(matches!(fixture.refuse(put("globex.c", 1)), Refusal::QuotaExceeded { count: 21, limit: 20, .. }));
+    fixture.accept(Command::DeletePolicy { id: parse_id("globex.a") });
+    fixture.accept(put("globex.c", 10));
+}
+
+#[test]
 fn last_operator_token_cannot_be_revoked() {
     let mut fixture = Fixture::new();
     let create = |id, byte| Command::CreateToken {
