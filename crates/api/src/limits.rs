@@ -57,7 +57,16 @@ impl Admission {
             return Ok(());
         }
         self.outstanding_bytes.merge(reserve_bytes(self.outstanding_bytes.semaphore(), extra_bytes)?);
-        let cost = Duration::from_secs(extra_bytes as u64) / UPLOAD_BYTES_PER_SECOND;
+        self.charge_upload(extra_bytes)
+    }
+
+    /// Charges a request that rewrites `size_bytes` of stored rules as if it had uploaded them.
+    pub fn charge_rewrite(&self, size_bytes: usize) -> Result<()> {
+        self.charge_upload(size_bytes.saturating_sub(MIN_REQUEST_BYTES))
+    }
+
+    fn charge_upload(&self, size_bytes: usize) -> Result<()> {
+        let cost = Duration::from_secs(size_bytes as u64) / UPLOAD_BYTES_PER_SECOND;
         self.uploads.lock().acquire(cost, UPLOAD_BURST, Instant::now()).map_err(|delay| {
             let detail = format!("a tenant's large requests are limited to {UPLOAD_BYTES_PER_SECOND} bytes per second");
             ApiError::too_many_requests("rate-limited", delay, detail)
@@ -167,6 +176,8 @@ mod tests {
         drop(admissions);
         assert!((0..2).all(|_| admit("acme", MAX_BODY_BYTES).is_ok()));
         assert!(get_refusal().contains("bytes per second"));
+        let small = admit("acme", 0).unwrap();
+        assert!(small.charge_rewrite(MAX_BODY_BYTES).is_err() && small.charge_rewrite(MIN_REQUEST_BYTES).is_ok());
         assert!(admit("acme", MIN_REQUEST_BYTES).is_ok() && admit("globex", MAX_BODY_BYTES).is_ok());
     }
 }

@@ -59,6 +59,13 @@ pub async fn delete_policy(Extension(call): CallExtension, PathId(id): PathId) -
 pub async fn roll_back_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
     let Rollback { version } = call.parse_body().await?;
+    if let Some(admission) = &call.admission {
+        // Every replica undoes the edits while it applies nothing else. Concurrent rollbacks can change which edits
+        // those are, so the whole history is charged.
+        let policy = call.read_local_state(|state| Ok(state.policies.get(&id).cloned()))?;
+        let edits = policy.iter().flat_map(|policy| &policy.history).flat_map(|entry| &entry.edit);
+        admission.charge_rewrite(edits.map(|edit| edit.get_size_bytes()).sum())?;
+    }
     call.write(Command::RollbackPolicy { id, version }, Completion::Acknowledged).await
 }
 
