@@ -54,12 +54,11 @@ impl RelayNode {
         let mut core = self.core.lock();
         let (outbox_length, update_count) = (core.outbox.len(), core.relay.count_queued_updates());
         let result = handle_event(&mut core.relay, read_clock());
-        let mut leader_messages = Vec::new();
+        let (mut messages, mut leader_messages) = (Vec::new(), Vec::new());
         while let Some(action) = core.relay.poll_action() {
-            self.start_action(&mut core, action, &mut leader_messages);
+            self.start_action(&mut core, action, &mut messages, &mut leader_messages);
         }
         // Work that was already waiting has its writers. Only an event that adds to it helps, or wakes more.
-        let mut messages = Vec::new();
         if core.outbox.len() > outbox_length || core.relay.count_queued_updates() > update_count {
             core.take_updates(&mut messages);
             if core.outbox.len() <= 2 {
@@ -80,9 +79,14 @@ impl RelayNode {
         self: &Arc<Self>,
         core: &mut Core,
         action: RelayAction,
+        messages: &mut AgentMessages,
         leader_messages: &mut Vec<(Sender, RelayToLeader)>,
     ) {
         match action {
+            // The link that asked encodes the reply, so a flood of fetches slows that link and cannot fill the outbox.
+            RelayAction::SendToAgent(link, policy @ RelayToAgent::Policy { .. }) => {
+                messages.extend(core.senders.get(&link).map(|sender| (sender.clone(), policy)));
+            }
             RelayAction::SendToAgent(link, message) => {
                 core.outbox.extend(core.senders.get(&link).map(|sender| (sender.clone(), message)));
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwall_protocol::messages::{LeaderToRelay, WitnessRequest};
+use epochwall_protocol::messages::{AgentToRelay, LeaderToRelay, WitnessRequest};
 use epochwall_protocol::relay::STORE_LINK_TIMEOUT;
 use epochwall_transport::{Backoff, ExpectedPeer, Link, Role, services};
 use tokio::time::timeout;
@@ -21,7 +21,14 @@ impl RelayNode {
         self.update(|relay, _| relay.handle_agent_link_opened(link, peer.id.clone()));
         let error = loop {
             match receiver.receive().await {
-                Ok(message) => self.update(|relay, now| relay.handle_agent_message(link, message, now)),
+                Ok(message) => {
+                    let is_fetch = matches!(message, AgentToRelay::Fetch { .. });
+                    self.update(|relay, now| relay.handle_agent_message(link, message, now));
+                    // One read can hold thousands of fetches, and each encodes a whole policy.
+                    if is_fetch {
+                        tokio::task::yield_now().await;
+                    }
+                }
                 Err(error) => break error,
             }
         };
