@@ -91,11 +91,6 @@ impl Sender {
     pub fn is_closed(&self) -> bool {
         self.0.get_close_reason().is_some()
     }
-
-    /// Whether both senders belong to the same link.
-    pub fn is_same_link(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
-    }
 }
 
 impl fmt::Debug for Sender {
@@ -134,11 +129,6 @@ impl Receiver {
                 self.read_error = Some(self.connection.close(error));
             }
         }
-    }
-
-    /// Returns a message that an earlier read has already buffered. It makes no system call.
-    pub fn try_receive<M: DeserializeOwned>(&mut self) -> Result<Option<M>, TransportError> {
-        self.pop_message()?.map(|encoded| self.decode_message(&encoded)).transpose()
     }
 
     fn pop_message(&mut self) -> Result<Option<Vec<u8>>, TransportError> {

@@ -23,8 +23,7 @@ async fn messages_travel_both_ways_between_identified_peers() {
     client.sender.send(&());
     assert_eq!(client.sender.get_queued_bytes(), 0, "small messages are written before send returns");
     assert_eq!(server.receiver.receive::<(u32, String)>().await.unwrap(), (7, "seven".to_owned()));
-    assert_eq!(server.receiver.try_receive::<()>().unwrap(), Some(()));
-    assert_eq!(server.receiver.try_receive::<()>().unwrap(), None);
+    assert!(server.receiver.receive_encoded().await.unwrap().is_empty());
     server.sender.send_bulk(&8u32);
     assert_eq!(client.receiver.receive::<u32>().await.unwrap(), 8);
 }
