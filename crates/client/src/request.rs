@@ -162,7 +162,7 @@ impl Client {
             let node = &self.nodes.nodes[index];
             let result = tokio::select! {
                 biased;
-                result = timeout_at(deadline + TIMEOUT_GRACE, self.attempt(node, &call, deadline)) => {
+                result = timeout_at(deadline + TIMEOUT_GRACE, self.send_attempt(node, &call, deadline)) => {
                     result.unwrap_or_else(|_| Err(Failure::from_message(node, "the request timed out")))
                 }
                 () = node.wait_until_silent(&self.nodes.http, probe_timeout), if node_count > 1 => {
@@ -196,7 +196,7 @@ impl Client {
         }
     }
 
-    async fn attempt(&self, node: &Node, call: &Call, deadline: Instant) -> Result<Response<Incoming>, Failure> {
+    async fn send_attempt(&self, node: &Node, call: &Call, deadline: Instant) -> Result<Response<Incoming>, Failure> {
         let timeout_ms = deadline.saturating_duration_since(Instant::now()).as_micros().div_ceil(1000);
         let uri = format!("{}{}timeout_ms={timeout_ms}", node.url, call.target);
         let request = http::Request::builder().method(&call.method).uri(uri).body(Full::new(call.body.clone()));

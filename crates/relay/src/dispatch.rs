@@ -98,7 +98,7 @@ impl RelayNode {
             RelayAction::SendToLeader(link, message) => {
                 leader_messages.extend(core.senders.get(&link).map(|sender| (sender.clone(), message)));
             }
-            RelayAction::AskWitness(witness, request) => core.witness_clients.ask(self, witness, request),
+            RelayAction::AskWitness(witness, request) => core.witness_clients.send_request(self, witness, request),
             RelayAction::LoadSnapshot => drop(self.runtime.spawn(self.clone().load_snapshot())),
             RelayAction::SetRevokedSerials(serials) => self.endpoint.set_revoked_serials(serials.into_iter().collect()),
         }

@@ -24,7 +24,7 @@ pub(crate) struct WitnessClients {
 }
 
 impl WitnessClients {
-    pub fn ask(&mut self, node: &Arc<RelayNode>, witness: Witness, request: WitnessRequest) {
+    pub fn send_request(&mut self, node: &Arc<RelayNode>, witness: Witness, request: WitnessRequest) {
         self.queues.retain(|_, queue| !queue.is_closed());
         let queue = self.queues.entry((witness.id.clone(), witness.address.clone())).or_insert_with(|| {
             let (queue, requests) = mpsc::channel(QUEUE_LENGTH);

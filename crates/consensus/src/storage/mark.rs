@@ -1,4 +1,4 @@
-//! The high-water mark: a copy in memory of how far the disk has got, by which a restart detects an old disk.
+//! The high-water mark: a copy in memory of the last durable vote and entry, by which a restart detects an old disk.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};

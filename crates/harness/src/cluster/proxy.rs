@@ -29,7 +29,7 @@ struct PartitionRule {
 type PartitionRules = Vec<Arc<PartitionRule>>;
 
 impl PartitionRule {
-    fn blocks(&self, sender: IpAddr, receiver: IpAddr) -> bool {
+    fn is_blocked(&self, sender: IpAddr, receiver: IpAddr) -> bool {
         match (self.members.contains(&sender), self.members.contains(&receiver)) {
             (true, false) => self.direction != PartitionDirection::Inbound,
             (false, true) => self.direction != PartitionDirection::Outbound,
@@ -136,7 +136,7 @@ struct Route {
 
 impl Route {
     async fn wait_until_open(&mut self) -> io::Result<()> {
-        let is_open = |rules: &PartitionRules| !rules.iter().any(|rule| rule.blocks(self.sender, self.receiver));
+        let is_open = |rules: &PartitionRules| !rules.iter().any(|rule| rule.is_blocked(self.sender, self.receiver));
         self.rules.wait_for(is_open).await.map(drop).map_err(io::Error::other)
     }
 
@@ -167,8 +167,11 @@ mod tests {
             (PartitionDirection::Outbound, false, true),
         ] {
             let rule = PartitionRule { members: [inside, neighbor].into(), direction };
-            assert_eq!((rule.blocks(outside, inside), rule.blocks(inside, outside)), (blocks_inbound, blocks_outbound));
-            assert!(!rule.blocks(inside, neighbor) && !rule.blocks(outside, outside));
+            assert_eq!(
+                (rule.is_blocked(outside, inside), rule.is_blocked(inside, outside)),
+                (blocks_inbound, blocks_outbound)
+            );
+            assert!(!rule.is_blocked(inside, neighbor) && !rule.is_blocked(outside, outside));
         }
     }
 }

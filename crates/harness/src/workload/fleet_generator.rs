@@ -50,8 +50,8 @@ pub fn generate_fleet(host_count: usize, seed: u64) -> (Workload, FleetLayout) {
         (0..policy_count / MEAN_POLICIES_PER_TENANT).map(|rank| (rank.max(1) as f64).powf(-0.7)).collect();
     tenant_weights[0] = tenant_weights[1..].iter().sum::<f64>() / (WIDE_POLICY_DIVISOR - 1) as f64;
     let mut tenant_vm_counts = vec![vm_count.div_ceil(WIDE_POLICY_DIVISOR)];
-    tenant_vm_counts.extend(apportion(vm_count - tenant_vm_counts[0], &tenant_weights[1..], 0..usize::MAX));
-    let tenant_policy_counts = apportion(policy_count, &tenant_weights, MAX_POLICIES_PER_VM..usize::MAX);
+    tenant_vm_counts.extend(distribute_total(vm_count - tenant_vm_counts[0], &tenant_weights[1..], 0..usize::MAX));
+    let tenant_policy_counts = distribute_total(policy_count, &tenant_weights, MAX_POLICIES_PER_VM..usize::MAX);
 
     let mut host_slots: Vec<usize> = (0..vm_count).map(|slot| slot % host_count).collect();
     host_slots.shuffle(&mut random);
@@ -113,7 +113,8 @@ fn choose_policies(random: &mut impl Rng, policy_count: usize, has_wide_policy: 
 fn generate_rule_counts(random: &mut impl Rng, policy_count: usize) -> Vec<usize> {
     let distribution = LogNormal::new(0.0, 1.3).expect("sigma is finite");
     let weights: Vec<f64> = random.sample_iter(distribution).take(policy_count - 1).collect();
-    let mut rule_counts = apportion(weights.len() * MEAN_RULES_PER_POLICY, &weights, 1..MAX_RULES_PER_POLICY + 1);
+    let mut rule_counts =
+        distribute_total(weights.len() * MEAN_RULES_PER_POLICY, &weights, 1..MAX_RULES_PER_POLICY + 1);
     rule_counts.insert(WIDE_POLICY_INDEX, MEAN_RULES_PER_POLICY);
     rule_counts
 }
@@ -128,7 +129,7 @@ fn generate_rule_set(seed: u64, policy_index: usize, rule_count: usize) -> RuleS
 }
 
 /// Splits exactly `total` in proportion to `weights`, with every share in `bounds`.
-fn apportion(total: usize, weights: &[f64], bounds: Range<usize>) -> Vec<usize> {
+fn distribute_total(total: usize, weights: &[f64], bounds: Range<usize>) -> Vec<usize> {
     let mut shares = vec![bounds.start; weights.len()];
     let mut remaining = total - bounds.start * weights.len();
     let mut remaining_weight: f64 = weights.iter().sum();

@@ -5,16 +5,16 @@ use serde_json::json;
 
 use super::fixture::{SHARED, User, create_rule, list_fields};
 
-/// Returns every documented operation that needs a token, on resources of the tenant `victim`.
+/// Returns every documented operation that needs a token, on resources of the tenant `owner`.
 fn list_requests(user: &User) -> Vec<String> {
     let document = user.get("/openapi.json");
     let paths = document["paths"].as_object().unwrap().iter().filter(|(path, _)| path.starts_with("/v1/"));
     let requests = paths.flat_map(|(path, item)| {
         let id = match path.split('/').nth(2).unwrap() {
-            "policies" => "victim.web",
-            "vms" => "victim-vm",
+            "policies" => "owner.web",
+            "vms" => "owner-vm",
             "hosts" => "host-0",
-            _ => "victim",
+            _ => "owner",
         };
         let query = "/explain?direction=ingress&protocol=47&source=10.0.0.1&destination=10.0.0.2";
         let path = path.replace("{id}", id).replace("{revision}", "1").replace("/explain", query);
@@ -25,17 +25,17 @@ fn list_requests(user: &User) -> Vec<String> {
 
 #[test]
 fn each_operation_refuses_the_roles_that_it_is_not_for() {
-    SHARED.create_vm("victim", "host-0");
-    let (operator, victim, tenant) =
-        (SHARED.get_operator(), SHARED.create_tenant("victim"), SHARED.create_tenant("victi"));
+    SHARED.create_vm("owner", "host-0");
+    let (operator, owner, tenant) =
+        (SHARED.get_operator(), SHARED.create_tenant("owner"), SHARED.create_tenant("owne"));
     let orchestrator = SHARED.create_user(json!({"id": "scheduler", "role": "orchestrator"}));
     let mut anonymous = operator.clone();
     anonymous.token = "ew_0".into();
     let read_resources =
-        || [victim.get("/v1/policies/victim.web"), victim.get("/v1/vms/victim-vm"), victim.get("/v1/quotas/victim")];
+        || [owner.get("/v1/policies/owner.web"), owner.get("/v1/vms/owner-vm"), owner.get("/v1/quotas/owner")];
     let before = read_resources();
     // Only the requests that pass the role check parse this body.
-    let body = json!({"tenant": "victi", "policies": []});
+    let body = json!({"tenant": "owne", "policies": []});
     let list_permitted = |user: &User| -> Vec<_> {
         let replies =
             list_requests(user).into_iter().map(|request| (user.send(&request, body.clone()).status, request));
@@ -50,9 +50,9 @@ fn each_operation_refuses_the_roles_that_it_is_not_for() {
             "GET /v1/identity 200",
             "GET /v1/policies 200",
             "GET /v1/vms 200",
-            "GET /v1/vms/victim-vm 404",
-            "PUT /v1/vms/victim-vm 404",
-            "GET /v1/vms/victim-vm/explain 404",
+            "GET /v1/vms/owner-vm 404",
+            "PUT /v1/vms/owner-vm 404",
+            "GET /v1/vms/owner-vm/explain 404",
         ]
     );
     assert_eq!(
@@ -65,18 +65,18 @@ fn each_operation_refuses_the_roles_that_it_is_not_for() {
             "GET /v1/hosts/host-0 200",
             "GET /v1/identity 200",
             "GET /v1/vms 200",
-            "GET /v1/vms/victim-vm 200",
-            "POST /v1/vms/victim-vm/migration 400",
-            "POST /v1/vms/victim-vm/migration/abort 400",
-            "POST /v1/vms/victim-vm/migration/cutover 400",
+            "GET /v1/vms/owner-vm 200",
+            "POST /v1/vms/owner-vm/migration 400",
+            "POST /v1/vms/owner-vm/migration/abort 400",
+            "POST /v1/vms/owner-vm/migration/cutover 400",
         ]
     );
-    for path in ["/v1/policies", "/v1/vms", "/v1/vms?host=host-0", "/v1/vms?policy=victim.web"] {
+    for path in ["/v1/policies", "/v1/vms", "/v1/vms?host=host-0", "/v1/vms?policy=owner.web"] {
         assert_eq!(tenant.get(path)["items"], json!([]), "{path}");
     }
-    tenant.send("GET /v1/vms?tenant=victim", Null).expect(403);
-    tenant.send("GET /v1/policies?tenant=victim", Null).expect(403);
-    assert_eq!(list_fields(&victim.get("/v1/policies")["items"], "id"), ["victim.web"]);
+    tenant.send("GET /v1/vms?tenant=owner", Null).expect(403);
+    tenant.send("GET /v1/policies?tenant=owner", Null).expect(403);
+    assert_eq!(list_fields(&owner.get("/v1/policies")["items"], "id"), ["owner.web"]);
     assert_eq!(read_resources(), before);
 }
 
