@@ -10,7 +10,7 @@ use openraft::{Instant, LogIdOptionExt, ReadPolicy};
 use tokio::time::timeout;
 
 use crate::node::{Instance, Node};
-use crate::types::{NO_CANDIDATE, RaftId, Vote, find_voter_id, is_majority};
+use crate::types::{NO_CANDIDATE, RaftId, Vote, find_voter_id, is_majority, is_voter};
 use crate::{MembershipError, QuorumError};
 
 pub(crate) struct Confirmation {
@@ -63,7 +63,9 @@ impl Node {
     }
 
     pub async fn transfer_leadership(&self, name: &Id) -> Result<(), MembershipError> {
-        let instance = self.get_leading_instance().ok_or(MembershipError::NotLeader)?;
+        // A leader that has removed itself is about to step down, and would never learn who succeeds it.
+        let is_member = |instance: &Arc<Instance>| is_voter(instance.get_membership().membership(), instance.raft_id);
+        let instance = self.get_leading_instance().filter(is_member).ok_or(MembershipError::NotLeader)?;
         let target = find_voter_id(instance.get_membership().membership(), name);
         let target = target.ok_or_else(|| MembershipError::NotVoter(name.clone()))?;
         if target == instance.raft_id {

@@ -117,6 +117,8 @@ fn write_survives_a_leader_change_and_is_refused_without_a_majority() {
     assert_eq!(voters["voters"].as_array().unwrap().len(), 2);
     let voters = operator.run(&format!("cluster add-voter {first_leader} --json")).expect_json();
     assert_eq!(voters["voters"], json!(["store-0", "store-1", "store-2"]));
+    operator.run(&format!("cluster remove-voter {third}")).expect(0, &first_leader);
+    operator.run(&format!("cluster transfer-leadership {first_leader}")).expect(0, &first_leader);
 }
 
 #[test]
