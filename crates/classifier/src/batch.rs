@@ -28,11 +28,13 @@ impl<const W: usize> Batch<W> {
         self.outcomes[packet] = self.outcomes[packet].min(outcome.0) & !(u64::from(is_final) * IS_CONTESTED);
     }
 
-    /// [`Self::offer_outcome`] for every packet. None of `outcomes` is final.
+    /// [`Self::offer_outcome`] for every packet. Each match is final.
     #[inline(always)]
     pub fn offer_outcomes<S: Simd>(&mut self, simd: S, outcomes: &[u64; BATCH_SIZE]) {
         for (best, offered) in self.outcomes.as_chunks_mut().0.iter_mut().zip(outcomes.as_chunks().0) {
-            *best = u64x8::load_array_ref(simd, best).min(u64x8::load_array_ref(simd, offered)).to_array();
+            let (earlier, offered) = (u64x8::load_array_ref(simd, best), u64x8::load_array_ref(simd, offered));
+            *best =
+                offered.simd_eq(Outcome::NO_MATCH.0).select(earlier, earlier.min(offered) & !IS_CONTESTED).to_array();
         }
     }
 

@@ -8,11 +8,12 @@ use fearless_simd::{Level, dispatch, prelude::*};
 use crate::block::{BLOCK_LANES, Block};
 use crate::cost::{
     choose_first_deferred_table, estimate_cycles_without_tables, estimate_remainder_cycles, estimate_table_cycles,
+    is_head_worthwhile,
 };
 use crate::entry::{CONTESTED_MASK, Entry, IS_CONTESTED, IS_CONTESTED_BY_TABLE};
 use crate::key::PacketKey;
 use crate::part::Part;
-use crate::remainder::{GROUP_RULES, MAX_EXAMINED_POSITION, MAX_REMAINDER_RULES, Remainder};
+use crate::remainder::{GROUP_RULES, HEAD_RULES, MAX_EXAMINED_POSITION, MAX_REMAINDER_RULES, Remainder};
 use crate::shape_search::ShapeSearch;
 use crate::tables::{
     Directory, MAX_TABLES, RESERVED_SLOTS, SLOT_BLOCK_SHIFT, SLOT_FILTER_MASK, SLOT_LENGTH_MASK, encode_slot,
@@ -154,8 +155,14 @@ impl<'a, const W: usize> Builder<'a, W> {
         let target_bytes = (size_of_val(self.entries) as f32 * TARGET_SIZE_FACTOR) as usize;
         let budget_bytes = (target_bytes.saturating_sub(self.part.get_size_bytes() + size_of_val(leftover.as_slice())))
             .min(leftover.len().max(GROUP_RULES / 4) * MAX_ROW_BYTES_PER_RULE);
-        self.part.remainders = (leftover.chunks(MAX_REMAINDER_RULES).enumerate())
-            .map(|(index, entries)| Remainder::build(entries, index * MAX_REMAINDER_RULES, budget_bytes))
+        // The contested bits of the tables are computed from the first remainder, so it must not be cut short.
+        let has_head = self.part.table_count == 0 && is_head_worthwhile(&leftover);
+        let (head, tail) = leftover.split_at(if has_head { HEAD_RULES } else { 0 });
+        let head = has_head.then(|| Remainder::build(head, 0, usize::MAX));
+        let tail_start = leftover.len() - tail.len();
+        let tail = (tail_start..).step_by(MAX_REMAINDER_RULES).zip(tail.chunks(MAX_REMAINDER_RULES));
+        self.part.remainders = (head.into_iter())
+            .chain(tail.map(|(first_position, entries)| Remainder::build(entries, first_position, budget_bytes)))
             .collect();
         dispatch!(Level::new(), simd => self.write_blocks(simd, first_lanes));
         self.part.lookup_cost = self.part.estimate_lookup_cost();

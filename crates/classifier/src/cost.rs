@@ -7,7 +7,7 @@ use fearless_simd::{Level, dispatch};
 use crate::block::{BLOCK_LANES, Block};
 use crate::entry::Entry;
 use crate::key::PacketKey;
-use crate::remainder::GROUP_RULES;
+use crate::remainder::{GROUP_RULES, HEAD_RULES};
 
 const TABLE_CYCLES: f32 = 2.0;
 const PROBE_CYCLES: f32 = 6.0;
@@ -16,6 +16,8 @@ const REMAINDER_CYCLES: f32 = 20.0;
 const GROUP_CYCLES: f32 = 14.0;
 /// Up to this many groups, a remainder is assumed to be scanned in full.
 const MAX_UNSAMPLED_GROUPS: usize = 4;
+const HEAD_SAMPLE_COUNT: usize = 64;
+const MIN_HEAD_MATCHES: usize = 56;
 /// The low bits of both ports, which the summaries of a large remainder do not resolve.
 const UNRESOLVED_PORT_BITS: u32 = 0x00ff_00ff;
 
@@ -74,6 +76,22 @@ pub(crate) fn estimate_cycles_without_tables<const W: usize>(entries: &[Entry<W>
         }
     });
     estimate_remainder_cycles(scanned_count.min(open_count).div_ceil(samples.len()))
+}
+
+/// Whether the first [`HEAD_RULES`] of `entries` match so many packets of the others that they should be a remainder
+/// of their own.
+pub(crate) fn is_head_worthwhile<const W: usize>(entries: &[Entry<W>]) -> bool {
+    if entries.len() <= MAX_UNSAMPLED_GROUPS * GROUP_RULES {
+        return false;
+    }
+    let (head, tail) = entries.split_at(HEAD_RULES);
+    let blocks: Vec<_> = Block::create_chain(head).collect();
+    let samples =
+        tail.iter().step_by(tail.len() / HEAD_SAMPLE_COUNT).take(HEAD_SAMPLE_COUNT).map(Entry::get_middle_key);
+    let matched_count = dispatch!(Level::new(), simd => {
+        samples.filter(|key| blocks.iter().any(|block| block.match_key(simd, key) != 0)).count()
+    });
+    matched_count >= MIN_HEAD_MATCHES
 }
 
 /// Estimates the nanoseconds of a lookup that reads this many bitmap lines and blocks.

@@ -91,6 +91,13 @@ impl<const W: usize> Entry<W> {
         PacketKey::from_words(self.addresses, (self.attributes >> PROTOCOL_SHIFT) as u8, self.first_ports)
     }
 
+    /// Returns the key of a matching packet that has the lowest addresses and the middle of each port range.
+    pub fn get_middle_key(&self) -> PacketKey<W> {
+        let [source_port, destination_port] =
+            [0, 16].map(|shift| ((self.first_ports >> shift) as u16).midpoint((self.last_ports >> shift) as u16));
+        PacketKey { ports: pack_ports(source_port, destination_port), ..self.get_first_key() }
+    }
+
     /// Returns the lowest and the highest value of `field` in the keys that match.
     #[inline(always)]
     pub fn get_range(&self, field: Field) -> (u32, u32) {

@@ -10,7 +10,7 @@ use crate::lanes::{LANE_COUNT, Lanes};
 /// The values that one two-vector permutation or comparison reads.
 const PAGE_CELLS: usize = 2 * LANE_COUNT;
 const PAGE_LEVELS: u32 = PAGE_CELLS.ilog2();
-const MAX_CELLS: usize = LANE_COUNT * PAGE_CELLS;
+pub(super) const MAX_CELLS: usize = LANE_COUNT * PAGE_CELLS;
 
 type Page = [Lanes; 2];
 

@@ -27,6 +27,8 @@ const GROUP_BLOCKS: usize = LINE_BYTES;
 pub(crate) const GROUP_RULES: usize = GROUP_BLOCKS * BLOCK_LANES;
 /// A summary has 64 bits. More rules are divided among several remainders.
 pub(crate) const MAX_REMAINDER_RULES: usize = 64 * GROUP_RULES;
+/// The most whole blocks of rules whose endpoints always fit the cells of a field, so that the rows are exact.
+pub(crate) const HEAD_RULES: usize = (cells::MAX_CELLS - 1) / 2 / BLOCK_LANES * BLOCK_LANES;
 /// Fields 0 and 1 form a pair, and so do fields 2 and 3.
 const PAIR_COUNT: usize = 2;
 

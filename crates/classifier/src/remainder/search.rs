@@ -5,7 +5,7 @@
 
 use fearless_simd::{prelude::*, u8x64, u32x16, u64x8};
 
-use super::{GROUP_BLOCKS, GROUP_RULES, LINE_BYTES, MAX_REMAINDER_RULES, PAIR_COUNT, Remainder, list_all_groups};
+use super::{GROUP_BLOCKS, LINE_BYTES, PAIR_COUNT, Remainder, list_all_groups};
 use crate::batch::{BATCH_SIZE, BATCH_VECTORS, Batch, iter_bits, list_lanes_with_bits};
 use crate::block::BLOCK_LANES;
 use crate::key::{Field, PacketKey};
@@ -174,7 +174,7 @@ impl RemainderScratch {
                 let Some(part) = parts[packet] else { continue };
                 let remainder = remainders[packet].insert(&part.remainders[remainder_index]);
                 self.select_rows(simd, remainder, packet, &batch.keys[packet]);
-                has_later_remainder |= remainder.group_count as usize * GROUP_RULES == MAX_REMAINDER_RULES;
+                has_later_remainder |= remainder_index + 1 < part.remainders.len();
             }
             self.search_rows(simd, batch, probes, W + 3, |packet| remainders[packet].map(Remainder::get_view));
             if !has_later_remainder {

@@ -143,3 +143,20 @@ fn rules_of_deferred_tables_override_host_rules_only_by_precedence() {
         });
     }
 }
+
+/// The first rules match most packets, so they form a remainder of their own. The outermost ports need later rules.
+#[test]
+fn rules_after_a_head_that_shadows_most_of_them_match_the_reference() {
+    for late_protocol in [protocol::TCP, protocol::UDP] {
+        check_rule_set(&format!("late protocol {late_protocol}"), 4000, |random, rule| {
+            let max_distance = if rule.priority < 300 { 20_000 } else { 30_000 };
+            [rule.source_ports, rule.destination_ports] = [(); 2].map(|()| {
+                let [below, above] = [(); 2].map(|()| random.random_range(0..max_distance));
+                PortRange { first: 32767 - below, last: 32768 + above }
+            });
+            if rule.priority >= 3900 {
+                rule.protocol = Some(late_protocol);
+            }
+        });
+    }
+}
