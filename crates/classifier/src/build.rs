@@ -7,8 +7,8 @@ use fearless_simd::{Level, dispatch, prelude::*};
 
 use crate::block::{BLOCK_LANES, Block};
 use crate::cost::{
-    choose_first_deferred_table, estimate_cycles_without_tables, estimate_remainder_cycles, estimate_table_cycles,
-    is_head_worthwhile,
+    choose_first_deferred_table, estimate_candidate_cycles, estimate_cycles_without_tables, estimate_remainder_cycles,
+    estimate_table_cycles, is_head_worthwhile,
 };
 use crate::entry::{CONTESTED_MASK, Entry, IS_CONTESTED, IS_CONTESTED_BY_TABLE};
 use crate::key::PacketKey;
@@ -22,11 +22,11 @@ use crate::tables::{
 /// The rules whose first packets stand for the traffic when costs are estimated.
 const SAMPLE_COUNT: usize = 32;
 const SLOTS_PER_KEY: usize = 3;
-/// The rows of the remainders may grow until the part has this multiple of the size of its entries: 42 bytes per IPv4
-/// rule. The cuts and the summaries come on top.
-const TARGET_SIZE_FACTOR: f32 = 1.75;
+/// The rows of the remainders may grow until the part has this multiple of the size of its entries: 47 bytes per IPv4
+/// rule.
+const TARGET_SIZE_FACTOR: f32 = 1.96;
 /// Finer rows would lose more by cache misses than they save in false candidates.
-const MAX_ROW_BYTES_PER_RULE: usize = 160;
+const MAX_ROW_BYTES_PER_RULE: usize = 224;
 /// In place of a slot index, for a rule that no table holds.
 const UNASSIGNED: u32 = u32::MAX;
 
@@ -85,7 +85,8 @@ impl<'a, const W: usize> Builder<'a, W> {
         let step = self.entries.len().div_ceil(SAMPLE_COUNT);
         let samples: Vec<_> = self.entries[step / 2..].iter().step_by(step).map(Entry::get_first_key).collect();
         let mut unassigned: Vec<u32> = (0..self.entries.len() as u32).collect();
-        let mut best_cycles = estimate_cycles_without_tables(self.entries, &samples);
+        let mut best_cycles = estimate_cycles_without_tables(self.entries, &samples)
+            + estimate_candidate_cycles(self.entries.len(), self.entries.len());
         let (mut best_directory, mut best_count, mut table_cycles) = (Directory::EMPTY, 0, 0.0);
         while !unassigned.is_empty() && self.part.table_count < MAX_TABLES - 1 {
             // The best outcome is a table that takes all the other rules.
@@ -96,7 +97,8 @@ impl<'a, const W: usize> Builder<'a, W> {
             let earlier_count = unassigned.len();
             self.add_table(&mut unassigned);
             let added_cycles = estimate_table_cycles(self.measure_probe_rate(&samples));
-            let remainder_cycles = estimate_remainder_cycles(unassigned.len());
+            let remainder_cycles = estimate_remainder_cycles(unassigned.len())
+                + estimate_candidate_cycles(unassigned.len(), self.entries.len());
             table_cycles += added_cycles;
             let held_fraction = (earlier_count - unassigned.len()) as f32 / self.entries.len() as f32;
             // The rules of a table that hashes nothing are compared with 16 packets at once, without probes.

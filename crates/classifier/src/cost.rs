@@ -7,13 +7,18 @@ use fearless_simd::{Level, dispatch};
 use crate::block::{BLOCK_LANES, Block};
 use crate::entry::Entry;
 use crate::key::PacketKey;
-use crate::remainder::{GROUP_RULES, HEAD_RULES};
+use crate::remainder::{CUT_BYTES, GROUP_RULES, HEAD_RULES};
 
 const TABLE_CYCLES: f32 = 2.0;
 const PROBE_CYCLES: f32 = 6.0;
 const DEFERRAL_CYCLES: f32 = 12.0;
-const REMAINDER_CYCLES: f32 = 20.0;
+const REMAINDER_CYCLES: f32 = 18.0;
 const GROUP_CYCLES: f32 = 14.0;
+const CANDIDATE_CYCLES: f32 = 12.0;
+/// The distinct endpoints per rule in typical remainders.
+const CELLS_PER_RULE: usize = 2;
+/// What blocks and slots leave of the memory budget of an IPv4 part.
+const SPARE_BYTES_PER_RULE: usize = 15;
 /// Up to this many groups, a remainder is assumed to be scanned in full.
 const MAX_UNSAMPLED_GROUPS: usize = 4;
 const HEAD_SAMPLE_COUNT: usize = 64;
@@ -44,6 +49,14 @@ pub(crate) fn choose_first_deferred_table(tables: &[(f32, f32)]) -> Option<usize
 /// Estimates the cycles per packet of the remainders, if a packet scans all their rules.
 pub(crate) fn estimate_remainder_cycles(rule_count: usize) -> f32 {
     if rule_count == 0 { 0.0 } else { REMAINDER_CYCLES + GROUP_CYCLES * rule_count as f32 / GROUP_RULES as f32 }
+}
+
+/// Estimates the cycles per packet that candidate checks add if `rule_count` rules of a part with `part_rule_count`
+/// exceed one group, or the memory budget of exact rows.
+pub(crate) fn estimate_candidate_cycles(rule_count: usize, part_rule_count: usize) -> f32 {
+    let exact_bytes = CELLS_PER_RULE * rule_count * (rule_count.div_ceil(BLOCK_LANES) + CUT_BYTES);
+    let is_exact = rule_count <= GROUP_RULES && exact_bytes <= SPARE_BYTES_PER_RULE * part_rule_count;
+    if is_exact { 0.0 } else { CANDIDATE_CYCLES }
 }
 
 /// Estimates the cycles per packet if the remainders hold all `entries`. A scan is short if early rules shadow the

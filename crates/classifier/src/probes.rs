@@ -7,6 +7,7 @@ use fearless_simd::{mask32x16, prelude::*, u32x16};
 
 use crate::batch::{BATCH_SIZE, BATCH_VECTORS, Batch, iter_bits};
 use crate::block::{BLOCK_LANES, Block};
+use crate::entry::Entry;
 use crate::lanes::{LANE_COUNT, append_lanes, number_lanes};
 use crate::outcome::Outcome;
 use crate::part::Part;
@@ -120,6 +121,9 @@ impl ProbeScratch {
         for block_number in (first_block..first_block + (slot & SLOT_LENGTH_MASK) as usize).rev() {
             for lane in (0..BLOCK_LANES).rev() {
                 let entry = blocks.get(block_number).get_entry(lane);
+                if entry == Entry::VACANT {
+                    continue;
+                }
                 let hit = u32x16::splat(simd, (block_number << SLOT_BLOCK_SHIFT | lane) as u32);
                 for (hits, keys) in hits.iter_mut().zip(&selection.columns[..selection.vector_count]) {
                     *hits = entry.match_keys(simd, keys).select(hit, *hits);

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use fearless_simd::{Level, dispatch, prelude::*, u32x16, u64x8};
+use fearless_simd::{Level, dispatch, prelude::*, u8x64, u32x16, u64x8};
 
 use super::cells::{CutTree, Endpoints, SortedCuts};
-use super::{GROUP_RULES, Line, PAIR_COUNT, RankedField, Remainder, list_all_groups};
+use super::{GROUP_RULES, LINE_BYTES, Line, PAIR_COUNT, RankedField, Remainder, list_all_groups};
 use crate::batch::iter_bits;
 use crate::block::{BLOCK_LANES, Block};
 use crate::entry::Entry;
@@ -16,6 +16,10 @@ use crate::lanes::LANE_COUNT;
 const RELAXED_INNER_ENDPOINTS: usize = 32;
 /// Fewer groups are scanned faster than a summary is read.
 const MIN_SUMMARIZED_GROUPS: usize = 3;
+/// The bytes of one cut in the sorted list and in the tree, whose size is rounded up to a power of two.
+pub(crate) const CUT_BYTES: usize = 11;
+/// The bytes of an IPv4 remainder that do not depend on its rules.
+const FIXED_BYTES: usize = 2048;
 const SUMMARIES_PER_RULE: usize = 4;
 /// [`Remainder::may_precede`] answers `true` once it has done this much work.
 pub(crate) const MAX_EXAMINED_POSITION: usize = 16 * GROUP_RULES;
@@ -32,9 +36,15 @@ impl<const W: usize> Remainder<W> {
         Self::build_index(entries, 0, 0, false)
     }
 
-    fn build_index(entries: &[Entry<W>], first_position: usize, budget_bytes: usize, has_summaries: bool) -> Self {
+    fn build_index(entries: &[Entry<W>], first_position: usize, budget_bytes: usize, allows_summaries: bool) -> Self {
         let group_count = entries.len().div_ceil(GROUP_RULES);
-        let (cuts, max_false_candidates) = cut_fields(entries, budget_bytes / (group_count * size_of::<Line>()));
+        let has_summaries = allows_summaries && group_count >= MIN_SUMMARIZED_GROUPS;
+        let summary_bytes =
+            usize::from(has_summaries) * entries.len() * PAIR_COUNT * SUMMARIES_PER_RULE * size_of::<u64>();
+        let cell_budget_bytes = budget_bytes.saturating_sub(FIXED_BYTES + summary_bytes);
+        let aligned_row_bytes = group_count * LINE_BYTES;
+        let min_row_bytes = if group_count == 1 { entries.len().div_ceil(BLOCK_LANES) } else { aligned_row_bytes };
+        let (cuts, max_false_candidates) = cut_fields(entries, cell_budget_bytes / (min_row_bytes + CUT_BYTES));
         let mut first_rows = [0; _];
         let mut row_count = 1;
         let mut fields = Vec::new();
@@ -60,7 +70,7 @@ impl<const W: usize> Remainder<W> {
         fields.sort_by_key(|ranked| densities[ranked.field.index]);
 
         let mut summaries = Vec::new();
-        if has_summaries && group_count >= MIN_SUMMARIZED_GROUPS {
+        if has_summaries {
             summaries.push(list_all_groups(group_count as u32));
             let max_side = (SUMMARIES_PER_RULE * entries.len()).isqrt();
             for pair in fields.chunks_mut(2).take(PAIR_COUNT) {
@@ -68,7 +78,12 @@ impl<const W: usize> Remainder<W> {
                 dispatch!(Level::new(), simd => summarize_pair(simd, pair, rows, group_count, max_side, &mut summaries));
             }
         }
+        let mut row_bytes = aligned_row_bytes;
+        if min_row_bytes < row_bytes && row_count * (row_bytes + CUT_BYTES) > cell_budget_bytes {
+            (shared_lines, row_bytes) = (pack_rows(lines, min_row_bytes), min_row_bytes);
+        }
         Self {
+            row_bytes: row_bytes as u32,
             blocks: Block::create_chain(entries).collect(),
             lines: shared_lines,
             cuts: SortedCuts::new(&cuts),
@@ -89,19 +104,21 @@ impl<const W: usize> Remainder<W> {
             return true;
         }
         let group_count = rule_count.div_ceil(GROUP_RULES);
-        let mut first_lines = [0; Field::MAX_COUNT];
+        let mut row_offsets = [0; Field::MAX_COUNT];
         for field in Field::iter_all::<W>() {
             let (first, last) = entry.get_range(field);
             let cell = self.cuts.find_cell(simd, field.index, first);
             let is_in_one_cell = cell == self.cuts.find_cell(simd, field.index, last);
             let row = usize::from(is_in_one_cell) * (usize::from(self.first_rows[field.index]) + cell);
-            first_lines[field.index] = row * self.group_count as usize;
+            row_offsets[field.index] = row * self.row_bytes as usize;
         }
         let mut examined_count = 0;
         for group in 0..group_count {
+            let rows: &[u8] = bytemuck::cast_slice(&self.lines[group..]);
+            // The bits that follow a packed row are at positions past `rule_count`.
             let mut candidates = self.lines[group].load(simd);
-            for first_line in &first_lines[..W + 3] {
-                candidates &= self.lines[first_line + group].load(simd);
+            for &offset in &row_offsets[..W + 3] {
+                candidates &= u8x64::from_slice(simd, &rows[offset..][..LINE_BYTES]);
             }
             let words = candidates.bitcast::<u64x8<S>>();
             for word in iter_bits(words.simd_ne(0).to_bitmask()) {
@@ -119,6 +136,17 @@ impl<const W: usize> Remainder<W> {
         }
         false
     }
+}
+
+/// Concatenates the first `row_bytes` of each of `rows`. A whole line can be read at the start of every row.
+fn pack_rows(rows: &[Line], row_bytes: usize) -> Arc<[Line]> {
+    let line_count = ((rows.len() - 1) * row_bytes).div_ceil(LINE_BYTES) + 1;
+    let mut lines: Arc<[Line]> = std::iter::repeat_n(Line::ZERO, line_count).collect();
+    let bytes: &mut [u8] = bytemuck::cast_slice_mut(Arc::make_mut(&mut lines));
+    for (start, row) in (0..).step_by(row_bytes).zip(rows) {
+        bytes[start..][..LINE_BYTES].copy_from_slice(&row.0);
+    }
+    lines
 }
 
 /// Returns each field's cuts, the finest within `row_budget`, and the most false candidates that one packet can have.

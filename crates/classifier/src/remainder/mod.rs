@@ -13,7 +13,7 @@ mod search;
 
 use std::sync::Arc;
 
-pub(crate) use build::MAX_EXAMINED_POSITION;
+pub(crate) use build::{CUT_BYTES, MAX_EXAMINED_POSITION};
 use fearless_simd::{prelude::*, u8x64};
 pub(crate) use search::RemainderScratch;
 
@@ -63,6 +63,8 @@ pub(crate) struct Remainder<const W: usize> {
     blocks: Arc<[Block<W>]>,
     /// All rows, concatenated. The first has every rule, and serves the fields that no rule restricts.
     lines: Arc<[Line]>,
+    /// The distance between rows. If it is less than a line, reading a row also reads bits of the following ones.
+    row_bytes: u32,
     cuts: SortedCuts,
     /// For each field, the row of its first cell.
     first_rows: [u16; Field::MAX_COUNT],

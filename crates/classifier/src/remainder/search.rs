@@ -41,6 +41,8 @@ pub(crate) struct RemainderScratch {
 struct View<'a, const W: usize> {
     blocks: Blocks<'a, W>,
     rows: &'a [u8],
+    /// One bit for each byte of a line that belongs to the row.
+    row_mask: u64,
 }
 
 impl<const W: usize> Remainder<W> {
@@ -49,12 +51,8 @@ impl<const W: usize> Remainder<W> {
         View {
             blocks: Blocks { built: &self.blocks, patched: &[], first_token: TOKEN_REMAINDER | self.first_position },
             rows: bytemuck::cast_slice(&self.lines),
+            row_mask: u64::MAX >> (LINE_BYTES as u32).saturating_sub(self.row_bytes),
         }
-    }
-
-    #[inline(always)]
-    fn get_row_bytes(&self) -> u32 {
-        self.group_count * LINE_BYTES as u32
     }
 
     /// Returns the groups that the summaries at `indexes` leave open.
@@ -131,7 +129,7 @@ impl RemainderScratch {
             let first_row = u32::from(remainder.first_rows[rows.field.index]);
             let cells = rows.tree.find_cells(simd, values);
             for (cells, offsets) in cells.iter().zip(self.row_offsets[index].as_chunks_mut::<LANE_COUNT>().0) {
-                *offsets = ((*cells + first_row) * remainder.get_row_bytes()).to_array();
+                *offsets = ((*cells + first_row) * remainder.row_bytes).to_array();
             }
             if has_summaries && let Some(indexes) = self.summary_indexes.get_mut(index / 2) {
                 for (cells, indexes) in cells.iter().zip(indexes.as_chunks_mut::<LANE_COUNT>().0) {
@@ -195,7 +193,7 @@ impl RemainderScratch {
         for field in Field::iter_all::<W>() {
             let cell = remainder.cuts.find_cell(simd, field.index, field.get_value(key)) as u32;
             self.row_offsets[field.index][packet] =
-                (cell + u32::from(remainder.first_rows[field.index])) * remainder.get_row_bytes();
+                (cell + u32::from(remainder.first_rows[field.index])) * remainder.row_bytes;
             cells[field.index] = cell;
         }
         self.open_groups[packet] = list_all_groups(remainder.group_count);
@@ -223,10 +221,11 @@ impl RemainderScratch {
         let mut outcomes = [Outcome::NO_MATCH.0; BATCH_SIZE];
         for packet in iter_bits(packets) {
             let candidates = view.intersect_rows(simd, &self.row_offsets[..field_count], packet, 0);
-            let block_number = candidates.simd_ne(0).to_bitmask().trailing_zeros() as usize % GROUP_BLOCKS;
-            let lanes = i64::from(candidates[block_number]);
-            let outcome = view.blocks.get_outcome(block_number, lanes.trailing_zeros() as usize % BLOCK_LANES);
-            outcomes[packet] = outcome.0 | ((lanes - 1) >> 63) as u64;
+            let first_block = (candidates.simd_ne(0).to_bitmask() & view.row_mask).trailing_zeros() as usize;
+            let block_number = first_block % GROUP_BLOCKS;
+            let lane = u32::from(candidates[block_number]).trailing_zeros() as usize % BLOCK_LANES;
+            let miss_bits = ((first_block / GROUP_BLOCKS) as u64).wrapping_neg();
+            outcomes[packet] = view.blocks.get_outcome(block_number, lane).0 | miss_bits;
         }
         batch.offer_outcomes(simd, &outcomes);
     }
@@ -322,7 +321,7 @@ impl<const W: usize> View<'_, W> {
     /// Returns one bit per block of `group`.
     #[inline(always)]
     fn list_candidates<S: Simd>(self, simd: S, row_offsets: &[Column<u32>], packet: usize, group: usize) -> u64 {
-        self.intersect_rows(simd, row_offsets, packet, group).simd_ne(0).to_bitmask()
+        self.intersect_rows(simd, row_offsets, packet, group).simd_ne(0).to_bitmask() & self.row_mask
     }
 
     #[inline(always)]
