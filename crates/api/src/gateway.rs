@@ -54,7 +54,10 @@ async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, bod
     let deadline = Instant::now() + parameters.timeout;
     let refusal_time = Instant::now() + dispatch::get_election_allowance(&request.headers);
     let (caller, changes_per_second) = authenticate(api, digest, deadline.min(refusal_time)).await?;
-    request.extensions.get::<Arc<Connection>>().inspect(|connection| connection.mark_authenticated());
+    request
+        .extensions
+        .get::<Arc<Connection>>()
+        .inspect(|connection| connection.protect_from_eviction(caller.get_tenant()));
     let admit = |tenant| api.limits.admit(tenant, changes_per_second, !request.method.is_safe());
     let mut admission = caller.get_tenant().map(admit).transpose()?;
     let body = timeout(BODY_TIMEOUT, read_body(body, admission.as_mut()))

@@ -1,11 +1,11 @@
-//! Accepts connections, and bounds what an idle, slow or anonymous one can hold.
+//! Accepts connections, and bounds what an idle, slow or anonymous one, or one tenant, can hold.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
+use epochwall_policy::Id;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -28,30 +28,54 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_CONNECTION_COUNT: u64 = 32_768;
 /// Bounds both the request header and the read buffer.
 const MAX_BUFFER_BYTES: usize = 128 << 10;
+/// The connections that one tenant can protect from eviction are the limit divided by this.
+const TENANT_SHARE_DIVISOR: u64 = 16;
 
-/// The connections that have not yet presented a valid token, oldest first.
-type AnonymousConnections = Arc<Mutex<BTreeMap<u64, AbortHandle>>>;
+#[derive(Default)]
+struct Connections {
+    /// The connections that no token protects, oldest first.
+    evictable: BTreeMap<u64, AbortHandle>,
+    /// The number of connections that each tenant's tokens protect.
+    tenant_counts: HashMap<Id, u64>,
+}
 
 /// A request extension that identifies the request's connection.
 pub struct Connection {
     id: u64,
-    is_authenticated: AtomicBool,
-    anonymous: AnonymousConnections,
+    /// Set once the connection is protected, with the tenant whose share it uses.
+    protector: OnceLock<Option<Id>>,
+    connections: Arc<Mutex<Connections>>,
+    tenant_limit: u64,
     gauge: Gauge,
 }
 
 impl Connection {
-    /// Protects the connection from eviction.
-    pub fn mark_authenticated(&self) {
-        if !self.is_authenticated.swap(true, Ordering::Relaxed) {
-            self.anonymous.lock().remove(&self.id);
+    /// Protects a connection that has presented a valid token from eviction, unless `tenant` has used up its share.
+    pub fn protect_from_eviction(&self, tenant: Option<&Id>) {
+        if self.protector.get().is_some() {
+            return;
         }
+        let mut connections = self.connections.lock();
+        if let Some(tenant) = tenant {
+            let count = connections.tenant_counts.entry(tenant.clone()).or_default();
+            if *count >= self.tenant_limit {
+                return;
+            }
+            *count += 1;
+        }
+        connections.evictable.remove(&self.id);
+        // HTTP/1.1 serves one request of a connection at a time, so no other call has set it meanwhile.
+        self.protector.get_or_init(|| tenant.cloned());
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.mark_authenticated();
+        let mut connections = self.connections.lock();
+        connections.evictable.remove(&self.id);
+        if let Some(tenant) = self.protector.take().flatten() {
+            connections.tenant_counts.entry(tenant).and_modify(|count| *count -= 1);
+        }
         self.gauge.dec();
     }
 }
@@ -66,7 +90,7 @@ pub async fn accept_connections(
     let limit =
         getrlimit(Resource::Nofile).current.map_or(MAX_CONNECTION_COUNT, |count| (count / 2).min(MAX_CONNECTION_COUNT));
     let acceptor = TlsAcceptor::from(tls_config);
-    let anonymous = AnonymousConnections::default();
+    let connections = Arc::new(Mutex::new(Connections::default()));
     let mut tasks = JoinSet::new();
     for id in 0.. {
         let stream = match listener.accept().await {
@@ -79,17 +103,22 @@ pub async fn accept_connections(
         };
         while tasks.try_join_next().is_some() {}
         if tasks.len() as u64 >= limit {
-            let Some((_, oldest)) = anonymous.lock().pop_first() else { continue };
+            let Some((_, oldest)) = connections.lock().evictable.pop_first() else { continue };
             oldest.abort();
             tasks.join_next().await;
         }
         gauge.inc();
-        let connection =
-            Connection { id, is_authenticated: false.into(), anonymous: anonymous.clone(), gauge: gauge.clone() };
+        let connection = Connection {
+            id,
+            protector: OnceLock::new(),
+            connections: connections.clone(),
+            tenant_limit: limit / TENANT_SHARE_DIVISOR,
+            gauge: gauge.clone(),
+        };
         let task = serve_connection(stream, acceptor.clone(), router.clone(), Arc::new(connection));
         // Locked before the spawn, so that the task cannot remove its entry before it exists.
-        let mut anonymous = anonymous.lock();
-        anonymous.insert(id, tasks.spawn(task));
+        let mut connections = connections.lock();
+        connections.evictable.insert(id, tasks.spawn(task));
     }
     Ok(())
 }

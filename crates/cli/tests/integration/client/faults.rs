@@ -2,11 +2,14 @@
 
 use std::net::TcpStream;
 
+use epochwall_client::Client;
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use serde_json::Value::Null;
 use serde_json::json;
 
-use super::fixture::{BINARY, TestCluster, assert_contains, create_rule, list_fields, wait_until, write_script};
+use super::fixture::{
+    BINARY, RUNTIME, TestCluster, assert_contains, create_rule, list_fields, wait_until, write_script,
+};
 
 #[test]
 fn timeout_and_status_name_the_awaited_host() {
@@ -128,7 +131,14 @@ fn idle_connections_beyond_the_descriptor_limit_lock_nobody_out() {
     write_script(&binary, &format!("ulimit -n 128 && exec '{BINARY}' \"$@\""));
     let cluster = TestCluster::start_with_binary(&binary, &ClusterConfig::new(1, 0, 1));
     let address = cluster.get_manifest().api[0].trim_start_matches("https://");
-    let _idle_connections: Vec<_> = (0..200).map(|_| TcpStream::connect(address).unwrap()).collect();
+    let tenant = cluster.create_tenant("acme");
+    let open_tenant_connection = |_| {
+        let client = Client::new(&cluster.get_manifest().api, &cluster.get_manifest().ca_file, &tenant.token).unwrap();
+        RUNTIME.block_on(client.get_identity()).unwrap();
+        client
+    };
+    let _tenant_connections: Vec<_> = (0..100).map(open_tenant_connection).collect();
+    let _anonymous_connections: Vec<_> = (0..200).map(|_| TcpStream::connect(address).unwrap()).collect();
     // The timeout is shorter than that of the idle connections' handshakes.
     cluster
         .get_operator()
