@@ -137,6 +137,14 @@ impl<const W: usize> Entry<W> {
         }
     }
 
+    /// Returns a rule that matches every packet of `entries`. It restricts only the protocol, if they all have the same.
+    pub fn enclose_protocols(entries: &[Self]) -> Self {
+        let codes = entries.iter().map(|entry| entry.attributes & u64::from(PROTOCOL_MASK));
+        let code = codes.reduce(|code, other| if code == other { code } else { 0 }).unwrap_or(0);
+        let any_packet = Self::VACANT.widen_to_ports(u32::MAX);
+        Self { attributes: any_packet.attributes | code, ..any_packet }
+    }
+
     /// Whether some packet matches both rules.
     #[inline(always)]
     pub fn overlaps(&self, other: &Self) -> bool {

@@ -88,6 +88,7 @@ impl<const W: usize> Remainder<W> {
             lines: shared_lines,
             cuts: SortedCuts::new(&cuts),
             first_rows,
+            bounds: Entry::enclose_protocols(entries),
             group_count: group_count as u32,
             first_position: first_position as u32,
             ranked_fields: fields.into(),

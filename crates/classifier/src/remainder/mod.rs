@@ -66,6 +66,8 @@ pub(crate) struct Remainder<const W: usize> {
     /// The distance between rows. If it is less than a line, reading a row also reads bits of the following ones.
     row_bytes: u32,
     cuts: SortedCuts,
+    /// Matches every packet that some rule matches.
+    bounds: Entry<W>,
     /// For each field, the row of its first cell.
     first_rows: [u16; Field::MAX_COUNT],
     group_count: u32,

@@ -83,7 +83,11 @@ impl RemainderScratch {
         probes: &mut ProbeScratch,
         remainder: &Remainder<W>,
     ) {
-        let packets = batch.list_contested(simd);
+        let mut packets = 0;
+        for (vector, keys) in columns.iter().enumerate() {
+            packets |= remainder.bounds.match_keys(simd, keys).to_bitmask() << (vector * LANE_COUNT);
+        }
+        packets &= batch.list_contested(simd);
         if packets == 0 {
             return;
         }
@@ -140,6 +144,7 @@ impl RemainderScratch {
         }
         self.open_groups = [list_all_groups(remainder.group_count); _];
         if has_summaries {
+            self.open_groups = [0; _];
             for packet in iter_bits(packets) {
                 self.open_groups[packet] =
                     remainder.read_summaries(self.summary_indexes.each_ref().map(|indexes| indexes[packet]));
