@@ -253,8 +253,7 @@ impl RemainderScratch {
                 for packet in iter_bits(packets) {
                     let Some(view) = get_view(packet) else { continue };
                     let progress = (self.open_groups[packet], self.open_blocks[packet]);
-                    if let Some(outcome) = view.finish_search(simd, row_offsets, packet, progress, &batch.keys[packet])
-                    {
+                    if let Some(outcome) = view.finish_search(simd, row_offsets, packet, progress, batch.keys[packet]) {
                         batch.offer_outcome(packet, outcome, true);
                     }
                 }
@@ -315,9 +314,12 @@ impl<const W: usize> View<'_, W> {
     #[inline(always)]
     fn intersect_rows<S: Simd>(self, simd: S, row_offsets: &[Column<u32>], packet: usize, group: usize) -> u8x64<S> {
         let rows = &self.rows[group * LINE_BYTES..];
+        // One comparison with this offset replaces the addition and the comparison of each slice's bounds check.
+        let last_offset = rows.len().checked_sub(LINE_BYTES).expect("a row has a line per group");
         let mut candidates = u8x64::splat(simd, u8::MAX);
         for offsets in row_offsets {
             let offset = offsets[packet] as usize;
+            assert!(offset <= last_offset, "offset must be the start of a row");
             candidates &= u8x64::from_slice(simd, &rows[offset..offset + LINE_BYTES]);
         }
         candidates
@@ -335,19 +337,24 @@ impl<const W: usize> View<'_, W> {
         simd: S,
         row_offsets: &[Column<u32>],
         packet: usize,
-        (open_groups, mut open_blocks): (u64, u64),
-        key: &PacketKey<W>,
+        (open_groups, open_blocks): (u64, u64),
+        key: PacketKey<W>,
     ) -> Option<Outcome> {
-        for group in iter_bits(open_groups) {
-            for offset in iter_bits(self.list_candidates(simd, row_offsets, packet, group) & open_blocks) {
+        let mut groups = iter_bits(open_groups);
+        let mut group = groups.next()?;
+        let mut candidates = self.list_candidates(simd, row_offsets, packet, group) & open_blocks;
+        loop {
+            // Reading the next rows before the unpredictable exit of the inner loop overlaps their cache misses.
+            let next_group = groups.next();
+            let next_candidates = self.list_candidates(simd, row_offsets, packet, next_group.unwrap_or(group));
+            for offset in iter_bits(candidates) {
                 let block_number = group * GROUP_BLOCKS + offset;
-                let lanes = self.blocks.get(block_number).match_key(simd, key);
+                let lanes = self.blocks.get(block_number).match_key(simd, &key);
                 if lanes != 0 {
                     return Some(self.blocks.get_outcome(block_number, lanes.trailing_zeros() as usize % BLOCK_LANES));
                 }
             }
-            open_blocks = u64::MAX;
+            (group, candidates) = (next_group?, next_candidates);
         }
-        None
     }
 }
