@@ -1,5 +1,7 @@
 //! Streams committed entries to the relays: at once to those that serve an affected host, and per tick to the rest.
 
+use std::time::Duration;
+
 use super::Leader;
 use crate::messages::LeaderToRelay;
 use crate::replica::Replica;
@@ -11,6 +13,8 @@ const WINDOW_BYTES: u64 = 32 << 20;
 const MESSAGE_LIMIT_BYTES: u64 = 1 << 20;
 /// A relay is sent this much without waiting for the tick, so that it never delays a later urgent entry.
 const DEFERRAL_LIMIT_BYTES: u64 = 32 << 10;
+/// Allows 12,500 urgent messages per second. Beyond that, entries wait for a later batch or the tick.
+const URGENT_MESSAGE_COST: Duration = Duration::from_micros(80);
 
 #[derive(Clone, Debug)]
 pub(super) struct Feed {
@@ -43,7 +47,11 @@ impl Leader {
 
     pub fn feed_urgent_relays(&mut self, replica: &Replica) {
         let is_large = |feed: &Feed| replica.count_bytes_after(feed.sent_revision) > Some(DEFERRAL_LIMIT_BYTES);
-        self.feed_relays(replica, |feed| feed.is_urgent || is_large(feed));
+        if self.feed_budget.is_available(self.applied_at) {
+            let action_count = self.actions.len();
+            self.feed_relays(replica, |feed| feed.is_urgent || is_large(feed));
+            self.feed_budget.spend(URGENT_MESSAGE_COST * (self.actions.len() - action_count) as u32, self.applied_at);
+        }
     }
 
     pub(super) fn feed_all_relays(&mut self, replica: &Replica) {

@@ -19,6 +19,7 @@ use smallvec::SmallVec;
 
 pub use self::status::{AwaitedHost, ChangeStatus, HostStatus, RelayStatus};
 pub use self::watches::{Condition, WatchId};
+use crate::budget::MessageBudget;
 use crate::command::Command;
 use crate::messages::{Directory, Hello, LeaderToRelay, RelayToLeader, Report};
 use crate::replica::Replica;
@@ -60,6 +61,9 @@ pub struct Leader {
     relays: BTreeMap<LinkId, RelayTracker>,
     acknowledgements: acknowledgements::Acknowledgements,
     rounds: renewals::QuorumRounds,
+    feed_budget: MessageBudget,
+    /// When the last entry was applied.
+    applied_at: Time,
     expiries: BTreeMap<HostIndex, expiry::Expiry>,
     /// The hosts whose lease can run out before the given time, when the list is rebuilt.
     silent_hosts: (Vec<HostIndex>, Time),
@@ -119,6 +123,8 @@ impl Leader {
             relays: BTreeMap::new(),
             acknowledgements: acknowledgements::Acknowledgements::default(),
             rounds: renewals::QuorumRounds::new(now),
+            feed_budget: MessageBudget::default(),
+            applied_at: now,
             expiries: BTreeMap::new(),
             silent_hosts: (Vec::new(), now),
             fence_at: now,
@@ -223,6 +229,7 @@ impl Leader {
         if let Some(change) = &effects.change {
             self.track_change(state, state.revision, change, now);
         }
+        self.applied_at = now;
         self.mark_urgent_relays(effects);
         for (host, vm) in &effects.vms {
             self.check_vm_watches(state, vm);

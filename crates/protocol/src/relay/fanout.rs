@@ -1,9 +1,11 @@
 //! Decides which host gets its update next, and when reports go to the leader.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::pacing::Pacer;
 use super::subscriber::Subscriber;
+use crate::budget::MessageBudget;
 use crate::messages::{Cursor, RelayToAgent, Report};
 use crate::state::{Effects, State};
 use crate::{HostIndex, LinkId, Time};
@@ -17,6 +19,8 @@ const SUBSCRIPTION_CLASS: Class = 6;
 const CLASS_COUNT: usize = SUBSCRIPTION_CLASS + 1;
 /// This many reports are sent without waiting, so that the leader works while the rest arrive.
 const REPORT_BATCH_LIMIT: usize = 128;
+/// Allows all relays together 20,000 messages of reports per second. Beyond that, reports wait for a later one or the tick.
+const REPORT_MESSAGE_COST: Duration = Duration::from_micros(50);
 
 #[derive(Clone, Debug)]
 struct Slot {
@@ -40,6 +44,9 @@ pub(super) struct Fanout {
     in_flight_counts: [usize; CLASS_COUNT],
     pacer: Pacer,
     reports: Vec<(HostIndex, Report)>,
+    report_budget: MessageBudget,
+    /// The number of relays that share the leader.
+    pub relay_count: u32,
     has_awaited_report: bool,
     are_reports_due: bool,
 }
@@ -150,7 +157,11 @@ impl Fanout {
             due_class.into_iter().for_each(|due| self.queues[due].push_back(host));
         }
         self.has_awaited_report |= is_awaited;
-        self.are_reports_due |= !is_batched || self.reports.len() >= REPORT_BATCH_LIMIT;
+        if !is_batched && !self.are_reports_due && self.report_budget.is_available(now) {
+            self.report_budget.spend(REPORT_MESSAGE_COST * self.relay_count, now);
+            self.are_reports_due = true;
+        }
+        self.are_reports_due |= self.reports.len() >= REPORT_BATCH_LIMIT;
     }
 
     /// Stops holding back the reports that the leader may be waiting for, and the updates that wait for silent hosts.

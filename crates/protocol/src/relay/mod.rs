@@ -118,6 +118,7 @@ impl Relay {
     }
 
     pub fn tick(&mut self, now: Time) {
+        self.fanout.relay_count = self.directory.relays.iter().filter(|relay| relay.is_preferred).count() as u32;
         self.fanout.tick(now);
         self.send_heartbeat(now);
         self.ask_witnesses(now);
