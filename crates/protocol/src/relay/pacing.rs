@@ -8,7 +8,7 @@ use crate::{HostIndex, Time};
 
 /// The window sustains one update in this interval for as long as the hosts answer as fast as they do when idle.
 const UPDATE_INTERVAL: Duration = Duration::from_micros(10);
-const MIN_WINDOW: usize = 24;
+const MIN_WINDOW: usize = 16;
 /// A longer round trip says more about one host than about the network.
 const ROUND_TRIP_LIMIT: Duration = Duration::from_millis(20);
 /// An update stops counting after this long plus two round trips, so that silent hosts cannot fill the window.
@@ -16,7 +16,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Pacer {
-    /// A moving average of the time from an update to its report, without other paced updates ahead of it.
+    /// A low quantile of the time from an update to its report, without other paced updates ahead of it.
     idle_round_trip: Duration,
     /// Oldest first.
     in_flight: VecDeque<(Time, HostIndex)>,
@@ -34,7 +34,9 @@ impl Pacer {
     }
 
     pub fn record_idle_round_trip(&mut self, round_trip: Duration) {
-        self.idle_round_trip = (self.idle_round_trip * 15 + round_trip.min(ROUND_TRIP_LIMIT)) / 16;
+        // It falls fast and rises slowly. A mean would follow the queues that the window is meant to prevent.
+        let raised = (self.idle_round_trip * 33 / 32 + UPDATE_INTERVAL / 10).min(ROUND_TRIP_LIMIT);
+        self.idle_round_trip = raised.min((self.idle_round_trip + round_trip) / 2);
     }
 
     pub fn add_update(&mut self, host: HostIndex, now: Time) {
