@@ -24,7 +24,7 @@ cluster. With the last leg at its p99 and the others at their medians, the p99 f
 | Pace wide changes; store the leader's per-host queue inline; scan for silent hosts four times per lease instead of every tick (0.5 ms under the lock) | Two runs: narrow 12.8 / 51 and 12.4 / 35; wide 82 / 185 and 68 / 104. **No gain that stands out from this network's noise** |
 | Relays at `nice -10`, switched on halfway through the second of those runs | Narrow p99 per 10 s fell from 29–48 to 23–33. Not used in the figures |
 | A policy's hosts in a sorted array instead of a B-tree; thin LTO | Wide p50 from 68–82 to 50–59. The two were not measured apart. A trace had shown the leader walking the cold tree for several ms before it sent anything, and each relay does the same walk |
-| Budgets for urgent messages | BUDGET_RESULT |
+| Budgets for urgent messages | Not yet measured |
 
 Wrong guess: that a narrow change issued during a wide one waits in the agents' run queue, and that pacing would remove that wait. Its
 median in the first 20 ms of a wide change was 50 ms before pacing, 38 ms with it, and 29 ms after the array, against 13 to 17 ms otherwise.
@@ -66,7 +66,7 @@ test restarted them before their predecessors had released the port). Replicas t
 ## A cold start still drops traffic
 
 Loading 600,000 VMs at once makes 833 agents per machine build indexes, at load averages above 80. The relay beside them is starved, leaves the
-directory, and its hosts reconnect elsewhere. Gates that were already open lost their lease on 915 hosts, for 5,034 VM-seconds in all. COLD_RESULT
+directory, and its hosts reconnect elsewhere. Gates that were already open lost their lease on 915 hosts, for 5,034 VM-seconds in all.
 
 ## Losing the store for 11 minutes
 
