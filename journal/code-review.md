@@ -37,7 +37,7 @@ that most needs a rollback.
 ## Formats
 
 Only the log and the snapshots had golden files. The agent, leader and witness services and the saved agent now have them,
-and the handoff and takeover messages are compared with literal bytes. The tests also fail when a message enum gains a
+and the handoff, takeover and connection table formats are compared with literal bytes. The tests also fail when a message enum gains a
 variant, which leaves the old bytes unchanged but breaks an older peer.
 
 ## Structure

@@ -104,20 +104,20 @@ impl World {
             );
             world.update_host(host, |_, _| {});
         }
-        world.settle();
+        world.run_internal_steps();
         world.commit(
             load_bulk([put_policy(POLICY, Edit::Patch, 0), put_vm(VM, &[POLICY])], Some(&world.hosts[0].id)).into(),
         );
-        world.settle();
+        world.run_internal_steps();
         world
     }
 
-    fn settle(&mut self) {
+    fn run_internal_steps(&mut self) {
         let mut steps = Vec::new();
         self.list_internal_steps(&mut steps);
         if let Some(&step) = steps.first() {
             self.take_step(step);
-            self.settle();
+            self.run_internal_steps();
         }
     }
 

@@ -75,7 +75,7 @@ impl Ledger {
             }
             Command::DeletePolicy { id } => {
                 self.policies.remove(id);
-                self.oblige(revision, Subject::PolicyVersion(id.clone()), revision);
+                self.record_obligation(revision, Subject::PolicyVersion(id.clone()), revision);
             }
             Command::PutVm { id, spec } => self.put_vm(revision, id, spec),
             Command::BulkLoad { policies, vms } => {
@@ -149,7 +149,7 @@ impl Ledger {
             return self.repeat_obligations(revision, *version);
         }
         self.policies.insert(id.clone(), (revision, rules.clone()));
-        self.oblige(revision, Subject::PolicyVersion(id.clone()), revision);
+        self.record_obligation(revision, Subject::PolicyVersion(id.clone()), revision);
         let attached = self.vms.iter().filter(|(_, vm)| vm.policies.iter().flatten().any(|policy| policy == id));
         for vm in attached.map(|(vm, _)| vm.clone()).collect::<Vec<_>>() {
             self.add_version(revision, &vm);
@@ -161,7 +161,7 @@ impl Ledger {
         let policies = Some(spec.list_policies().cloned().collect());
         if vm.policies == policies {
             let version = vm.spec_version;
-            return self.oblige(revision, Subject::VmVersion(id.clone()), version);
+            return self.record_obligation(revision, Subject::VmVersion(id.clone()), version);
         }
         vm.creations.extend(vm.policies.is_none().then_some(revision));
         (vm.policies, vm.spec_version) = (policies, revision);
@@ -172,7 +172,7 @@ impl Ledger {
         let describe = |id: &Id| (id.clone(), self.policies[id].0, self.policies[id].1.clone());
         let rules = self.vms[id].policies.as_ref().map(|policies| policies.iter().map(describe).collect());
         self.get_vm(id).versions.insert(revision, rules);
-        self.oblige(revision, Subject::VmVersion(id.clone()), revision);
+        self.record_obligation(revision, Subject::VmVersion(id.clone()), revision);
     }
 
     fn place_vm(&mut self, revision: Revision, id: &Id, host: Id, outcome: Outcome) -> Result<(), String> {
@@ -185,7 +185,7 @@ impl Ledger {
         let vm = self.get_vm(id);
         vm.moves.insert(revision, Some(host.clone()));
         vm.placement = Some((epoch, host));
-        self.oblige(revision, Subject::VmEpoch(id.clone()), epoch);
+        self.record_obligation(revision, Subject::VmEpoch(id.clone()), epoch);
         Ok(())
     }
 
@@ -202,7 +202,7 @@ impl Ledger {
         self.obligations.entry(revision).or_default().extend(obligations);
     }
 
-    fn oblige(&mut self, revision: Revision, subject: Subject, floor: u64) {
+    fn record_obligation(&mut self, revision: Revision, subject: Subject, floor: u64) {
         self.obligations.entry(revision).or_default().push((subject, floor));
     }
 
