@@ -22,7 +22,7 @@ const SPARE_BYTES_PER_RULE: usize = 15;
 /// Up to this many groups, a remainder is assumed to be scanned in full.
 const MAX_UNSAMPLED_GROUPS: usize = 4;
 const HEAD_SAMPLE_COUNT: usize = 64;
-const MIN_HEAD_MATCHES: usize = 56;
+const MIN_HEAD_MATCHES: usize = 62;
 /// The low bits of both ports, which the summaries of a large remainder do not resolve.
 const UNRESOLVED_PORT_BITS: u32 = 0x00ff_00ff;
 
