@@ -42,8 +42,7 @@ are geometric means in Mpps over the groups of `benchmarks/classifier`, for the 
 
 A seventh change compares the rules of a table that hashes nothing, such as the overlay, one at a time with 16 packets. It
 affects only parts that have such a table: 100 / 102 → 124 / 130 on the large blocklist, and 111 / 162 → 134 / 220 on the small
-security group. On machine A of `docs/classifier.md`, the large sets up to `fw1_10k` and the hostile sets up to `port-overlap`
-were measured just before it.
+security group.
 
 Row 2 is overstated: its second figure is the best pass and its first the median. The parts of rows 1 and 3 depend on each
 other and were not timed separately. What row 1 contains:
@@ -78,7 +77,8 @@ other and were not timed separately. What row 1 contains:
 ## Not built
 
 - **Skipping later tables after a match.** A table's best priority is useless for this, because rules that overflow a slot
-  of the first table keep their early priority. A per-rule flag would work, but every added rule would invalidate flags.
+  of the first table keep their early priority. A per-rule flag seemed to be invalidated by every added rule.
+  That was wrong: see `classifier-early-exit.md`.
 - **Replicating rules over several slots**, or decision trees. They would help the sets on which `rte_acl` still wins,
   but make changes touch many blocks.
 - **A seeded hash.** A slot holds at most one block after a build, so chosen collisions only move rules to the remainder,
