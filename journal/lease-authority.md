@@ -44,3 +44,25 @@ Renewal must survive the store, and an expiry must still prove that the host has
 The cost: a host that goes silent together with a majority of its witnesses blocks changes to its VMs until one of them
 returns or an operator fences it. No scheme avoids this, because the store cannot tell that case from a partition in which
 those witnesses still renew the host.
+
+## Leader only against witnesses, measured
+
+`scripts/benchmark_fleet.py leases` and `idle`, with 1,000 hosts (20,000 VMs) and three relays on one 32-core machine, one run each. The two
+schemes of each lease ran at the same time, so compare within a pair. The storm has a killed leader, a host that is silent for 12 s, and a
+15 s outage of every store node. No run had a violation or a failed operation. Latencies are of narrow changes, in milliseconds.
+
+| Lease | Witnesses | No fault, p50 / p99 | Touching the silent host, maximum | Dropped VM-seconds | Idle: TCP segments/s, relay CPU | Without a store: the same |
+|---|---|---|---|---|---|---|
+| 2 s | 0 | 4.0 / 8.8 | 1,911 | 290,290 | 11,518, 8.5% | 48,048, 101% |
+| 2 s | 3 | 4.0 / 9.2 | 1,750 | 0 | 11,373, 8.3% | 10,128, 10% |
+| 5 s | 0 | 3.5 / 7.4 | 4,414 | 242,633 | 5,303, 4.1% | 32,698, 84% |
+| 5 s | 3 | 3.5 / 7.8 | 4,942 | 0 | 5,342, 4.2% | 4,926, 5.8% |
+| 10 s | 0 | 4.0 / 10.8 | 8,673 | 144,563 | 3,448, 2.6% | 18,106, 49% |
+| 10 s | 3 | 4.0 / 10.1 | 8,488 | 0 | 3,467, 2.5% | 3,183, 3.6% |
+
+- Witnesses cost nothing measurable while the store is up: each pair's p99 is within 7%, in either direction.
+- They were expected to cost messages during an outage, and they save them. Without witnesses the agents cannot renew and keep retrying,
+  at five to six times the segments and ten or more times the relay CPU.
+- A longer lease alone is no substitute: 10 s halves the loss of 2 s, and makes a silent host block changes 4.5 times as long.
+- With witnesses, the lease trades that blocking time against renewal traffic and tolerance of stalls. The default stays at 5 s with
+  witnesses: 2 s dropped nothing here, but doubles the idle cost and leaves little margin over a 0.7 s election.
