@@ -45,7 +45,7 @@ The simulation missed one bug that the real-process check found: hosts were barr
 every relay. The P6 runs stopped, paused or isolated the store nodes one by one, so no leader kept its quorum. They now include
 that partition.
 
-## Full runs, and what is open
+## Full runs
 
 Each run is 100,000 seeds and about 39 simulated days, and took 4 to 5 minutes on 5 to 8 threads. None broke P1 to P5.
 
@@ -53,15 +53,15 @@ Each run is 100,000 seeds and about 39 simulated days, and took 4 to 5 minutes o
 |---|---|
 | 5d47421 | None. It had no slow snapshot loads and no large fleets. |
 | 2294681 | 4 of P6. In two, the directory listed only store nodes, all fell silent, and the agent did not try its seed relays in time. The agent's concurrent search passes a scenario for that. |
-| 449d40c | 3 of P6, and the closed gate above. There has been no full run since its fix. |
+| 449d40c | 3 of P6, and the closed gate above. |
+| bffba82 | None. |
 
-The remaining P6 failures are open. In each, an open gate closed:
+The three P6 failures at 449d40c had two causes. Their seeds pass now; neither has a scripted scenario.
 
-- In a large fleet, every relay reloads its replica at once, for longer than half a lease, and the directory keeps them all. The
-  gate appears to time out waiting for a fetch. The simulator provokes it with a 200-byte backlog. Seeds 91253 and 96015 at
-  2294681, and 90467 at 449d40c.
-- Seeds 48137 and 58047 at 449d40c are not diagnosed. The first has the whole store and one relay isolated, and the second a one-way
-  cut from a store node to the others, in a large fleet with a 2 s lease.
+- Seeds 48137 and 90467: an open gate closed after half a lease without its new rules, while no relay could supply them. That timer now
+  runs only while a subscription delivers; [update-stream.md](update-stream.md) has the argument.
+- Seed 58047: after a timeout, an agent settled for a store node's relay and never ranked the relays again once it had an answer. It was
+  still there when that node was cut off.
 
 ## Failures that were the simulator's
 

@@ -22,3 +22,19 @@ impl MessageBudget {
         self.spent_until = self.spent_until.max(now) + cost;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_time_allows_only_one_burst() {
+        let (mut budget, now, cost) = (MessageBudget::default(), Time::from_secs(100), BURST / 10);
+        for _ in 0..10 {
+            assert!(budget.is_available(now));
+            budget.spend(cost, now);
+        }
+        assert!(!budget.is_available(now));
+        assert!(budget.is_available(now + cost));
+    }
+}

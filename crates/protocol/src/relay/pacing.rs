@@ -54,3 +54,30 @@ impl Pacer {
         while self.in_flight.pop_front_if(|(sent_at, _)| now >= *sent_at + timeout).is_some() {}
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_window_grows_on_a_slow_network_but_not_with_queueing() {
+        let (mut distant, mut congested) = (Pacer::default(), Pacer::default());
+        for sample_index in 0..1000 {
+            distant.record_idle_round_trip(Duration::from_millis(3));
+            congested.record_idle_round_trip(Duration::from_micros(if sample_index % 2 == 0 { 100 } else { 10_000 }));
+        }
+        assert!((290..=300).contains(&distant.get_capacity()));
+        assert_eq!(congested.get_capacity(), MIN_WINDOW);
+    }
+
+    #[test]
+    fn silent_hosts_fill_the_window_only_until_the_timeout() {
+        let mut pacer = Pacer::default();
+        (0..MIN_WINDOW as HostIndex).for_each(|host| pacer.add_update(host, Time::ZERO));
+        pacer.remove_update(3);
+        pacer.expire_updates(ANSWER_TIMEOUT / 2);
+        assert_eq!(pacer.get_capacity(), 1);
+        pacer.expire_updates(ANSWER_TIMEOUT);
+        assert_eq!(pacer.get_capacity(), MIN_WINDOW);
+    }
+}
