@@ -87,6 +87,10 @@ cluster, one run of 8 s per row, with the relays restarted in between:
 The adaptive window was no better than none, although its minimum, used as a fixed size, halved the p99. Slow samples had presumably
 inflated the mean, so `c520807` sizes the window from a low quantile. A smaller window trades the wide change's time for the narrow p99.
 
+That guess is not confirmed. Two fresh clusters with the low quantile gave a narrow p99 of 38 and 27 ms and a wide p50 of 82 and 66 ms;
+before it, 50 and 34 ms, and 77 and 59 ms. The ranges overlap, and neither reaches the fixed window's 20 ms. The fixed windows ran on a
+cluster that had been up for longer, which may be part of their gain. The message budgets of `8d565e0` left 3,000 changes/s at 39/134.
+
 ## Open
 
 - At 3,000 changes/s the median is 38 ms while the nodes use about half of the cores. The driver keeps each policy's changes in order,
