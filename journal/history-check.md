@@ -75,3 +75,7 @@ show all three causes too.
   nothing: they were still at that version. The test now empties them.
 - The crashes, disk losses and migration steps were expected to be the risky part. Every finding came from a node that was
   silent but alive.
+- One socket seemed enough for all probe replies. The second 30-minute run had only one episode, 229 P6 reports: 40 paused
+  hosts resumed and answered 8 s of queued probes at once, and for 90 ms up to all replies of 273 hosts were lost. The kernel
+  had counted 13,497 receive-buffer errors, though for the whole machine. Excusing unanswered probes would have hidden a hung
+  host, so the judge is unchanged and each host has its own socket.

@@ -55,7 +55,8 @@ pub struct Load {
     pub steps: StepWatchers,
     /// The VMs on these hosts are probed and changed more often.
     pub faulty_hosts: Mutex<HashSet<Id>>,
-    prober: Prober,
+    /// One socket for each host, so that the backlog of a resumed host cannot displace another host's replies.
+    probers: HashMap<Id, Prober>,
     agents: HashMap<Id, AgentClient>,
     tenant: Id,
     policies: Vec<PolicyTarget>,
@@ -109,6 +110,11 @@ impl Load {
             let client = Client::new(&[url], &manifest.ca_file, &manifest.token)?;
             stores.push((node.id.clone(), client.with_timeout(CALL_TIMEOUT)));
         }
+        let (mut probers, mut host_manifest) = (HashMap::new(), manifest.clone());
+        for host in &settings.hosts {
+            host_manifest.nodes = vec![manifest.find_node(host.as_str())?.clone()];
+            probers.insert(host.clone(), Prober::new(&host_manifest).await?);
+        }
         let agents = (manifest.iter_nodes(Role::Agent).filter(|_| settings.has_local_agents))
             .map(|node| (node.id.clone(), AgentClient::new(node.data_directory.join(AGENT_SOCKET_NAME))));
         Ok(Arc::new(Self {
@@ -117,7 +123,7 @@ impl Load {
             stores,
             steps: StepWatchers::default(),
             faulty_hosts: Mutex::default(),
-            prober: Prober::new(manifest).await?,
+            probers,
             agents: agents.collect(),
             policies: (0..MIN_POLICY_COUNT.max(vm_count / VMS_PER_POLICY)).map(create_policy).collect(),
             vms: (0..vm_count).map(create_vm).collect(),

@@ -17,9 +17,11 @@ const FAULTY_HOST_PROBE_INTERVAL: Duration = Duration::from_millis(80);
 impl Load {
     /// Returns whether the host answered from an open gate.
     pub(super) async fn send_probe(&self, vm: &Id, host: &Id, packet: Packet) -> bool {
+        // Only a placement that the checker did not make can name a host outside the sample.
+        let Some(prober) = self.probers.get(host) else { return false };
         let (direction, frame) = packet.build_frame();
         let sent = self.recorder.read_clock();
-        let reply = self.prober.send_frame(host.as_str(), vm.as_str(), direction, &frame).await.ok();
+        let reply = prober.send_frame(host.as_str(), vm.as_str(), direction, &frame).await.ok();
         let received = self.recorder.read_clock();
         let reply = reply.map(|reply| Reply { verdict: reply.verdict, epoch: reply.epoch, version: reply.version });
         let probe = Probe { vm: vm.clone(), host: host.clone(), packet, sent, received, reply };
