@@ -78,4 +78,5 @@ show all three causes too.
 - One socket seemed enough for all probe replies. The second 30-minute run had only one episode, 229 P6 reports: 40 paused
   hosts resumed and answered 8 s of queued probes at once, and for 90 ms up to all replies of 273 hosts were lost. The kernel
   had counted 13,497 receive-buffer errors, though for the whole machine. Excusing unanswered probes would have hidden a hung
-  host, so the judge is unchanged and each host has its own socket.
+  host, so the judge is unchanged and each host has its own socket. Side by side, with 400 hosts and five paused racks,
+  the single socket dropped 50,821 datagrams and gave 72 reports; separate sockets dropped none and gave none.
