@@ -25,12 +25,12 @@ cluster. With the last leg at its p99 and the others at their medians, the p99 f
 | Relays at `nice -10`, switched on halfway through the second of those runs | Narrow p99 per 10 s fell from 29–48 to 23–33. Not used in the figures |
 | A policy's hosts in a sorted array instead of a B-tree; thin LTO | Wide p50 from 68–82 to 50–59. The two were not measured apart. A trace had shown the leader walking the cold tree for several ms before it sent anything, and each relay does the same walk |
 | Budgets of 12,500 urgent entry messages and 20,000 report messages per second, beyond which they are batched | At 3,000 changes/s, narrow from 99 / 8,521 to 34 / 4,177. The p99 is probably the driver, which commits one policy's changes in order: its hottest policy changes about every 11 ms, and a commit takes longer than that here |
-| Size the pacing window from a low quantile of the round trip instead of its mean, which followed the queues and so never closed | Narrow p99 from 34, 38, 40 to 27, 27, 32; wide p50 unchanged. Measured together with the budgets |
+| Size the pacing window from a low quantile of the round trip instead of its mean, on the guess that the mean follows the queues | Narrow p99 from 34, 38, 40 to 27, 27, 32; wide p50 unchanged. Measured together with the budgets |
 
 Wrong guess: that a narrow change issued during a wide one waits in the agents' run queue, and that pacing would remove that wait. Its
 median in the first 20 ms of a wide change was 50 ms before pacing, 38 ms with it, and 29 ms after the array, against 13 to 17 ms otherwise.
-The network was slower in the first of those runs, so pacing may deserve none of it. The guess was half right: the window
-itself was too large to have an effect, which a run with a fixed window on one machine showed.
+The network was slower in the first of those runs, so pacing may deserve none of it. A fixed window of 24 did halve the
+narrow p99 at 10,000 hosts on one machine, in one run, but the low-quantile window showed no clear gain there.
 
 Where a wide change's 57 ms go: 11 ms are the floor. A trace of one agent machine shows all eight cores busy for 30 ms, with 155 ms
 of agent CPU and 55 ms of relay CPU. The rest is the slowest of 36 unequal machines. The leader handles the 24,000 reports in about
@@ -69,7 +69,10 @@ test restarted them before their predecessors had released the port). Replicas t
 
 Loading 600,000 VMs at once makes 833 agents per machine build indexes, at load averages above 80. Relays log storms of handshakes, so their hosts are
 moving. Gates that were already open lost their lease on 915 hosts, for 5,034 VM-seconds in all. Wrong guess: that the relay beside them is
-starved. With relays at `nice -10` it was 1,098 hosts and 5,850 VM-seconds. The cause is open. The agents themselves, the tunnel's kernel threads, or a
+starved. With relays at `nice -10` it was 1,098 hosts and 5,850 VM-seconds. Second wrong guess: that relays
+fall a second behind on entries full of VMs and leave the directory. Holding each such entry until the relays were within 128 KiB gave 858 hosts and
+4,814 VM-seconds, so it was not kept. One machine with 900 agents on eight cores drops nothing, in a load that lasts 6 s. The cause is open, and the
+next step is to log why the leader drops a relay and why an agent leaves one. The agents themselves, the tunnel's kernel threads, or a
 leader busy with the reports of 600,000 closed gates could each explain it. The benchmark counts drops only after loading, which hid this at first.
 
 ## Losing the store for 11 minutes
