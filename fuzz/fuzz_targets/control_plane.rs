@@ -96,7 +96,7 @@ impl Cluster {
         let request = Request::from(command);
         let (_, effects) = self.replica.apply(Entry { term: TERM, data: Some(request.encode()) }, Some(request));
         self.leader.handle_applied(&self.replica, &effects, self.now);
-        self.leader.feed_urgent_relays(&self.replica);
+        self.leader.feed_urgent_relays(&self.replica, self.now);
     }
 
     fn handle_event(&mut self, event: Event) {

@@ -121,7 +121,7 @@ impl StateMachine for Machine {
         }
         guard.start_leading(self.config);
         if let Core { leader: Some(leader), replica: Some(replica), .. } = &mut *guard {
-            leader.feed_urgent_relays(replica);
+            leader.feed_urgent_relays(replica, read_clock());
         }
         self.perform_actions(guard);
         self.relay.update(|relay, _| requests.into_iter().for_each(|(term, request)| relay.apply_entry(term, request)));

@@ -6,7 +6,7 @@ use super::Leader;
 use crate::messages::LeaderToRelay;
 use crate::replica::Replica;
 use crate::state::Effects;
-use crate::{HostIndex, LinkId, Revision};
+use crate::{HostIndex, LinkId, Revision, Time};
 
 /// The most bytes that a relay may have been sent beyond the revision in its last heartbeat.
 const WINDOW_BYTES: u64 = 32 << 20;
@@ -45,12 +45,12 @@ impl Leader {
         relay.map(|relay| relay.feed.iter_mut().for_each(|feed| feed.is_urgent = true)).is_some()
     }
 
-    pub fn feed_urgent_relays(&mut self, replica: &Replica) {
+    pub fn feed_urgent_relays(&mut self, replica: &Replica, now: Time) {
         let is_large = |feed: &Feed| replica.count_bytes_after(feed.sent_revision) > Some(DEFERRAL_LIMIT_BYTES);
-        if self.feed_budget.is_available(self.applied_at) {
+        if self.feed_budget.is_available(now) {
             let action_count = self.actions.len();
             self.feed_relays(replica, |feed| feed.is_urgent || is_large(feed));
-            self.feed_budget.spend(URGENT_MESSAGE_COST * (self.actions.len() - action_count) as u32, self.applied_at);
+            self.feed_budget.spend(URGENT_MESSAGE_COST * (self.actions.len() - action_count) as u32, now);
         }
     }
 

@@ -62,8 +62,6 @@ pub struct Leader {
     acknowledgements: acknowledgements::Acknowledgements,
     rounds: renewals::QuorumRounds,
     feed_budget: MessageBudget,
-    /// When the last entry was applied.
-    applied_at: Time,
     expiries: BTreeMap<HostIndex, expiry::Expiry>,
     /// The hosts whose lease can run out before the given time, when the list is rebuilt.
     silent_hosts: (Vec<HostIndex>, Time),
@@ -124,7 +122,6 @@ impl Leader {
             acknowledgements: acknowledgements::Acknowledgements::default(),
             rounds: renewals::QuorumRounds::new(now),
             feed_budget: MessageBudget::default(),
-            applied_at: now,
             expiries: BTreeMap::new(),
             silent_hosts: (Vec::new(), now),
             fence_at: now,
@@ -229,7 +226,6 @@ impl Leader {
         if let Some(change) = &effects.change {
             self.track_change(state, state.revision, change, now);
         }
-        self.applied_at = now;
         self.mark_urgent_relays(effects);
         for (host, vm) in &effects.vms {
             self.check_vm_watches(state, vm);

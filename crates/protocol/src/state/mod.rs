@@ -19,7 +19,6 @@ use serde::{Deserialize, Serialize};
 
 pub use self::records::*;
 pub use self::snapshot::SnapshotError;
-pub use self::vms::MAX_POLICIES_PER_VM;
 use crate::command::{Command, Idempotency, Outcome, Refusal, Request};
 use crate::{HistoryId, HostIndex, Revision, Term};
 

@@ -3,13 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use epochwall_policy::{Id, RuleSet};
+use epochwall_policy::{Id, MAX_POLICIES_PER_VM, RuleSet};
 
 use super::{State, Vm, VmSpec, get_policy_owner};
 use crate::command::{Author, BulkVm, Outcome, Refusal};
-
-/// Applies to the operator's list and to the tenant's list separately, so that neither can crowd out the other.
-pub const MAX_POLICIES_PER_VM: usize = 16;
 
 impl State {
     pub(super) fn put_vm(&mut self, id: Id, spec: VmSpec) -> Result<Outcome, Refusal> {
@@ -94,6 +91,7 @@ impl State {
         if self.vms.get(id).is_some_and(|vm| vm.is_deleted) {
             return Err(Refusal::VmBeingDeleted(id.clone()));
         }
+        // The limit applies to the operator's list and to the tenant's separately, so that neither can crowd out the other.
         let count = spec.policies.len().max(spec.operator_policies.len());
         if count > MAX_POLICIES_PER_VM {
             return Err(Refusal::TooManyPolicies { vm: id.clone(), count, limit: MAX_POLICIES_PER_VM });

@@ -1,8 +1,9 @@
 //! Validation, conditions, idempotency, history, quotas and tokens.
 
+use epochwall_policy::MAX_POLICIES_PER_VM;
 use epochwall_policy::RulePatch;
 use epochwall_protocol::command::{Author, BulkVm, Command, Idempotency, Refusal, Request};
-use epochwall_protocol::state::{MAX_POLICIES_PER_VM, Quota, Token, TokenRole};
+use epochwall_protocol::state::{Quota, Token, TokenRole};
 
 use crate::fixture::*;
 

@@ -99,7 +99,7 @@ impl Cluster {
         }
         let last = self.random.random_range(applied + 1..=self.stores[node].commit_revision);
         (applied + 1..=last).for_each(|revision| self.apply_entry(node, revision));
-        self.drive_leader(node, |leader, replica, _| leader.feed_urgent_relays(replica));
+        self.drive_leader(node, |leader, replica, now| leader.feed_urgent_relays(replica, now));
         self.watch_requests(node);
         let store = &mut self.stores[node];
         if self.random.random_bool(0.2) {
