@@ -22,10 +22,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use epochwall_client::Client;
 use epochwall_client::types::{HostFilter, HostState};
-use epochwall_policy::Id;
 
 use self::driver::Driver;
 use self::faults::Faults;
+use self::report::{DroppedSeconds, sum_dropped_seconds};
 pub use self::report::{LatencySummary, Report};
 use self::schedule::Schedule;
 pub use self::timer::sleep_precisely;
@@ -99,19 +99,25 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
     let workload = Arc::new(workload);
     let check_nodes = || local_cluster.as_deref().map_or(Ok(()), LocalCluster::check_running);
     // Encoding the rules takes every core, so loading has a runtime of its own.
-    let loaded = tokio::runtime::Runtime::new()?.block_on(load::load_fleet(&manifest, &workload, config));
+    let loaded = tokio::runtime::Runtime::new()?.block_on(async {
+        let dropped_before_load = read_dropped_seconds(&manifest.create_client()?).await?;
+        anyhow::Ok((dropped_before_load, load::load_fleet(&manifest, &workload, config).await?))
+    });
     check_nodes()?;
-    let (load_times, tokens) = loaded?;
+    let (dropped_before_load, (load_times, tokens)) = loaded?;
 
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(DRIVER_THREAD_COUNT).enable_all().build()?;
     let mut report = runtime.block_on(async {
         let client = manifest.create_client()?;
+        wait_for_renewals(&client).await?;
         let dropped_before = read_dropped_seconds(&client).await?;
+        let (load_dropped_seconds, _) =
+            sum_dropped_seconds(&dropped_before_load, &dropped_before, |host| !faults.is_faulty(host));
         client.open_connections(CONNECTION_COUNT).await?;
         let prober = Prober::new(&manifest).await?;
         eprintln!(
-            "Every gate is open after {:.1} s. Replaying {} events",
+            "Every gate is open after {:.1} s, with {load_dropped_seconds:.3} dropped VM-seconds. Replaying {} events",
             load_times.load_seconds,
             workload.events.len()
         );
@@ -131,8 +137,10 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
         let mut findings = verify::verify_history(&workload, &history);
         let mut report = Report::new(&workload, &history, config.window, driver.start_unix_time_ms);
         (report.usage, report.driver_cpu_percent) = (usage, cpu_share * 100.0);
+        report.load_dropped_vm_seconds = load_dropped_seconds;
         // A workload may end with a store outage, and its latencies are still worth reporting.
         let read_final_state = async {
+            wait_for_renewals(&client).await?;
             let dropped_after = read_dropped_seconds(&client).await?;
             findings.read_back_policies(&client, READ_BACK_POLICY_COUNT).await?;
             report.record_dropped_seconds(&dropped_before, &dropped_after, |host| !driver.faults.is_faulty(host));
@@ -188,11 +196,15 @@ fn connect_or_start(
     Ok((cluster.get_manifest().clone(), Some(Arc::new(cluster))))
 }
 
-/// Returns each host's counter, or `None` for a host that is not live and may therefore not have reported it.
-async fn read_dropped_seconds(client: &Client) -> Result<HashMap<Id, Option<f64>>> {
-    // A host reports the counter when it renews, five times per lease.
+/// Waits until every live host has reported its counter, which it does when it renews, five times per lease.
+async fn wait_for_renewals(client: &Client) -> Result<()> {
     let lease = Duration::from_millis(client.get_cluster().await?.lease.duration_ms);
     tokio::time::sleep(lease / 4).await;
+    Ok(())
+}
+
+/// Returns each host's counter, or `None` for a host that is not live and may therefore not have reported it.
+async fn read_dropped_seconds(client: &Client) -> Result<DroppedSeconds> {
     let hosts = client.list_all_hosts(&HostFilter::default()).await?;
     Ok(hosts
         .into_iter()

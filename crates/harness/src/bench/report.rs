@@ -108,6 +108,8 @@ pub struct Report {
     violations: BTreeMap<ViolationKind, usize>,
     failed_operations: usize,
     pub promise_violations: usize,
+    /// Between the first request and the replay. A host that is not live then counts towards `dropped_vm_seconds`.
+    pub(super) load_dropped_vm_seconds: f64,
     /// Null if no store answered at the end.
     dropped_vm_seconds: Option<f64>,
 }
@@ -207,22 +209,35 @@ impl Report {
 
     pub(super) fn record_dropped_seconds(
         &mut self,
-        before: &HashMap<Id, Option<f64>>,
-        after: &HashMap<Id, Option<f64>>,
+        before: &DroppedSeconds,
+        after: &DroppedSeconds,
         is_healthy: impl Fn(&Id) -> bool,
     ) {
-        let mut total_seconds = 0.0;
-        for (host, seconds) in after.iter().filter(|(host, _)| is_healthy(host)) {
-            let initial_seconds = before.get(host).copied().flatten().unwrap_or(0.0);
-            match *seconds {
-                // A lower counter belongs to a new process.
-                Some(seconds) if seconds < initial_seconds => total_seconds += seconds,
-                Some(seconds) => total_seconds += seconds - initial_seconds,
-                None => self.unreported_host_count += 1,
-            }
-        }
-        self.dropped_vm_seconds = Some(total_seconds);
+        let (total_seconds, unreported_host_count) = sum_dropped_seconds(before, after, is_healthy);
+        (self.dropped_vm_seconds, self.unreported_host_count) = (Some(total_seconds), unreported_host_count);
     }
+}
+
+/// Each host's counter, or `None` for a host that is not live.
+pub(super) type DroppedSeconds = HashMap<Id, Option<f64>>;
+
+/// Returns the growth of the healthy hosts' counters, and the number of healthy hosts that have none in `after`.
+pub(super) fn sum_dropped_seconds(
+    before: &DroppedSeconds,
+    after: &DroppedSeconds,
+    is_healthy: impl Fn(&Id) -> bool,
+) -> (f64, usize) {
+    let (mut total_seconds, mut unreported_host_count) = (0.0, 0);
+    for (host, seconds) in after.iter().filter(|(host, _)| is_healthy(host)) {
+        let initial_seconds = before.get(host).copied().flatten().unwrap_or(0.0);
+        match *seconds {
+            // A lower counter belongs to a new process.
+            Some(seconds) if seconds < initial_seconds => total_seconds += seconds,
+            Some(seconds) => total_seconds += seconds - initial_seconds,
+            None => unreported_host_count += 1,
+        }
+    }
+    (total_seconds, unreported_host_count)
 }
 
 impl fmt::Display for Report {
@@ -254,13 +269,15 @@ impl fmt::Display for Report {
         }
         writeln!(
             formatter,
-            "\n{} hosts, {} VMs, {} rules. Loaded {} rules in {:.1} s; every gate open after {:.1} s",
+            "\n{} hosts, {} VMs, {} rules. Loaded {} rules in {:.1} s; \
+             every gate open after {:.1} s; load_dropped_vm_seconds {:.3}",
             self.host_count,
             self.vm_count,
             self.rule_count,
             self.load.loaded_rule_count,
             self.load.policy_load_seconds,
-            self.load.load_seconds
+            self.load.load_seconds,
+            self.load_dropped_vm_seconds
         )?;
         for (role, usage) in &self.usage {
             writeln!(formatter, "{role}: {usage}")?;

@@ -75,6 +75,7 @@ fn a_short_storm_has_no_violation_and_no_failure() {
     );
     assert_eq!([get_count("cutover_ms"), get_count("cutover_gap_ms")], [get_count("stage_ms"); 2]);
     assert!(report["probe_count"].as_u64().unwrap() > get_count("narrow_ack_ms"));
+    assert_eq!(report["load_dropped_vm_seconds"], 0.0, "{report}");
     assert_eq!(
         (&report["dropped_vm_seconds"], &report["windows"][1]["start_seconds"]),
         (&json!(0.0), &json!(1)),
