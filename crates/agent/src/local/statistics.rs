@@ -26,7 +26,7 @@ impl AgentNode {
         let table = core.tables.get(vm).ok_or_else(|| LocalError::describe_unknown_vm(vm))?;
         let gate = self.datapath.get_gate(vm.as_str());
         let policy_ids = gate.iter().flat_map(|gate| &gate.policies).map(|(id, _)| id);
-        let policies = policy_ids.filter_map(|id| Some((id.clone(), core.agent.get_policy_rules(id)?.clone())));
+        let policies = policy_ids.filter_map(|id| Some((id.clone(), core.agent.get_policy_rules(id)?)));
         Ok((table.clone(), policies.collect()))
     }
 }

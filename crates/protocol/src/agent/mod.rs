@@ -170,6 +170,7 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
+        self.policies.apply_deferred_edits();
         self.reconcile(now);
     }
 
@@ -217,7 +218,7 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     /// Returns the rules of `policy` as last received.
-    pub fn get_policy_rules(&self, policy: &Id) -> Option<&RuleSet> {
+    pub fn get_policy_rules(&self, policy: &Id) -> Option<RuleSet> {
         self.policies.get_rules(policy)
     }
 

@@ -21,7 +21,7 @@ struct CachedPolicy<I> {
     /// The version in the agent's view.
     announced: Revision,
     rules: Option<(Revision, RuleSet)>,
-    /// Announced edits that wait for the rules of their base version.
+    /// Announced edits that are not in `rules`: they wait for their base version, or only the index needed them so far.
     edits: VecDeque<Arc<PolicyEdit>>,
     index: Option<(Revision, Arc<I>)>,
     /// Edits have degraded the index since it was built.
@@ -40,12 +40,15 @@ pub(super) struct PolicyCache<I> {
     next_build: u64,
     /// A fetch or a build may have become necessary or possible.
     has_work: bool,
+    /// The policies whose index is ahead of their rules. Copying rules is a seventh of the cost of an update, and no
+    /// change waits for it.
+    deferred_ids: Vec<Id>,
 }
 
 impl<I> Default for PolicyCache<I> {
     fn default() -> Self {
-        let (policies, fetches, builds) = Default::default();
-        Self { history: 0, policies, fetches, builds, next_build: 0, has_work: false }
+        let (policies, fetches, builds, deferred_ids) = Default::default();
+        Self { history: 0, policies, fetches, builds, next_build: 0, has_work: false, deferred_ids }
     }
 }
 
@@ -63,13 +66,13 @@ impl<I: RuleIndex> PolicyCache<I> {
 
     pub fn list_rules(&self) -> Vec<(Id, Revision, RuleSet)> {
         let copy_rules = |(id, policy): (&Id, &CachedPolicy<I>)| {
-            policy.rules.clone().map(|(version, rules)| (id.clone(), version, rules))
+            policy.derive_rules().map(|(version, rules)| (id.clone(), version, rules))
         };
         self.policies.iter().filter_map(copy_rules).collect()
     }
 
-    pub fn get_rules(&self, id: &Id) -> Option<&RuleSet> {
-        self.policies.get(id)?.rules.as_ref().map(|(_, rules)| rules)
+    pub fn get_rules(&self, id: &Id) -> Option<RuleSet> {
+        self.policies.get(id)?.derive_rules().map(|(_, rules)| rules)
     }
 
     /// Returns the announced version, and its index if that exists.
@@ -99,7 +102,7 @@ impl<I: RuleIndex> PolicyCache<I> {
     }
 
     pub fn announce(&mut self, update: PolicyUpdate) {
-        let policy = self.policies.entry(update.id).or_insert_with(|| CachedPolicy {
+        let policy = self.policies.entry(update.id.clone()).or_insert_with(|| CachedPolicy {
             announced: 0,
             rules: None,
             edits: VecDeque::new(),
@@ -109,11 +112,25 @@ impl<I: RuleIndex> PolicyCache<I> {
         });
         policy.announced = update.version;
         if update.edits.is_empty() || policy.edits.len() > BUFFERED_EDIT_LIMIT {
+            policy.apply_edits();
             policy.edits.clear();
         }
+        update.edits.iter().for_each(|edit| policy.patch_index(edit.base, edit.version, &edit.delta));
+        if policy.edits.is_empty() {
+            self.deferred_ids.push(update.id);
+        }
         policy.edits.extend(update.edits);
-        policy.apply_edits();
+        policy.is_contended &= !policy.is_current();
         self.has_work |= !policy.is_current() || policy.needs_rebuild;
+    }
+
+    /// Brings the rules up to date with the indexes. Call this before a fetch or a build is decided.
+    pub fn apply_deferred_edits(&mut self) {
+        for id in self.deferred_ids.drain(..) {
+            let Some(policy) = self.policies.get_mut(&id) else { continue };
+            policy.apply_edits();
+            self.has_work |= policy.rules.is_none();
+        }
     }
 
     pub fn handle_fetched(&mut self, history: HistoryId, id: &Id, version: Revision, rules: RuleSet) {
@@ -129,6 +146,7 @@ impl<I: RuleIndex> PolicyCache<I> {
 
     /// Returns each version whose index has become available.
     pub fn handle_built(&mut self, build: u64, index: I) -> Vec<(Id, Revision, Arc<I>)> {
+        self.apply_deferred_edits();
         self.has_work = true;
         let Some((history, id, version, built_rules)) = self.builds.remove(&build) else { return Vec::new() };
         let Some(policy) = self.policies.get_mut(&id).filter(|_| history == self.history) else { return Vec::new() };
@@ -157,6 +175,9 @@ impl<I: RuleIndex> PolicyCache<I> {
     }
 
     pub fn take_has_work(&mut self) -> bool {
+        if self.has_work {
+            self.apply_deferred_edits();
+        }
         std::mem::take(&mut self.has_work)
     }
 
@@ -194,16 +215,22 @@ impl<I: RuleIndex> CachedPolicy<I> {
         self.get_index_version() == self.announced
     }
 
+    /// Returns the newest rules that the edits lead to.
+    fn derive_rules(&self) -> Option<(Revision, RuleSet)> {
+        let mut copy = Self { rules: self.rules.clone(), edits: self.edits.clone(), index: None, ..*self };
+        copy.apply_edits();
+        copy.rules
+    }
+
     fn apply_edits(&mut self) {
         while let Some((version, rules)) = &self.rules
             && let Some(edit) = self.edits.pop_front_if(|edit| edit.base <= *version)
         {
             if edit.base == *version {
-                // Rules that an edit does not fit are discarded, and so fetched again.
+                // Rules that an edit does not fit are discarded with their index, and so fetched and indexed again.
                 self.rules = rules.apply_delta(&edit.delta).ok().map(|rules| (edit.version, rules));
-                if self.rules.is_some() {
-                    self.patch_index(edit.base, edit.version, &edit.delta);
-                }
+                self.index.take_if(|_| self.rules.is_none());
+                self.patch_index(edit.base, edit.version, &edit.delta);
             }
         }
         self.is_contended &= !self.is_current();
