@@ -7,6 +7,7 @@ use epochwall_policy::Id;
 use epochwall_protocol::Time;
 use epochwall_protocol::agent::{Agent, AgentAction, Gate};
 
+use crate::logging::LoggedState;
 use crate::relay_links::RelayLink;
 use crate::transfer_source::{Destination, Transfer};
 use crate::{AgentNode, Core, Index};
@@ -15,8 +16,8 @@ impl AgentNode {
     /// Passes an event to the state machine, and carries out what it decides.
     pub fn update<T>(self: &Arc<Self>, handle_event: impl FnOnce(&mut Agent<Index>, Time) -> T) -> T {
         let mut core = self.core.lock();
-        let session = core.agent.get_session_key();
-        let result = handle_event(&mut core.agent, read_clock());
+        let (before, now) = (LoggedState::read(&core.agent), read_clock());
+        let result = handle_event(&mut core.agent, now);
         while let Some(action) = core.agent.poll_action() {
             self.perform_action(&mut core, action);
         }
@@ -24,11 +25,7 @@ impl AgentNode {
         if std::mem::replace(&mut core.deadline, deadline) != deadline {
             self.deadline_changed.notify_one();
         }
-        match (session, core.agent.get_session_key()) {
-            (old, Some(new)) if old != Some(new) => tracing::info!(session = new.id, "session opened"),
-            (Some(old), None) => tracing::info!(session = old.id, "session ended; every gate is closed"),
-            _ => {}
-        }
+        before.log_changes(&core.agent, now);
         self.state_changed.notify_waiters();
         result
     }

@@ -6,6 +6,7 @@ mod actions;
 mod indexing;
 mod local;
 mod lock;
+mod logging;
 mod relay_links;
 mod saved_tables;
 mod takeover;

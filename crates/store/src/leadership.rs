@@ -1,10 +1,13 @@
 //! Starts, drives and stops the leader state machine as Raft elects and deposes this node.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochwall_consensus::Status;
+use epochwall_policy::Id;
 use epochwall_protocol::leader::{Leader, LeaderConfig, TICK_INTERVAL};
 use epochwall_protocol::messages::LeaderToRelay;
+use epochwall_protocol::replica::Replica;
 use epochwall_relay::{KEEPALIVE_INTERVAL, read_clock};
 use epochwall_transport::{Endpoint, Link, Role};
 use tokio::sync::watch;
@@ -23,6 +26,21 @@ impl Core {
             leader.handle_link_opened(state, link, peer.id.clone(), peer.role == Role::Store, now);
         }
         tracing::info!(term, revision = state.revision, "leading");
+    }
+
+    /// Logs each relay whose health differs from `healthy_relays`, and updates that set.
+    fn log_relay_health(&self, healthy_relays: &mut BTreeSet<Id>) {
+        let (Some(leader), Some(Replica { state, .. })) = (&self.leader, &self.replica) else {
+            return healthy_relays.clear();
+        };
+        for relay in leader.list_relays(state, read_clock()) {
+            if relay.is_healthy && healthy_relays.insert(relay.id.clone()) {
+                tracing::info!(relay = %relay.id, "relay is healthy");
+            } else if !relay.is_healthy && healthy_relays.remove(&relay.id) {
+                let missing_entries = relay.revision.map(|revision| state.revision.saturating_sub(revision));
+                tracing::warn!(relay = %relay.id, silence = ?relay.silence, missing_entries, "relay is silent or behind");
+            }
+        }
     }
 
     pub fn stop_leading(&mut self) {
@@ -62,7 +80,7 @@ impl Machine {
     pub(crate) async fn run_ticks(self: Arc<Self>, endpoint: Endpoint) {
         let mut interval = tokio::time::interval(TICK_INTERVAL);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut keepalive_at, mut revoked_count) = (Instant::now(), 0);
+        let (mut keepalive_at, mut revoked_count, mut healthy_relays) = (Instant::now(), 0, BTreeSet::new());
         loop {
             let now = interval.tick().await;
             self.update_leader(Leader::tick);
@@ -70,6 +88,7 @@ impl Machine {
             if let Some(term) = core.leader.as_ref().map(Leader::get_term) {
                 core.started_rounds.drain(..).for_each(|round| drop(tokio::spawn(self.clone().run_round(term, round))));
             }
+            core.log_relay_health(&mut healthy_relays);
             // A node must refuse revoked certificates even while no leader publishes them.
             if let Some(serials) = core.replica.as_ref().map(|replica| &replica.state.revoked_serials)
                 && std::mem::replace(&mut revoked_count, serials.len()) != serials.len()

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use epochwall_consensus::ProposeError;
-use epochwall_protocol::command::{Outcome, Refusal, Request};
-use epochwall_protocol::leader::{Condition, Leader, WatchId};
+use epochwall_protocol::command::{Command, Outcome, Refusal, Request};
+use epochwall_protocol::leader::{BULK_ITEM_COUNT, Condition, Leader, WatchId};
+use epochwall_protocol::replica::Replica;
 use epochwall_protocol::state::{State, Tables};
-use epochwall_protocol::{HostIndex, Time};
+use epochwall_protocol::{HostIndex, Revision, Time};
 use epochwall_relay::read_clock;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -36,6 +37,8 @@ pub enum StoreError {
 pub(crate) struct Admission {
     writes: Semaphore,
     large_writes: Semaphore,
+    /// A relay renews no lease while it applies an entry, so it gets one long entry at a time.
+    bulk_loads: Semaphore,
 }
 
 impl Default for Admission {
@@ -43,6 +46,7 @@ impl Default for Admission {
         Self {
             writes: Semaphore::new(UNCOMMITTED_WRITE_LIMIT),
             large_writes: Semaphore::new(CONCURRENT_LARGE_WRITE_LIMIT),
+            bulk_loads: Semaphore::new(1),
         }
     }
 }
@@ -69,14 +73,21 @@ impl Store {
     pub async fn submit(&self, request: Request) -> Result<Outcome, StoreError> {
         let admission = &self.0.admission;
         let _permit = admission.writes.try_acquire().map_err(|_| StoreError::Overloaded)?;
+        let is_bulk = matches!(&request.command, Command::BulkLoad { policies, vms } if policies.len() + vms.len() >= BULK_ITEM_COUNT);
         let data = request.encode();
         drop(request);
-        let mut _large_permit = None;
+        let (mut _bulk_permit, mut _large_permit) = (None, None);
+        if is_bulk {
+            _bulk_permit = admission.bulk_loads.acquire().await.ok();
+            let revision = self.read_leader(|_, state, _| state.revision)?;
+            self.wait_for_relays(|_, relayed_revision| relayed_revision >= revision).await?;
+        }
         if data.len() >= LARGE_WRITE_BYTES {
             _large_permit = admission.large_writes.acquire().await.ok();
-            while self.get_relay_lag_bytes()? > RELAY_LAG_LIMIT_BYTES {
-                tokio::time::sleep(RELAY_LAG_POLL_INTERVAL).await;
-            }
+            self.wait_for_relays(|replica, relayed_revision| {
+                replica.count_bytes_after(relayed_revision) <= Some(RELAY_LAG_LIMIT_BYTES)
+            })
+            .await?;
         }
         match self.0.consensus.propose(data).await {
             Ok(output) => Ok(output?),
@@ -113,9 +124,15 @@ impl Store {
         result.ok_or(StoreError::NotLeader)
     }
 
-    fn get_relay_lag_bytes(&self) -> Result<u64, StoreError> {
-        let lag = self.0.machine.update_leader(|leader, replica, now| leader.get_relay_lag_bytes(replica, now));
-        lag.ok_or(StoreError::NotLeader)
+    /// Waits until `is_ready` accepts the revision that every healthy relay has confirmed.
+    async fn wait_for_relays(&self, is_ready: impl Fn(&Replica, Revision) -> bool) -> Result<(), StoreError> {
+        let check = |leader: &mut Leader, replica: &Replica, now| {
+            is_ready(replica, leader.get_relayed_revision(&replica.state, now))
+        };
+        while !self.0.machine.update_leader(check).ok_or(StoreError::NotLeader)? {
+            tokio::time::sleep(RELAY_LAG_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 }
 

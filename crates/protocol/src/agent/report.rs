@@ -9,7 +9,7 @@ use super::hosted_vms::HostedVm;
 use super::{Agent, AgentAction, RuleIndex};
 use crate::messages::{AgentToRelay, Cursor, Report, SessionKey, VmStatus};
 use crate::state::GrantState;
-use crate::{Revision, Time};
+use crate::{LinkId, Revision, Time};
 
 /// Sums the time for which running VMs had no open gate or no lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +34,15 @@ impl OutageMeter {
 impl<I: RuleIndex> Agent<I> {
     pub fn get_session_key(&self) -> Option<SessionKey> {
         self.session.as_ref().map(|session| session.key)
+    }
+
+    /// Returns the link that carries the updates.
+    pub fn get_primary_link(&self) -> Option<LinkId> {
+        self.uplinks.primary
+    }
+
+    pub fn get_primary_address(&self) -> Option<&str> {
+        self.uplinks.get_primary_address()
     }
 
     /// Returns the revision that the agent last reported as applied.

@@ -82,6 +82,10 @@ impl Uplinks {
         &self.directory
     }
 
+    pub fn get_primary_address(&self) -> Option<&str> {
+        self.links.iter().find(|link| Some(link.id) == self.primary).map(|link| link.address.as_str())
+    }
+
     /// Returns the revoked serial numbers if they have changed.
     pub fn handle_directory(&mut self, link: LinkId, directory: Arc<Directory>) -> Option<Vec<String>> {
         if let Some(link) = self.links.iter_mut().find(|other| other.id == link && !other.is_ready) {

@@ -8,11 +8,15 @@ use epochwall_policy::Id;
 
 use super::{Leader, RelayTracker};
 use crate::messages::{Directory, DirectoryEntry, Hello};
-use crate::state::State;
+use crate::state::{Effects, State};
 use crate::{Revision, Time};
 
 /// A relay that has missed five heartbeats is silent.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
+/// An entry that changes this many VMs and policies takes a relay milliseconds to apply, and the largest take 0.2 s.
+pub const BULK_ITEM_COUNT: usize = 256;
+/// Replaces [`SILENCE_TIMEOUT`] for this long after such an entry. Moving a busy relay's hosts would only add load.
+const BULK_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A relay that lacks an entry this old is behind.
 const LAG_TIMEOUT: Duration = Duration::from_secs(1);
 /// After an election or an interruption, relays get this long to reconnect before they are judged.
@@ -33,6 +37,8 @@ pub(super) struct DirectoryTracker {
     required_revision: Revision,
     /// Since this time, the leader has run without a pause.
     running_since: Time,
+    /// Until this time, relays may be busy with a bulk entry.
+    busy_until: Time,
     /// The dedicated relays that are responsive or expected back, each with the time at which it was last responsive.
     expected_relays: BTreeMap<Id, (DirectoryEntry, Time)>,
     /// So many relays have failed that their hosts would overwhelm the rest, so the directory keeps them all.
@@ -49,10 +55,21 @@ impl DirectoryTracker {
             revisions: VecDeque::new(),
             required_revision: 0,
             running_since: now,
+            busy_until: now,
             expected_relays: BTreeMap::new(),
             is_degraded: false,
             reloading_at: now,
         }
+    }
+
+    pub fn record_entry(&mut self, effects: &Effects, now: Time) {
+        if effects.vms.len() + effects.policies.len() >= BULK_ITEM_COUNT {
+            self.busy_until = now + BULK_SILENCE_TIMEOUT;
+        }
+    }
+
+    pub fn is_responsive(&self, relay: &RelayTracker, now: Time) -> bool {
+        now < relay.heard_at + if now < self.busy_until { BULK_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT }
     }
 }
 
@@ -60,10 +77,6 @@ impl RelayTracker {
     fn create_entry(&self) -> Option<DirectoryEntry> {
         let Hello { address, failure_domain, zone, .. } = self.hello.clone()?;
         Some(DirectoryEntry { address, failure_domain, zone, is_preferred: !self.is_store })
-    }
-
-    pub(super) fn is_responsive(&self, now: Time) -> bool {
-        now < self.heard_at + SILENCE_TIMEOUT
     }
 }
 
@@ -75,7 +88,7 @@ impl Leader {
     }
 
     pub(super) fn is_relay_healthy(&self, relay: &RelayTracker, now: Time) -> bool {
-        relay.is_responsive(now) && relay.revision.is_some_and(|revision| revision >= self.directory.required_revision)
+        self.directory.is_responsive(relay, now) && relay.revision >= Some(self.directory.required_revision)
     }
 
     pub(super) fn update_directory(&mut self, state: &State, now: Time) {
@@ -104,8 +117,10 @@ impl Leader {
 
     fn select_relays(&mut self, state: &State, now: Time) -> Vec<DirectoryEntry> {
         let (mut healthy, mut stores, mut is_any_loading) = (BTreeMap::new(), BTreeMap::new(), false);
-        for relay in self.relays.values().filter(|relay| relay.is_responsive(now)) {
-            let Some(entry) = relay.create_entry() else { continue };
+        for relay in self.relays.values() {
+            let Some(entry) = relay.create_entry().filter(|_| self.directory.is_responsive(relay, now)) else {
+                continue;
+            };
             if !relay.is_store {
                 is_any_loading |= relay.revision.is_none();
                 self.directory.expected_relays.insert(relay.id.clone(), (entry.clone(), now));

@@ -103,7 +103,7 @@ impl Leader {
     /// Without a majority of its witnesses among them, a host that seems silent may be on witness leases. Barring it
     /// would hasten no expiry, and would end a healthy session once the contact returns.
     pub(super) fn list_steady_relays(&self, now: Time) -> BTreeSet<Id> {
-        let relays = self.relays.values().filter(|relay| relay.is_responsive(now));
+        let relays = self.relays.values().filter(|relay| self.directory.is_responsive(relay, now));
         relays.filter(|relay| now >= relay.heard_since + REJOIN_TIMEOUT).map(|relay| relay.id.clone()).collect()
     }
 

@@ -17,6 +17,7 @@ use std::time::Duration;
 use epochwall_policy::Id;
 use smallvec::SmallVec;
 
+pub use self::directory::BULK_ITEM_COUNT;
 pub use self::status::{AwaitedHost, ChangeStatus, HostStatus, RelayStatus};
 pub use self::watches::{Condition, WatchId};
 use crate::budget::MessageBudget;
@@ -227,6 +228,7 @@ impl Leader {
             self.track_change(state, state.revision, change, now);
         }
         self.mark_urgent_relays(effects);
+        self.directory.record_entry(effects, now);
         for (host, vm) in &effects.vms {
             self.check_vm_watches(state, vm);
             self.retire_grants(state, *host, now);

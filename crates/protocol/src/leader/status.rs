@@ -7,7 +7,6 @@ use epochwall_policy::Id;
 
 use super::Leader;
 use crate::messages::Report;
-use crate::replica::Replica;
 use crate::state::State;
 use crate::{HostIndex, Revision, Time};
 
@@ -28,6 +27,8 @@ pub struct RelayStatus {
     pub failure_domain: String,
     pub is_healthy: bool,
     pub is_witness: bool,
+    /// The time since its last heartbeat.
+    pub silence: Duration,
     /// `None` while it loads its replica.
     pub revision: Option<Revision>,
     pub host_count: u32,
@@ -98,6 +99,7 @@ impl Leader {
                 failure_domain: hello.failure_domain.clone(),
                 is_healthy: self.is_relay_healthy(relay, now),
                 is_witness: witnesses.iter().any(|witness| witness.id == relay.id),
+                silence: now.saturating_sub(relay.heard_at),
                 revision: relay.revision,
                 host_count: relay.subscriber_count,
             })
@@ -105,10 +107,10 @@ impl Leader {
         statuses.collect()
     }
 
-    /// Returns the size of the entries that the slowest healthy relay has not yet confirmed.
-    pub fn get_relay_lag_bytes(&self, replica: &Replica, now: Time) -> u64 {
+    /// Returns the revision that every healthy relay has confirmed.
+    pub fn get_relayed_revision(&self, state: &State, now: Time) -> Revision {
         let relays = self.relays.values().filter(|relay| self.is_relay_healthy(relay, now));
-        relays.filter_map(|relay| replica.count_bytes_after(relay.revision?)).max().unwrap_or(0)
+        relays.filter_map(|relay| relay.revision).fold(state.revision, Revision::min)
     }
 
     /// Returns the revisions that are not yet acknowledged, oldest first.

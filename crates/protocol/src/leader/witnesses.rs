@@ -60,7 +60,7 @@ impl Leader {
 
     fn plan_installation(&mut self, state: &State, now: Time) -> Option<Command> {
         let mut candidates: BTreeMap<Id, Witness> = BTreeMap::new();
-        for relay in self.relays.values().filter(|relay| !relay.is_store && relay.is_responsive(now)) {
+        for relay in self.relays.values().filter(|relay| !relay.is_store && self.directory.is_responsive(relay, now)) {
             let Some(hello) = &relay.hello else { continue };
             let (address, failure_domain) = (hello.address.clone(), hello.failure_domain.clone());
             candidates.insert(relay.id.clone(), Witness { id: relay.id.clone(), address, failure_domain });

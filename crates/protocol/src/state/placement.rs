@@ -67,7 +67,7 @@ impl State {
 
     /// A cutover if `host` is the staged target. Otherwise `host` gets a new epoch, even if it is the source: the
     /// source may already have handed its epoch off.
-    fn move_vm(&mut self, id: Id, mut vm: Vm, host: HostIndex) -> Outcome {
+    pub(super) fn move_vm(&mut self, id: Id, mut vm: Vm, host: HostIndex) -> Outcome {
         let revision = self.revision;
         let is_staged_here = |grant: &Grant| grant.host == host && grant.state == Staged;
         let staged_epoch = vm.grants.iter().find(|grant| is_staged_here(grant)).map(|grant| grant.epoch);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use epochwall_policy::{Id, MAX_POLICIES_PER_VM, RuleSet};
 
 use super::{State, Vm, VmSpec, get_policy_owner};
+use crate::Revision;
 use crate::command::{Author, BulkVm, Outcome, Refusal};
 
 impl State {
@@ -15,15 +16,7 @@ impl State {
         let vm = match self.vms.get(&id) {
             Some(old) if old.spec == spec => return Ok(Outcome { revision: old.spec_version, epoch: None }),
             Some(old) => Vm { spec, spec_version: revision, ..Vm::clone(old) },
-            None => Vm {
-                spec,
-                spec_version: revision,
-                modified: revision,
-                is_deleted: false,
-                grants: Vec::new(),
-                latest_epoch: 0,
-                migration: None,
-            },
+            None => create_vm(spec, revision),
         };
         self.store_vm(id, vm);
         self.accept()
@@ -77,6 +70,11 @@ impl State {
             dependencies.push(self.put_policy(id, rules, author.as_ref())?.revision);
         }
         for BulkVm { id, spec, host } in vms {
+            // Storing a new VM once, with its grant, shortens the time for which a large load holds up renewals.
+            if let Some(host) = host.as_ref().filter(|_| !self.vms.contains_key(&id)) {
+                self.move_vm(id, create_vm(spec, self.revision), self.require_host(host)?);
+                continue;
+            }
             dependencies.push(self.put_vm(id.clone(), spec)?.revision);
             if let Some(host) = host.filter(|_| self.vms[&id].latest_epoch == 0) {
                 self.place_vm(id, &host, 0)?;
@@ -132,6 +130,11 @@ impl State {
             self.tables.vms.insert(id, Arc::new(vm));
         }
     }
+}
+
+fn create_vm(spec: VmSpec, revision: Revision) -> Vm {
+    let grants = Vec::new();
+    Vm { spec, spec_version: revision, modified: revision, is_deleted: false, grants, latest_epoch: 0, migration: None }
 }
 
 fn collect_distinct_ids<'a>(ids: impl Iterator<Item = &'a Id>) -> Result<BTreeSet<&'a Id>, Refusal> {
