@@ -28,6 +28,7 @@ pub enum Record {
     Probe(Probe),
     Release(Release),
     Fault(Fault),
+    ClockStep(ClockStep),
     /// A violation that shows during the run, such as a node that exits or does not rejoin.
     Violation(Violation),
     End(Time),
@@ -43,6 +44,12 @@ pub struct Settings {
     pub lease_ms: u64,
     /// Whether the history has every fault that excuses a drop. Otherwise drops are only counted.
     pub are_faults_known: bool,
+}
+
+impl Settings {
+    pub fn get_lease_duration(&self) -> Time {
+        self.lease_ms * 1000
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,6 +82,12 @@ pub enum Operation {
     Abort {
         epoch: u64,
     },
+}
+
+impl Operation {
+    pub fn is_policy_write(&self) -> bool {
+        matches!(self, Self::PutPolicy { .. } | Self::PatchPolicy { .. })
+    }
 }
 
 /// All attempts of one write, which share an idempotency key.
@@ -131,6 +144,9 @@ pub struct VmValue {
 pub struct Probe {
     pub vm: Id,
     pub host: Id,
+    /// Sent to a second agent with the host's certificate.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_to_duplicate: bool,
     pub packet: Packet,
     pub sent: Time,
     /// When the reply arrived or the probe timed out.
@@ -172,6 +188,35 @@ pub struct Fault {
     pub recovered: Time,
     /// Neither a majority of the stores nor a majority of the witnesses was left to renew leases.
     pub suspends_leases: bool,
+    #[serde(default)]
+    pub effect: Effect,
+}
+
+/// What a fault excuses, and what it must prevent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Effect {
+    /// The hosts among the nodes may drop traffic and lose connections.
+    #[default]
+    Outage,
+    /// An outage in which no host among the nodes could renew its lease between these times.
+    Isolation { from: Time, until: Time },
+    /// An outage in which no majority of the stores could synchronize its log between these times.
+    StalledMajority { from: Time, until: Time },
+    /// An outage after which a gate that reopens at the same epoch still has its connections.
+    GracefulRestart,
+    /// A second agent ran for the host. It may get the session only if another fault ends the first agent's.
+    Duplicate,
+    /// Excuses nothing.
+    Transparent,
+}
+
+/// A node's wall clock was set to differ from the machine's by `offset_seconds`. This excuses nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClockStep {
+    pub node: Id,
+    pub time: Time,
+    pub offset_seconds: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -182,9 +227,11 @@ pub enum Promise {
     P4,
     P5,
     P6,
+    Lease,
     Connections,
     Durability,
     Linearizability,
+    Progress,
     Recovery,
 }
 
@@ -203,6 +250,7 @@ pub struct History {
     pub probes: Vec<Probe>,
     pub releases: Vec<Release>,
     pub faults: Vec<Fault>,
+    pub clock_steps: Vec<ClockStep>,
     pub violations: Vec<Violation>,
     pub end: Time,
 }
@@ -223,6 +271,7 @@ impl History {
                 Record::Probe(probe) => history.probes.push(probe),
                 Record::Release(release) => history.releases.push(release),
                 Record::Fault(fault) => history.faults.push(fault),
+                Record::ClockStep(step) => history.clock_steps.push(step),
                 Record::Violation(violation) => history.violations.push(violation),
                 Record::End(end) => return Ok(Self { end, ..history }),
             }

@@ -40,6 +40,11 @@ impl Packet {
         }
     }
 
+    /// Returns whether this is the first packet of a tracked connection.
+    pub fn opens_connection(&self) -> bool {
+        self.destination_port == CONNECTION_PORT && !self.is_reply
+    }
+
     /// Returns the source and destination of the first packet.
     pub fn get_addresses(&self) -> (IpAddr, IpAddr) {
         let vm_address = if self.peer.is_ipv4() { VM_IPV4_ADDRESS.into() } else { VM_IPV6_ADDRESS.into() };

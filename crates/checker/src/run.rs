@@ -10,7 +10,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
-use crate::faults::{FaultKind, inject_faults, select_kinds};
+use crate::faults::{FakeClocks, FaultKind, block_file_size_signal, check_stall_support, inject_faults, select_kinds};
 use crate::history::{FORMAT_VERSION, History, Promise, Record, Recorder, Settings};
 use crate::judge::{Report, judge_history};
 use crate::load::{Load, LoadSettings};
@@ -24,7 +24,7 @@ const MAX_THREAD_COUNT: usize = 6;
 #[derive(Debug, clap::Args)]
 pub struct CheckOptions {
     /// Drive the running cluster whose cluster.json is in this directory, and inject no faults
-    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["faults", "fault_kinds", "stores", "relays", "NodeOptions"])]
+    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["faults", "fault_kinds", "faketime_library", "stores", "relays", "NodeOptions"])]
     cluster: Option<PathBuf>,
     /// With --cluster: judge P6 too, because no host will fail or be cut off
     #[arg(long, requires = "cluster")]
@@ -53,6 +53,9 @@ pub struct CheckOptions {
     /// Inject only these kinds of fault, such as kill:leader,pause:source:cutover [default: all]
     #[arg(long, value_name = "KINDS", value_delimiter = ',')]
     fault_kinds: Vec<String>,
+    /// Also step the nodes' wall clocks, by preloading this copy of libfaketimeMT.so.1
+    #[arg(long, value_name = "FILE")]
+    faketime_library: Option<PathBuf>,
     /// Seed of the load and the faults [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -68,25 +71,31 @@ pub fn run_check(binary: &Path, options: &CheckOptions) -> Result<Report> {
     if let Some(path) = &options.history {
         return Ok(judge_history(History::read(path)?));
     }
-    let fault_kinds = select_kinds(&options.fault_kinds)?;
+    let mut fault_kinds = select_kinds(&options.fault_kinds)?;
     let mut temporary_directory = tempfile::Builder::new().prefix("epochwall-check-").tempdir()?;
     let directory = options.directory.clone().unwrap_or_else(|| temporary_directory.path().to_owned());
     std::fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
     let path = directory.join(HISTORY_FILE);
     ensure!(!path.exists(), "{} already exists; use a new --dir", path.display());
 
+    let clocks =
+        options.faketime_library.as_ref().map(|library| FakeClocks::create(library, &directory)).transpose()?;
     let (manifest, cluster) = match &options.cluster {
         Some(cluster_directory) => (Manifest::read(cluster_directory)?, None),
         None => {
             let config = ClusterConfig::new(options.stores.into(), options.relays.into(), options.hosts.into());
             let config = ClusterConfig { options: options.node_options.clone(), ..config.with_proxies() };
-            let cluster = LocalCluster::start_in(binary, &directory, &config)?;
+            block_file_size_signal()?;
+            let edit_node = |node: &mut _| clocks.iter().for_each(|clocks| clocks.add_environment(node));
+            let cluster = LocalCluster::start_with_node_edits(binary, &directory, &config, edit_node)?;
+            clocks.iter().try_for_each(|clocks| clocks.check_preloaded(&cluster))?;
+            check_stall_support(&cluster, &mut fault_kinds, !options.fault_kinds.is_empty())?;
             (cluster.get_manifest().clone(), Some(cluster))
         }
     };
     let thread_count = std::thread::available_parallelism()?.get().clamp(2, MAX_THREAD_COUNT);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
-    runtime.block_on(record_history(options, &manifest, cluster.as_ref(), &fault_kinds, &path))?;
+    runtime.block_on(record_history(options, &manifest, cluster.as_ref(), clocks.as_ref(), &fault_kinds, &path))?;
     drop((runtime, cluster));
 
     let report = judge_history(History::read(&path)?);
@@ -101,6 +110,7 @@ async fn record_history(
     options: &CheckOptions,
     manifest: &Manifest,
     cluster: Option<&LocalCluster>,
+    clocks: Option<&FakeClocks>,
     fault_kinds: &[FaultKind],
     path: &Path,
 ) -> Result<()> {
@@ -136,7 +146,14 @@ async fn record_history(
     match cluster {
         Some(cluster) => {
             let fault_count = options.faults.map_or((options.duration / SECONDS_PER_FAULT) as usize, usize::from);
-            load.run_during(inject_faults(cluster, &load, fault_kinds, fault_count, duration)).await;
+            let run_load = load.run_during(inject_faults(cluster, &load, fault_kinds, fault_count, duration));
+            match clocks {
+                Some(clocks) => tokio::select! {
+                    () = run_load => {}
+                    Err(error) = clocks.step_continuously(manifest, &load) => return Err(error),
+                },
+                None => run_load.await,
+            }
             if let Err(error) = cluster.check_running() {
                 load.recorder.report_violation(Promise::Recovery, format!("{error:#}"));
             }

@@ -14,7 +14,7 @@ use tokio::net::UdpSocket;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
-use crate::cluster::{Manifest, Role};
+use crate::cluster::{Manifest, Node, Role};
 
 const REPLY_BYTES: usize = 25;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,9 +54,13 @@ pub struct Prober {
 
 impl Prober {
     pub async fn new(manifest: &Manifest) -> Result<Self> {
+        Self::for_agents(manifest.iter_nodes(Role::Agent)).await
+    }
+
+    pub async fn for_agents(agents: impl IntoIterator<Item = &Node>) -> Result<Self> {
         let mut machine_addresses = HashMap::new();
         let mut addresses = HashMap::new();
-        for node in manifest.iter_nodes(Role::Agent) {
+        for node in agents {
             let resolve_address = async {
                 let (machine, port) =
                     node.probe_address.as_ref().and_then(|text| text.rsplit_once(':')).context("it has no port")?;

@@ -21,8 +21,20 @@ pub enum Action {
     OldDisk,
     /// One file of the disk is truncated, or has one byte inverted.
     DamagedDisk,
+    /// The store's next synchronization of its log does not return.
+    StalledDisk,
+    /// Writes fail, also after a restart halfway through the fault.
+    FullDisk,
     /// A planned change of the leader, to the chosen follower.
     Transfer,
+    /// The store is removed from the voters and keeps running. It is then added again with an empty disk.
+    RemoveVoter,
+    /// A second agent process takes the session over.
+    TakeOver,
+    /// A second agent runs with the host's certificate.
+    Duplicate,
+    /// The same while the first agent is paused. Both run for a while after it resumes.
+    PauseAndDuplicate,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,13 +110,14 @@ fn list_kinds() -> Vec<FaultKind> {
     let basic = &[Kill, Pause, Partition][..];
     let without_disks = &[Kill, Stop, Pause, Partition, PartitionInbound, PartitionOutbound][..];
     let with_disks = &[without_disks, &[EmptyDisk, OldDisk]].concat()[..];
-    let store_actions = &[with_disks, &[PowerLoss, DamagedDisk]].concat()[..];
+    let store_actions = &[with_disks, &[PowerLoss, DamagedDisk, StalledDisk, FullDisk]].concat()[..];
     let partitions = &[Partition, PartitionInbound, PartitionOutbound][..];
     let untimed = [
         (Scope::Leader, store_actions),
         (Scope::Follower, store_actions),
-        (Scope::Follower, &[Transfer]),
-        (Scope::StoreMajority, &[Kill, Pause, PowerLoss]),
+        (Scope::Leader, &[RemoveVoter]),
+        (Scope::Follower, &[RemoveVoter, Transfer]),
+        (Scope::StoreMajority, &[Kill, Pause, PowerLoss, StalledDisk, FullDisk]),
         (Scope::AllStores, store_actions),
         (Scope::Relay, without_disks),
         (Scope::AllRelays, basic),
@@ -116,15 +129,25 @@ fn list_kinds() -> Vec<FaultKind> {
         (Scope::WitnessMinorityAndRack, partitions),
         (Scope::AllNodes, &[PowerLoss]),
         (Scope::Host, with_disks),
+        (Scope::Host, &[FullDisk, TakeOver, Duplicate, PauseAndDuplicate]),
         (Scope::Rack, without_disks),
+        (Scope::Rack, &[TakeOver]),
     ];
     let mut kinds = Vec::new();
     for (scope, actions) in untimed {
         kinds.extend(actions.iter().map(|&action| FaultKind { action, scope, step: None }));
     }
-    for scope in [Scope::Leader, Scope::Relay, Scope::Source, Scope::Target] {
+    let host_actions = &[Kill, Pause, Partition, TakeOver][..];
+    let timed = [
+        (Scope::Leader, &[Kill, Pause, Partition, StalledDisk][..]),
+        (Scope::Follower, &[StalledDisk, Transfer]),
+        (Scope::Relay, basic),
+        (Scope::Source, host_actions),
+        (Scope::Target, host_actions),
+    ];
+    for (scope, actions) in timed {
         for step in [Prepare, Staged, Release, Cutover, Abort] {
-            kinds.extend(basic.iter().map(|&action| FaultKind { action, scope, step: Some(step) }));
+            kinds.extend(actions.iter().map(|&action| FaultKind { action, scope, step: Some(step) }));
         }
     }
     kinds

@@ -47,21 +47,56 @@ pub fn choose_nodes(scope: Scope, manifest: &Manifest, status: &Cluster, random:
     }
 }
 
-/// Returns whether `nodes` include both a majority of the stores and enough witnesses to leave no majority.
-pub fn suspends_leases(nodes: &[Id], manifest: &Manifest, status: &Cluster) -> bool {
-    let has_majority_left = |ids: &[Id]| 2 * ids.iter().filter(|id| !nodes.contains(id)).count() > ids.len();
-    !has_majority_left(&list_ids(manifest, Role::Store)) && !has_majority_left(&status.lease.witnesses)
+/// What a fault of some nodes leaves running.
+#[derive(Clone, Copy)]
+pub struct Majorities {
+    pub has_stores: bool,
+    /// `None` in a cluster without witnesses.
+    has_witnesses: Option<bool>,
+}
+
+impl Majorities {
+    pub fn find_remaining(failed_nodes: &[Id], manifest: &Manifest, status: &Cluster) -> Self {
+        let has_majority = |ids: &[Id]| 2 * ids.iter().filter(|id| !failed_nodes.contains(id)).count() > ids.len();
+        let witnesses = &status.lease.witnesses;
+        Self {
+            has_stores: has_majority(&list_ids(manifest, Role::Store)),
+            has_witnesses: (!witnesses.is_empty()).then(|| has_majority(witnesses)),
+        }
+    }
+
+    pub fn can_renew_leases(self) -> bool {
+        self.has_stores || self.has_witnesses == Some(true)
+    }
+
+    /// A silent host's session can expire only with both majorities.
+    pub fn can_acknowledge_changes(self) -> bool {
+        self.has_stores && self.has_witnesses != Some(false)
+    }
+}
+
+/// Fails unless the stores have a leader.
+pub async fn get_cluster_status(load: &Load) -> Result<Cluster> {
+    let status = load.client.get_cluster().await?;
+    ensure!(status.leader.is_some(), "the stores have no leader");
+    Ok(status)
+}
+
+/// Asks the agent itself, because the store's view of a host may be that of a second agent.
+pub async fn check_lease(load: &Load, host: &Id) -> Result<()> {
+    ensure!(load.agents[host].get_status().await?.lease_remaining_ms > 0, "{host} has no lease");
+    Ok(())
 }
 
 /// Fails unless each of `nodes` serves again.
 pub async fn check_rejoined(load: &Load, manifest: &Manifest, nodes: &[Id]) -> Result<()> {
-    let status = load.client.get_cluster().await?;
-    ensure!(status.leader.is_some(), "the stores have no leader");
+    let status = get_cluster_status(load).await?;
     let hosts = load.client.list_all_hosts(&Default::default()).await?;
     for id in nodes {
         let role = manifest.find_node(id.as_str())?.role;
         if role == Role::Agent {
             ensure!(hosts.iter().any(|host| host.id == *id && host.state == HostState::Live), "{id} is not live");
+            check_lease(load, id).await?;
             continue;
         }
         let relay = status.relays.iter().find(|relay| relay.id == *id);

@@ -6,34 +6,57 @@ use epochwall_policy::Id;
 
 use super::Report;
 use super::model::{Grant, VmModel};
-use crate::history::{History, Probe, Promise, Time, format_time};
+use crate::history::{Effect, History, Probe, Promise, Time, format_time};
 
 /// A host that was cut off may lose its session this many leases after the fault has ended: the leader goes on renewing
 /// for one lease while a change is unapplied, and the last renewal lasts another.
 const AFTEREFFECT_LEASE_COUNT: u64 = 2;
 
-/// The intervals in which hosts may drop traffic.
+/// An interval in which a host may drop traffic.
+#[derive(Clone, Copy)]
+struct Outage {
+    start: Time,
+    end: Time,
+    is_graceful_restart: bool,
+}
+
+#[derive(Default)]
 pub struct Outages {
-    by_node: HashMap<Id, Vec<(Time, Time)>>,
-    fleet_wide: Vec<(Time, Time)>,
+    by_node: HashMap<Id, Vec<Outage>>,
+    fleet_wide: Vec<Outage>,
     pub is_complete: bool,
 }
 
 impl Outages {
     pub fn new(history: &History) -> Self {
-        let is_complete = history.settings.are_faults_known;
-        let mut outages = Self { by_node: HashMap::new(), fleet_wide: Vec::new(), is_complete };
-        for fault in &history.faults {
-            let interval = (fault.start, fault.end + AFTEREFFECT_LEASE_COUNT * history.settings.lease_ms * 1000);
-            outages.fleet_wide.extend(fault.suspends_leases.then_some(interval));
-            fault.nodes.iter().for_each(|node| outages.by_node.entry(node.clone()).or_default().push(interval));
+        let mut outages = Self { is_complete: history.settings.are_faults_known, ..Self::default() };
+        let mut faults: Vec<_> = history.faults.iter().filter(|fault| fault.effect != Effect::Transparent).collect();
+        faults.sort_by_key(|fault| (fault.effect == Effect::Duplicate, fault.start));
+        for fault in faults {
+            let end = fault.end + AFTEREFFECT_LEASE_COUNT * history.settings.get_lease_duration();
+            let outage =
+                Outage { start: fault.start, end, is_graceful_restart: fault.effect == Effect::GracefulRestart };
+            outages.fleet_wide.extend(fault.suspends_leases.then_some(Outage { is_graceful_restart: false, ..outage }));
+            for node in &fault.nodes {
+                if fault.effect != Effect::Duplicate || !outages.is_healthy(node, fault.start, fault.end) {
+                    outages.by_node.entry(node.clone()).or_default().push(outage);
+                }
+            }
         }
         outages
     }
 
     pub fn is_healthy(&self, host: &Id, from: Time, until: Time) -> bool {
-        let mut intervals = self.by_node.get(host).into_iter().flatten().chain(&self.fleet_wide);
-        intervals.all(|(start, end)| until < *start || *end < from)
+        self.iter_overlapping(host, from, until).next().is_none()
+    }
+
+    pub fn has_only_graceful_restarts(&self, host: &Id, from: Time, until: Time) -> bool {
+        self.iter_overlapping(host, from, until).all(|outage| outage.is_graceful_restart)
+    }
+
+    fn iter_overlapping(&self, host: &Id, from: Time, until: Time) -> impl Iterator<Item = &Outage> {
+        let outages = self.by_node.get(host).into_iter().flatten().chain(&self.fleet_wide);
+        outages.filter(move |outage| outage.start <= until && from <= outage.end)
     }
 }
 
@@ -46,9 +69,10 @@ struct OpenGate<'a> {
 
 /// `probes` are those of one VM.
 pub fn check_probes(vm: &VmModel, probes: &[&Probe], outages: &Outages, report: &mut Report) {
+    let probes = probes.iter().filter(|probe| !probe.is_to_duplicate);
     let confirmed_gates = (vm.grants.values())
         .filter_map(|grant| Some(OpenGate { sent: grant.may_open_from, received: grant.confirmed_open?, grant }));
-    let probed_gates = probes.iter().filter_map(|probe| {
+    let probed_gates = probes.clone().filter_map(|probe| {
         let grant = vm.grants.get(&probe.get_open_reply()?.epoch)?;
         Some(OpenGate { sent: probe.sent, received: probe.received, grant })
     });

@@ -6,7 +6,7 @@ use super::Report;
 use super::availability::Outages;
 use super::model::VmModel;
 use crate::history::{Probe, Promise, Time, format_time};
-use crate::packet::{CONNECTION_PORT, Packet};
+use crate::packet::Packet;
 use crate::rules::is_permitted;
 
 /// Below the shortest connection timeout, the 30 s of unanswered UDP.
@@ -15,7 +15,7 @@ const CONNECTION_LIFETIME: Time = 25_000_000;
 /// `probes` are those of one VM. A connection's first packet is sent only once.
 pub fn check_probes(vm: &VmModel, probes: &[&Probe], outages: &Outages, report: &mut Report) {
     let openings: HashMap<_, _> = (probes.iter())
-        .filter(|probe| probe.packet.destination_port == CONNECTION_PORT && !probe.packet.is_reply)
+        .filter(|probe| probe.packet.opens_connection())
         .map(|probe| (Packet { is_reply: true, ..probe.packet }, *probe))
         .collect();
     for probe in probes.iter().filter(|probe| probe.packet.is_reply) {
@@ -42,12 +42,16 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], outages: &Outages, report: 
             report.counts.revoked_connection_replies += 1;
             continue;
         }
+        let are_hosts_healthy = || match first_epoch == reply.epoch {
+            true => outages.has_only_graceful_restarts(&grant.host, opening.sent, probe.received),
+            false => (vm.grants.range(first_epoch..=reply.epoch))
+                .all(|(_, grant)| outages.is_healthy(&grant.host, opening.sent, probe.received)),
+        };
         let must_survive = opening.received < probe.sent
             && probe.received - opening.sent < CONNECTION_LIFETIME
             && first_grant.table_epoch == grant.table_epoch
             && first_epoch <= reply.epoch
-            && (vm.grants.range(first_epoch..=reply.epoch))
-                .all(|(_, grant)| outages.is_healthy(&grant.host, opening.sent, probe.received));
+            && are_hosts_healthy();
         if must_survive && reply.verdict == 0 {
             report.counts.migrated_connection_replies += u64::from(opening.host != probe.host);
         } else if must_survive && outages.is_complete {

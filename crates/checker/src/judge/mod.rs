@@ -2,6 +2,7 @@
 
 mod availability;
 mod connections;
+mod exclusion;
 mod maximum;
 mod model;
 mod reads;
@@ -28,6 +29,7 @@ pub fn judge_history(mut history: History) -> Report {
 
     let model = Model::build(&history, &mut report);
     reads::check_order(&history, &model, &mut report);
+    exclusion::check_history(&history, &mut report);
     let outages = Outages::new(&history);
     let mut probes_by_vm = HashMap::<_, Vec<_>>::new();
     history.probes.iter().for_each(|probe| probes_by_vm.entry(&probe.vm).or_default().push(probe));
@@ -51,7 +53,7 @@ fn is_unresolved(write: &Write) -> bool {
 
 fn check_completion(history: &History, report: &mut Report) {
     for write in &history.writes {
-        let is_policy_write = matches!(write.operation, Operation::PutPolicy { .. } | Operation::PatchPolicy { .. });
+        let is_policy_write = write.operation.is_policy_write();
         // A placement may wait for a dead host, so the load gives up on it and places the VM elsewhere.
         let must_be_acknowledged =
             is_policy_write || matches!(write.operation, Operation::PutVm { .. } | Operation::DeleteVm);

@@ -15,6 +15,7 @@ const MAX_MESSAGE_LENGTH: usize = 600;
 #[derive(Debug, Default, Serialize)]
 pub struct Counts {
     pub faults: usize,
+    pub clock_steps: usize,
     pub acknowledged_writes: usize,
     pub reads: usize,
     pub probes: usize,
@@ -28,6 +29,12 @@ pub struct Counts {
     pub healthy_host_probes: u64,
     /// Probes that found a placed VM's gate closed, or got no reply, where a fault may explain it.
     pub excused_drops: u64,
+    /// Probes of a host that had been cut off for longer than a lease.
+    pub isolated_host_probes: u64,
+    /// Writes that were sent while a majority of the stores could not synchronize its log.
+    pub stalled_majority_writes: u64,
+    /// Probes that a second agent of a host answered from an open gate.
+    pub open_duplicate_probes: u64,
     /// Replies forwarded by another host than the one that opened the connection.
     pub migrated_connection_replies: u64,
     pub revoked_connection_replies: u64,
@@ -53,6 +60,7 @@ impl Report {
     pub(super) fn new(history: &History) -> Self {
         let counts = Counts {
             faults: history.faults.len(),
+            clock_steps: history.clock_steps.len(),
             acknowledged_writes: history.writes.iter().filter(|write| write.acknowledged.is_some()).count(),
             reads: history.reads.len(),
             probes: history.probes.len(),
@@ -135,6 +143,13 @@ impl fmt::Display for Report {
         writeln!(output, "Time 0:      {unix_time_ms} ms of Unix time")?;
         writeln!(output, "Faults:      {}", format_counts(&self.faults))?;
         writeln!(output, "             {} in all; the longest recovery took {longest_recovery_ms} ms", counts.faults)?;
+        let observations = [
+            ("clock steps", counts.clock_steps as u64),
+            ("probes of isolated hosts", counts.isolated_host_probes),
+            ("writes to a stalled majority", counts.stalled_majority_writes),
+            ("probes at a duplicate agent's open gate", counts.open_duplicate_probes),
+        ];
+        writeln!(output, "             {}", format_counts(observations))?;
         writeln!(output, "Writes:      {}", format_counts(&self.committed_writes))?;
         writeln!(output, "             {} acknowledged", counts.acknowledged_writes)?;
         writeln!(output, "Refusals:    {}", format_counts(&self.refusals))?;

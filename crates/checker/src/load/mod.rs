@@ -26,7 +26,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
-pub use self::steps::{MigrationStep, StepWatchers};
+pub use self::steps::{MigrationStep, ReachedStep, StepWatchers};
 use crate::history::Recorder;
 use crate::rules::{Padding, create_id};
 
@@ -50,14 +50,16 @@ pub struct Load {
     pub recorder: Recorder,
     pub client: Client,
     /// Each of these clients reaches only one store.
-    pub stores: Vec<(Id, Client)>,
+    stores: Vec<(Id, Client)>,
     pub settings: LoadSettings,
     pub steps: StepWatchers,
-    /// The VMs on these hosts are probed and changed more often.
-    pub faulty_hosts: Mutex<HashSet<Id>>,
+    /// The VMs on the hosts among these are probed and changed more often.
+    pub faulty_nodes: Mutex<HashSet<Id>>,
     /// One socket for each host, so that the backlog of a resumed host cannot displace another host's replies.
     probers: HashMap<Id, Prober>,
-    agents: HashMap<Id, AgentClient>,
+    /// The probers of second agents, which get a copy of their hosts' probes.
+    pub duplicate_probers: Mutex<HashMap<Id, Arc<Prober>>>,
+    pub agents: HashMap<Id, AgentClient>,
     tenant: Id,
     policies: Vec<PolicyTarget>,
     vms: Vec<VmTarget>,
@@ -70,6 +72,8 @@ struct PolicyTarget {
     id: Id,
     /// The number of writes begun, which selects the port that the policy allows.
     generation: AtomicU32,
+    /// The greatest generation whose write was acknowledged.
+    acknowledged_generation: AtomicU32,
     padding: Mutex<Padding>,
 }
 
@@ -98,6 +102,7 @@ impl Load {
         let create_policy = |index| PolicyTarget {
             id: create_id(format!("{tenant}.p{index}")),
             generation: AtomicU32::default(),
+            acknowledged_generation: AtomicU32::default(),
             padding: Mutex::default(),
         };
         let create_vm = |index| VmTarget {
@@ -110,10 +115,9 @@ impl Load {
             let client = Client::new(&[url], &manifest.ca_file, &manifest.token)?;
             stores.push((node.id.clone(), client.with_timeout(CALL_TIMEOUT)));
         }
-        let (mut probers, mut host_manifest) = (HashMap::new(), manifest.clone());
+        let mut probers = HashMap::new();
         for host in &settings.hosts {
-            host_manifest.nodes = vec![manifest.find_node(host.as_str())?.clone()];
-            probers.insert(host.clone(), Prober::new(&host_manifest).await?);
+            probers.insert(host.clone(), Prober::for_agents([manifest.find_node(host.as_str())?]).await?);
         }
         let agents = (manifest.iter_nodes(Role::Agent).filter(|_| settings.has_local_agents))
             .map(|node| (node.id.clone(), AgentClient::new(node.data_directory.join(AGENT_SOCKET_NAME))));
@@ -122,8 +126,9 @@ impl Load {
             client: manifest.create_client()?.with_timeout(CALL_TIMEOUT),
             stores,
             steps: StepWatchers::default(),
-            faulty_hosts: Mutex::default(),
+            faulty_nodes: Mutex::default(),
             probers,
+            duplicate_probers: Mutex::default(),
             agents: agents.collect(),
             policies: (0..MIN_POLICY_COUNT.max(vm_count / VMS_PER_POLICY)).map(create_policy).collect(),
             vms: (0..vm_count).map(create_vm).collect(),
@@ -135,7 +140,7 @@ impl Load {
     }
 
     /// Runs the load until `faults` completes, waits for the cluster to recover, and reads every object once more.
-    pub async fn run_during<T>(self: &Arc<Self>, faults: impl Future<Output = T>) -> T {
+    pub async fn run_during(self: &Arc<Self>, faults: impl Future<Output = ()>) {
         let start_load = async {
             join_all((0..self.policies.len()).map(|index| policies::create_policy(self, index))).await;
             let (mut writers, mut observers) = (JoinSet::new(), JoinSet::new());
@@ -151,18 +156,16 @@ impl Load {
             observers.join_all().await;
         };
         let stop_load = async {
-            let result = faults.await;
+            faults.await;
             self.recovery_deadline.get_or_init(|| Instant::now() + self.settings.recovery_timeout);
             self.stopped.notify_waiters();
-            result
         };
-        let ((), result) = tokio::join!(start_load, stop_load);
+        tokio::join!(start_load, stop_load);
         join_all((0..self.stores.len()).map(|index| reads::read_final_state(self, index))).await;
         // A probe that is still in flight has its own reference, and may have opened a connection.
         while Arc::strong_count(self) > 1 {
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        result
     }
 
     /// Deletes the VMs and policies that the load created.

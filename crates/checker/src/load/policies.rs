@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -22,6 +23,21 @@ const MAX_UNACKNOWLEDGED_WRITES: usize = 3;
 /// Over 64 KiB, so that these policies travel apart from the ordered stream.
 const PADDING_RULE_COUNT: u32 = 3000;
 const PROBED_VM_COUNT: usize = 3;
+
+impl Load {
+    /// Returns a check that fails until each policy's latest write as of now, or a later one, is acknowledged.
+    pub fn create_progress_check(&self) -> impl Fn() -> Result<()> {
+        let generations: Vec<_> =
+            self.policies.iter().map(|policy| policy.generation.load(Ordering::Relaxed)).collect();
+        move || {
+            self.policies.iter().zip(&generations).try_for_each(|(policy, generation)| {
+                let is_acknowledged = policy.acknowledged_generation.load(Ordering::Relaxed) >= *generation;
+                ensure!(is_acknowledged, "write {generation} to {} is not acknowledged", policy.id);
+                Ok(())
+            })
+        }
+    }
+}
 
 pub async fn create_policy(load: &Load, index: usize) {
     let operation = create_put(load, index, 0, &mut load.create_random("policy", index));
@@ -87,7 +103,9 @@ async fn confirm_change(load: Arc<Load>, pending: PendingWrite, index: usize, ge
     let mut vms: Vec<_> = load.vms.iter().filter(|vm| vm.view.lock().policy_indexes.contains(&index)).collect();
     vms.shuffle(&mut random);
     vms.sort_by_cached_key(|vm| !load.has_faulty_host(&vm.view.lock()));
-    load.finish_write(pending, method, Duration::MAX).await;
+    if load.finish_write(pending, method, Duration::MAX).await.acknowledged.is_some() {
+        load.policies[index].acknowledged_generation.fetch_max(generation, Ordering::Relaxed);
+    }
     for vm in vms.into_iter().take(PROBED_VM_COUNT) {
         let packet = traffic::create_marker_packet(index, generation - random.random_range(0..2), &mut random);
         load.probe_recent_hosts(vm, packet, 2);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_harness::probe::Prober;
 use epochwall_policy::Id;
 use rand::Rng;
 
@@ -19,18 +20,27 @@ impl Load {
     pub(super) async fn send_probe(&self, vm: &Id, host: &Id, packet: Packet) -> bool {
         // Only a placement that the checker did not make can name a host outside the sample.
         let Some(prober) = self.probers.get(host) else { return false };
+        self.record_probe(prober, false, vm, host, packet).await
+    }
+
+    async fn record_probe(&self, prober: &Prober, is_to_duplicate: bool, vm: &Id, host: &Id, packet: Packet) -> bool {
         let (direction, frame) = packet.build_frame();
         let sent = self.recorder.read_clock();
         let reply = prober.send_frame(host.as_str(), vm.as_str(), direction, &frame).await.ok();
         let received = self.recorder.read_clock();
         let reply = reply.map(|reply| Reply { verdict: reply.verdict, epoch: reply.epoch, version: reply.version });
-        let probe = Probe { vm: vm.clone(), host: host.clone(), packet, sent, received, reply };
+        let probe = Probe { vm: vm.clone(), host: host.clone(), is_to_duplicate, packet, sent, received, reply };
         let is_open = probe.get_open_reply().is_some();
         self.recorder.append(Record::Probe(probe));
         is_open
     }
 
     fn spawn_probe(self: &Arc<Self>, vm: &Id, host: &Id, packet: Packet) {
+        // A connection's first packet is sent only once.
+        if let Some(prober) = self.duplicate_probers.lock().get(host).filter(|_| !packet.opens_connection()).cloned() {
+            let (load, vm, host) = (self.clone(), vm.clone(), host.clone());
+            tokio::spawn(async move { load.record_probe(&prober, true, &vm, &host, packet).await });
+        }
         let (load, vm, host) = (self.clone(), vm.clone(), host.clone());
         tokio::spawn(async move { load.send_probe(&vm, &host, packet).await });
     }
@@ -54,8 +64,8 @@ impl Load {
     }
 
     pub(super) fn has_faulty_host(&self, view: &VmView) -> bool {
-        let faulty_hosts = self.faulty_hosts.lock();
-        view.recent_hosts.iter().any(|host| faulty_hosts.contains(host))
+        let faulty_nodes = self.faulty_nodes.lock();
+        view.recent_hosts.iter().any(|host| faulty_nodes.contains(host))
     }
 }
 
@@ -65,7 +75,7 @@ pub async fn watch_vm(load: Arc<Load>, index: usize) {
     let (mut interval, mut was_faulty) = (normal_interval, false);
     while load.pause(interval, &mut random).await {
         let view = vm.view.lock().clone();
-        let is_faulty = view.host.as_ref().is_some_and(|host| load.faulty_hosts.lock().contains(host));
+        let is_faulty = view.host.as_ref().is_some_and(|host| load.faulty_nodes.lock().contains(host));
         if is_faulty && !was_faulty && random.random() {
             vm.alarm.notify_waiters();
         }
@@ -78,7 +88,7 @@ pub async fn watch_vm(load: Arc<Load>, index: usize) {
         }
         let packet = traffic::create_random_packet(&load, &view, &mut random);
         for host in &view.recent_hosts {
-            if view.host.as_ref() == Some(host) || load.faulty_hosts.lock().contains(host) || random.random_bool(0.15) {
+            if view.host.as_ref() == Some(host) || load.faulty_nodes.lock().contains(host) || random.random_bool(0.15) {
                 load.spawn_probe(&vm.id, host, packet);
             }
         }

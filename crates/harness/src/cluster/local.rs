@@ -32,7 +32,7 @@ use crate::workload::PartitionDirection;
 pub struct LocalCluster {
     directory: PathBuf,
     manifest: Manifest,
-    processes: Mutex<Processes>,
+    pub(super) processes: Mutex<Processes>,
     proxies: Option<Proxies>,
     _cleaner: Cleaner,
 }
@@ -71,20 +71,37 @@ impl LocalCluster {
     /// Starts a cluster in a temporary directory, and blocks until it is ready. `binary` is the `epochwall` executable.
     pub fn start(binary: impl AsRef<Path>, config: &ClusterConfig) -> Result<Self> {
         let directory = tempfile::Builder::new().prefix("epochwall-").tempdir()?.keep();
-        Self::start_with_cleaner(binary.as_ref(), &directory, config, true)
+        Self::start_with_cleaner(binary.as_ref(), &directory, config, true, |_| {})
     }
 
     /// As [`Self::start`], in a directory that is kept with its logs and data.
     pub fn start_in(binary: impl AsRef<Path>, directory: &Path, config: &ClusterConfig) -> Result<Self> {
-        Self::start_with_cleaner(binary.as_ref(), directory, config, false)
+        Self::start_with_node_edits(binary, directory, config, |_| {})
     }
 
-    fn start_with_cleaner(binary: &Path, directory: &Path, config: &ClusterConfig, is_temporary: bool) -> Result<Self> {
+    /// As [`Self::start_in`]. `edit_node` may change each node's command and environment before its first start.
+    pub fn start_with_node_edits(
+        binary: impl AsRef<Path>,
+        directory: &Path,
+        config: &ClusterConfig,
+        edit_node: impl FnMut(&mut Node),
+    ) -> Result<Self> {
+        Self::start_with_cleaner(binary.as_ref(), directory, config, false, edit_node)
+    }
+
+    fn start_with_cleaner(
+        binary: &Path,
+        directory: &Path,
+        config: &ClusterConfig,
+        is_temporary: bool,
+        edit_node: impl FnMut(&mut Node),
+    ) -> Result<Self> {
         let directory = create_directory(directory)?;
         // The cleaner must never be aimed at a cluster that was already there.
         ensure_empty(&directory)?;
         let cleaner = Cleaner::spawn(binary, &directory, is_temporary)?;
-        let manifest = create_cluster(binary, &directory, config)?;
+        let mut manifest = create_cluster(binary, &directory, config)?;
+        manifest.nodes.iter_mut().for_each(edit_node);
         let proxies = config.has_proxies.then(|| Proxies::start(&manifest.nodes)).transpose()?;
         let mut cluster = Self { directory, manifest, processes: Mutex::default(), proxies, _cleaner: cleaner };
         cluster.processes.get_mut().spawn_missing(&mut cluster.manifest.nodes)?;
@@ -121,6 +138,12 @@ impl LocalCluster {
     /// Fails, quoting its log, if a node has exited that was neither killed nor stopped.
     pub fn check_running(&self) -> Result<()> {
         self.processes.lock().check_running(&self.manifest.nodes)
+    }
+
+    /// Exempts the node's current process from [`Self::check_running`]. Kill the node before restarting it.
+    pub fn allow_exit(&self, id: &str) -> Result<()> {
+        self.processes.lock().allow_exit(&self.manifest.find_node(id)?.id);
+        Ok(())
     }
 
     /// Sends SIGKILL and waits for the exit.

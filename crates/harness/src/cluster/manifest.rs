@@ -1,5 +1,6 @@
 //! `cluster.json`: the nodes of a cluster and how to reach them.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufWriter, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -47,6 +48,9 @@ pub struct Node {
     /// Runs the node in the foreground.
     #[serde(default)]
     pub command: Vec<String>,
+    /// Variables that are added to the environment of `command`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub environment: BTreeMap<String, String>,
     #[serde(default)]
     pub data_directory: PathBuf,
     #[serde(default)]
@@ -85,6 +89,7 @@ impl Manifest {
                 id,
                 pid: 0,
                 command: Vec::new(),
+                environment: BTreeMap::new(),
                 data_directory: PathBuf::new(),
                 log_file: PathBuf::new(),
                 probe_address: (role == Role::Agent).then(|| format!("{machine}:{}", port + SERVICE_PORT_OFFSET)),

@@ -1,5 +1,6 @@
 //! Clusters of node processes, on this machine or planned over several.
 
+mod agents;
 mod config;
 mod launch;
 mod local;
@@ -10,6 +11,7 @@ mod proxy;
 mod readiness;
 mod usage;
 
+pub use agents::DuplicateAgent;
 pub use config::{ClusterConfig, NodeOptions};
 pub use epochwall_transport::Role;
 pub use launch::{start_cluster, stop_cluster};

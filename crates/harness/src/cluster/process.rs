@@ -1,6 +1,6 @@
 //! Starts, finds and stops node processes.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
@@ -30,6 +30,8 @@ pub enum StopMode {
 #[derive(Default)]
 pub(super) struct Processes {
     children: HashMap<Id, Child>,
+    /// The nodes whose current process may exit by itself.
+    expected_exits: HashSet<Id>,
 }
 
 impl Processes {
@@ -49,17 +51,19 @@ impl Processes {
     }
 
     pub fn spawn(&mut self, node: &Node) -> Result<u32> {
-        let spawn_child = || {
-            let log_file = File::options().create(true).append(true).open(&node.log_file)?;
-            let mut command = Command::new(&node.command[0]);
-            command.args(&node.command[1..]).stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
-            // Keeps the terminal's Ctrl-C from reaching the node.
-            command.process_group(0).spawn()
-        };
-        let child = spawn_child().with_context(|| format!("cannot start {}", node.id))?;
+        let child = spawn_process(node)?;
         let pid = child.id();
-        self.children.insert(node.id.clone(), child);
+        self.insert_child(&node.id, child);
         Ok(pid)
+    }
+
+    pub fn insert_child(&mut self, id: &Id, child: Child) {
+        self.expected_exits.remove(id);
+        self.children.insert(id.clone(), child);
+    }
+
+    pub fn allow_exit(&mut self, id: &Id) {
+        self.expected_exits.insert(id.clone());
     }
 
     pub fn get_pid(&self, id: &Id) -> Option<u32> {
@@ -80,7 +84,7 @@ impl Processes {
 
     /// Fails, quoting its log, if one of `nodes` has exited by itself.
     pub fn check_running(&mut self, nodes: &[Node]) -> Result<()> {
-        for node in nodes {
+        for node in nodes.iter().filter(|node| !self.expected_exits.contains(&node.id)) {
             if let Some(status) = self.children.get_mut(&node.id).map(Child::try_wait).transpose()?.flatten() {
                 self.children.remove(&node.id);
                 bail!("{} exited ({status}); {} ends with:\n{}", node.id, node.log_file.display(), read_log_tail(node));
@@ -94,6 +98,18 @@ impl Processes {
         self.children.values_mut().for_each(|child| drop(child.kill()));
         self.children.drain().for_each(|(_, mut child)| drop(child.wait()));
     }
+}
+
+pub(super) fn spawn_process(node: &Node) -> Result<Child> {
+    let spawn_child = || {
+        let log_file = File::options().create(true).append(true).open(&node.log_file)?;
+        let mut command = Command::new(&node.command[0]);
+        command.args(&node.command[1..]).envs(&node.environment);
+        command.stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
+        // Keeps the terminal's Ctrl-C from reaching the node.
+        command.process_group(0).spawn()
+    };
+    spawn_child().with_context(|| format!("cannot start {}", node.id))
 }
 
 pub(super) fn read_log_tail(node: &Node) -> String {

@@ -84,8 +84,7 @@ pub fn create_history() -> History {
 impl History {
     /// The write's epoch is its revision.
     pub fn add_write(&mut self, sent: Time, revision: u64, operation: Operation) -> &mut Write {
-        let is_policy_write = matches!(operation, Operation::PutPolicy { .. } | Operation::PatchPolicy { .. });
-        let object = create_id(if is_policy_write { "web" } else { "vm" });
+        let object = create_id(if operation.is_policy_write() { "web" } else { "vm" });
         let commit = Some(Commit { received: sent + 10, revision, epoch: Some(revision) });
         self.writes.push_mut(Write { object, operation, sent, commit, acknowledged: Some(sent + 50), refusal: None })
     }
@@ -97,7 +96,7 @@ impl History {
     pub fn add_probe(&mut self, sent: Time, host: &str, packet: Packet, verdict: u8, gate: (u64, u64)) -> &mut Probe {
         let (vm, host, (epoch, version)) = (create_id("vm"), create_id(host), gate);
         let reply = Some(Reply { verdict, epoch, version });
-        self.probes.push_mut(Probe { vm, host, packet, sent, received: sent + 2, reply })
+        self.probes.push_mut(Probe { vm, host, is_to_duplicate: false, packet, sent, received: sent + 2, reply })
     }
 
     pub fn add_read(&mut self, sent: Time, value: ReadValue) -> &mut Read {
@@ -113,8 +112,16 @@ impl History {
     }
 
     pub fn add_fault(&mut self, node: &str, start: Time, end: Time) -> &mut Fault {
-        let nodes = vec![create_id(node)];
-        self.faults.push_mut(Fault { name: "kill".into(), nodes, start, end, recovered: end, suspends_leases: false })
+        let (nodes, effect) = (vec![create_id(node)], Effect::Outage);
+        self.faults.push_mut(Fault {
+            name: "kill".into(),
+            nodes,
+            start,
+            end,
+            recovered: end,
+            suspends_leases: false,
+            effect,
+        })
     }
 
     pub fn add_release(&mut self, sent: Time) {

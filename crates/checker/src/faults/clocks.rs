@@ -1,0 +1,73 @@
+//! Steps each node's wall clock with libfaketime, during all other faults. Monotonic clocks are left alone.
+
+use std::convert::Infallible;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use epochwall_harness::cluster::{LocalCluster, Manifest, Node};
+use rand::Rng;
+
+use crate::history::{ClockStep, Record};
+use crate::load::Load;
+
+/// libfaketime reads a node's offset file again after this time.
+const STEP_INTERVAL: Duration = Duration::from_secs(1);
+/// Certificates are valid from 30 days before their issuance.
+const MAX_OFFSET_SECONDS: i64 = 20 * 86_400;
+const STEP_PROBABILITY: f64 = 0.1;
+const FAULTY_NODE_STEP_PROBABILITY: f64 = 0.5;
+
+pub struct FakeClocks {
+    library: PathBuf,
+    /// Holds each node's offset file.
+    directory: PathBuf,
+}
+
+impl FakeClocks {
+    pub fn create(library: &Path, output_directory: &Path) -> Result<Self> {
+        let library = library.canonicalize().with_context(|| format!("cannot find {}", library.display()))?;
+        let directory = output_directory.canonicalize()?.join("clocks");
+        fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        Ok(Self { library, directory })
+    }
+
+    pub fn add_environment(&self, node: &mut Node) {
+        let variables = [
+            ("LD_PRELOAD", self.library.display().to_string()),
+            ("FAKETIME_TIMESTAMP_FILE", self.directory.join(node.id.as_str()).display().to_string()),
+            ("FAKETIME_CACHE_DURATION", STEP_INTERVAL.as_secs().to_string()),
+            ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
+        ];
+        node.environment.extend(variables.map(|(name, value)| (name.to_owned(), value)));
+    }
+
+    /// The dynamic linker ignores a library that it cannot load.
+    pub fn check_preloaded(&self, cluster: &LocalCluster) -> Result<()> {
+        let mappings = fs::read_to_string(format!("/proc/{}/maps", cluster.get_manifest().nodes[0].pid))?;
+        let library = self.library.to_string_lossy();
+        ensure!(mappings.contains(&*library), "the nodes did not load {library}");
+        Ok(())
+    }
+
+    pub async fn step_continuously(&self, manifest: &Manifest, load: &Load) -> Result<Infallible> {
+        let (mut random, temporary_path) = (load.create_random("clocks", 0), self.directory.join(".offset"));
+        loop {
+            tokio::time::sleep(STEP_INTERVAL).await;
+            for node in &manifest.nodes {
+                let is_faulty = load.faulty_nodes.lock().contains(&node.id);
+                if !random.random_bool(if is_faulty { FAULTY_NODE_STEP_PROBABILITY } else { STEP_PROBABILITY }) {
+                    continue;
+                }
+                let offset_seconds = random.random_range(-MAX_OFFSET_SECONDS..=MAX_OFFSET_SECONDS);
+                let path = self.directory.join(node.id.as_str());
+                (fs::write(&temporary_path, format!("{offset_seconds:+}\n")))
+                    .and_then(|()| fs::rename(&temporary_path, &path))
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+                let (node, time) = (node.id.clone(), load.recorder.read_clock());
+                load.recorder.append(Record::ClockStep(ClockStep { node, time, offset_seconds }));
+            }
+        }
+    }
+}
