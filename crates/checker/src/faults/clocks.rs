@@ -1,5 +1,6 @@
 //! Steps each node's wall clock with libfaketime, during all other faults. Monotonic clocks are left alone.
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -18,11 +19,16 @@ const STEP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_OFFSET_SECONDS: i64 = 20 * 86_400;
 const STEP_PROBABILITY: f64 = 0.1;
 const FAULTY_NODE_STEP_PROBABILITY: f64 = 0.5;
+const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
+/// libfaketime creates these files, followed by the pid, and a killed process leaves them behind.
+const SHARED_MEMORY_PREFIXES: [&str; 2] = ["faketime_shm_", "sem.faketime_sem_"];
 
+/// Must outlive the cluster.
 pub struct FakeClocks {
     library: PathBuf,
     /// Holds each node's offset file.
     directory: PathBuf,
+    earlier_leaked_files: HashSet<PathBuf>,
 }
 
 impl FakeClocks {
@@ -30,7 +36,7 @@ impl FakeClocks {
         let library = library.canonicalize().with_context(|| format!("cannot find {}", library.display()))?;
         let directory = output_directory.canonicalize()?.join("clocks");
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        Ok(Self { library, directory })
+        Ok(Self { library, directory, earlier_leaked_files: list_leaked_files() })
     }
 
     pub fn add_environment(&self, node: &mut Node) {
@@ -70,4 +76,21 @@ impl FakeClocks {
             }
         }
     }
+}
+
+impl Drop for FakeClocks {
+    fn drop(&mut self) {
+        // Another check may remove a file first.
+        list_leaked_files().difference(&self.earlier_leaked_files).for_each(|path| _ = fs::remove_file(path));
+    }
+}
+
+/// Returns libfaketime's files of processes that have ended.
+fn list_leaked_files() -> HashSet<PathBuf> {
+    let is_leaked = |name: &str| {
+        let pid = SHARED_MEMORY_PREFIXES.iter().find_map(|prefix| name.strip_prefix(prefix));
+        pid.is_some_and(|pid| !Path::new("/proc").join(pid).exists())
+    };
+    let entries = fs::read_dir(SHARED_MEMORY_DIRECTORY).into_iter().flatten().flatten();
+    entries.filter(|entry| is_leaked(&entry.file_name().to_string_lossy())).map(|entry| entry.path()).collect()
 }

@@ -27,11 +27,19 @@ fn parse_report(output: &Output, expected_exit_code: i32) -> Value {
 
 #[test]
 fn a_cluster_keeps_its_promises_under_faults() {
+    // A second, small cluster gets the disk and operator faults at the same time.
+    let small_directory = tempfile::tempdir().unwrap();
+    let arguments = "--hosts 3 --relays 3 --lease-ms 2000 --duration 6 --faults 7 --seed 1 --fault-kinds \
+        stalled-disk:store-majority,full-disk:leader,remove-voter:follower,transfer:follower:cutover,\
+        take-over:source:staged,duplicate:host,pause-and-duplicate:host --dir";
+    let small_check = create_command(arguments, small_directory.path()).spawn().unwrap();
     let directory = tempfile::tempdir().unwrap();
     let arguments = "--hosts 8 --relays 3 --lease-ms 2000 --duration 15 --faults 7 --seed 1 --fault-kinds \
         kill:leader:cutover,empty-disk:follower,power-loss:all-stores,partition:relay:staged,\
         pause:source:staged,partition-inbound:host,kill:target:release --dir";
-    let report = parse_report(&create_command(arguments, directory.path()).output().unwrap(), 0);
+    let output = create_command(arguments, directory.path()).output().unwrap();
+    assert_eq!(parse_report(&small_check.wait_with_output().unwrap(), 0)["counts"]["faults"], 7);
+    let report = parse_report(&output, 0);
     assert_eq!(report["counts"]["faults"], 7);
     for name in ["reads", "flipped_verdicts", "healthy_host_probes", "migrated_connection_replies"] {
         assert!(report["counts"][name].as_u64().unwrap() > 0, "no {name} in {report}");
