@@ -205,7 +205,6 @@ impl Injector<'_> {
             // The other sequence of faults runs in this task.
             tokio::task::yield_now().await;
         }
-        self.wait_for_end(plan).await;
         Ok(())
     }
 
