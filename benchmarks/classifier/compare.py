@@ -68,6 +68,10 @@ def start_peer(settings: Settings, arguments: Sequence[str]) -> Iterator[Peer | 
             resource.prlimit(process.pid, resource.RLIMIT_DATA, (settings.peer_memory_gb << 30,) * 2)
             is_readable = select.select([process.stdout], [], [], settings.build_timeout_s)[0]
             line = process.stdout.readline() if is_readable else ""
+            if not line:
+                # A build that continued would share the core with the measurements.
+                process.kill()
+                process.wait()
             yield Peer(process, json.loads(line)) if line else None
         finally:
             process.kill()
