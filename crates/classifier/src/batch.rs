@@ -1,26 +1,31 @@
 //! Up to 64 packets on their way through a lookup.
 
-use fearless_simd::{prelude::*, u64x8};
+use fearless_simd::{mask64x8, prelude::*, u64x8};
 
-use crate::entry::IS_CONTESTED;
+use crate::entry::{CONTESTED_MASK, IS_CONTESTED};
 use crate::key::PacketKey;
 use crate::lanes::LANE_COUNT;
-use crate::outcome::Outcome;
+use crate::outcome::{OUTCOME_MASK, Outcome};
 
 pub(crate) const BATCH_SIZE: usize = 64;
 pub(crate) const BATCH_VECTORS: usize = BATCH_SIZE / LANE_COUNT;
 
+/// Those past the batch's packet count have arbitrary values.
+pub(crate) type Keys<const W: usize> = [PacketKey<W>; BATCH_SIZE];
+
 #[repr(C, align(64))]
-pub(crate) struct Batch<const W: usize> {
-    pub keys: [PacketKey<W>; BATCH_SIZE],
+pub(crate) struct Batch<'a, const W: usize> {
     /// The bits of the best [`Outcome`] so far. [`IS_CONTESTED`] is set while a remainder may have a better one.
     pub outcomes: [u64; BATCH_SIZE],
+    pub keys: &'a Keys<W>,
     pub packet_count: usize,
 }
 
-impl<const W: usize> Batch<W> {
-    pub const EMPTY: Self =
-        Self { keys: [PacketKey::ZERO; BATCH_SIZE], outcomes: [Outcome::NO_MATCH.0; BATCH_SIZE], packet_count: 0 };
+impl<'a, const W: usize> Batch<'a, W> {
+    #[inline(always)]
+    pub fn new(keys: &'a Keys<W>, packet_count: usize) -> Self {
+        Self { outcomes: [Outcome::NO_MATCH.0; _], keys, packet_count }
+    }
 
     /// `is_final` says that no rule that is still to be searched has precedence over `outcome`.
     #[inline(always)]
@@ -33,8 +38,42 @@ impl<const W: usize> Batch<W> {
     pub fn offer_outcomes<S: Simd>(&mut self, simd: S, outcomes: &[u64; BATCH_SIZE]) {
         for (best, offered) in self.outcomes.as_chunks_mut().0.iter_mut().zip(outcomes.as_chunks().0) {
             let (earlier, offered) = (u64x8::load_array_ref(simd, best), u64x8::load_array_ref(simd, offered));
-            *best =
-                offered.simd_eq(Outcome::NO_MATCH.0).select(earlier, earlier.min(offered) & !IS_CONTESTED).to_array();
+            *best = find_misses(offered).select(earlier, earlier.min(offered) & !IS_CONTESTED).to_array();
+        }
+    }
+
+    /// Keeps the best of each packet's outcomes in `rows`, and resets them to misses.
+    #[inline(always)]
+    pub fn take_minimum<S: Simd>(&mut self, simd: S, rows: &mut [[u64; BATCH_SIZE]]) {
+        let mut best = [u64x8::splat(simd, 0); BATCH_SIZE / 8];
+        for (best, outcomes) in best.iter_mut().zip(self.outcomes.as_chunks().0) {
+            *best = u64x8::load_array_ref(simd, outcomes);
+        }
+        for row in rows {
+            for (best, outcomes) in best.iter_mut().zip(row.as_chunks().0) {
+                *best = best.min(u64x8::load_array_ref(simd, outcomes));
+            }
+            *row = [Outcome::NO_MATCH.0; _];
+        }
+        for (best, outcomes) in best.iter().zip(self.outcomes.as_chunks_mut::<8>().0) {
+            *outcomes = best.to_array();
+        }
+    }
+
+    /// Writes each packet's outcome to the start of `outcomes`, with `part_token` in place of the contested bits.
+    #[inline(always)]
+    pub fn finish<S: Simd>(&self, simd: S, part_token: u32, outcomes: &mut [Outcome]) {
+        let no_match = u64x8::splat(simd, Outcome::NO_MATCH.0);
+        let finish_vector = |best: &[u64]| {
+            let best = u64x8::from_slice(simd, &best[..8]);
+            find_misses(best).select(no_match, best & !CONTESTED_MASK | u64::from(part_token)).to_array().map(Outcome)
+        };
+        let (vectors, rest) = outcomes[..self.packet_count].as_chunks_mut();
+        for (vector, best) in vectors.iter_mut().zip(self.outcomes.as_chunks::<8>().0) {
+            *vector = finish_vector(best);
+        }
+        if !rest.is_empty() {
+            rest.copy_from_slice(&finish_vector(&self.outcomes[8 * vectors.len()..])[..rest.len()]);
         }
     }
 
@@ -49,6 +88,12 @@ impl<const W: usize> Batch<W> {
     pub fn list_with_bits<S: Simd>(&self, simd: S, bits: u64) -> u64 {
         list_lanes_with_bits(simd, &self.outcomes, bits) & u64::MAX >> (BATCH_SIZE - self.packet_count)
     }
+}
+
+/// Until a lookup finishes, a miss may have a block number in its token.
+#[inline(always)]
+fn find_misses<S: Simd>(outcomes: u64x8<S>) -> mask64x8<S> {
+    outcomes.simd_ge(OUTCOME_MASK)
 }
 
 /// Returns one bit per value, set if the value has any of `bits`.

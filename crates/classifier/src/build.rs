@@ -16,7 +16,8 @@ use crate::part::Part;
 use crate::remainder::{GROUP_RULES, HEAD_RULES, MAX_EXAMINED_POSITION, MAX_REMAINDER_RULES, Remainder};
 use crate::shape_search::ShapeSearch;
 use crate::tables::{
-    Directory, MAX_TABLES, RESERVED_SLOTS, SLOT_BLOCK_SHIFT, SLOT_FILTER_MASK, SLOT_LENGTH_MASK, encode_slot,
+    Directory, MAX_TABLES, RESERVED_SLOTS, SLOT_BLOCK_SHIFT, SLOT_FILTER_MASK, SLOT_LENGTH_SHIFT, encode_slot,
+    get_chain_length,
 };
 
 /// The rules whose first packets stand for the traffic when costs are estimated.
@@ -140,8 +141,8 @@ impl<'a, const W: usize> Builder<'a, W> {
         self.slot_ends.push(self.part.slots.len());
         search.locate_rules(&self.part.directory, self.part.table_count - 1, |position, address| {
             let slot = &mut self.part.slots[address.slot_index as usize];
-            if *slot & SLOT_LENGTH_MASK < BLOCK_LANES as u32 {
-                *slot = (*slot + 1) | address.filter_bits;
+            if get_chain_length(*slot) < BLOCK_LANES {
+                *slot = (*slot + (1 << SLOT_LENGTH_SHIFT)) | address.filter_bits;
                 self.slot_indexes[unassigned[position] as usize] = address.slot_index;
             }
         });
@@ -188,7 +189,7 @@ impl<'a, const W: usize> Builder<'a, W> {
         for &slot_end in &self.slot_ends {
             let mut slots_by_size: [Vec<u32>; BLOCK_LANES + 1] = Default::default();
             for (slot_index, slot) in (slot_start as u32..).zip(&slots[slot_start..slot_end]) {
-                slots_by_size[(slot & SLOT_LENGTH_MASK) as usize].push(slot_index);
+                slots_by_size[get_chain_length(*slot)].push(slot_index);
             }
             let mut blocks_by_free_lanes: [Vec<usize>; BLOCK_LANES] = Default::default();
             for (size, slot_indexes) in slots_by_size.into_iter().enumerate().skip(1).rev() {

@@ -2,7 +2,7 @@
 //!
 //! The constants were fitted on an AMD Zen 5 core. Only their ratios matter, and the results are insensitive to them.
 
-use fearless_simd::{Level, dispatch};
+use fearless_simd::{Level, dispatch, prelude::*};
 
 use crate::block::{BLOCK_LANES, Block};
 use crate::entry::Entry;
@@ -70,7 +70,7 @@ pub(crate) fn estimate_cycles_without_tables<const W: usize>(entries: &[Entry<W>
     dispatch!(Level::new(), simd => {
         for block in Block::create_chain(entries) {
             scanned_count += unmatched.len() * BLOCK_LANES;
-            unmatched.retain(#[inline(always)] |key| block.match_key(simd, key) == 0);
+            unmatched.retain(#[inline(always)] |key| block.match_key(simd, key).all_false());
             if unmatched.is_empty() {
                 break;
             }
@@ -81,7 +81,7 @@ pub(crate) fn estimate_cycles_without_tables<const W: usize>(entries: &[Entry<W>
                 block.set_entry(lane, &entry.widen_to_ports(UNRESOLVED_PORT_BITS), 0);
             }
             for key in samples {
-                open_count += block.match_key(simd, key).count_ones() as usize * GROUP_RULES;
+                open_count += block.match_key(simd, key).to_bitmask().count_ones() as usize * GROUP_RULES;
             }
             if open_count > scanned_count {
                 break;
@@ -102,7 +102,7 @@ pub(crate) fn is_head_worthwhile<const W: usize>(entries: &[Entry<W>]) -> bool {
     let samples =
         tail.iter().step_by(tail.len() / HEAD_SAMPLE_COUNT).take(HEAD_SAMPLE_COUNT).map(Entry::get_middle_key);
     let matched_count = dispatch!(Level::new(), simd => {
-        samples.filter(|key| blocks.iter().any(|block| block.match_key(simd, key) != 0)).count()
+        samples.filter(|key| blocks.iter().any(|block| block.match_key(simd, key).any_true())).count()
     });
     matched_count >= MIN_HEAD_MATCHES
 }

@@ -9,7 +9,6 @@ use crate::build::build_part;
 use crate::entry::Entry;
 use crate::key::{Ipv4Key, Ipv6Key, Key};
 use crate::lineage::Lineage;
-use crate::lookup::{Lookup, classify_batch};
 use crate::outcome::{Outcome, TOKEN_EGRESS, TOKEN_IPV6};
 use crate::part::Part;
 
@@ -106,7 +105,7 @@ impl PolicyIndex {
         cost.unwrap_or(0)
     }
 
-    /// Classifies one packet; [`classify_batch`] is several times faster per packet. A header whose addresses are of
+    /// Classifies one packet; [`Self::classify_keys`] is several times faster per packet. A header whose addresses are of
     /// different families matches nothing.
     pub fn classify(&self, direction: Direction, header: &PacketHeader) -> Outcome {
         let PacketHeader { protocol, source_port, destination_port, .. } = *header;
@@ -125,7 +124,7 @@ impl PolicyIndex {
 
     fn classify_key<K: Key>(&self, direction: Direction, key: K) -> Outcome {
         let mut outcomes = [Outcome::NO_MATCH];
-        classify_batch(&[Lookup { index: self, direction, key }], &mut outcomes);
+        self.classify_keys(direction, &[key], &mut outcomes);
         outcomes[0]
     }
 

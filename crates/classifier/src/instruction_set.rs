@@ -34,3 +34,9 @@ impl InstructionSet {
 pub(crate) fn call_separately<S: Simd>(simd: S, stage: impl FnOnce()) {
     simd.vectorize(stage);
 }
+
+/// Whether 64 bytes are one register, so that permutations and compressions are single instructions.
+#[inline(always)]
+pub(crate) fn has_wide_vectors<S: Simd>() -> bool {
+    size_of::<S::u8s>() >= 64
+}

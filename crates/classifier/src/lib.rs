@@ -3,6 +3,9 @@
 //! A [`PolicyIndex`] has one part per direction and address family. A part keeps most rules in hash tables and the
 //! others in a bitmap index, the remainder. `docs/classifier.md` describes both and bounds the cost of a lookup.
 
+// Vectors and slots are read as narrower elements.
+const _: () = assert!(cfg!(target_endian = "little"), "the classifier requires a little-endian target");
+
 mod batch;
 mod block;
 mod build;

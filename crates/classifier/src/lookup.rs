@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use epochwall_policy::Direction;
 use fearless_simd::{Level, dispatch, prelude::*};
 
-use crate::batch::{BATCH_SIZE, Batch};
+use crate::batch::{BATCH_SIZE, Batch, Keys};
 use crate::entry::IS_CONTESTED_BY_TABLE;
 use crate::index::{PartPair, PolicyIndex};
 use crate::instruction_set::{InstructionSet, call_separately};
@@ -34,44 +34,114 @@ pub struct Lookup<'a, K> {
 /// If `lookups` and `outcomes` differ in length.
 #[inline]
 pub fn classify_batch<K: Key>(lookups: &[Lookup<'_, K>], outcomes: &mut [Outcome]) {
-    K::classify_batch(Level::new(), lookups, outcomes);
+    K::classify(Level::new(), Request::Lookups(lookups), outcomes);
+}
+
+impl PolicyIndex {
+    /// [`classify_batch`] for packets that share this index and `direction`, without a [`Lookup`] for each.
+    ///
+    /// # Panics
+    /// If `keys` and `outcomes` differ in length.
+    #[inline]
+    pub fn classify_keys<K: Key>(&self, direction: Direction, keys: &[K], outcomes: &mut [Outcome]) {
+        K::classify(Level::new(), Request::Keys(self, direction, keys), outcomes);
+    }
 }
 
 impl InstructionSet {
     /// [`classify_batch`] with this instruction set instead of the fastest.
     pub fn classify_batch<K: Key>(self, lookups: &[Lookup<'_, K>], outcomes: &mut [Outcome]) {
-        K::classify_batch(self.level, lookups, outcomes);
+        K::classify(self.level, Request::Lookups(lookups), outcomes);
     }
+
+    /// [`PolicyIndex::classify_keys`] with this instruction set instead of the fastest.
+    pub fn classify_keys<K: Key>(
+        self,
+        index: &PolicyIndex,
+        direction: Direction,
+        keys: &[K],
+        outcomes: &mut [Outcome],
+    ) {
+        K::classify(self.level, Request::Keys(index, direction, keys), outcomes);
+    }
+}
+
+/// The packets of one call.
+#[derive(Clone, Copy)]
+pub enum Request<'a, K> {
+    Lookups(&'a [Lookup<'a, K>]),
+    Keys(&'a PolicyIndex, Direction, &'a [K]),
 }
 
 /// Seals [`Key`], and compiles the lookup in this crate instead of in each caller.
 pub trait Family: Sized {
     #[doc(hidden)]
-    fn classify_batch(level: Level, lookups: &[Lookup<'_, Self>], outcomes: &mut [Outcome]);
+    fn classify(level: Level, request: Request<'_, Self>, outcomes: &mut [Outcome]);
 }
 
 impl Family for Ipv4Key {
-    fn classify_batch(level: Level, lookups: &[Lookup<'_, Self>], outcomes: &mut [Outcome]) {
+    fn classify(level: Level, request: Request<'_, Self>, outcomes: &mut [Outcome]) {
         SCRATCH.with_borrow_mut(|scratch| {
             let Scratch { ipv4_batch, stages, .. } = &mut **scratch;
-            dispatch!(level, simd => stages.classify(simd, ipv4_batch, lookups, outcomes, |index| &index.ipv4, 0));
+            dispatch!(level, simd => stages.classify(simd, ipv4_batch, request, outcomes, |index| &index.ipv4, 0));
         });
     }
 }
 
 impl Family for Ipv6Key {
-    fn classify_batch(level: Level, lookups: &[Lookup<'_, Self>], outcomes: &mut [Outcome]) {
+    fn classify(level: Level, request: Request<'_, Self>, outcomes: &mut [Outcome]) {
         SCRATCH.with_borrow_mut(|scratch| {
             let Scratch { ipv6_batch, stages, .. } = &mut **scratch;
-            dispatch!(level, simd => stages.classify(simd, ipv6_batch, lookups, outcomes, |index| &index.ipv6, TOKEN_IPV6));
+            dispatch!(level, simd => stages.classify(simd, ipv6_batch, request, outcomes, |index| &index.ipv6, TOKEN_IPV6));
         });
+    }
+}
+
+impl<'a, const W: usize> Request<'a, PacketKey<W>> {
+    #[inline(always)]
+    fn count_packets(self) -> usize {
+        match self {
+            Self::Lookups(lookups) => lookups.len(),
+            Self::Keys(_, _, keys) => keys.len(),
+        }
+    }
+
+    #[inline(always)]
+    fn get_lookup(self, position: usize) -> Lookup<'a, PacketKey<W>> {
+        match self {
+            Self::Lookups(lookups) => lookups[position],
+            Self::Keys(index, direction, keys) => Lookup { index, direction, key: keys[position] },
+        }
+    }
+
+    /// Returns the keys from `start` on that have the same index and direction, up to one batch, and their count. They
+    /// are copied to `buffer` unless they are contiguous and fill a batch.
+    #[inline(always)]
+    fn read_run(self, start: usize, buffer: &'a mut Keys<W>) -> (&'a Keys<W>, usize) {
+        let max_length = BATCH_SIZE.min(self.count_packets() - start);
+        match self {
+            Self::Keys(_, _, keys) => match keys[start..].first_chunk() {
+                Some(keys) => return (keys, BATCH_SIZE),
+                None => buffer[..max_length].copy_from_slice(&keys[start..]),
+            },
+            Self::Lookups(lookups) => {
+                let Lookup { index, direction, .. } = lookups[start];
+                for (position, lookup) in lookups[start..][..max_length].iter().enumerate() {
+                    if !std::ptr::eq(lookup.index, index) || lookup.direction != direction {
+                        return (buffer, position);
+                    }
+                    buffer[position] = lookup.key;
+                }
+            }
+        }
+        (buffer, max_length)
     }
 }
 
 /// Reused, because clearing it would cost as much as a whole batch.
 struct Scratch {
-    ipv4_batch: (Batch<2>, [Selection<2>; 2]),
-    ipv6_batch: (Batch<8>, [Selection<8>; 2]),
+    ipv4_batch: (Keys<2>, [Selection<2>; 2]),
+    ipv6_batch: (Keys<8>, [Selection<8>; 2]),
     stages: Stages,
 }
 
@@ -82,8 +152,8 @@ struct Stages {
 
 thread_local! {
     static SCRATCH: RefCell<Box<Scratch>> = RefCell::new(Box::new(Scratch {
-        ipv4_batch: (Batch::EMPTY, [Selection::EMPTY; _]),
-        ipv6_batch: (Batch::EMPTY, [Selection::EMPTY; _]),
+        ipv4_batch: ([PacketKey::ZERO; _], [Selection::EMPTY; _]),
+        ipv6_batch: ([PacketKey::ZERO; _], [Selection::EMPTY; _]),
         stages: Stages { probes: ProbeScratch::new(), remainder: RemainderScratch::new() },
     }));
 }
@@ -93,41 +163,41 @@ impl Stages {
     fn classify<S: Simd, const W: usize>(
         &mut self,
         simd: S,
-        (batch, selections): &mut (Batch<W>, [Selection<W>; 2]),
-        lookups: &[Lookup<'_, PacketKey<W>>],
+        (key_buffer, selections): &mut (Keys<W>, [Selection<W>; 2]),
+        request: Request<'_, PacketKey<W>>,
         outcomes: &mut [Outcome],
         get_parts: impl Fn(&PolicyIndex) -> &PartPair<W>,
         family_token: u32,
     ) {
-        assert_eq!(lookups.len(), outcomes.len(), "lookups and outcomes must have equal lengths");
+        assert_eq!(request.count_packets(), outcomes.len(), "outcomes must have one element per packet");
         let get_token = |direction: Direction| family_token | (direction as u32 * TOKEN_EGRESS);
         let mut start = 0;
-        while let Some(first) = lookups.get(start) {
-            let (lookups, outcomes) = (&lookups[start..lookups.len().min(start + BATCH_SIZE)], &mut outcomes[start..]);
-            batch.outcomes = [Outcome::NO_MATCH.0; _];
-            let run_length = copy_run(lookups, &mut batch.keys);
-            if run_length >= MIN_RUN_LENGTH {
-                batch.packet_count = run_length;
-                if let Some(part) = &get_parts(first.index)[first.direction as usize] {
+        while start < outcomes.len() {
+            let outcomes = &mut outcomes[start..];
+            let (keys, mut packet_count) = request.read_run(start, key_buffer);
+            if packet_count >= MIN_RUN_LENGTH {
+                let Lookup { index, direction, .. } = request.get_lookup(start);
+                let batch = &mut Batch::new(keys, packet_count);
+                if let Some(part) = &get_parts(index)[direction as usize] {
                     self.search_part(simd, batch, selections, part);
                 }
-                let token = get_token(first.direction);
-                for (outcome, best) in outcomes[..run_length].iter_mut().zip(&batch.outcomes) {
-                    *outcome = Outcome(*best).finish(token);
-                }
+                batch.finish(simd, get_token(direction), outcomes);
             } else {
-                batch.packet_count = lookups.len();
-                let mut parts = [None; BATCH_SIZE];
-                for ((lookup, part), key) in lookups.iter().zip(&mut parts).zip(&mut batch.keys) {
-                    *part = get_parts(lookup.index)[lookup.direction as usize].as_deref();
-                    *key = lookup.key;
+                packet_count = outcomes.len().min(BATCH_SIZE);
+                let (mut parts, mut tokens) = ([None; BATCH_SIZE], [0; BATCH_SIZE]);
+                for packet in 0..packet_count {
+                    let Lookup { index, direction, key } = request.get_lookup(start + packet);
+                    parts[packet] = get_parts(index)[direction as usize].as_deref();
+                    (key_buffer[packet], tokens[packet]) = (key, get_token(direction));
                 }
+                let batch = &mut Batch::new(key_buffer, packet_count);
                 self.search_parts(simd, batch, &parts);
-                for ((lookup, outcome), best) in lookups.iter().zip(outcomes).zip(&batch.outcomes) {
-                    *outcome = Outcome(*best).finish(get_token(lookup.direction));
+                batch.finish(simd, 0, outcomes);
+                for (outcome, &token) in outcomes.iter_mut().zip(&tokens[..packet_count]) {
+                    outcome.0 |= u64::from(token);
                 }
             }
-            start += batch.packet_count;
+            start += packet_count;
         }
     }
 
@@ -135,7 +205,7 @@ impl Stages {
     fn search_part<S: Simd, const W: usize>(
         &mut self,
         simd: S,
-        batch: &mut Batch<W>,
+        batch: &mut Batch<'_, W>,
         [all, contested]: &mut [Selection<W>; 2],
         part: &Part<W>,
     ) {
@@ -167,7 +237,7 @@ impl Stages {
     fn search_tables<S: Simd, const W: usize>(
         &mut self,
         simd: S,
-        batch: &mut Batch<W>,
+        batch: &mut Batch<'_, W>,
         selection: &Selection<W>,
         part: &Part<W>,
         tables: u16,
@@ -185,7 +255,7 @@ impl Stages {
     fn search_parts<S: Simd, const W: usize>(
         &mut self,
         simd: S,
-        batch: &mut Batch<W>,
+        batch: &mut Batch<'_, W>,
         parts: &[Option<&Part<W>>; BATCH_SIZE],
     ) {
         call_separately(
@@ -199,17 +269,4 @@ impl Stages {
             || self.remainder.search_parts(simd, batch, &mut self.probes, parts),
         );
     }
-}
-
-/// Copies the keys of the leading lookups that have the same index and direction, and returns their count.
-#[inline(always)]
-fn copy_run<K: Copy>(lookups: &[Lookup<'_, K>], keys: &mut [K; BATCH_SIZE]) -> usize {
-    let Lookup { index, direction, .. } = lookups[0];
-    for (position, (lookup, key)) in lookups.iter().zip(keys).enumerate() {
-        if !std::ptr::eq(lookup.index, index) || lookup.direction != direction {
-            return position;
-        }
-        *key = lookup.key;
-    }
-    lookups.len()
 }

@@ -2,18 +2,31 @@
 
 use epochwall_policy::Action;
 
+use crate::block::BLOCK_LANES;
 use crate::entry::{
     ACTION_SHIFT, CONTESTED_MASK, IS_CONTESTED, IS_CONTESTED_BY_TABLE, PRECEDENCE_MASK, decode_priority,
 };
 
-/// Token bits 0-18: the rule's block number times 8, plus its lane.
-pub(crate) const TOKEN_POSITION_MASK: u32 = (1 << 19) - 1;
+/// The bits that an outcome takes from a rule's attributes.
+pub(crate) const OUTCOME_MASK: u64 = PRECEDENCE_MASK | CONTESTED_MASK;
 /// Token bit 19: the block belongs to a remainder.
 pub(crate) const TOKEN_REMAINDER: u32 = 1 << 19;
 /// Token bit 20: the part is for egress. Until a lookup finishes, this bit holds [`IS_CONTESTED_BY_TABLE`].
 pub(crate) const TOKEN_EGRESS: u32 = IS_CONTESTED_BY_TABLE as u32;
 /// Token bit 21: the part is for IPv6. Until a lookup finishes, this bit holds [`IS_CONTESTED`].
 pub(crate) const TOKEN_IPV6: u32 = IS_CONTESTED as u32;
+
+/// Returns token bits 0-15, the number of the rule's block, and bits 16-18, its lane.
+#[inline(always)]
+pub(crate) fn encode_position(block_number: usize, lane: usize) -> u32 {
+    (block_number | lane << u16::BITS) as u32
+}
+
+/// Returns the block number and the lane in `token`.
+#[inline]
+pub(crate) fn decode_position(token: u32) -> (usize, usize) {
+    (usize::from(token as u16), (token >> u16::BITS) as usize % BLOCK_LANES)
+}
 
 /// The best matching rule of one policy, or no match (the default).
 ///
@@ -26,15 +39,7 @@ impl Outcome {
 
     #[inline(always)]
     pub(crate) fn new(attributes: u64, token: u32) -> Self {
-        Self(attributes & (PRECEDENCE_MASK | CONTESTED_MASK) | u64::from(token))
-    }
-
-    /// Replaces [`CONTESTED_MASK`] by the token bits of the part.
-    #[inline(always)]
-    pub(crate) fn finish(self, part_token: u32) -> Self {
-        // Only `NO_MATCH` has both action bits. Arithmetic keeps its bits set without an unpredictable branch.
-        let kept_bit = self.0 >> 1 & self.0 >> 2 & IS_CONTESTED;
-        Self(self.0 & !CONTESTED_MASK | kept_bit | kept_bit >> 1 | u64::from(part_token))
+        Self(attributes & OUTCOME_MASK | u64::from(token))
     }
 
     /// Returns `None` if no rule matched.

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use crate::block::{BLOCK_LANES, Block};
+use crate::block::Block;
 use crate::cost::estimate_worst_case_ns;
 use crate::entry::Entry;
-use crate::outcome::{TOKEN_POSITION_MASK, TOKEN_REMAINDER};
+use crate::outcome::{TOKEN_REMAINDER, decode_position};
 use crate::probes::Blocks;
 use crate::remainder::Remainder;
 use crate::shape::Shape;
@@ -44,11 +44,17 @@ pub(crate) struct Part<const W: usize> {
 impl<const W: usize> Part<W> {
     #[inline(always)]
     pub fn get_blocks(&self) -> Blocks<'_, W> {
-        Blocks { built: &self.built_blocks, patched: &self.patched_blocks, first_token: 0 }
+        Blocks { built: &self.built_blocks, patched: &self.patched_blocks, first_number: 0 }
     }
 
     pub fn count_blocks(&self) -> usize {
         self.built_blocks.len() + self.patched_blocks.len()
+    }
+
+    /// Whether a patch has made a chain of several blocks.
+    #[inline(always)]
+    pub fn has_long_chain(&self) -> bool {
+        u128::from_ne_bytes(self.longest_chains) & u128::from_ne_bytes([!1; _]) != 0
     }
 
     /// Appends a table with `slot_count` empty slots.
@@ -66,13 +72,11 @@ impl<const W: usize> Part<W> {
 
     /// Returns `None` if `token` points outside this part.
     pub fn get_entry(&self, token: u32) -> Option<Entry<W>> {
-        let position = (token & TOKEN_POSITION_MASK) as usize;
+        let (block_number, lane) = decode_position(token);
         if token & TOKEN_REMAINDER != 0 {
-            return self.remainders.iter().find_map(|remainder| remainder.get_entry(position));
+            return self.remainders.iter().find_map(|remainder| remainder.get_entry(block_number, lane));
         }
-        let block_number = position / BLOCK_LANES;
-        (block_number < self.count_blocks())
-            .then(|| self.get_blocks().get(block_number).get_entry(position % BLOCK_LANES))
+        (block_number < self.count_blocks()).then(|| self.get_blocks().get(block_number).get_entry(lane))
     }
 
     /// Estimates the nanoseconds of the slowest possible lookup.

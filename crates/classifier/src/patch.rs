@@ -6,11 +6,10 @@ use crate::block::{BLOCK_LANES, Block};
 use crate::entry::Entry;
 use crate::part::Part;
 use crate::shape::Shape;
-use crate::tables::{MAX_BLOCKS, SLOT_BLOCK_SHIFT, SLOT_LENGTH_MASK, encode_slot};
+use crate::tables::{MAX_BLOCKS, MAX_CHAIN_LENGTH, SLOT_BLOCK_SHIFT, encode_slot, get_chain_length};
 
-/// Patches go on past the rebuild threshold while the rebuild runs, up to chains of this length.
-const MAX_PATCHED_CHAIN_BLOCKS: usize = SLOT_LENGTH_MASK as usize;
-/// A build makes chains of one block. A chain longer than this asks for a rebuild.
+/// A build makes chains of one block. A chain longer than this asks for a rebuild. Patches go on while it runs, up to
+/// [`MAX_CHAIN_LENGTH`].
 const REBUILD_CHAIN_BLOCKS: usize = 3;
 /// The patched blocks or removed rules that a part of any size tolerates.
 const MIN_REBUILD_THRESHOLD: usize = 32;
@@ -75,7 +74,7 @@ impl<const W: usize> Part<W> {
 
         let block_count = chain.entries.len().div_ceil(BLOCK_LANES);
         self.needs_rebuild |= block_count > REBUILD_CHAIN_BLOCKS;
-        (block_count <= MAX_PATCHED_CHAIN_BLOCKS).then_some(())?;
+        (block_count <= MAX_CHAIN_LENGTH).then_some(())?;
         self.write_chain(&chain)
     }
 
@@ -102,7 +101,7 @@ impl<const W: usize> Part<W> {
 
     fn read_chain(&self, table: usize, slot_index: u32) -> Chain<W> {
         let slot = self.slots[slot_index as usize];
-        let block_count = (slot & SLOT_LENGTH_MASK) as usize;
+        let block_count = get_chain_length(slot);
         let entries = (0..block_count)
             .map(|offset| self.get_blocks().get((slot >> SLOT_BLOCK_SHIFT) as usize + offset))
             .flat_map(|block| (0..BLOCK_LANES).map(|lane| block.get_entry(lane)))

@@ -17,7 +17,7 @@ impl<const W: usize> Selection<W> {
     pub const EMPTY: Self = Self { columns: [KeyLanes::ZERO; _], packets: [Lanes::ZERO; _], vector_count: 0 };
 
     #[inline(always)]
-    pub fn select_all<S: Simd>(&mut self, simd: S, batch: &Batch<W>) {
+    pub fn select_all<S: Simd>(&mut self, simd: S, batch: &Batch<'_, W>) {
         for (columns, keys) in self.columns.iter_mut().zip(batch.keys.as_chunks().0) {
             columns.set_keys(simd, keys);
         }

@@ -1,6 +1,6 @@
 //! The slot format and the directory of one part's hash tables.
 //!
-//! A slot is a `u32`: the length of its chain of blocks in bits 0-3, a Bloom filter of its keys in bits 4-15, and its
+//! A slot is a `u32`: a Bloom filter of its keys in bits 0-11, the length of its chain of blocks in bits 12-15, and its
 //! first block in bits 16-31. Slots store no keys, because a block is matched in full: a collision costs time and
 //! cannot change a result.
 
@@ -13,13 +13,19 @@ use crate::shape::Shape;
 pub(crate) const MAX_TABLES: usize = LANE_COUNT;
 /// The slots before the first table. They stay empty, and the unused lanes of a directory hash to them.
 pub(crate) const RESERVED_SLOTS: usize = 2;
-pub(crate) const SLOT_LENGTH_MASK: u32 = 0xf;
-pub(crate) const SLOT_FILTER_MASK: u32 = 0xfff0;
+pub(crate) const SLOT_FILTER_MASK: u32 = 0xfff;
+pub(crate) const SLOT_LENGTH_SHIFT: u32 = 12;
+pub(crate) const MAX_CHAIN_LENGTH: usize = 15;
 pub(crate) const SLOT_BLOCK_SHIFT: u32 = 16;
 pub(crate) const MAX_BLOCKS: usize = 1 << (32 - SLOT_BLOCK_SHIFT);
 
 pub(crate) fn encode_slot(first_block: usize, block_count: usize, filter: u32) -> u32 {
-    (first_block as u32) << SLOT_BLOCK_SHIFT | filter | block_count as u32
+    (first_block as u32) << SLOT_BLOCK_SHIFT | (block_count as u32) << SLOT_LENGTH_SHIFT | filter
+}
+
+#[inline(always)]
+pub(crate) fn get_chain_length(slot: u32) -> usize {
+    (slot >> SLOT_LENGTH_SHIFT) as usize & MAX_CHAIN_LENGTH
 }
 
 /// Locates one key in one table.
@@ -40,8 +46,8 @@ impl AddressLanes {
     #[inline(always)]
     fn from_hashes<S: Simd>(hashes: u32x16<S>, hash_shifts: u32x16<S>, first_slots: u32x16<S>) -> Self {
         // The slot index uses higher bits of the hash than the filter.
-        let low_bit = u32x16::splat(hashes.simd, 0x10) << ((hashes >> 9) & 3);
-        let high_bit = u32x16::splat(hashes.simd, 0x100) << ((hashes >> 11) & 7);
+        let low_bit = u32x16::splat(hashes.simd, 0x1) << ((hashes >> 9) & 3);
+        let high_bit = u32x16::splat(hashes.simd, 0x10) << ((hashes >> 11) & 7);
         Self {
             slot_indexes: Lanes(((hashes >> hash_shifts) + first_slots).to_array()),
             filter_bits: Lanes((low_bit | high_bit).to_array()),

@@ -11,6 +11,7 @@ use crate::block::{BLOCK_LANES, Block};
 use crate::entry::Entry;
 use crate::key::Field;
 use crate::lanes::LANE_COUNT;
+use crate::outcome::{Outcome, TOKEN_REMAINDER, encode_position};
 
 /// A cell may contain this many endpoints if the memory budget requires it.
 const RELAXED_INNER_ENDPOINTS: usize = 32;
@@ -82,7 +83,11 @@ impl<const W: usize> Remainder<W> {
         if min_row_bytes < row_bytes && row_count * (row_bytes + CUT_BYTES) > cell_budget_bytes {
             (shared_lines, row_bytes) = (pack_rows(lines, min_row_bytes), min_row_bytes);
         }
+        let first_block = first_position / BLOCK_LANES;
+        let exact_outcomes =
+            (max_false_candidates == 0 && group_count == 1).then(|| list_outcomes(entries, first_block));
         Self {
+            exact_outcomes: exact_outcomes.unwrap_or_default(),
             row_bytes: row_bytes as u32,
             blocks: Block::create_chain(entries).collect(),
             lines: shared_lines,
@@ -90,7 +95,7 @@ impl<const W: usize> Remainder<W> {
             first_rows,
             bounds: Entry::enclose_protocols(entries),
             group_count: group_count as u32,
-            first_position: first_position as u32,
+            first_block: first_block as u16,
             ranked_fields: fields.into(),
             summaries: summaries.into(),
             max_false_candidates,
@@ -137,6 +142,15 @@ impl<const W: usize> Remainder<W> {
         }
         false
     }
+}
+
+/// Returns the bits of each entry's outcome, then those of a miss.
+fn list_outcomes<const W: usize>(entries: &[Entry<W>], first_block: usize) -> Arc<[u64]> {
+    let outcomes = entries.iter().enumerate().map(|(position, entry)| {
+        let position = encode_position(first_block + position / BLOCK_LANES, position % BLOCK_LANES);
+        Outcome::new(entry.attributes, TOKEN_REMAINDER | position)
+    });
+    outcomes.chain([Outcome::NO_MATCH]).map(|outcome| outcome.0).collect()
 }
 
 /// Concatenates the first `row_bytes` of each of `rows`. A whole line can be read at the start of every row.

@@ -61,6 +61,8 @@ fn list_all_groups(group_count: u32) -> u64 {
 pub(crate) struct Remainder<const W: usize> {
     /// A removal copies the blocks and vacates a lane. The rule's bits stay, so it becomes a false candidate.
     blocks: Arc<[Block<W>]>,
+    /// The outcome of each rule, then a miss. Empty unless there is one group whose candidates all match.
+    exact_outcomes: Arc<[u64]>,
     /// All rows, concatenated. The first has every rule, and serves the fields that no rule restricts.
     lines: Arc<[Line]>,
     /// The distance between rows. If it is less than a line, reading a row also reads bits of the following ones.
@@ -71,8 +73,8 @@ pub(crate) struct Remainder<const W: usize> {
     /// For each field, the row of its first cell.
     first_rows: [u16; Field::MAX_COUNT],
     group_count: u32,
-    /// The rules in the part's earlier remainders.
-    first_position: u32,
+    /// The blocks in the part's earlier remainders.
+    first_block: u16,
     /// The fields that some rule restricts, the most selective first.
     ranked_fields: Arc<[RankedField]>,
     /// One bit per group. Empty if there are few groups.
@@ -93,9 +95,8 @@ struct RankedField {
 }
 
 impl<const W: usize> Remainder<W> {
-    pub fn get_entry(&self, position: usize) -> Option<Entry<W>> {
-        let position = position.checked_sub(self.first_position as usize)?;
-        Some(self.blocks.get(position / BLOCK_LANES)?.get_entry(position % BLOCK_LANES))
+    pub fn get_entry(&self, block_number: usize, lane: usize) -> Option<Entry<W>> {
+        Some(self.blocks.get(block_number.checked_sub(self.first_block.into())?)?.get_entry(lane))
     }
 
     /// Returns `None` if no rule equals `entry`.
@@ -110,6 +111,7 @@ impl<const W: usize> Remainder<W> {
         // The lane keeps its precedence, so that the blocks stay sorted.
         let vacant = Entry { attributes: precedence, ..Entry::VACANT };
         Arc::make_mut(&mut self.blocks)[block_number].set_entry(lane, &vacant, 0);
+        self.exact_outcomes = Arc::default();
         self.removed_count += 1;
         Some(())
     }
@@ -123,6 +125,7 @@ impl<const W: usize> Remainder<W> {
     pub fn get_size_bytes(&self) -> usize {
         size_of::<Self>()
             + size_of_val(&*self.blocks)
+            + size_of_val(&*self.exact_outcomes)
             + size_of_val(&*self.lines)
             + self.cuts.get_size_bytes()
             + size_of_val(&*self.ranked_fields)

@@ -8,9 +8,10 @@ use fearless_simd::{prelude::*, u8x64, u32x16, u64x8};
 use super::{GROUP_BLOCKS, LINE_BYTES, PAIR_COUNT, Remainder, list_all_groups};
 use crate::batch::{BATCH_SIZE, BATCH_VECTORS, Batch, iter_bits, list_lanes_with_bits};
 use crate::block::BLOCK_LANES;
+use crate::instruction_set::has_wide_vectors;
 use crate::key::{Field, PacketKey};
 use crate::lanes::{KeyLanes, LANE_COUNT, number_lanes};
-use crate::outcome::{Outcome, TOKEN_REMAINDER};
+use crate::outcome::{Outcome, TOKEN_REMAINDER, encode_position};
 use crate::part::Part;
 use crate::probes::{Blocks, ProbeScratch};
 
@@ -49,7 +50,7 @@ impl<const W: usize> Remainder<W> {
     #[inline(always)]
     fn get_view(&self) -> View<'_, W> {
         View {
-            blocks: Blocks { built: &self.blocks, patched: &[], first_token: TOKEN_REMAINDER | self.first_position },
+            blocks: Blocks { built: &self.blocks, patched: &[], first_number: self.first_block },
             rows: bytemuck::cast_slice(&self.lines),
             row_mask: u64::MAX >> (LINE_BYTES as u32).saturating_sub(self.row_bytes),
         }
@@ -78,7 +79,7 @@ impl RemainderScratch {
     pub fn search_remainder<S: Simd, const W: usize>(
         &mut self,
         simd: S,
-        batch: &mut Batch<W>,
+        batch: &mut Batch<'_, W>,
         columns: &[KeyLanes<W>; BATCH_VECTORS],
         probes: &mut ProbeScratch,
         remainder: &Remainder<W>,
@@ -91,7 +92,7 @@ impl RemainderScratch {
         if packets == 0 {
             return;
         }
-        let field_count = if packets.count_ones() < MIN_VECTOR_PACKETS {
+        let field_count = if !has_wide_vectors::<S>() || packets.count_ones() < MIN_VECTOR_PACKETS {
             self.open_groups = [0; _];
             for packet in iter_bits(packets) {
                 self.select_rows(simd, remainder, packet, &batch.keys[packet]);
@@ -105,10 +106,10 @@ impl RemainderScratch {
         // A constant field count unrolls the intersection.
         let padded_count = [3, 5].into_iter().find(|&count| count >= field_count).unwrap_or(W + 3);
         self.row_offsets[field_count..padded_count].fill([0; _]);
-        let is_exact = remainder.max_false_candidates + remainder.removed_count == 0 && remainder.group_count == 1;
+        let is_exact = !remainder.exact_outcomes.is_empty();
         match padded_count {
-            3 if is_exact => self.read_exact_rows(simd, batch, packets, 3, view),
-            5 if is_exact => self.read_exact_rows(simd, batch, packets, 5, view),
+            3 if is_exact => self.read_exact_rows(simd, batch, packets, 3, remainder),
+            5 if is_exact => self.read_exact_rows(simd, batch, packets, 5, remainder),
             3 => self.search_rows(simd, batch, probes, 3, |_| Some(view)),
             5 if W + 3 > 5 => self.search_rows(simd, batch, probes, 5, |_| Some(view)),
             _ => self.search_rows(simd, batch, probes, W + 3, |_| Some(view)),
@@ -157,7 +158,7 @@ impl RemainderScratch {
     pub fn search_parts<S: Simd, const W: usize>(
         &mut self,
         simd: S,
-        batch: &mut Batch<W>,
+        batch: &mut Batch<'_, W>,
         probes: &mut ProbeScratch,
         parts: &Column<Option<&Part<W>>>,
     ) {
@@ -217,20 +218,20 @@ impl RemainderScratch {
     fn read_exact_rows<S: Simd, const W: usize>(
         &self,
         simd: S,
-        batch: &mut Batch<W>,
+        batch: &mut Batch<'_, W>,
         packets: u64,
         field_count: usize,
-        view: View<'_, W>,
+        remainder: &Remainder<W>,
     ) {
-        // A scalar minimum or selection would compile to a branch on each packet's match.
+        let (view, exact_outcomes) = (remainder.get_view(), &*remainder.exact_outcomes);
         let mut outcomes = [Outcome::NO_MATCH.0; BATCH_SIZE];
         for packet in iter_bits(packets) {
             let candidates = view.intersect_rows(simd, &self.row_offsets[..field_count], packet, 0);
-            let first_block = (candidates.simd_ne(0).to_bitmask() & view.row_mask).trailing_zeros() as usize;
-            let block_number = first_block % GROUP_BLOCKS;
-            let lane = u32::from(candidates[block_number]).trailing_zeros() as usize % BLOCK_LANES;
-            let miss_bits = ((first_block / GROUP_BLOCKS) as u64).wrapping_neg();
-            outcomes[packet] = view.blocks.get_outcome(block_number, lane).0 | miss_bits;
+            outcomes[packet] = find_first_bit(candidates.bitcast());
+        }
+        let miss_position = exact_outcomes.len().checked_sub(1).expect("exact_outcomes ends with a miss");
+        for packet in iter_bits(packets) {
+            outcomes[packet] = exact_outcomes[miss_position.min(outcomes[packet] as usize)];
         }
         batch.offer_outcomes(simd, &outcomes);
     }
@@ -240,7 +241,7 @@ impl RemainderScratch {
     fn search_rows<'a, S: Simd, const W: usize>(
         &mut self,
         simd: S,
-        batch: &mut Batch<W>,
+        batch: &mut Batch<'_, W>,
         probes: &mut ProbeScratch,
         field_count: usize,
         get_view: impl Fn(usize) -> Option<View<'a, W>>,
@@ -266,7 +267,7 @@ impl RemainderScratch {
                 self.candidates[packet] = view.list_candidates(simd, row_offsets, packet, group);
             }
             let probe_count = self.take_first_candidates(simd, probes);
-            probes.check_probes(simd, batch, probe_count, true, |packet| Some(get_view(packet)?.blocks));
+            probes.check_candidates(simd, batch, probe_count, |packet| Some(get_view(packet)?.blocks));
         }
     }
 
@@ -309,7 +310,25 @@ fn count_trailing_zeros<S: Simd>(values: u64x8<S>) -> u64x8<S> {
     ((values - 1) & !values).count_ones()
 }
 
+/// Returns the position of the lowest set bit, or at least 512 if there is none.
+#[inline(always)]
+fn find_first_bit<S: Simd>(words: u64x8<S>) -> u64 {
+    let (simd, has_bit) = (words.simd, words.simd_ne(0));
+    if has_wide_vectors::<S>() {
+        let positions = count_trailing_zeros(words) + u64x8::from_fn(simd, |word| 64 * word as u64);
+        return positions.compress_merge(has_bit, u64x8::splat(simd, u64::MAX))[0];
+    }
+    let word = has_bit.to_bitmask().trailing_zeros();
+    (64 * word + words[word as usize % 8].trailing_zeros()).into()
+}
+
 impl<const W: usize> View<'_, W> {
+    #[inline(always)]
+    fn get_outcome(self, block_number: usize, lane: usize) -> Outcome {
+        let position = encode_position(usize::from(self.blocks.first_number) + block_number, lane);
+        Outcome::new(self.blocks.built[block_number].get_attributes(lane), TOKEN_REMAINDER | position)
+    }
+
     /// Returns one bit per rule of `group`.
     #[inline(always)]
     fn intersect_rows<S: Simd>(self, simd: S, row_offsets: &[Column<u32>], packet: usize, group: usize) -> u8x64<S> {
@@ -349,9 +368,9 @@ impl<const W: usize> View<'_, W> {
             let next_candidates = self.list_candidates(simd, row_offsets, packet, next_group.unwrap_or(group));
             for offset in iter_bits(candidates) {
                 let block_number = group * GROUP_BLOCKS + offset;
-                let lanes = self.blocks.get(block_number).match_key(simd, &key);
+                let lanes = self.blocks.get(block_number).match_key(simd, &key).to_bitmask();
                 if lanes != 0 {
-                    return Some(self.blocks.get_outcome(block_number, lanes.trailing_zeros() as usize % BLOCK_LANES));
+                    return Some(self.get_outcome(block_number, lanes.trailing_zeros() as usize % BLOCK_LANES));
                 }
             }
             (group, candidates) = (next_group?, next_candidates);

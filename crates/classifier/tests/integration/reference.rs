@@ -35,7 +35,8 @@ pub fn generate_packets(generator: &mut RuleGenerator, rules: &[Rule], packet_co
     (0..packet_count).map(|_| generator.generate_packet(rules)).collect()
 }
 
-/// Classifies each packet against its own index, in one batch per address family.
+/// Classifies each packet against its own index, in one batch per address family. Asserts that `classify_keys` gives
+/// the same outcomes.
 pub fn classify_packets(instruction_set: InstructionSet, packets: &[(&PolicyIndex, Packet)]) -> Vec<Outcome> {
     let mut outcomes = vec![Outcome::default(); packets.len()];
     classify_family(instruction_set, packets, &mut outcomes, |header| match (header.source, header.destination) {
@@ -74,6 +75,15 @@ fn classify_family<K: Key>(
         .unzip();
     let mut family_outcomes = vec![Outcome::default(); lookups.len()];
     instruction_set.classify_batch(&lookups, &mut family_outcomes);
+    let mut key_outcomes = Vec::new();
+    for run in
+        lookups.chunk_by(|left, right| std::ptr::eq(left.index, right.index) && left.direction == right.direction)
+    {
+        let (keys, start) = (Vec::from_iter(run.iter().map(|lookup| lookup.key)), key_outcomes.len());
+        key_outcomes.resize(start + keys.len(), Outcome::default());
+        instruction_set.classify_keys(run[0].index, run[0].direction, &keys, &mut key_outcomes[start..]);
+    }
+    assert_eq!(key_outcomes, family_outcomes, "classify_keys and classify_batch, {}", instruction_set.get_name());
     for (position, outcome) in positions.into_iter().zip(family_outcomes) {
         outcomes[position] = outcome;
     }

@@ -132,9 +132,13 @@ fn measure_lookups<K: Key>(
         for _ in 0..repeat_count {
             for (batch, outcomes) in outcomes.chunks_mut(BATCH_SIZE).enumerate() {
                 let start = batch * BATCH_SIZE;
-                lookups.iter_mut().zip(&keys[start..]).for_each(|(lookup, &key)| lookup.key = key);
-                if indexes.len() > 1 {
-                    lookups.iter_mut().zip(&policies[start..]).for_each(|(lookup, &index)| lookup.index = index);
+                let keys = &keys[start..][..outcomes.len()];
+                if let [index] = indexes {
+                    instruction_set.classify_keys(index, Direction::Ingress, black_box(keys), outcomes);
+                    continue;
+                }
+                for ((lookup, &key), &index) in lookups.iter_mut().zip(keys).zip(&policies[start..]) {
+                    (lookup.key, lookup.index) = (key, index);
                 }
                 instruction_set.classify_batch(black_box(&lookups[..outcomes.len()]), outcomes);
             }
