@@ -1,8 +1,7 @@
 //! Changes the rules of a running host, as its agent would.
 
 use std::collections::HashMap;
-use std::sync::mpsc;
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use epochwall_classifier::PolicyIndex;
@@ -10,6 +9,7 @@ use epochwall_policy::{RuleDelta, RuleSet};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::comparison::SLICE;
 use super::host::Host;
 use super::workload::{LARGE_POLICY, OPERATOR_POLICY};
 use super::{Scenario, get_elapsed_microseconds};
@@ -21,50 +21,60 @@ pub(super) struct ChangeStream {
     random: SmallRng,
     /// By policy position: the rule that the last change added, which the next one removes.
     added_rules: HashMap<usize, RuleSet>,
-    /// Microseconds from each delta until every worker used the new index.
+    /// Builds the next replacement of the large policy.
+    builder: Option<JoinHandle<PolicyIndex>>,
+    /// Microseconds from each change until every worker used the new index.
     pub latencies: Vec<f64>,
 }
 
 impl ChangeStream {
     pub fn new(scenario: Scenario, seed: u64) -> Self {
-        Self { scenario, random: SmallRng::seed_from_u64(!seed), added_rules: HashMap::new(), latencies: Vec::new() }
+        let random = SmallRng::seed_from_u64(!seed);
+        Self { scenario, random, added_rules: HashMap::new(), builder: None, latencies: Vec::new() }
     }
 
-    /// Applies one-rule changes on schedule. Meanwhile another thread builds a replacement for the large policy.
-    pub fn apply_changes(&mut self, host: &mut Host<'_>, duration_ms: u64) {
-        let (start, large_rules) = (Instant::now(), &host.workload.policies[LARGE_POLICY].rules);
-        let (sender, rebuilt_indexes) = mpsc::channel();
-        thread::scope(|scope| {
-            scope.spawn(move || sender.send(PolicyIndex::build(large_rules)));
-            for number in 1..=(duration_ms * u64::from(CHANGES_PER_SECOND)).div_ceil(1000) {
-                thread::sleep((Duration::from_secs(number) / CHANGES_PER_SECOND).saturating_sub(start.elapsed()));
-                if let Ok(index) = rebuilt_indexes.try_recv() {
-                    host.replace_index(LARGE_POLICY, index);
-                    self.added_rules.remove(&LARGE_POLICY);
-                }
-                self.apply_change(host);
+    /// Applies changes on schedule for one [`SLICE`]. Once per second another thread builds a replacement for the
+    /// large policy.
+    pub fn apply_changes(&mut self, host: &mut Host<'_>) {
+        let (start, interval) = (Instant::now(), Duration::from_secs(1) / CHANGES_PER_SECOND);
+        for number in 1..=SLICE.div_duration_f64(interval) as u32 {
+            if self.latencies.len().is_multiple_of(CHANGES_PER_SECOND as usize) && self.builder.is_none() {
+                let rules = host.workload.policies[LARGE_POLICY].rules.clone();
+                self.builder = Some(thread::spawn(move || PolicyIndex::build(&rules)));
             }
-        });
+            if let Some(builder) = self.builder.take_if(|builder| builder.is_finished()) {
+                host.replace_index(LARGE_POLICY, builder.join().expect("the build succeeds"));
+                self.added_rules.remove(&LARGE_POLICY);
+            }
+            self.apply_change(host);
+            thread::sleep((interval * number).saturating_sub(start.elapsed()));
+        }
     }
 
     fn apply_change(&mut self, host: &mut Host<'_>) {
         let position = match self.scenario {
-            Scenario::SharedChanges | Scenario::WideChanges => OPERATOR_POLICY,
+            Scenario::Changes => self.random.random_range(0..host.workload.policies.len()),
             Scenario::LargeChanges => LARGE_POLICY,
-            _ => self.random.random_range(0..host.workload.policies.len()),
+            _ => OPERATOR_POLICY,
         };
-        let mut delta = RuleDelta::default();
-        if let Some(rules) = self.added_rules.remove(&position) {
-            delta.removed = rules;
-        } else {
-            let is_wide = self.scenario == Scenario::WideChanges;
-            let rule = host.workload.generate_changed_rule(&mut self.random, self.latencies.len() / 2, is_wide);
-            delta.added = RuleSet::from_rules(vec![rule]).expect("the rule is valid");
-            self.added_rules.insert(position, delta.added.clone());
-        }
+        let delta = (self.scenario != Scenario::SharedReplacements).then(|| self.generate_delta(host, position));
         let start = Instant::now();
-        let index = host.get_index(position).apply_delta(&delta).expect("a one-rule delta applies in place");
+        let index = match &delta {
+            Some(delta) => host.get_index(position).apply_delta(delta).expect("a one-rule delta applies in place"),
+            None => PolicyIndex::build(&host.workload.policies[position].rules),
+        };
         host.replace_index(position, index);
         self.latencies.push(get_elapsed_microseconds(start));
+    }
+
+    fn generate_delta(&mut self, host: &Host<'_>, position: usize) -> RuleDelta {
+        if let Some(removed) = self.added_rules.remove(&position) {
+            return RuleDelta { removed, ..Default::default() };
+        }
+        let (number, is_wide) = (self.latencies.len() / 2, self.scenario == Scenario::WideChanges);
+        let rule = host.workload.generate_changed_rule(&mut self.random, position, number, is_wide);
+        let added = RuleSet::from_rules(vec![rule]).expect("the rule is valid");
+        self.added_rules.insert(position, added.clone());
+        RuleDelta { added, ..Default::default() }
     }
 }

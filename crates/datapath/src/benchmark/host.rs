@@ -9,22 +9,40 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use super::comparison::Usage;
 use super::workload::{Vm, Workload};
+use crate::pipeline::Pipeline;
 use crate::ports::synthetic::{SyntheticPort, Trace};
+use crate::ports::{FrameBuffers, NextTurn, Port};
 use crate::worker::Registration;
-use crate::{Datapath, DatapathConfig, Gate};
+use crate::{Datapath, DatapathConfig, Gate, read_clock};
+
+/// Measures the turns of a port independently of the scheduler's accounting.
+struct TimedPort {
+    port: SyntheticPort,
+    worker_time: Duration,
+}
+
+impl Port for TimedPort {
+    fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn {
+        let start = pipeline.now;
+        let next_turn = self.port.run_turn(pipeline, buffers);
+        self.worker_time += read_clock() - start;
+        next_turn
+    }
+}
 
 pub(super) struct Host<'a> {
     pub workload: &'a Workload,
     pub datapath: Datapath,
     /// In the order of the workload's VMs, like `ports`.
     pub gates: Vec<Gate>,
-    ports: Vec<Arc<Mutex<SyntheticPort>>>,
+    ports: Vec<Arc<Mutex<TimedPort>>>,
     registrations: Vec<Registration>,
 }
 
 impl<'a> Host<'a> {
-    /// Returns once each port has submitted its whole trace. `generate_trace` gets the number of the VM.
+    /// Submits each whole trace once, and returns with the traffic stopped. `generate_trace` gets the number of the VM.
     pub fn start(
         config: &DatapathConfig,
         workload: &'a Workload,
@@ -47,7 +65,8 @@ impl<'a> Host<'a> {
         datapath.publish(Duration::MAX, gates.clone());
         let create_port = |number: usize, vm: &Vm| {
             let trace = generate_trace(number, vm, &mut SmallRng::seed_from_u64(seed ^ (number as u64 + 1) << 32));
-            Arc::new(Mutex::new(SyntheticPort::new(vm.id.clone(), trace, Duration::ZERO)))
+            let port = SyntheticPort::new(vm.id.clone(), trace, Duration::ZERO);
+            Arc::new(Mutex::new(TimedPort { port, worker_time: Duration::ZERO }))
         };
         let ports: Vec<_> = thread::scope(|scope| {
             let create_port = &create_port;
@@ -61,9 +80,10 @@ impl<'a> Host<'a> {
         });
         let mut host = Self { workload, datapath, gates, ports, registrations: Vec::new() };
         host.start_traffic();
-        while host.ports.iter().any(|port| port.lock().pass_count == 0) {
+        while host.ports.iter().any(|port| port.lock().port.pass_count == 0) {
             thread::sleep(Duration::from_millis(20));
         }
+        host.stop_traffic();
         Ok(host)
     }
 
@@ -72,20 +92,23 @@ impl<'a> Host<'a> {
             self.ports.iter().map(|port| self.datapath.select_worker().add_port(port.clone())).collect();
     }
 
+    /// Returns when the workers have released the ports.
     pub fn stop_traffic(&mut self) {
         self.registrations.clear();
+        while self.ports.iter().any(|port| Arc::strong_count(port) > 1) {
+            thread::yield_now();
+        }
     }
 
     /// Publishes `index` as the policy at `position` of the workload, and waits until every worker uses it.
     pub fn replace_index(&mut self, position: usize, index: PolicyIndex) {
         let (id, index) = (&self.workload.policies[position].id, Arc::new(index));
-        for gate in &mut self.gates {
-            if let Some(policy) = gate.policies.iter_mut().find(|policy| policy.0 == *id) {
-                policy.1 = index.clone();
-                gate.version += 1;
-            }
-        }
-        self.datapath.publish(Duration::MAX, self.gates.clone());
+        let changes = self.gates.iter_mut().filter_map(|gate| {
+            gate.policies.iter_mut().find(|policy| policy.0 == *id)?.1 = index.clone();
+            gate.version += 1;
+            Some((gate.vm.clone(), Some(gate.clone())))
+        });
+        self.datapath.update_gates(Duration::MAX, changes);
     }
 
     pub fn get_index(&self, position: usize) -> &PolicyIndex {
@@ -94,22 +117,29 @@ impl<'a> Host<'a> {
         &policies.find(|policy| policy.0 == *id).expect("every policy is attached").1
     }
 
-    /// Returns the packets per second of each VM while `run` runs.
-    pub fn measure_rates(&mut self, run: impl FnOnce(&mut Self)) -> Vec<f64> {
-        let sample_counts = |host: &Self| -> Vec<(u64, Instant)> {
-            let counters = host.gates.iter().map(|gate| gate.connections.get_counters());
-            counters.map(|counters| (counters.get_packet_count(), Instant::now())).collect()
+    /// Sends traffic while `run` runs, and adds it to `usage`.
+    pub fn measure_usage(&mut self, usage: &mut Usage, run: impl FnOnce(&mut Self)) {
+        let sample_usage = |host: &Self| -> Vec<_> {
+            let sample_vm = |(gate, port): (&Gate, &Arc<Mutex<TimedPort>>)| {
+                (gate.connections.get_counters().get_packet_count(), port.lock().worker_time)
+            };
+            host.gates.iter().zip(&host.ports).map(sample_vm).collect()
         };
-        let before = sample_counts(self);
+        let (before, start) = (sample_usage(self), Instant::now());
+        self.start_traffic();
         run(self);
-        let samples = sample_counts(self).into_iter().zip(before);
-        samples.map(|(after, before)| (after.0 - before.0) as f64 / (after.1 - before.1).as_secs_f64()).collect()
+        self.stop_traffic();
+        usage.elapsed += start.elapsed();
+        for (number, (after, before)) in sample_usage(self).into_iter().zip(before).enumerate() {
+            usage.packet_counts[number] += after.0 - before.0;
+            usage.worker_times[number] += after.1 - before.1;
+        }
     }
 
     /// Stops the traffic, and fails if any verdict differed from its trace.
     pub fn finish(mut self) -> anyhow::Result<()> {
         self.stop_traffic();
-        let wrong_count: u64 = self.ports.iter().map(|port| port.lock().unexpected_count).sum();
+        let wrong_count: u64 = self.ports.iter().map(|port| port.lock().port.unexpected_count).sum();
         anyhow::ensure!(wrong_count == 0, "{wrong_count} packets got a wrong verdict");
         Ok(())
     }

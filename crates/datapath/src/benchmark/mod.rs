@@ -1,14 +1,17 @@
 //! `epochwall bench pipeline`: the production workers on a simulated host. `docs/packets.md` describes the method.
 
 mod changes;
+mod comparison;
 mod host;
 mod workload;
 
+use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use changes::ChangeStream;
 use clap::{ValueEnum, value_parser};
+use comparison::{SLICE, Usage, compare_hosts};
 use host::Host;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
@@ -27,10 +30,14 @@ pub enum Scenario {
     Changes,
     /// As changes, but every change is to the policy that all VMs try first
     SharedChanges,
-    /// As shared-changes, but each changed rule covers all addresses and ports
+    /// As shared-changes, but each changed rule covers all addresses and destination ports
     WideChanges,
     /// As changes, but every change is to the 20,000-rule policy
     LargeChanges,
+    /// As shared-changes, but each change replaces the whole policy, so every connection is searched again
+    SharedReplacements,
+    /// Steady on both hosts: the measurement error of the other comparisons
+    OrdinaryNeighbor,
     /// Steady, except that one VM has 16 hostile policies of 20,000 rules
     HostileNeighbor,
     /// Steady, except that one VM receives a connection flood
@@ -122,104 +129,98 @@ impl PipelineBenchmark {
             (Scenario::HostileNeighbor, 0) => workload.generate_hostile_trace(vm, random),
             _ => workload.generate_established_trace(vm, flow_count, random),
         })?;
-        let report = match scenario {
-            Scenario::Changes | Scenario::SharedChanges | Scenario::WideChanges | Scenario::LargeChanges => {
-                self.measure_changes(&mut host, scenario)
-            }
-            Scenario::HostileNeighbor | Scenario::FloodedNeighbor => {
-                self.measure_fairness(&mut host, &config, flow_count)?
-            }
-            _ => {
-                let rates = (0..self.repeats).map(|_| self.measure_idle_rates(&mut host).iter().sum());
-                let rates = summarize(rates);
-                let counters: Vec<_> = host.gates.iter().map(|gate| gate.connections.get_counters()).collect();
-                let created_count: u64 = counters.iter().map(|counters| counters.created_connections).sum();
-                let packet_count: u64 = counters.iter().map(VmCounters::get_packet_count).sum();
-                json!({
-                    "packets_per_second": rates,
-                    "connections": counters.iter().map(|counters| counters.connections).sum::<u64>(),
-                    "new_connection_share": (created_count as f64 / packet_count as f64 * 1000.0).round() / 1000.0,
-                })
-            }
+        let report = if matches!(scenario, Scenario::Steady | Scenario::NewConnections) {
+            self.measure_rate(&mut host)
+        } else {
+            let workload = Workload::generate(self.ipv6, self.seed);
+            let mut reference = Host::start(&config, &workload, self.seed, |_, vm, random| {
+                workload.generate_established_trace(vm, flow_count, random)
+            })?;
+            let report = match scenario {
+                Scenario::OrdinaryNeighbor | Scenario::HostileNeighbor | Scenario::FloodedNeighbor => {
+                    self.measure_fairness(&mut reference, &mut host)
+                }
+                _ => self.measure_changes(&mut reference, &mut host, scenario),
+            };
+            reference.finish()?;
+            report
         };
         host.finish()?;
         Ok(report)
     }
 
-    fn measure_idle_rates(&self, host: &mut Host<'_>) -> Vec<f64> {
-        host.measure_rates(|_| thread::sleep(Duration::from_millis(self.duration_ms)))
+    fn get_duration(&self) -> Duration {
+        Duration::from_millis(self.duration_ms)
     }
 
-    /// Alternates measurements without and with changes.
-    fn measure_changes(&self, host: &mut Host<'_>, scenario: Scenario) -> Value {
-        let mut changes = ChangeStream::new(scenario, self.seed);
-        let (mut rates, mut ratios) = (Vec::new(), Vec::new());
-        for _ in 0..self.repeats {
-            let steady_rate: f64 = self.measure_idle_rates(host).iter().sum();
-            let rate: f64 = host.measure_rates(|host| changes.apply_changes(host, self.duration_ms)).iter().sum();
-            rates.push(rate);
-            ratios.push(rate / steady_rate);
-        }
+    fn measure_rate(&self, host: &mut Host<'_>) -> Value {
+        let rates = summarize((0..self.repeats).map(|_| {
+            let mut usage = Usage::default();
+            host.measure_usage(&mut usage, |_| thread::sleep(self.get_duration()));
+            usage.get_rate(0..VM_COUNT)
+        }));
+        let counters: Vec<_> = host.gates.iter().map(|gate| gate.connections.get_counters()).collect();
+        let created_count: u64 = counters.iter().map(|counters| counters.created_connections).sum();
+        let packet_count: u64 = counters.iter().map(VmCounters::get_packet_count).sum();
         json!({
-            "packets_per_second": summarize(rates),
-            "ratio_to_steady": summarize(ratios),
+            "packets_per_second": rates,
+            "connections": counters.iter().map(|counters| counters.connections).sum::<u64>(),
+            "new_connection_share": (created_count as f64 / packet_count as f64 * 1000.0).round() / 1000.0,
+        })
+    }
+
+    fn measure_changes(&self, reference: &mut Host<'_>, host: &mut Host<'_>, scenario: Scenario) -> Value {
+        let mut changes = ChangeStream::new(scenario, self.seed);
+        let rates: Vec<_> = (0..self.repeats)
+            .map(|_| compare_hosts(reference, host, self.get_duration(), |host| changes.apply_changes(host)))
+            .map(|usages| usages.map(|usage| usage.get_rate(0..VM_COUNT)))
+            .collect();
+        json!({
+            "packets_per_second": summarize(rates.iter().map(|[_, rate]| *rate)),
+            "ratio_to_steady": summarize(rates.iter().map(|[steady_rate, rate]| rate / steady_rate)),
             "change_count": changes.latencies.len(),
             "change_us": summarize(changes.latencies),
         })
     }
 
-    /// Compares each neighbour's rate with its rate on a second host whose first VM is ordinary. The hosts take turns.
-    fn measure_fairness(
-        &self,
-        host: &mut Host<'_>,
-        config: &DatapathConfig,
-        flow_count: usize,
-    ) -> anyhow::Result<Value> {
-        host.stop_traffic();
-        let workload = Workload::generate(self.ipv6, self.seed);
-        let mut ordinary_host = Host::start(config, &workload, self.seed, |_, vm, random| {
-            workload.generate_established_trace(vm, flow_count, random)
-        })?;
-        ordinary_host.stop_traffic();
-        let (mut ratios, mut first_vm_rates, mut drain_times) = (Vec::new(), Vec::new(), Vec::new());
-        for _ in 0..self.repeats {
-            let measure_alone = |host: &mut Host<'_>| {
-                host.start_traffic();
-                let rates = self.measure_idle_rates(host);
-                host.stop_traffic();
-                rates
-            };
-            let (expected, actual) = (measure_alone(&mut ordinary_host), measure_alone(host));
-            ratios.push(
-                actual
-                    .iter()
-                    .zip(expected)
-                    .skip(1)
-                    .map(|(actual, expected)| actual / expected)
-                    .fold(f64::MAX, f64::min),
-            );
-            first_vm_rates.push(actual[0]);
-        }
+    /// Compares the worker time and the rate of every VM but the first with those on `reference`.
+    fn measure_fairness(&self, reference: &mut Host<'_>, host: &mut Host<'_>) -> Value {
+        let usages: Vec<_> = (0..self.repeats)
+            .map(|_| compare_hosts(reference, host, self.get_duration(), |_| thread::sleep(SLICE)))
+            .collect();
+        let summarize_lowest = |get_ratio: &dyn Fn(&[Usage; 2], usize) -> f64| {
+            summarize(usages.iter().map(|pair| (1..VM_COUNT).map(|vm| get_ratio(pair, vm)).fold(f64::MAX, f64::min)))
+        };
+        let get_time_ratio = |[_, actual]: &[Usage; 2], vm: usize| {
+            // The ports go to the workers in rotation.
+            let same_worker =
+                actual.worker_times.iter().skip(vm % usize::from(self.workers)).step_by(self.workers.into());
+            let equal_share = same_worker.clone().sum::<Duration>() / same_worker.count() as u32;
+            actual.worker_times[vm].div_duration_f64(equal_share)
+        };
+        let get_rate_ratio =
+            |[expected, actual]: &[Usage; 2], vms: Range<usize>| actual.get_rate(vms.clone()) / expected.get_rate(vms);
         host.start_traffic();
-        for _ in 0..self.duration_ms {
+        let publish_times = summarize((0..self.duration_ms).map(|_| {
             thread::sleep(Duration::from_micros(500));
             let start = Instant::now();
-            host.datapath.publish(Duration::MAX, host.gates.clone());
-            drain_times.push(get_elapsed_microseconds(start));
-        }
-        ordinary_host.finish()?;
-        Ok(json!({
-            "slowest_neighbor_ratio": summarize(ratios),
-            "first_vm_packets_per_second": summarize(first_vm_rates),
-            "publish_us": summarize(drain_times),
-        }))
+            host.datapath.update_gates(Duration::MAX, [(host.gates[1].vm.clone(), Some(host.gates[1].clone()))]);
+            get_elapsed_microseconds(start)
+        }));
+        json!({
+            "lowest_neighbor_time_ratio": summarize_lowest(&get_time_ratio),
+            "all_neighbors_ratio": summarize(usages.iter().map(|pair| get_rate_ratio(pair, 1..VM_COUNT))),
+            "slowest_neighbor_ratio": summarize_lowest(&|pair, vm| get_rate_ratio(pair, vm..vm + 1)),
+            "first_vm_packets_per_second": summarize(usages.iter().map(|[_, actual]| actual.get_rate(0..1))),
+            "publish_us": publish_times,
+        })
     }
 
     /// Times the worst cutover: every connection changed, and the target's table is unused.
     fn measure_transfers(&self, config: &DatapathConfig, workload: &Workload) -> anyhow::Result<Value> {
         let mut report = Map::new();
         for (connection_count, sample_count) in [(1000, 100), (self.flows as usize / 10, 10)] {
-            let mut host = Host::start(config, workload, self.seed, |number, vm, random| {
+            let host = Host::start(config, workload, self.seed, |number, vm, random| {
                 let mut trace = Trace::new(&vm.identity);
                 trace.add_handshakes(&workload.generate_flows(
                     vm,
@@ -228,7 +229,6 @@ impl PipelineBenchmark {
                 ));
                 trace
             })?;
-            host.stop_traffic();
             let source = &host.gates[0].connections;
             let (mut export_times, mut import_times, mut byte_count) = (Vec::new(), Vec::new(), 0);
             // Kept, so that no import reuses the memory of an earlier one.

@@ -65,12 +65,16 @@ fn create_id(kind: &str, number: usize) -> Id {
     Id::new(&format!("{kind}-{number}")).expect("the id is valid")
 }
 
+fn get_deny_share(position: usize) -> f64 {
+    if position == OPERATOR_POLICY { 1.0 } else { 0.1 }
+}
+
 impl Workload {
     pub fn generate(is_ipv6: bool, seed: u64) -> Self {
         let mut workload = Self { policies: Vec::new(), vms: Vec::new(), is_ipv6 };
         let random = &mut SmallRng::seed_from_u64(seed);
         for (number, rule_count) in SHARED_RULE_COUNTS.into_iter().chain(OWN_RULE_COUNTS.repeat(VM_COUNT)).enumerate() {
-            let deny_share = if number == OPERATOR_POLICY { 1.0 } else { 0.1 };
+            let deny_share = get_deny_share(number);
             let rules = (0..rule_count).map(|number| workload.generate_rule(random, number, deny_share)).collect();
             workload.policies.push(Policy::new(number, rules));
         }
@@ -112,14 +116,14 @@ impl Workload {
         rule
     }
 
-    /// Returns a rule like the others, or one for any address and port. Its source ports exclude every generated
-    /// packet, so the expected verdicts hold while rules change; no shortcut in the filter reads source ports.
-    pub fn generate_changed_rule(&self, random: &mut SmallRng, number: usize, is_wide: bool) -> Rule {
+    /// Returns a rule like the others of the policy at `position`, or one for any address and destination port. Its
+    /// source ports exclude every generated packet, so the expected verdicts hold while rules change.
+    pub fn generate_changed_rule(&self, random: &mut SmallRng, position: usize, number: usize, is_wide: bool) -> Rule {
         let id = create_id("change", number);
         let rule = if is_wide {
             Rule::new(id, 0, Direction::ALL[number % 2], Action::Deny)
         } else {
-            Rule { id, ..self.generate_rule(random, number, 0.1) }
+            Rule { id, ..self.generate_rule(random, number, get_deny_share(position)) }
         };
         Rule {
             protocol: rule.protocol.or(Some(protocol::TCP)),
