@@ -76,9 +76,9 @@ impl PolicyIndex {
         self.lineage.id
     }
 
-    /// Returns the rules added or removed since the index with `id`, if a few small deltas lead from it to `self`.
-    pub fn list_changes_since(&self, id: u64) -> Option<Vec<Rule>> {
-        self.lineage.list_changes_since(id)
+    /// Returns the deltas from the index with `id` to `self`, oldest first, if they are few and small.
+    pub fn iter_deltas_since(&self, id: u64) -> Option<impl Iterator<Item = &RuleDelta>> {
+        self.lineage.iter_deltas_since(id)
     }
 
     /// Whether a full build would be notably faster or smaller. The index is correct either way.

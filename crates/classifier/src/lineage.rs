@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use epochwall_policy::{Rule, RuleDelta};
+use epochwall_policy::RuleDelta;
 
 const MAX_DELTAS: usize = 8;
 const MAX_RULES_PER_DELTA: usize = 16;
@@ -30,8 +30,8 @@ impl Lineage {
         lineage
     }
 
-    pub fn list_changes_since(&self, id: u64) -> Option<Vec<Rule>> {
-        let deltas = &self.deltas[self.deltas.iter().position(|(base_id, _)| *base_id == id)?..];
-        Some(deltas.iter().flat_map(|(_, delta)| delta.removed.iter().chain(delta.added.iter())).collect())
+    pub fn iter_deltas_since(&self, id: u64) -> Option<impl Iterator<Item = &RuleDelta>> {
+        let mut ids = self.deltas.iter().map(|(base_id, _)| *base_id).chain([self.id]);
+        Some(self.deltas[ids.position(|other| other == id)?..].iter().map(|(_, delta)| delta))
     }
 }

@@ -127,21 +127,26 @@ fn rules_that_fit_no_table_ask_for_a_rebuild_well_before_deltas_are_refused() {
 }
 
 #[test]
-fn an_index_lists_the_rules_of_its_last_eight_small_deltas() {
+fn an_index_lists_its_last_eight_small_deltas() {
     let rules: Vec<_> = (0..30).map(create_rule).collect();
     let mut versions = vec![PolicyIndex::build(&RuleSet::default())];
     for rule in rules[..9].chunks(1) {
         versions.push(versions.last().unwrap().apply_delta(&create_delta(&[], rule)).unwrap());
     }
     let latest = &versions[9];
-    assert_eq!(latest.list_changes_since(versions[1].get_id()).as_deref(), Some(&rules[1..9]));
-    assert_eq!(latest.list_changes_since(versions[0].get_id()), None);
+    let list_deltas = |index: &PolicyIndex, base: &PolicyIndex| {
+        index.iter_deltas_since(base.get_id()).map(|deltas| deltas.cloned().collect::<Vec<_>>())
+    };
+    let expected = rules[1..9].chunks(1).map(|rule| create_delta(&[], rule)).collect();
+    assert_eq!(list_deltas(latest, &versions[1]), Some(expected));
+    assert_eq!(list_deltas(latest, &versions[0]), None);
+    assert_eq!(list_deltas(latest, latest), Some(vec![]));
 
     let after_removal = latest.apply_delta(&create_delta(&rules[..1], &[])).unwrap();
-    assert_eq!(after_removal.list_changes_since(latest.get_id()).as_deref(), Some(&rules[..1]));
+    assert_eq!(list_deltas(&after_removal, latest), Some(vec![create_delta(&rules[..1], &[])]));
     let after_large_delta = latest.apply_delta(&create_delta(&[], &rules[9..])).unwrap();
-    assert_eq!(after_large_delta.list_changes_since(latest.get_id()), None);
-    assert_eq!(after_large_delta.list_changes_since(after_removal.get_id()), None);
+    assert_eq!(list_deltas(&after_large_delta, latest), None);
+    assert_eq!(list_deltas(&after_large_delta, &after_removal), None);
 }
 
 /// Each field needs a table of its own, and the added rule one more.

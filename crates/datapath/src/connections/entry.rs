@@ -37,7 +37,7 @@ pub(crate) struct Entry {
     pub(super) timeout_class: u8,
     /// The [`Action`] for the connection's first packet; `Deny` if no rule matched.
     pub action: u8,
-    /// The position of the deciding policy in the VM's list.
+    /// The position in the VM's list of a policy that allows the first packet, if `action` is `Allow`.
     pub policy_position: u8,
 }
 

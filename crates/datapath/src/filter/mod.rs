@@ -3,7 +3,7 @@
 mod control;
 mod fragments;
 mod policies;
-mod recent_changes;
+mod restrictions;
 mod tracking;
 
 use arrayvec::ArrayVec;

@@ -1,23 +1,27 @@
-//! Searches a VM's policies in order, and knows which of them changed since a connection was judged.
+//! Searches a VM's policies in order, and knows which changes can have revoked a connection since it was judged.
+//!
+//! An allowed entry records a generation and a policy position. In that generation the policy at that position allowed
+//! its first packet, and no `deny` or `allow-stateless` rule of an earlier policy matched it. An earlier `allow` rule
+//! may have matched, which gives the same verdict.
 
 use arrayvec::ArrayVec;
 use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Lookup, Outcome, classify_batch};
 use epochwall_policy::{Action, Direction, Id};
 
 use super::BATCH_SIZE;
-use super::recent_changes::RecentChanges;
+use super::restrictions::{Restrictions, Summary};
 use crate::Gate;
 use crate::connections::{ConnectionStore, Entry};
 use crate::flow::FlowKey;
 use crate::mask::{iter_bits, select_bits};
 use crate::rule_hits::RuleHits;
 
-/// The policy position of a packet that no rule matches.
-const NO_POLICY: u8 = u8::MAX;
+/// The policy position of a packet that no rule matches, and of an entry that is not allowed.
+pub(super) const NO_POLICY: u8 = u8::MAX;
 /// Every rule change on the host waits for the batches in progress, so a VM with expensive policies gets shorter ones.
 const MAX_BATCH_NANOSECONDS: u32 = 80_000;
 
-/// One packet to classify: first with its previous result, if any, and after the search with its current result.
+/// One packet to classify: first with its previous result, if that was `allow`, and after the search with its current result.
 #[derive(Clone, Copy)]
 pub(super) struct Query<'a> {
     pub key: &'a FlowKey,
@@ -40,9 +44,17 @@ impl<'a> Query<'a> {
         self.outcome.get_action()
     }
 
+    /// Starts from the entry's result if that was `allow`.
     #[inline(always)]
-    pub fn is_unmatched(&self) -> bool {
-        self.policy_position == NO_POLICY
+    pub fn from_entry(key: &'a FlowKey, entry: &Entry) -> Self {
+        let generation = if entry.policy_position == NO_POLICY { 0 } else { entry.generation };
+        Self { generation, policy_position: entry.policy_position, ..Self::new(key, entry.get_origin()) }
+    }
+
+    /// Returns the verdict on a connection's first packet after the search.
+    #[inline(always)]
+    pub fn get_entry_action(&self) -> Action {
+        self.get_action().unwrap_or(if self.policy_position == NO_POLICY { Action::Deny } else { Action::Allow })
     }
 
     #[inline]
@@ -55,13 +67,16 @@ impl<'a> Query<'a> {
 struct PolicyState {
     id: Id,
     index_id: u64,
-    /// The generation that put the index at this position.
-    changed_at: u32,
-    /// The last generation whose change to this position is not in `PolicyTracker::recent_changes`.
+    /// The last generation that may have added a `deny` or `allow-stateless` rule at this position.
+    denied_at: u32,
+    /// The last generation that may have removed an `allow` rule at this position.
+    removed_at: u32,
+    /// The last generation whose change to this position is not in `PolicyTracker::restrictions`.
     replaced_at: u32,
-    /// The latest `changed_at` and `replaced_at` of this policy and those before it.
-    prefix_changed_at: u32,
-    prefix_replaced_at: u32,
+    /// An entry that this policy allowed in this generation or later is still allowed.
+    valid_since: u32,
+    /// An entry that this policy allowed in this generation or later is still allowed if no restriction matches it.
+    comparable_since: u32,
     hits: RuleHits,
 }
 
@@ -70,10 +85,8 @@ struct PolicyState {
 #[derive(Default)]
 pub(crate) struct PolicyTracker {
     generation: u32,
-    /// The last generation that replaced any policy or changed their number.
-    replaced_at: u32,
     policies: Vec<PolicyState>,
-    recent_changes: RecentChanges,
+    restrictions: Restrictions,
     /// The most packets that the policies classify within [`MAX_BATCH_NANOSECONDS`], whatever the packets are.
     batch_limit: usize,
 }
@@ -98,31 +111,41 @@ impl PolicyTracker {
         }
         self.generation += 1;
         let (generation, mut previous) = (self.generation, std::mem::take(&mut self.policies));
-        let (mut prefix_changed_at, mut prefix_replaced_at) = (0, 0);
-        for (position, (id, index)) in gate.policies.iter().enumerate() {
-            let (mut changed_at, mut replaced_at) = (generation, generation);
-            if let Some(state) = previous.get(position) {
-                if state.index_id == index.get_id() {
-                    (changed_at, replaced_at) = (state.changed_at, state.replaced_at);
-                } else if let Some(rules) = index.list_changes_since(state.index_id) {
-                    rules.iter().for_each(|rule| self.recent_changes.add_rule(rule, generation));
-                    replaced_at = state.replaced_at;
+        for (position, (id, index)) in (0..).zip(&gate.policies) {
+            let [mut denied_at, mut removed_at, mut replaced_at] = [generation; 3];
+            if let Some(state) = previous.get(usize::from(position))
+                && let Some(deltas) = index.iter_deltas_since(state.index_id)
+            {
+                [denied_at, removed_at, replaced_at] = [state.denied_at, state.removed_at, state.replaced_at];
+                for delta in deltas {
+                    for rule in delta.added.iter().filter(|rule| rule.action != Action::Allow) {
+                        self.restrictions.add_rule(&rule, position..=NO_POLICY, generation);
+                        denied_at = generation;
+                    }
+                    for rule in delta.removed.iter().filter(|rule| rule.action == Action::Allow) {
+                        self.restrictions.add_rule(&rule, position..=position, generation);
+                        removed_at = generation;
+                    }
                 }
             }
-            (prefix_changed_at, prefix_replaced_at) =
-                (prefix_changed_at.max(changed_at), prefix_replaced_at.max(replaced_at));
             let hits = previous.iter_mut().find(|state| state.id == *id).map(|state| std::mem::take(&mut state.hits));
             let (id, index_id, mut hits) = (id.clone(), index.get_id(), hits.unwrap_or_default());
             hits.adopt_index(index);
             self.policies.push(PolicyState {
                 id,
                 index_id,
-                changed_at,
+                denied_at,
+                removed_at,
                 replaced_at,
-                prefix_changed_at,
-                prefix_replaced_at,
+                valid_since: 0,
+                comparable_since: 0,
                 hits,
             });
+        }
+        let (mut denied_at, mut replaced_at) = (0, self.restrictions.get_oldest_generation());
+        for state in &mut self.policies {
+            (denied_at, replaced_at) = (denied_at.max(state.denied_at), replaced_at.max(state.replaced_at));
+            (state.valid_since, state.comparable_since) = (denied_at.max(state.removed_at), replaced_at);
         }
         let get_cost = |(direction, is_ipv6)| {
             gate.policies.iter().map(|(_, index)| index.get_lookup_cost(direction, is_ipv6)).sum()
@@ -133,8 +156,6 @@ impl PolicyTracker {
             .map(get_cost)
             .fold(1, u32::max);
         self.batch_limit = (MAX_BATCH_NANOSECONDS / cost).max(1) as usize;
-        let is_resized = generation == 1 || previous.len() != self.policies.len();
-        self.replaced_at = if is_resized { generation } else { self.replaced_at.max(prefix_replaced_at) };
     }
 
     #[inline(always)]
@@ -142,19 +163,27 @@ impl PolicyTracker {
         self.generation
     }
 
-    /// Whether the entry's verdict stands because neither its deciding policy nor an earlier one has changed.
+    /// Whether the entry's verdict stands because no change since its generation can have revoked it. An entry that is
+    /// not allowed is current only in its own generation.
     #[inline(always)]
     pub(super) fn is_current(&self, entry: &Entry) -> bool {
         let policy = self.policies.get(usize::from(entry.policy_position));
-        entry.generation >= policy.map_or(self.generation, |policy| policy.prefix_changed_at)
+        entry.generation >= policy.map_or(self.generation, |policy| policy.valid_since)
     }
 
-    /// Whether the entry's verdict stands because no rule that has changed can match its first packet.
-    #[inline(always)]
-    pub(super) fn is_unaffected(&self, entry: &Entry) -> bool {
-        let policy = self.policies.get(usize::from(entry.policy_position));
-        entry.generation >= policy.map_or(self.replaced_at, |policy| policy.prefix_replaced_at)
-            && !self.recent_changes.may_match(&entry.key, entry.get_origin(), entry.generation)
+    /// Moves the `stale` entries that no restriction matches to the current generation. Returns the mask of the others.
+    #[inline]
+    pub(super) fn confirm_entries(&self, connections: &mut ConnectionStore, entry_indexes: &[u32], stale: u64) -> u64 {
+        let (mut summaries, mut comparable) = ([Summary::default(); BATCH_SIZE], 0);
+        for index in iter_bits(stale) {
+            let entry = connections.get(entry_indexes[index]);
+            let policy = self.policies.get(usize::from(entry.policy_position));
+            comparable |= u64::from(policy.is_some_and(|policy| entry.generation >= policy.comparable_since)) << index;
+            summaries[index] = Summary::new(entry);
+        }
+        let confirmed = comparable & !self.restrictions.find_matches(&summaries, comparable);
+        iter_bits(confirmed).for_each(|index| connections.get_mut(entry_indexes[index]).generation = self.generation);
+        stale & !confirmed
     }
 
     /// Resolves at most [`BATCH_SIZE`] queries.
@@ -188,13 +217,16 @@ impl PolicyTracker {
             if unresolved == 0 {
                 return;
             }
-            // An unchanged policy gives the same result again: no match before the deciding policy, a match in it.
+            // The previous result tells that an earlier policy does not deny, and that the deciding policy allows.
             let mut searched = if has_previous_results { 0 } else { unresolved };
             for query_index in iter_bits(unresolved & !searched) {
                 let query = &queries[query_index];
-                let is_unchanged = state.changed_at <= query.generation;
-                searched |= u64::from(!is_unchanged | (position > query.policy_position)) << query_index;
-                unresolved &= !(u64::from(is_unchanged & (position == query.policy_position)) << query_index);
+                let is_deciding = position == query.policy_position;
+                let is_known = (position <= query.policy_position)
+                    & (state.denied_at <= query.generation)
+                    & (!is_deciding | (state.removed_at <= query.generation));
+                searched |= u64::from(!is_known) << query_index;
+                unresolved &= !(u64::from(is_known & is_deciding) << query_index);
             }
             if searched == 0 {
                 continue;

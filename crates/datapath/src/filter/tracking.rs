@@ -4,11 +4,11 @@
 use arrayvec::ArrayVec;
 use epochwall_policy::Action;
 
-use super::policies::Query;
+use super::policies::{NO_POLICY, Query};
 use super::{BATCH_SIZE, Context, VmState};
 use crate::DropReason;
 use crate::flow::{Flow, FlowKey};
-use crate::mask::iter_bits;
+use crate::mask::{iter_bits, select_bits};
 use crate::verdict::Verdict;
 
 #[derive(Clone, Copy)]
@@ -41,7 +41,11 @@ impl VmState {
             stale |= u64::from(!self.policies.is_current(entry)) << index;
         }
         if stale != 0 {
-            self.judge_entries(context, iter_bits(stale).map(|index| (&packets[index].flow.key, entry_indexes[index])));
+            let affected = self.policies.confirm_entries(&mut self.connections, &entry_indexes, stale);
+            if affected != 0 {
+                let entries = iter_bits(affected).map(|index| (&packets[index].flow.key, entry_indexes[index]));
+                self.judge_entries(context, entries);
+            }
         }
         let mut stateless = 0u64;
         for index in iter_bits(!untracked & ((1u128 << packets.len()) - 1) as u64) {
@@ -63,20 +67,23 @@ impl VmState {
         }
     }
 
-    /// Brings the verdict on the first packet of each connection up to date.
+    /// Searches the policies for the first packet of each connection.
     fn judge_entries<'a>(&mut self, context: &Context<'_>, entries: impl Iterator<Item = (&'a FlowKey, u32)>) {
         let (mut queries, mut entry_indexes) = (ArrayVec::<_, BATCH_SIZE>::new(), ArrayVec::<_, BATCH_SIZE>::new());
         for (key, entry_index) in entries {
-            let entry = self.connections.get_mut(entry_index);
-            if self.policies.is_unaffected(entry) {
-                entry.generation = self.policies.get_generation();
-                continue;
-            }
-            let (generation, policy_position) = (entry.generation, entry.policy_position);
-            queries.push(Query { generation, policy_position, ..Query::new(key, entry.get_origin()) });
+            queries.push(Query::from_entry(key, self.connections.get(entry_index)));
             entry_indexes.push(entry_index);
         }
         self.policies.classify(context.gate, &mut queries);
+        // A search from a previous result skips policies that may have gained an `allow` rule, so only its `allow` is final.
+        let is_uncertain = |query: &Query<'_>| query.generation != 0 && query.get_entry_action() != Action::Allow;
+        let uncertain = select_bits(&queries, is_uncertain);
+        if uncertain != 0 {
+            let mut repeated: ArrayVec<_, BATCH_SIZE> =
+                iter_bits(uncertain).map(|index| Query::new(queries[index].key, queries[index].direction)).collect();
+            self.policies.classify(context.gate, &mut repeated);
+            iter_bits(uncertain).zip(repeated).for_each(|(index, query)| queries[index] = query);
+        }
         for (query, &entry_index) in queries.iter().zip(&entry_indexes) {
             self.stamp_entry(entry_index, query);
         }
@@ -84,10 +91,9 @@ impl VmState {
 
     #[inline(always)]
     fn stamp_entry(&mut self, entry_index: u32, query: &Query<'_>) {
-        let entry = self.connections.get_mut(entry_index);
-        let unchanged_action = if query.is_unmatched() { Action::Deny as u8 } else { entry.action };
-        entry.action = query.get_action().map_or(unchanged_action, |action| action as u8);
-        (entry.generation, entry.policy_position) = (self.policies.get_generation(), query.policy_position);
+        let (entry, action) = (self.connections.get_mut(entry_index), query.get_entry_action());
+        (entry.action, entry.generation) = (action as u8, self.policies.get_generation());
+        entry.policy_position = if action == Action::Allow { query.policy_position } else { NO_POLICY };
     }
 
     /// Decides the `selected` packets by a rule for their own direction. Those in `stateless` have an entry.
@@ -132,7 +138,9 @@ impl VmState {
         let Some(entry_index) = self.connections.find(key, self.connections.hash_key(key), context.now) else {
             return false;
         };
-        self.judge_entries(context, std::iter::once((key, entry_index)));
+        if !self.policies.is_current(self.connections.get(entry_index)) {
+            self.judge_entries(context, std::iter::once((key, entry_index)));
+        }
         self.connections.get(entry_index).has_action(Action::Allow)
     }
 }
