@@ -71,8 +71,8 @@ impl ChangeStream {
         if let Some(removed) = self.added_rules.remove(&position) {
             return RuleDelta { removed, ..Default::default() };
         }
-        let (number, is_wide) = (self.latencies.len() / 2, self.scenario == Scenario::WideChanges);
-        let rule = host.workload.generate_changed_rule(&mut self.random, position, number, is_wide);
+        let number = self.latencies.len() / 2;
+        let rule = host.workload.generate_changed_rule(&mut self.random, self.scenario, position, number);
         let added = RuleSet::from_rules(vec![rule]).expect("the rule is valid");
         self.added_rules.insert(position, added.clone());
         RuleDelta { added, ..Default::default() }

@@ -32,6 +32,8 @@ pub enum Scenario {
     SharedChanges,
     /// As shared-changes, but each changed rule covers all addresses and destination ports
     WideChanges,
+    /// As shared-changes, but only the protocol separates each changed rule from the connections
+    ProtocolChanges,
     /// As changes, but every change is to the 20,000-rule policy
     LargeChanges,
     /// As shared-changes, but each change replaces the whole policy, so every connection is searched again

@@ -12,6 +12,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
+use super::Scenario;
 use crate::filter::BATCH_SIZE;
 use crate::flow::tcp_flag::{ACK, SYN};
 use crate::flow::to_address;
@@ -116,19 +117,21 @@ impl Workload {
         rule
     }
 
-    /// Returns a rule like the others of the policy at `position`, or one for any address and destination port. Its
-    /// source ports exclude every generated packet, so the expected verdicts hold while rules change.
-    pub fn generate_changed_rule(&self, random: &mut SmallRng, position: usize, number: usize, is_wide: bool) -> Rule {
-        let id = create_id("change", number);
-        let rule = if is_wide {
-            Rule::new(id, 0, Direction::ALL[number % 2], Action::Deny)
-        } else {
-            Rule { id, ..self.generate_rule(random, number, get_deny_share(position)) }
-        };
-        Rule {
-            protocol: rule.protocol.or(Some(protocol::TCP)),
-            source_ports: PortRange { first: 0, last: 1023 },
-            ..rule
+    /// Returns a rule to add to the policy at `position`. Its source ports or its protocol exclude every generated
+    /// packet, so the expected verdicts hold while rules change.
+    pub fn generate_changed_rule(
+        &self,
+        random: &mut SmallRng,
+        scenario: Scenario,
+        position: usize,
+        number: usize,
+    ) -> Rule {
+        let (id, source_ports) = (create_id("change", number), PortRange { first: 0, last: 1023 });
+        let wide_rule = Rule::new(id.clone(), 0, Direction::ALL[number % 2], Action::Deny);
+        match scenario {
+            Scenario::WideChanges => Rule { protocol: Some(protocol::TCP), source_ports, ..wide_rule },
+            Scenario::ProtocolChanges => Rule { protocol: Some(protocol::SCTP), ..wide_rule },
+            _ => Rule { id, source_ports, ..self.generate_rule(random, number, get_deny_share(position)) },
         }
     }
 

@@ -3,6 +3,7 @@
 mod control;
 mod fragments;
 mod policies;
+mod restriction_index;
 mod restrictions;
 mod tracking;
 

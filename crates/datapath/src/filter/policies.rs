@@ -85,6 +85,8 @@ struct PolicyState {
 #[derive(Default)]
 pub(crate) struct PolicyTracker {
     generation: u32,
+    /// The latest `replaced_at` of `policies`.
+    replaced_at: u32,
     policies: Vec<PolicyState>,
     restrictions: Restrictions,
     /// The most packets that the policies classify within [`MAX_BATCH_NANOSECONDS`], whatever the packets are.
@@ -142,11 +144,13 @@ impl PolicyTracker {
                 hits,
             });
         }
-        let (mut denied_at, mut replaced_at) = (0, self.restrictions.get_oldest_generation());
+        let (mut denied_at, mut replaced_at) = (0, 0);
         for state in &mut self.policies {
             (denied_at, replaced_at) = (denied_at.max(state.denied_at), replaced_at.max(state.replaced_at));
-            (state.valid_since, state.comparable_since) = (denied_at.max(state.removed_at), replaced_at);
+            (state.valid_since, state.comparable_since) =
+                (denied_at.max(state.removed_at), replaced_at.max(self.restrictions.get_oldest_generation()));
         }
+        self.replaced_at = replaced_at;
         let get_cost = |(direction, is_ipv6)| {
             gate.policies.iter().map(|(_, index)| index.get_lookup_cost(direction, is_ipv6)).sum()
         };
@@ -172,8 +176,27 @@ impl PolicyTracker {
     }
 
     /// Moves the `stale` entries that no restriction matches to the current generation. Returns the mask of the others.
-    #[inline]
+    #[inline(never)]
     pub(super) fn confirm_entries(&self, connections: &mut ConnectionStore, entry_indexes: &[u32], stale: u64) -> u64 {
+        let Some(restriction_index) = &self.restrictions.index else { return stale };
+        let (generation, replaced_at, policy_count) = (self.generation, self.replaced_at, self.policies.len());
+        let mut unconfirmed = stale;
+        for index in iter_bits(stale) {
+            let entry = connections.get_mut(entry_indexes[index]);
+            if entry.generation >= replaced_at
+                && usize::from(entry.policy_position) < policy_count
+                && !restriction_index.may_match(&entry.key, entry.generation)
+            {
+                entry.generation = generation;
+                unconfirmed ^= 1 << index;
+            }
+        }
+        if unconfirmed == 0 { 0 } else { self.compare_entries(connections, entry_indexes, unconfirmed) }
+    }
+
+    /// Like [`Self::confirm_entries`], with each restriction instead of their index.
+    #[inline(never)]
+    fn compare_entries(&self, connections: &mut ConnectionStore, entry_indexes: &[u32], stale: u64) -> u64 {
         let (mut summaries, mut comparable) = ([Summary::default(); BATCH_SIZE], 0);
         for index in iter_bits(stale) {
             let entry = connections.get(entry_indexes[index]);

@@ -11,6 +11,7 @@ use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Direction, Rule};
 use fearless_simd::{Level, dispatch, prelude::*, u16x32, u32x16};
 
+use super::restriction_index::RestrictionIndex;
 use crate::connections::Entry;
 use crate::flow::to_bits;
 use crate::mask::iter_bits;
@@ -92,6 +93,8 @@ impl Block {
 
 #[derive(Default)]
 pub(super) struct Restrictions {
+    /// Absent until the first restriction.
+    pub index: Option<Box<RestrictionIndex>>,
     /// Newest first. Only the first may have unused lanes.
     blocks: VecDeque<Block>,
     next_lane: usize,
@@ -103,6 +106,7 @@ impl Restrictions {
     /// Records that `generation` may revoke the connections that `rule` matches, if their deciding policy has one of
     /// `positions`.
     pub fn add_rule(&mut self, rule: &Rule, positions: RangeInclusive<u8>, generation: u32) {
+        self.index.get_or_insert_default().add_rule(rule, generation);
         let lane = self.next_lane;
         self.next_lane = (lane + 1) % LANE_COUNT;
         if lane == 0 {
