@@ -62,17 +62,11 @@ impl FlowKey {
         orient_pair(direction, [self.local, self.remote]).map(|[low, high]| u128::from(high) << 64 | u128::from(low))
     }
 
-    /// Returns `None` for an ICMP echo, whose key has other fields instead.
-    #[inline(always)]
-    pub fn get_local_and_remote_ports(&self) -> Option<[u16; 2]> {
-        (self.transport & Self::ECHO == 0).then_some([self.transport as u16, (self.transport >> 16) as u16])
-    }
-
     /// Returns the ports, or the ICMP type and code, of this connection's packets in `direction`.
     #[inline(always)]
     pub fn get_ports(&self, direction: Direction) -> [u16; 2] {
-        if let Some(ports) = self.get_local_and_remote_ports() {
-            return orient_pair(direction, ports);
+        if self.transport & Self::ECHO == 0 {
+            return orient_pair(direction, [self.transport as u16, (self.transport >> 16) as u16]);
         }
         let is_request = (self.transport >> 24) as u8 == direction as u8;
         let [request, reply] = get_echo_types(self.is_ipv6());
@@ -102,7 +96,7 @@ pub(crate) struct Flow {
 
 /// Converts between source and destination order, and local and remote order.
 #[inline(always)]
-fn orient_pair<T>(direction: Direction, [first, second]: [T; 2]) -> [T; 2] {
+pub(crate) fn orient_pair<T>(direction: Direction, [first, second]: [T; 2]) -> [T; 2] {
     if direction == Direction::Egress { [first, second] } else { [second, first] }
 }
 

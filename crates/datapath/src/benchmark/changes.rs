@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use epochwall_classifier::PolicyIndex;
 use epochwall_policy::{RuleDelta, RuleSet};
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::comparison::SLICE;
@@ -53,7 +54,7 @@ impl ChangeStream {
 
     fn apply_change(&mut self, host: &mut Host<'_>) {
         let position = match self.scenario {
-            Scenario::Changes => self.random.random_range(0..host.workload.policies.len()),
+            Scenario::Changes | Scenario::MatchingChanges => self.random.random_range(0..host.workload.policies.len()),
             Scenario::LargeChanges => LARGE_POLICY,
             _ => OPERATOR_POLICY,
         };
@@ -68,11 +69,16 @@ impl ChangeStream {
     }
 
     fn generate_delta(&mut self, host: &Host<'_>, position: usize) -> RuleDelta {
+        if self.scenario == Scenario::MatchingChanges {
+            let rule = host.workload.policies[position].allow_rules.choose(&mut self.random);
+            let rules = RuleSet::from_rules(rule.into_iter().cloned().collect()).expect("the rule is valid");
+            return RuleDelta { removed: rules.clone(), added: rules };
+        }
         if let Some(removed) = self.added_rules.remove(&position) {
             return RuleDelta { removed, ..Default::default() };
         }
-        let number = self.latencies.len() / 2;
-        let rule = host.workload.generate_changed_rule(&mut self.random, self.scenario, position, number);
+        let (number, is_wide) = (self.latencies.len() / 2, self.scenario == Scenario::WideChanges);
+        let rule = host.workload.generate_changed_rule(&mut self.random, position, number, is_wide);
         let added = RuleSet::from_rules(vec![rule]).expect("the rule is valid");
         self.added_rules.insert(position, added.clone());
         RuleDelta { added, ..Default::default() }

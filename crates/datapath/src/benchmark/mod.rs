@@ -32,8 +32,8 @@ pub enum Scenario {
     SharedChanges,
     /// As shared-changes, but each changed rule covers all addresses and destination ports
     WideChanges,
-    /// As shared-changes, but only the protocol separates each changed rule from the connections
-    ProtocolChanges,
+    /// As changes, but each change removes and adds again an allow rule, so its connections are searched again
+    MatchingChanges,
     /// As changes, but every change is to the 20,000-rule policy
     LargeChanges,
     /// As shared-changes, but each change replaces the whole policy, so every connection is searched again

@@ -12,7 +12,6 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use super::Scenario;
 use crate::filter::BATCH_SIZE;
 use crate::flow::tcp_flag::{ACK, SYN};
 use crate::flow::to_address;
@@ -38,7 +37,7 @@ pub(super) struct Policy {
     pub id: Id,
     pub rules: RuleSet,
     pub index: Arc<PolicyIndex>,
-    allow_rules: Vec<Rule>,
+    pub allow_rules: Vec<Rule>,
 }
 
 impl Policy {
@@ -117,21 +116,19 @@ impl Workload {
         rule
     }
 
-    /// Returns a rule to add to the policy at `position`. Its source ports or its protocol exclude every generated
-    /// packet, so the expected verdicts hold while rules change.
-    pub fn generate_changed_rule(
-        &self,
-        random: &mut SmallRng,
-        scenario: Scenario,
-        position: usize,
-        number: usize,
-    ) -> Rule {
-        let (id, source_ports) = (create_id("change", number), PortRange { first: 0, last: 1023 });
-        let wide_rule = Rule::new(id.clone(), 0, Direction::ALL[number % 2], Action::Deny);
-        match scenario {
-            Scenario::WideChanges => Rule { protocol: Some(protocol::TCP), source_ports, ..wide_rule },
-            Scenario::ProtocolChanges => Rule { protocol: Some(protocol::SCTP), ..wide_rule },
-            _ => Rule { id, source_ports, ..self.generate_rule(random, number, get_deny_share(position)) },
+    /// Returns a rule like the others of the policy at `position`, or one for any address and destination port. Its
+    /// source ports exclude every generated packet, so the expected verdicts hold while rules change.
+    pub fn generate_changed_rule(&self, random: &mut SmallRng, position: usize, number: usize, is_wide: bool) -> Rule {
+        let id = create_id("change", number);
+        let rule = if is_wide {
+            Rule::new(id, 0, Direction::ALL[number % 2], Action::Deny)
+        } else {
+            Rule { id, ..self.generate_rule(random, number, get_deny_share(position)) }
+        };
+        Rule {
+            protocol: rule.protocol.or(Some(protocol::TCP)),
+            source_ports: PortRange { first: 0, last: 1023 },
+            ..rule
         }
     }
 
@@ -139,7 +136,7 @@ impl Workload {
     /// table can separate and that every generated packet misses narrowly.
     pub fn make_first_vm_hostile(&mut self, seed: u64) {
         let random = &mut SmallRng::seed_from_u64(seed);
-        let generate_rule = |number| {
+        let mut generate_rule = |number| {
             let mut rule = Rule::new(create_id("rule", number), random.random(), Direction::Ingress, Action::Allow);
             let wide =
                 PortRange { first: random.random_range(0..30_000), last: random.random_range(35_000..=u16::MAX) };
@@ -148,8 +145,10 @@ impl Workload {
             rule.protocol = Some(protocol::TCP);
             rule
         };
-        self.policies.push(Policy::new(self.policies.len(), (0..20_000).map(generate_rule).collect()));
-        self.vms[0].policies = vec![self.policies.len() - 1; epochwall_policy::MAX_POLICIES_PER_VM];
+        self.vms[0].policies = (self.policies.len()..).take(epochwall_policy::MAX_POLICIES_PER_VM).collect();
+        for &position in &self.vms[0].policies {
+            self.policies.push(Policy::new(position, (0..20_000).map(&mut generate_rule).collect()));
+        }
     }
 
     pub fn generate_hostile_trace(&self, vm: &Vm, random: &mut SmallRng) -> Trace {

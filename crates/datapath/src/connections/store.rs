@@ -113,6 +113,11 @@ impl ConnectionStore {
         self.index.find(hash, |index| self.get(index).key == *key)
     }
 
+    /// Whether [`Self::get`] accepts `index`.
+    pub fn has_index(&self, index: u32) -> bool {
+        index < self.used_count
+    }
+
     #[inline(always)]
     pub fn get(&self, index: u32) -> &Entry {
         &self.entries[index as usize]

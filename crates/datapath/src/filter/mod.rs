@@ -1,10 +1,9 @@
 //! Decides a batch of one VM's frames under one gate. It does no I/O, and takes the time as a parameter.
 
 mod control;
+mod first_packets;
 mod fragments;
 mod policies;
-mod restriction_index;
-mod restrictions;
 mod tracking;
 
 use arrayvec::ArrayVec;

@@ -2,22 +2,28 @@
 //!
 //! An allowed entry records a generation and a policy position. In that generation the policy at that position allowed
 //! its first packet, and no `deny` or `allow-stateless` rule of an earlier policy matched it. An earlier `allow` rule
-//! may have matched, which gives the same verdict.
+//! may have matched, which gives the same verdict. Only two kinds of change can end that: adding a matching `deny` or
+//! `allow-stateless` rule at or before the position, and removing a matching `allow` rule at it.
+//!
+//! A small change marks the entries that it matches. Any other change makes every entry of its positions stale. The next
+//! packet of a marked or stale entry has the policies searched again.
+
+use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
 use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Lookup, Outcome, classify_batch};
-use epochwall_policy::{Action, Direction, Id};
+use epochwall_policy::{Action, Direction, Id, Rule};
 
 use super::BATCH_SIZE;
-use super::restrictions::{Restrictions, Summary};
+use super::first_packets::{FirstPackets, MAX_SCANNED_LINES};
 use crate::Gate;
 use crate::connections::{ConnectionStore, Entry};
 use crate::flow::FlowKey;
 use crate::mask::{iter_bits, select_bits};
 use crate::rule_hits::RuleHits;
 
-/// The policy position of a packet that no rule matches, and of an entry that is not allowed.
-pub(super) const NO_POLICY: u8 = u8::MAX;
+/// The policy position of a packet that no rule matches, and of an entry that is not allowed or is marked.
+const NO_POLICY: u8 = u8::MAX;
 /// Every rule change on the host waits for the batches in progress, so a VM with expensive policies gets shorter ones.
 const MAX_BATCH_NANOSECONDS: u32 = 80_000;
 
@@ -67,16 +73,12 @@ impl<'a> Query<'a> {
 struct PolicyState {
     id: Id,
     index_id: u64,
-    /// The last generation that may have added a `deny` or `allow-stateless` rule at this position.
+    /// The last generation that may have added a `deny` or `allow-stateless` rule here without marking its entries.
     denied_at: u32,
-    /// The last generation that may have removed an `allow` rule at this position.
+    /// The last generation that may have removed an `allow` rule here without marking its entries.
     removed_at: u32,
-    /// The last generation whose change to this position is not in `PolicyTracker::restrictions`.
-    replaced_at: u32,
-    /// An entry that this policy allowed in this generation or later is still allowed.
+    /// An unmarked entry that this policy allowed in this generation or later is still allowed.
     valid_since: u32,
-    /// An entry that this policy allowed in this generation or later is still allowed if no restriction matches it.
-    comparable_since: u32,
     hits: RuleHits,
 }
 
@@ -85,10 +87,9 @@ struct PolicyState {
 #[derive(Default)]
 pub(crate) struct PolicyTracker {
     generation: u32,
-    /// The latest `replaced_at` of `policies`.
-    replaced_at: u32,
     policies: Vec<PolicyState>,
-    restrictions: Restrictions,
+    /// Has a row for every judged entry.
+    first_packets: FirstPackets,
     /// The most packets that the policies classify within [`MAX_BATCH_NANOSECONDS`], whatever the packets are.
     batch_limit: usize,
 }
@@ -113,44 +114,33 @@ impl PolicyTracker {
         }
         self.generation += 1;
         let (generation, mut previous) = (self.generation, std::mem::take(&mut self.policies));
+        let (mut line_budget, mut prefix_denied_at) = (MAX_SCANNED_LINES, 0);
         for (position, (id, index)) in (0..).zip(&gate.policies) {
-            let [mut denied_at, mut removed_at, mut replaced_at] = [generation; 3];
+            let (mut denied_at, mut removed_at) = (generation, generation);
             if let Some(state) = previous.get(usize::from(position))
                 && let Some(deltas) = index.iter_deltas_since(state.index_id)
             {
-                [denied_at, removed_at, replaced_at] = [state.denied_at, state.removed_at, state.replaced_at];
+                (denied_at, removed_at) = (state.denied_at, state.removed_at);
+                let mut mark_entries =
+                    |rule, positions| self.mark_entries(connections, &rule, positions, &mut line_budget);
                 for delta in deltas {
-                    for rule in delta.added.iter().filter(|rule| rule.action != Action::Allow) {
-                        self.restrictions.add_rule(&rule, position..=NO_POLICY, generation);
+                    let mut denials = delta.added.iter().filter(|rule| rule.action != Action::Allow);
+                    if !denials.all(|rule| mark_entries(rule, position..=NO_POLICY)) {
                         denied_at = generation;
                     }
-                    for rule in delta.removed.iter().filter(|rule| rule.action == Action::Allow) {
-                        self.restrictions.add_rule(&rule, position..=position, generation);
+                    let mut removals = delta.removed.iter().filter(|rule| rule.action == Action::Allow);
+                    if !removals.all(|rule| mark_entries(rule, position..=position)) {
                         removed_at = generation;
                     }
                 }
             }
+            prefix_denied_at = denied_at.max(prefix_denied_at);
+            let valid_since = prefix_denied_at.max(removed_at);
             let hits = previous.iter_mut().find(|state| state.id == *id).map(|state| std::mem::take(&mut state.hits));
             let (id, index_id, mut hits) = (id.clone(), index.get_id(), hits.unwrap_or_default());
             hits.adopt_index(index);
-            self.policies.push(PolicyState {
-                id,
-                index_id,
-                denied_at,
-                removed_at,
-                replaced_at,
-                valid_since: 0,
-                comparable_since: 0,
-                hits,
-            });
+            self.policies.push(PolicyState { id, index_id, denied_at, removed_at, valid_since, hits });
         }
-        let (mut denied_at, mut replaced_at) = (0, 0);
-        for state in &mut self.policies {
-            (denied_at, replaced_at) = (denied_at.max(state.denied_at), replaced_at.max(state.replaced_at));
-            (state.valid_since, state.comparable_since) =
-                (denied_at.max(state.removed_at), replaced_at.max(self.restrictions.get_oldest_generation()));
-        }
-        self.replaced_at = replaced_at;
         let get_cost = |(direction, is_ipv6)| {
             gate.policies.iter().map(|(_, index)| index.get_lookup_cost(direction, is_ipv6)).sum()
         };
@@ -162,51 +152,50 @@ impl PolicyTracker {
         self.batch_limit = (MAX_BATCH_NANOSECONDS / cost).max(1) as usize;
     }
 
+    /// Marks the entries whose first packet matches `rule` and whose policy has one of `positions`. Returns false if that
+    /// would exceed `line_budget`.
+    fn mark_entries(
+        &self,
+        connections: &mut ConnectionStore,
+        rule: &Rule,
+        positions: RangeInclusive<u8>,
+        line_budget: &mut usize,
+    ) -> bool {
+        let Some(mut candidates) = self.first_packets.find_candidates(rule, line_budget) else { return false };
+        candidates.retain(|&mut index| connections.has_index(index));
+        candidates.iter().for_each(|&index| connections.prefetch_entry(index));
+        for index in candidates {
+            let entry = connections.get_mut(index);
+            let origin = entry.get_origin();
+            if positions.contains(&entry.policy_position) && rule.matches(origin, &entry.key.to_header(origin)) {
+                entry.policy_position = NO_POLICY;
+            }
+        }
+        true
+    }
+
     #[inline(always)]
     pub(super) fn get_generation(&self) -> u32 {
         self.generation
     }
 
     /// Whether the entry's verdict stands because no change since its generation can have revoked it. An entry that is
-    /// not allowed is current only in its own generation.
+    /// marked or not allowed is current only in its own generation.
     #[inline(always)]
     pub(super) fn is_current(&self, entry: &Entry) -> bool {
         let policy = self.policies.get(usize::from(entry.policy_position));
         entry.generation >= policy.map_or(self.generation, |policy| policy.valid_since)
     }
 
-    /// Moves the `stale` entries that no restriction matches to the current generation. Returns the mask of the others.
-    #[inline(never)]
-    pub(super) fn confirm_entries(&self, connections: &mut ConnectionStore, entry_indexes: &[u32], stale: u64) -> u64 {
-        let Some(restriction_index) = &self.restrictions.index else { return stale };
-        let (generation, replaced_at, policy_count) = (self.generation, self.replaced_at, self.policies.len());
-        let mut unconfirmed = stale;
-        for index in iter_bits(stale) {
-            let entry = connections.get_mut(entry_indexes[index]);
-            if entry.generation >= replaced_at
-                && usize::from(entry.policy_position) < policy_count
-                && !restriction_index.may_match(&entry.key, entry.generation)
-            {
-                entry.generation = generation;
-                unconfirmed ^= 1 << index;
-            }
+    /// Records the result of `query`, a resolved search for the first packet of `entry`.
+    #[inline(always)]
+    pub(super) fn stamp_entry(&mut self, entry_index: u32, entry: &mut Entry, query: &Query<'_>) {
+        if entry.generation == 0 {
+            self.first_packets.set_row(entry_index, entry);
         }
-        if unconfirmed == 0 { 0 } else { self.compare_entries(connections, entry_indexes, unconfirmed) }
-    }
-
-    /// Like [`Self::confirm_entries`], with each restriction instead of their index.
-    #[inline(never)]
-    fn compare_entries(&self, connections: &mut ConnectionStore, entry_indexes: &[u32], stale: u64) -> u64 {
-        let (mut summaries, mut comparable) = ([Summary::default(); BATCH_SIZE], 0);
-        for index in iter_bits(stale) {
-            let entry = connections.get(entry_indexes[index]);
-            let policy = self.policies.get(usize::from(entry.policy_position));
-            comparable |= u64::from(policy.is_some_and(|policy| entry.generation >= policy.comparable_since)) << index;
-            summaries[index] = Summary::new(entry);
-        }
-        let confirmed = comparable & !self.restrictions.find_matches(&summaries, comparable);
-        iter_bits(confirmed).for_each(|index| connections.get_mut(entry_indexes[index]).generation = self.generation);
-        stale & !confirmed
+        let action = query.get_entry_action();
+        (entry.action, entry.generation) = (action as u8, self.generation);
+        entry.policy_position = if action == Action::Allow { query.policy_position } else { NO_POLICY };
     }
 
     /// Resolves at most [`BATCH_SIZE`] queries.

@@ -4,7 +4,7 @@
 use arrayvec::ArrayVec;
 use epochwall_policy::Action;
 
-use super::policies::{NO_POLICY, Query};
+use super::policies::Query;
 use super::{BATCH_SIZE, Context, VmState};
 use crate::DropReason;
 use crate::flow::{Flow, FlowKey};
@@ -41,11 +41,7 @@ impl VmState {
             stale |= u64::from(!self.policies.is_current(entry)) << index;
         }
         if stale != 0 {
-            let affected = self.policies.confirm_entries(&mut self.connections, &entry_indexes, stale);
-            if affected != 0 {
-                let entries = iter_bits(affected).map(|index| (&packets[index].flow.key, entry_indexes[index]));
-                self.judge_entries(context, entries);
-            }
+            self.judge_entries(context, iter_bits(stale).map(|index| (&packets[index].flow.key, entry_indexes[index])));
         }
         let mut stateless = 0u64;
         for index in iter_bits(!untracked & ((1u128 << packets.len()) - 1) as u64) {
@@ -85,15 +81,8 @@ impl VmState {
             iter_bits(uncertain).zip(repeated).for_each(|(index, query)| queries[index] = query);
         }
         for (query, &entry_index) in queries.iter().zip(&entry_indexes) {
-            self.stamp_entry(entry_index, query);
+            self.policies.stamp_entry(entry_index, self.connections.get_mut(entry_index), query);
         }
-    }
-
-    #[inline(always)]
-    fn stamp_entry(&mut self, entry_index: u32, query: &Query<'_>) {
-        let (entry, action) = (self.connections.get_mut(entry_index), query.get_entry_action());
-        (entry.action, entry.generation) = (action as u8, self.policies.get_generation());
-        entry.policy_position = if action == Action::Allow { query.policy_position } else { NO_POLICY };
     }
 
     /// Decides the `selected` packets by a rule for their own direction. Those in `stateless` have an entry.
@@ -123,7 +112,7 @@ impl VmState {
                 }
                 Some(Action::Allow) if flow.can_open => match self.connections.open(flow, *hash, direction, now) {
                     Some(entry_index) => {
-                        self.stamp_entry(entry_index, query);
+                        self.policies.stamp_entry(entry_index, self.connections.get_mut(entry_index), query);
                         Verdict::Forward
                     }
                     None => Verdict::Drop(DropReason::TableFull),

@@ -212,19 +212,3 @@ fn a_batch_that_expensive_policies_split_keeps_every_verdict() {
     assert_eq!(verdicts, expected.collect::<Vec<_>>());
     assert_eq!(vm.gate.connections.get_counters().get_packet_count(), 64);
 }
-
-#[test]
-fn a_revocation_reaches_a_connection_that_was_idle_during_many_later_changes() {
-    for later_change_count in [0, 31, 32, 100] {
-        let mut vm = TestVm::new(&[allow_port(Ingress, 22)]);
-        let [segment, _] = vm.connect(FAMILIES[0], Ingress, [9, 22]);
-        for port in 22..=22 + later_change_count {
-            let added = RuleSet::from_rules(vec![create_rule(Ingress, Action::Deny, port)]).unwrap();
-            let index = &mut vm.gate.policies[0].1;
-            *index = Arc::new(index.apply_delta(&RuleDelta { added, ..Default::default() }).unwrap());
-            vm.publish_gate();
-            vm.assert_dropped(&Packet::create_udp(FAMILIES[0], Ingress, [9, 1], 0), NoMatchingRule);
-        }
-        vm.assert_dropped(&segment, ConnectionRevoked);
-    }
-}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_classifier::PolicyIndex;
-use epochwall_policy::{Action, Direction, Id, MacAddress, PortRange, Rule, RuleSet, VmIdentity};
+use epochwall_policy::{Action, Direction, Id, MacAddress, PortRange, Rule, RuleDelta, RuleSet, VmIdentity};
 
 use super::frames::{FAMILIES, Packet, VM_MAC};
 use crate::filter::{Batch, PortKind};
@@ -68,6 +68,14 @@ impl TestVm {
     pub fn set_rules(&mut self, rules: &[Rule]) {
         let index = PolicyIndex::build(&RuleSet::from_rules(rules.to_vec()).unwrap());
         self.gate.policies = vec![(create_id("policy"), Arc::new(index))];
+        self.publish_gate();
+    }
+
+    /// Patches the index of the policy at `position`.
+    pub fn apply_delta(&mut self, position: usize, removed: &[Rule], added: &[Rule]) {
+        let [removed, added] = [removed, added].map(|rules| RuleSet::from_rules(rules.to_vec()).unwrap());
+        let index = &mut self.gate.policies[position].1;
+        *index = Arc::new(index.apply_delta(&RuleDelta { removed, added }).unwrap());
         self.publish_gate();
     }
 

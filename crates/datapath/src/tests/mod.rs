@@ -2,6 +2,7 @@
 
 mod changes;
 mod control;
+mod deltas;
 mod fixture;
 mod fragments;
 mod frames;
