@@ -1,5 +1,6 @@
 //! The agent's handle on the workers.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -9,15 +10,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwall_policy::{Direction, Id};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::gate::Gates;
-use crate::pipeline::{Pipeline, SharedState};
+use crate::pipeline::Pipeline;
 use crate::ports::probe::ProbePort;
 use crate::ports::replay::ReplayPort;
 use crate::ports::synthetic::{SyntheticPort, Trace};
 use crate::ports::vm_port::VmPort;
-use crate::publication::Snapshot;
+use crate::publication::Publisher;
 use crate::statistics::VerdictCounters;
 use crate::worker::{Registration, Worker};
 use crate::{ConnectionTable, DatapathConfig, DropReason, Gate, PacketCounters, PortCounters, PortDevices, read_clock};
@@ -42,8 +43,10 @@ struct Ports {
 /// The packet workers of one host. Dropping it stops them and closes the ports.
 pub struct Datapath {
     config: DatapathConfig,
-    shared: Arc<SharedState>,
-    /// Its lock also orders the replacements of the snapshot.
+    /// One per worker.
+    counters: Vec<Arc<VerdictCounters>>,
+    /// Locked before `ports`.
+    publisher: Mutex<Publisher<Gates>>,
     ports: Mutex<Ports>,
     workers: Vec<Worker>,
 }
@@ -58,46 +61,50 @@ impl Datapath {
 
     /// Like [`Self::start`], but leaves the probe port to [`Self::resume`].
     pub fn start_suspended(config: &DatapathConfig) -> io::Result<Self> {
-        let worker_count = usize::from(config.workers.max(1));
-        let shared = Arc::new(SharedState::new(worker_count));
-        let spawn_worker = |index| {
+        let (publisher, readers) = Publisher::new(config.workers.max(1).into());
+        let (mut counters, mut workers) = (Vec::new(), Vec::new());
+        for (index, pipeline) in readers.into_iter().map(Pipeline::new).enumerate() {
             let cpu = config.worker_cpus.iter().cycle().nth(index).copied();
-            Worker::spawn(format!("worker-{index}"), Pipeline::new(shared.clone(), index), cpu)
-        };
-        let workers = (0..worker_count).map(spawn_worker).collect::<io::Result<_>>()?;
-        Ok(Self { config: config.clone(), shared, ports: Mutex::default(), workers })
+            counters.push(pipeline.counters.clone());
+            workers.push(Worker::spawn(format!("worker-{index}"), pipeline, cpu)?);
+        }
+        Ok(Self {
+            config: config.clone(),
+            counters,
+            publisher: Mutex::new(publisher),
+            ports: Mutex::default(),
+            workers,
+        })
     }
 
     /// Replaces the open gates and the lease. Returns when every worker has left older snapshots.
     ///
     /// `lease_deadline` is a time of [`read_clock`].
     pub fn publish(&self, lease_deadline: Duration, gates: Vec<Gate>) {
-        self.replace_gates(lease_deadline, |_| Gates::new(gates));
+        self.change_gates(lease_deadline, |current| *current = Gates::new(gates));
     }
 
     /// Like [`Self::publish`], but only opens, replaces or (with `None`) closes the listed gates.
     pub fn update_gates(&self, lease_deadline: Duration, changes: impl IntoIterator<Item = (Id, Option<Gate>)>) {
-        self.replace_gates(lease_deadline, |current| {
-            let mut gates = current.clone();
-            changes.into_iter().for_each(|(vm, gate)| gates.set_gate(vm, gate));
-            gates
-        });
+        self.change_gates(lease_deadline, |gates| changes.into_iter().for_each(|(vm, gate)| gates.set_gate(vm, gate)));
     }
 
-    fn replace_gates(&self, lease_deadline: Duration, derive_gates: impl FnOnce(&Gates) -> Gates) {
-        let mut ports = self.ports.lock();
-        let gates = Arc::new(derive_gates(&self.shared.publication.get_current().gates));
-        let _previous = ports.replace_snapshot(&self.shared, Snapshot { lease_deadline, gates: gates.clone() });
-        self.shared.publication.drain();
-        self.update_synthetic_ports(&mut ports, &gates);
+    fn change_gates(&self, lease_deadline: Duration, change: impl FnOnce(&mut Gates)) {
+        let (mut publisher, mut ports) = (self.publisher.lock(), self.ports.lock());
+        publisher.publish(lease_deadline, |current_deadline, current, gates| {
+            change(gates);
+            ports.lock_opening_ports((current_deadline, current), (lease_deadline, gates))
+        });
+        publisher.inspect(|_, gates| self.update_synthetic_ports(&mut ports, gates));
     }
 
     /// Replaces the lease and keeps the gates. It does not wait for the workers, so use [`Self::publish`] to shorten
     /// a lease.
     pub fn extend_lease(&self, lease_deadline: Duration) {
-        let ports = self.ports.lock();
-        let gates = self.shared.publication.get_current().gates.clone();
-        ports.replace_snapshot(&self.shared, Snapshot { lease_deadline, gates });
+        let (mut publisher, ports) = (self.publisher.lock(), self.ports.lock());
+        let _opening_ports =
+            publisher.inspect(|deadline, gates| ports.lock_opening_ports((deadline, gates), (lease_deadline, gates)));
+        publisher.extend_lease(lease_deadline);
     }
 
     /// Creates an empty table for one epoch of one VM. It uses no memory until its first packet or import.
@@ -107,7 +114,7 @@ impl Datapath {
 
     /// Returns the published gate of `vm`, whether or not the lease is valid.
     pub fn get_gate(&self, vm: &str) -> Option<Gate> {
-        self.shared.publication.get_current().gates.find(vm).cloned()
+        self.publisher.lock().inspect(|_, gates| gates.find(vm).cloned())
     }
 
     /// Returns the bound address of the probe port.
@@ -117,7 +124,7 @@ impl Datapath {
 
     /// Returns the counters of all VMs and ports since the start.
     pub fn get_counters(&self) -> PacketCounters {
-        VerdictCounters::sum(&self.shared.counters)
+        VerdictCounters::sum(self.counters.iter().map(Arc::as_ref))
     }
 
     /// Connects `devices` through the gate of `vm`, which need not be open yet.
@@ -217,26 +224,17 @@ impl Datapath {
 }
 
 impl Ports {
-    /// Returns the previous snapshot.
-    ///
-    /// A port whose gate opens is emptied first, and stays locked until the gate is open. Otherwise a slow or paused
-    /// worker would deliver frames that arrived while the gate was closed.
-    fn replace_snapshot(&self, shared: &SharedState, snapshot: Snapshot<Gates>) -> Arc<Snapshot<Gates>> {
-        let mut opening_ports = Vec::new();
-        if !self.real.is_empty() {
-            let (current, now) = (shared.publication.get_current(), read_clock());
-            for (vm, (port, _)) in &self.real {
-                let is_open = |snapshot: &Snapshot<Gates>| {
-                    now < snapshot.lease_deadline && snapshot.gates.find(vm.as_str()).is_some()
-                };
-                if !is_open(&current) && is_open(&snapshot) {
-                    let mut port = port.lock();
-                    port.discard_frames();
-                    opening_ports.push(port);
-                }
-            }
-        }
-        shared.publication.replace(snapshot)
+    /// Empties and locks each port whose gate is closed under `current` and open under `next`, each a lease deadline
+    /// with its gates. The ports must stay locked until `next` is published. Otherwise a slow or paused worker would
+    /// deliver frames that arrived while the gate was closed.
+    fn lock_opening_ports(&self, current: (Duration, &Gates), next: (Duration, &Gates)) -> Vec<MutexGuard<'_, VmPort>> {
+        let now = LazyCell::new(read_clock);
+        let is_open =
+            |(deadline, gates): (Duration, &Gates), vm: &Id| *now < deadline && gates.find(vm.as_str()).is_some();
+        let opening_ports = self.real.iter().filter(|(vm, _)| !is_open(current, vm) && is_open(next, vm));
+        let mut opening_ports: Vec<_> = opening_ports.map(|(_, (port, _))| port.lock()).collect();
+        opening_ports.iter_mut().for_each(|port| port.discard_frames());
+        opening_ports
     }
 }
 

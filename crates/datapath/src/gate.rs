@@ -20,8 +20,24 @@ pub struct Gate {
 }
 
 /// The open gates, sorted by VM id.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Gates(Vec<(Id, Arc<Gate>)>);
+
+impl Clone for Gates {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+
+    /// Leaves unchanged gates untouched: each of their reference counts would be a cache miss.
+    fn clone_from(&mut self, source: &Self) {
+        self.0.truncate(source.0.len());
+        let (common, appended) = source.0.split_at(self.0.len());
+        for (own, other) in self.0.iter_mut().zip(common).filter(|(own, other)| !Arc::ptr_eq(&own.1, &other.1)) {
+            own.clone_from(other);
+        }
+        self.0.extend_from_slice(appended);
+    }
+}
 
 impl Gates {
     pub fn new(list: Vec<Gate>) -> Self {

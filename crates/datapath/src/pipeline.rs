@@ -9,39 +9,22 @@ use crate::clock::{read_clock, to_milliseconds};
 use crate::filter::{BATCH_SIZE, Batch};
 use crate::gate::Gates;
 use crate::mask::select_bits;
-use crate::publication::{Publication, Snapshot};
+use crate::publication::Reader;
 use crate::statistics::VerdictCounters;
 use crate::verdict::{BatchResult, Verdict};
 use crate::{ConnectionTable, DropReason};
 
-/// What the workers of one datapath share with its owner.
-pub(crate) struct SharedState {
-    pub publication: Publication<Gates>,
-    /// One per worker.
-    pub counters: Box<[VerdictCounters]>,
-}
-
-impl SharedState {
-    pub fn new(worker_count: usize) -> Self {
-        let snapshot = Snapshot { lease_deadline: Duration::ZERO, gates: Arc::default() };
-        Self {
-            publication: Publication::new(snapshot, worker_count),
-            counters: (0..worker_count).map(|_| VerdictCounters::default()).collect(),
-        }
-    }
-}
-
 /// One worker's access to the gates.
 pub(crate) struct Pipeline {
-    shared: Arc<SharedState>,
-    worker_index: usize,
+    reader: Reader<Gates>,
+    pub counters: Arc<VerdictCounters>,
     /// A recent clock reading, for timeouts. Whether a batch is forwarded depends on a fresh one.
     pub now: Duration,
 }
 
 impl Pipeline {
-    pub fn new(shared: Arc<SharedState>, worker_index: usize) -> Self {
-        Self { shared, worker_index, now: read_clock() }
+    pub fn new(reader: Reader<Gates>) -> Self {
+        Self { reader, counters: Arc::default(), now: read_clock() }
     }
 
     /// A port calls this after receiving, so that frames that arrived after the lease ended create no connections.
@@ -78,29 +61,30 @@ impl Pipeline {
         let mut result = BatchResult { verdicts, forwarded: 0, epoch: 0, version: 0, has_first_fragment: false };
         let now = to_milliseconds(self.now);
 
-        let guard = self.shared.publication.enter(self.worker_index);
-        let (open_gate, is_lease_valid) = guard.classify_under_lease(
-            |snapshot| {
-                let gate = snapshot.gates.find(vm)?;
-                let mut state = connections.unwrap_or(&gate.connections).lock();
-                // `self.now` is in the past, so a batch skipped here also fails the lease check. It creates no state.
-                if self.now < snapshot.lease_deadline {
-                    state.filter_batch(gate, batch, now, &mut result);
+        self.reader.enter(|snapshot| {
+            let (open_gate, is_lease_valid) = snapshot.classify_under_lease(
+                || {
+                    let gate = snapshot.gates.find(vm)?;
+                    let mut state = connections.unwrap_or(&gate.connections).lock();
+                    // `self.now` is in the past, so a batch skipped here also fails the lease check. It creates no state.
+                    if self.now < snapshot.lease_deadline {
+                        state.filter_batch(gate, batch, now, &mut result);
+                    }
+                    Some((gate, state))
+                },
+                read_clock,
+            );
+            if let Some((gate, mut state)) = open_gate {
+                if is_lease_valid {
+                    (result.epoch, result.version) = (gate.epoch, gate.version);
+                    result.forwarded = select_bits(&result.verdicts, |verdict| matches!(verdict, Verdict::Forward));
+                } else {
+                    result.verdicts.fill(Verdict::Drop(DropReason::LeaseExpired));
                 }
-                Some((gate, state))
-            },
-            read_clock,
-        );
-        if let Some((gate, mut state)) = open_gate {
-            if is_lease_valid {
-                (result.epoch, result.version) = (gate.epoch, gate.version);
-                result.forwarded = select_bits(&result.verdicts, |verdict| matches!(verdict, Verdict::Forward));
-            } else {
-                result.verdicts.fill(Verdict::Drop(DropReason::LeaseExpired));
+                state.record_verdicts(gate, batch, now, &result);
             }
-            state.record_verdicts(gate, batch, now, &result);
-        }
-        self.shared.counters[self.worker_index].add_batch(&result);
+            self.counters.add_batch(&result);
+        });
         result
     }
 }

@@ -1,87 +1,158 @@
 //! Passes snapshots from the agent to the workers. Workers never wait; the publisher waits for them.
+//!
+//! There are two snapshots. Workers read the active one, and the publisher changes the other, activates it, waits for
+//! the workers to leave the first, and makes that one equal. A change therefore allocates nothing here.
+#![allow(unsafe_code)]
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use crate::synchronization::{ArcSwap, AtomicU64, Guard, back_off, fence};
+use crate::synchronization::{AtomicU64, AtomicUsize, UnsafeCell, back_off, fence};
 
 /// The deadline is inside the snapshot. Otherwise a descheduled worker could pair old gates with a new lease.
-pub(crate) struct Snapshot<G> {
-    pub lease_deadline: Duration,
-    pub gates: Arc<G>,
+struct Snapshot<G> {
+    /// In nanoseconds of the clock.
+    lease_deadline: AtomicU64,
+    gates: UnsafeCell<G>,
 }
 
 /// Odd while its worker is inside a batch. Aligned so that workers share no cache line.
 #[repr(align(128))]
 struct BatchSequence(AtomicU64);
 
-pub(crate) struct Publication<G> {
-    current: ArcSwap<Snapshot<G>>,
+struct Publication<G> {
+    /// An index of `snapshots`. Outside [`Publisher::publish`], no worker uses the other snapshot.
+    active: AtomicUsize,
+    snapshots: [Snapshot<G>; 2],
     sequences: Box<[BatchSequence]>,
 }
 
-impl<G> Publication<G> {
-    pub fn new(snapshot: Snapshot<G>, worker_count: usize) -> Self {
-        Self {
-            current: ArcSwap::new(Arc::new(snapshot)),
+// SAFETY: workers only read `G`, and the publisher writes only a snapshot that no worker uses.
+unsafe impl<G: Send + Sync> Sync for Publication<G> {}
+
+/// The only writer of a publication.
+pub(crate) struct Publisher<G>(Arc<Publication<G>>);
+
+/// One worker's access to a publication.
+pub(crate) struct Reader<G> {
+    publication: Arc<Publication<G>>,
+    worker_index: usize,
+}
+
+impl<G> Snapshot<G> {
+    fn get_deadline(&self) -> Duration {
+        Duration::from_nanos(self.lease_deadline.load(Ordering::Acquire))
+    }
+
+    fn set_deadline(&self, lease_deadline: Duration) {
+        self.lease_deadline.store(lease_deadline.as_nanos().try_into().unwrap_or(u64::MAX), Ordering::Release);
+    }
+}
+
+impl<G: Clone + Default> Publisher<G> {
+    /// Starts with the default gates and no lease.
+    pub fn new(worker_count: usize) -> (Self, Vec<Reader<G>>) {
+        let publication = Arc::new(Publication {
+            active: AtomicUsize::new(0),
+            snapshots: [(); 2].map(|()| Snapshot { lease_deadline: AtomicU64::new(0), gates: UnsafeCell::default() }),
             sequences: (0..worker_count).map(|_| BatchSequence(AtomicU64::new(0))).collect(),
-        }
+        });
+        let readers = (0..worker_count).map(|worker_index| Reader { publication: publication.clone(), worker_index });
+        (Self(publication.clone()), readers.collect())
     }
 
-    pub fn get_current(&self) -> Arc<Snapshot<G>> {
-        self.current.load_full()
+    fn get_active(&self) -> &Snapshot<G> {
+        &self.0.snapshots[self.0.active.load(Ordering::Relaxed)]
     }
 
-    /// Returns the previous snapshot. Holding it until after [`Self::drain`] keeps its destructor off the workers.
-    pub fn replace(&self, snapshot: Snapshot<G>) -> Arc<Snapshot<G>> {
-        self.current.swap(Arc::new(snapshot))
+    /// Calls `inspect` with the published lease deadline and gates.
+    pub fn inspect<R>(&self, inspect: impl FnOnce(Duration, &G) -> R) -> R {
+        let snapshot = self.get_active();
+        let gates = snapshot.gates.get();
+        // SAFETY: only the inactive snapshot is ever written.
+        inspect(snapshot.get_deadline(), unsafe { gates.deref() })
     }
 
-    /// Returns when no worker uses a snapshot that was replaced before the call.
-    pub fn drain(&self) {
-        // Pairs with the fence in `enter`: either the worker loads the new snapshot, or its odd sequence is seen here.
+    /// Replaces the deadline of the published gates, without waiting for the workers.
+    pub fn extend_lease(&mut self, lease_deadline: Duration) {
+        self.get_active().set_deadline(lease_deadline);
+    }
+
+    /// Publishes the gates that `change` derives from the current ones. Returns when no worker uses older gates.
+    ///
+    /// The result of `change` is dropped as soon as the new gates are active. Its destructor must not panic.
+    pub fn publish<T>(&mut self, lease_deadline: Duration, change: impl FnOnce(Duration, &G, &mut G) -> T) {
+        let next_index = 1 - self.0.active.load(Ordering::Relaxed);
+        let (previous, next) = (self.get_active(), &self.0.snapshots[next_index]);
+        // SAFETY: no worker uses the inactive snapshot.
+        let change_next =
+            |gates: *mut G| self.inspect(|deadline, current| change(deadline, current, unsafe { &mut *gates }));
+        let guard = next.gates.with_mut(change_next);
+        next.set_deadline(lease_deadline);
+        self.0.active.store(next_index, Ordering::Release);
+        drop(guard);
+        self.drain();
+        // SAFETY: `drain` has returned, so every worker has left `previous` and can enter only `next`.
+        previous.gates.with_mut(|gates| self.inspect(|_, current| unsafe { &mut *gates }.clone_from(current)));
+    }
+
+    /// Returns when no worker uses a snapshot that became inactive before the call.
+    fn drain(&self) {
+        // Pairs with the fence in `enter`: either the worker loads the new index, or its odd sequence is seen here.
         fence(Ordering::SeqCst);
-        // All sequences are read first, so that the waits overlap.
-        let observed: Vec<u64> = self.sequences.iter().map(|sequence| sequence.0.load(Ordering::Acquire)).collect();
-        for (sequence, observed) in self.sequences.iter().zip(observed) {
-            let mut attempt = 0u32;
-            while observed % 2 == 1 && sequence.0.load(Ordering::Acquire) == observed {
-                back_off(attempt);
-                attempt = attempt.saturating_add(1);
+        for sequences in self.0.sequences.chunks(16) {
+            // The sequences are read first, so that the waits overlap.
+            let mut observed = [0; 16];
+            observed
+                .iter_mut()
+                .zip(sequences)
+                .for_each(|(value, sequence)| *value = sequence.0.load(Ordering::Acquire));
+            for (sequence, observed) in sequences.iter().zip(observed) {
+                let mut attempt = 0u32;
+                while observed % 2 == 1 && sequence.0.load(Ordering::Acquire) == observed {
+                    back_off(attempt);
+                    attempt = attempt.saturating_add(1);
+                }
             }
         }
     }
+}
 
-    /// Starts a batch. Only one thread may use a `worker_index`, for one batch at a time.
-    pub fn enter(&self, worker_index: usize) -> BatchGuard<'_, G> {
-        let sequence = &self.sequences[worker_index].0;
-        let entered = sequence.load(Ordering::Relaxed) + 1;
-        sequence.store(entered, Ordering::Release);
+impl<G> Reader<G> {
+    /// Runs one batch under one snapshot. The publisher waits for `run_batch` to return.
+    #[inline(always)]
+    pub fn enter<R>(&mut self, run_batch: impl FnOnce(&LoadedSnapshot<'_, G>) -> R) -> R {
+        let Publication { active, snapshots, sequences } = &*self.publication;
+        let sequence = &sequences[self.worker_index].0;
+        let exit = BatchExit { sequence, entered: sequence.load(Ordering::Relaxed) + 1 };
+        sequence.store(exit.entered, Ordering::Release);
         fence(Ordering::SeqCst);
-        BatchGuard { snapshot: self.current.load(), _exit: BatchExit { sequence, entered } }
+        let snapshot = &snapshots[active.load(Ordering::Acquire)];
+        let gates = snapshot.gates.get();
+        // SAFETY: the publisher does not write this snapshot before `exit` is dropped.
+        run_batch(&LoadedSnapshot { lease_deadline: snapshot.get_deadline(), gates: unsafe { gates.deref() } })
     }
 }
 
-/// One worker's use of one snapshot.
-pub(crate) struct BatchGuard<'a, G> {
-    snapshot: Guard<Arc<Snapshot<G>>>,
-    /// Declared last, so that the worker has released the snapshot when [`Publication::drain`] returns.
-    _exit: BatchExit<'a>,
+/// A snapshot as one batch sees it. A later extension of the lease does not apply to the batch.
+pub(crate) struct LoadedSnapshot<'a, G> {
+    pub lease_deadline: Duration,
+    pub gates: &'a G,
 }
 
-impl<G> BatchGuard<'_, G> {
+impl<G> LoadedSnapshot<'_, G> {
     /// Runs `classify` and then reads the clock. The flag says whether the lease was valid at that read, which is the
     /// instant at which the batch counts as forwarded.
-    #[inline]
-    pub fn classify_under_lease<'a, R>(
-        &'a self,
-        classify: impl FnOnce(&'a Snapshot<G>) -> R,
+    #[inline(always)]
+    pub fn classify_under_lease<R>(
+        &self,
+        classify: impl FnOnce() -> R,
         read_clock: impl FnOnce() -> Duration,
     ) -> (R, bool) {
-        let result = classify(&self.snapshot);
+        let result = classify();
         let now = read_clock();
-        (result, now < self.snapshot.lease_deadline)
+        (result, now < self.lease_deadline)
     }
 }
 

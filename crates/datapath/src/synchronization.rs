@@ -1,9 +1,33 @@
 //! The primitives of [`crate::publication`]. The model check in `tests/integration` substitutes loom's.
+#![allow(unsafe_code)]
 
-pub(crate) use std::sync::atomic::{AtomicU64, fence};
+pub(crate) use std::sync::atomic::{AtomicU64, AtomicUsize, fence};
 use std::time::Duration;
 
-pub(crate) use arc_swap::{ArcSwap, Guard};
+/// Has the interface of loom's cell, which detects a write during the life of a [`ConstPtr`].
+#[derive(Default)]
+pub(crate) struct UnsafeCell<T>(std::cell::UnsafeCell<T>);
+
+pub(crate) struct ConstPtr<T>(*const T);
+
+impl<T> UnsafeCell<T> {
+    pub fn get(&self) -> ConstPtr<T> {
+        ConstPtr(self.0.get())
+    }
+
+    pub fn with_mut<R>(&self, access: impl FnOnce(*mut T) -> R) -> R {
+        access(self.0.get())
+    }
+}
+
+impl<T> ConstPtr<T> {
+    /// # Safety
+    /// The cell must exist and must not be written while the reference is used.
+    pub unsafe fn deref(&self) -> &T {
+        // SAFETY: the caller guarantees it.
+        unsafe { &*self.0 }
+    }
+}
 
 /// About 30 µs: several batches. A worker that takes longer is probably descheduled and may need this CPU.
 const SPIN_ATTEMPTS: u32 = 1500;

@@ -11,8 +11,8 @@ use crate::filter::{Batch, PortKind};
 use crate::flow::tcp_flag::{ACK, SYN};
 use crate::gate::Gates;
 use crate::mask::select_bits;
-use crate::pipeline::{Pipeline, SharedState};
-use crate::publication::Snapshot;
+use crate::pipeline::Pipeline;
+use crate::publication::Publisher;
 use crate::verdict::Verdict;
 use crate::{ConnectionConfig, ConnectionTable, DatapathConfig, DropReason, Gate};
 
@@ -39,7 +39,7 @@ pub fn create_identity() -> VmIdentity {
 pub struct TestVm {
     pub gate: Gate,
     pub port_kind: PortKind,
-    shared: Arc<SharedState>,
+    publisher: Publisher<Gates>,
     pipeline: Pipeline,
 }
 
@@ -53,10 +53,10 @@ impl TestVm {
     }
 
     pub fn with_config(rules: &[Rule], config: ConnectionConfig) -> Self {
-        let (shared, connections) = (Arc::new(SharedState::new(1)), Arc::new(ConnectionTable::new(config)));
+        let ((publisher, mut readers), connections) = (Publisher::new(1), Arc::new(ConnectionTable::new(config)));
         let identity = Arc::new(create_identity());
         let gate = Gate { vm: create_id("vm"), epoch: 1, version: 0, identity, policies: vec![], connections };
-        let mut vm = Self { gate, port_kind: PortKind::Test, pipeline: Pipeline::new(shared.clone(), 0), shared };
+        let mut vm = Self { gate, port_kind: PortKind::Test, pipeline: Pipeline::new(readers.remove(0)), publisher };
         vm.set_rules(rules);
         vm
     }
@@ -86,8 +86,7 @@ impl TestVm {
 
     pub fn publish_gate(&mut self) {
         self.gate.version += 1;
-        let gates = Arc::new(Gates::new(vec![self.gate.clone()]));
-        self.shared.publication.replace(Snapshot { lease_deadline: Duration::MAX, gates });
+        self.publisher.publish(Duration::MAX, |_, _, gates| *gates = Gates::new(vec![self.gate.clone()]));
     }
 
     pub fn advance_seconds(&mut self, seconds: u64) {

@@ -1,5 +1,6 @@
 //! Explores the interleavings of workers and the agent over the real `src/publication.rs`. A snapshot's gates are just
-//! a rule version. Each `Fault` removes one safety rule, to show that the checks can fail.
+//! a rule version. Each `Fault` removes one safety rule, to show that the checks can fail. Loom also fails a run in
+//! which the publisher writes a snapshot that a worker reads.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use loom::sync::Mutex;
 use loom::thread;
 
-use crate::publication::{Publication, Snapshot};
+use crate::publication::{Publisher, Reader};
 
 const OLD_DEADLINE: Duration = Duration::from_secs(5);
 const NEW_DEADLINE: Duration = Duration::from_secs(10);
@@ -25,58 +26,81 @@ enum Fault {
 struct World {
     now: Duration,
     acknowledged_version: u64,
+    newest_deadline: Duration,
 }
 
-fn create_snapshot(version: u64, lease_deadline: Duration) -> Snapshot<u64> {
-    Snapshot { lease_deadline, gates: Arc::new(version) }
+/// Acknowledges version 2 when dropped.
+struct Acknowledgement<'a>(&'a Mutex<World>);
+
+impl Drop for Acknowledgement<'_> {
+    fn drop(&mut self) {
+        self.0.lock().unwrap().acknowledged_version = 2;
+    }
 }
 
 /// A forwarded batch must have no older version than the one acknowledged when its classification ended.
-fn run_batch(publication: &Publication<u64>, worker_index: usize, world: &Mutex<World>, fault: Fault) {
+fn run_batch(reader: &mut Reader<u64>, world: &Mutex<World>, fault: Fault) {
     let read_clock = || world.lock().unwrap().now;
-    let guard = publication.enter(worker_index);
-    let early_time = (fault == Fault::ClockBeforeClassification).then(read_clock);
-    let classify = |snapshot: &Snapshot<u64>| (*snapshot.gates, world.lock().unwrap().acknowledged_version);
-    let ((version, acknowledged_version), mut is_forwarded) =
-        guard.classify_under_lease(classify, || early_time.unwrap_or_else(read_clock));
-    if fault == Fault::DeadlineOutsideSnapshot {
-        is_forwarded = read_clock() < publication.get_current().lease_deadline;
-    }
+    let (is_forwarded, version, acknowledged_version) = reader.enter(|snapshot| {
+        let early_time = (fault == Fault::ClockBeforeClassification).then(read_clock);
+        let classify = || (*snapshot.gates, world.lock().unwrap().acknowledged_version);
+        let ((version, acknowledged_version), mut is_forwarded) =
+            snapshot.classify_under_lease(classify, || early_time.unwrap_or_else(read_clock));
+        if fault == Fault::DeadlineOutsideSnapshot {
+            let world = world.lock().unwrap();
+            is_forwarded = world.now < world.newest_deadline;
+        }
+        (is_forwarded, version, acknowledged_version)
+    });
     assert!(!is_forwarded || version >= acknowledged_version, "forwarded under an old version");
 }
 
-fn check_model(batch_counts: &'static [usize], fault: Fault, run_agent: fn(&Publication<u64>, &Mutex<World>, Fault)) {
+fn check_model(batch_counts: &'static [usize], fault: Fault, run_agent: fn(&mut Publisher<u64>, &Mutex<World>, Fault)) {
     let mut model = loom::model::Builder::new();
     // One worker is explored without a bound.
     model.preemption_bound = (batch_counts.len() > 1).then_some(2);
     model.check(move || {
-        let publication = Arc::new(Publication::new(create_snapshot(1, OLD_DEADLINE), batch_counts.len()));
+        let (mut publisher, readers) = Publisher::new(batch_counts.len());
+        publisher.publish(OLD_DEADLINE, |_, _, version| *version = 1);
         let world = Arc::new(Mutex::new(World::default()));
-        let spawn_worker = |(worker_index, &batch_count)| {
-            let (publication, world) = (publication.clone(), world.clone());
-            thread::spawn(move || (0..batch_count).for_each(|_| run_batch(&publication, worker_index, &world, fault)))
+        let spawn_worker = |(mut reader, &batch_count)| {
+            let world = world.clone();
+            thread::spawn(move || (0..batch_count).for_each(|_| run_batch(&mut reader, &world, fault)))
         };
-        let workers: Vec<_> = batch_counts.iter().enumerate().map(spawn_worker).collect();
-        run_agent(&publication, &world, fault);
+        let workers: Vec<_> = readers.into_iter().zip(batch_counts).map(spawn_worker).collect();
+        run_agent(&mut publisher, &world, fault);
         workers.into_iter().for_each(|worker| worker.join().unwrap());
     });
 }
 
 /// The agent renews its lease without waiting, applies version 2 and reports it.
-fn apply_change(publication: &Publication<u64>, world: &Mutex<World>, fault: Fault) {
-    publication.replace(create_snapshot(1, NEW_DEADLINE));
-    publication.replace(create_snapshot(2, NEW_DEADLINE));
-    if fault != Fault::NoDrain {
-        publication.drain();
-    }
-    world.lock().unwrap().acknowledged_version = 2;
+fn apply_change(publisher: &mut Publisher<u64>, world: &Mutex<World>, fault: Fault) {
+    publisher.extend_lease(NEW_DEADLINE);
+    publisher.publish(NEW_DEADLINE, |_, _, version| {
+        *version += 1;
+        (fault == Fault::NoDrain).then(|| Acknowledgement(world))
+    });
+    drop(Acknowledgement(world));
 }
 
 /// The lease runs out, so version 2 is acknowledged without this host. A new session then brings a new lease.
-fn expire_session(publication: &Publication<u64>, world: &Mutex<World>, _: Fault) {
-    *world.lock().unwrap() = World { now: OLD_DEADLINE, acknowledged_version: 2 };
-    publication.replace(create_snapshot(2, NEW_DEADLINE));
-    publication.drain();
+fn expire_session(publisher: &mut Publisher<u64>, world: &Mutex<World>, _: Fault) {
+    *world.lock().unwrap() = World { now: OLD_DEADLINE, acknowledged_version: 2, newest_deadline: NEW_DEADLINE };
+    publisher.publish(NEW_DEADLINE, |_, _, version| *version += 1);
+}
+
+/// The second change reuses the snapshot of version 1.
+fn apply_two_changes(publisher: &mut Publisher<u64>, world: &Mutex<World>, _: Fault) {
+    for acknowledged_version in [2, 3] {
+        publisher.publish(NEW_DEADLINE, |_, _, version| *version += 1);
+        world.lock().unwrap().acknowledged_version = acknowledged_version;
+    }
+}
+
+#[test]
+fn no_snapshot_is_reused_while_a_worker_reads_it() {
+    check_model(&[1], Fault::None, apply_two_changes);
+    check_model(&[1, 1], Fault::None, apply_two_changes);
 }
 
 #[test]
