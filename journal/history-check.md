@@ -39,13 +39,54 @@ session for one lease and that renewal lasts another. Only the loss of both majo
 
 ## The checks can fail
 
-29 unit tests doctor a correct history, most on both sides of the boundary. Two real clusters were also broken from outside,
+Unit tests doctor a correct history, most on both sides of the boundary. Two real clusters were also broken from outside,
 each with 8 hosts, a 2 s lease and 14 s of load:
 
 | Breakage | Violations |
 |---|---|
 | Every store's disk rolled back by 3 s, and its high-water mark removed | 92 P1, 201 P2, 473 P3, 144 P5, 248 durability, 1,258 linearizability, 12 recovery |
 | `--witnesses 0`, every store paused for 4 s, `--expect-no-drops` | 1,129 P6 |
+
+## Disk, operator and clock faults
+
+The first version injected only what a signal, a proxy or a stopped node's files allow. The fault model also names stalled
+and full disks and wall-clock steps, and the manual promises more about voter changes, takeovers and second agents. All had
+to work without root and without a test hook in the nodes.
+
+| Fault | Option | Why not, or why |
+|---|---|---|
+| Stalled disk | FUSE, device-mapper or a cgroup's I/O limit | Needs root or a mount |
+| | A seccomp filter that reports each `fdatasync` to the check | Must be installed at the start, and slows every commit of the run |
+| | Stop the log thread wherever it is | It may hold a lock that a thread inside `fdatasync` does not, which would give false reports |
+| | **Trace the log thread until it enters `fdatasync`** | Costs nothing outside the fault. It depends on the thread's name, so the short check names this fault and fails on a rename |
+| Full disk | A small file system | Needs a mount |
+| | **`RLIMIT_FSIZE` just past the last written byte, or 0** | Tears a record. The error is `EFBIG`, not `ENOSPC`. The nodes inherit a blocked `SIGXFSZ`; otherwise this would be one more kill |
+| Clock step | A time namespace | Shifts only the monotonic clocks |
+| | **libfaketime, with an offset file per node** | Optional, since it is another package. It reaches only calls through libc. The nodes' log timestamps show that it works |
+
+Clock steps are not faults of their own, but run beside all others: a lease that was counted on the wall clock would be
+wrong only if the step came during a partition.
+
+Listing the promises again showed five that no rule judged:
+
+| Promise | What would have passed | Rule |
+|---|---|---|
+| Changes continue during a minority's fault | A cluster that never fails over: witnesses keep the gates open, and every fault ends within 2.4 leases | The longer faults last until the waiting changes are acknowledged. A limit on the pause was rejected, because it would be a timed test. No new fault starts meanwhile, since each election restarts a silent host's expiry |
+| A commit needs a majority's disks | A store that never synchronizes, since a kill keeps the page cache | Nothing commits while a majority is stalled |
+| A host that is cut off stops within a lease | A longer lease, if the leader also waited longer | No open gate one lease into a partition |
+| One agent per host | Two agents that both have current rules | Their open gates do not alternate within a lease |
+| A graceful restart keeps connections | Any loss, since `stop` excused it | `stop` excuses only the drops |
+
+Three of the rules were also made to fail on real clusters, each with 8 hosts, a 2 s lease and three faults:
+
+| Breakage | Violations |
+|---|---|
+| A preloaded `fdatasync` and `fsync` that do nothing, with `stalled-disk:store-majority` | 565 durability |
+| `--election-timeout-ms=10000` and `--recovery-timeout 5`, with `pause:leader` | 2 progress |
+| A history of `partition:host` whose recorded lease was changed to 1.5 s | 17 lease |
+
+The wait for progress makes the short check about 2 s longer. Adding four of the new faults to its one cluster took it from 17
+to 24 s, so they run on a second cluster of three hosts at the same time.
 
 ## What it found
 
