@@ -11,7 +11,7 @@
 use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
-use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Lookup, Outcome, classify_batch};
+use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Outcome};
 use epochwall_policy::{Action, Direction, Id, Rule};
 
 use super::BATCH_SIZE;
@@ -224,6 +224,7 @@ impl PolicyTracker {
         for &Query { key, direction, .. } in &*queries {
             keys.push(create_key(key.get_addresses(direction), key.get_protocol(), key.get_ports(direction)));
         }
+        let egress = select_bits(queries, |query| query.direction == Direction::Egress);
         let has_previous_results = queries.iter().any(|query| query.generation != 0);
         for (position, (state, (_, index))) in (0..).zip(self.policies.iter().zip(&gate.policies)) {
             if unresolved == 0 {
@@ -240,20 +241,22 @@ impl PolicyTracker {
                 searched |= u64::from(!is_known) << query_index;
                 unresolved &= !(u64::from(is_known & is_deciding) << query_index);
             }
-            if searched == 0 {
-                continue;
-            }
-            let mut lookups = ArrayVec::<_, BATCH_SIZE>::new();
-            for query_index in iter_bits(searched) {
-                lookups.push(Lookup { index, direction: queries[query_index].direction, key: keys[query_index] });
-            }
-            let mut outcomes = [Outcome::default(); BATCH_SIZE];
-            classify_batch(&lookups, &mut outcomes[..lookups.len()]);
-            for (query_index, &outcome) in iter_bits(searched).zip(&outcomes) {
-                let (query, is_match) = (&mut queries[query_index], outcome != Outcome::default());
-                query.outcome = outcome;
-                query.policy_position = std::hint::select_unpredictable(is_match, position, query.policy_position);
-                unresolved &= !(u64::from(is_match) << query_index);
+            for (direction, selected) in
+                [(Direction::Ingress, searched & !egress), (Direction::Egress, searched & egress)]
+            {
+                if selected == 0 {
+                    continue;
+                }
+                let mut selected_keys = ArrayVec::<_, BATCH_SIZE>::new();
+                selected_keys.extend(iter_bits(selected).map(|query_index| keys[query_index]));
+                let mut outcomes = [Outcome::default(); BATCH_SIZE];
+                index.classify_keys(direction, &selected_keys, &mut outcomes[..selected_keys.len()]);
+                for (query_index, &outcome) in iter_bits(selected).zip(&outcomes) {
+                    let (query, is_match) = (&mut queries[query_index], outcome != Outcome::default());
+                    query.outcome = outcome;
+                    query.policy_position = std::hint::select_unpredictable(is_match, position, query.policy_position);
+                    unresolved &= !(u64::from(is_match) << query_index);
+                }
             }
         }
         iter_bits(unresolved).for_each(|query_index| queries[query_index].policy_position = NO_POLICY);
