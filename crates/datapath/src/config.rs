@@ -27,6 +27,9 @@ pub struct DatapathConfig {
     #[arg(long, env = "EPOCHWALL_SYNTHETIC_FLOWS", default_value_t = 1000,
         value_parser = value_parser!(u32).range(1..=1 << 20))]
     pub synthetic_flows: u32,
+    /// Reset each synthetic TCP connection after its handshake, so that the stream keeps changing the table
+    #[arg(long, env = "EPOCHWALL_SYNTHETIC_CHURN")]
+    pub synthetic_churn: bool,
     #[command(flatten)]
     pub connections: ConnectionConfig,
 }

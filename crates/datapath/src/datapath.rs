@@ -16,7 +16,7 @@ use crate::gate::Gates;
 use crate::pipeline::Pipeline;
 use crate::ports::probe::ProbePort;
 use crate::ports::replay::ReplayPort;
-use crate::ports::synthetic::{SyntheticPort, Trace};
+use crate::ports::stream::StreamPort;
 use crate::ports::vm_port::VmPort;
 use crate::publication::Publisher;
 use crate::statistics::VerdictCounters;
@@ -215,9 +215,7 @@ impl Datapath {
         ports.synthetic.retain(|vm, _| gates.find(vm.as_str()).is_some());
         for gate in gates.iter() {
             ports.synthetic.entry(gate.vm.clone()).or_insert_with(|| {
-                let trace = Trace::create_generic(&gate.identity, self.config.synthetic_flows as usize);
-                let port = SyntheticPort::new(gate.vm.clone(), trace, Duration::from_secs(1) / rate.max(1));
-                self.select_worker().add_port(Arc::new(Mutex::new(port)))
+                self.select_worker().add_port(Arc::new(Mutex::new(StreamPort::new(gate, rate, &self.config))))
             });
         }
     }

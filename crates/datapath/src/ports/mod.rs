@@ -4,6 +4,7 @@ pub(crate) mod device;
 mod held;
 pub(crate) mod probe;
 pub(crate) mod replay;
+pub(crate) mod stream;
 pub(crate) mod synthetic;
 pub(crate) mod vm_port;
 

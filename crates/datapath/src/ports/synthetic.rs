@@ -1,13 +1,11 @@
 //! A port that submits prepared frames, for load tests and benchmarks. Nothing is transmitted.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use epochwall_policy::{Direction, Id, PacketHeader, VmIdentity, protocol};
 use etherparse::{Icmpv4Type, Icmpv6Type, IpNumber, PacketBuilder};
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 
 use super::{FrameBuffers, NextTurn, Port};
 use crate::filter::{BATCH_SIZE, Batch, PortKind};
@@ -141,29 +139,6 @@ impl Trace {
     pub fn start_loop(&mut self) {
         self.loop_start = self.batches.len();
     }
-
-    /// Opens `flow_count` connections to common ports between the VM and the benchmarking range of RFC 2544.
-    pub fn create_generic(identity: &VmIdentity, flow_count: usize) -> Self {
-        const PORTS: [u16; 4] = [22, 53, 80, 443];
-        let local = identity.addresses.iter().map(|prefix| prefix.addr()).find(IpAddr::is_ipv4);
-        let local = local.unwrap_or(Ipv4Addr::new(198, 18, 0, 1).into());
-        let mut random = SmallRng::seed_from_u64(0);
-        let create_flow = |index: usize| {
-            let remote = Ipv4Addr::new(198, 19, random.random(), random.random()).into();
-            let origin = Direction::ALL[index % 2];
-            let (source, destination) = if origin == Direction::Egress { (local, remote) } else { (remote, local) };
-            let destination_port = PORTS[random.random_range(0..PORTS.len())];
-            let protocol = if destination_port == 53 { protocol::UDP } else { protocol::TCP };
-            let source_port = random.random_range(1024..=u16::MAX);
-            SyntheticFlow {
-                origin,
-                header: PacketHeader { source, destination, protocol, source_port, destination_port },
-            }
-        };
-        let mut trace = Self::new(identity);
-        trace.add_handshakes(&(0..flow_count).map(create_flow).collect::<Vec<_>>());
-        trace
-    }
 }
 
 pub(crate) struct SyntheticPort {
@@ -182,6 +157,11 @@ pub(crate) struct SyntheticPort {
 impl SyntheticPort {
     pub fn new(vm: Id, trace: Trace, frame_interval: Duration) -> Self {
         Self { vm, trace, next_batch: 0, frame_interval, next_turn: Duration::ZERO, pass_count: 0, unexpected_count: 0 }
+    }
+
+    /// Continues with `trace`, at the same rate.
+    pub fn replace_trace(&mut self, trace: Trace) {
+        (self.trace, self.next_batch) = (trace, 0);
     }
 }
 

@@ -16,6 +16,26 @@ fn the_synthetic_stream_follows_the_open_gates() {
     }
 }
 
+#[test]
+fn the_synthetic_stream_reopens_its_connections_only_with_churn() {
+    for synthetic_churn in [false, true] {
+        let config = DatapathConfig {
+            synthetic_rate: Some(1_000_000),
+            synthetic_flows: 1000,
+            synthetic_churn,
+            ..Default::default()
+        };
+        let datapath = Datapath::start(&config).unwrap();
+        let gate = create_gate(&datapath, "a", 1, 443);
+        datapath.publish(VALID_LEASE, vec![gate.clone()]);
+        wait_until(|| gate.connections.get_counters().ingress.get_total() > 5000);
+        let counters = gate.connections.get_counters();
+        // The gate allows one of two origins and one of four ports.
+        assert!((90..160).contains(&counters.connections), "{counters:?}");
+        assert_eq!(counters.created_connections > counters.connections, synthetic_churn);
+    }
+}
+
 /// The benchmark fails if any packet gets a wrong verdict.
 #[test]
 fn verdicts_stay_right_under_load_while_rules_change() {
