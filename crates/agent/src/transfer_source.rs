@@ -1,6 +1,7 @@
 //! The source's side of a migration: it copies the connection table while the VM is staged, so that only the latest
 //! changes travel with the handoff.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use epochwall_datapath::ConnectionTable;
 use epochwall_policy::Id;
 use epochwall_protocol::messages::{Handoff, Peer};
 use epochwall_protocol::{Epoch, HistoryId};
-use epochwall_transport::{Backoff, ExpectedPeer, Role, Sender, TransportError, services};
+use epochwall_transport::{Backoff, ExpectedPeer, Link, Role, Sender, TransportError, decode, services};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::AbortHandle;
@@ -17,13 +18,17 @@ use tokio::time::{sleep, timeout};
 
 use crate::AgentNode;
 
-/// The interval at which changes to the table are sent while the VM is staged.
-const COPY_INTERVAL: Duration = Duration::from_millis(100);
-/// Staging does not wait longer than this for the first connection.
+/// While the VM is staged, a change to the table is sent after at most this long, and earlier if there are many.
+const MAX_COPY_INTERVAL: Duration = Duration::from_millis(100);
+/// Limits the wake-ups that a flood of new connections causes on both hosts.
+const MIN_COPY_INTERVAL: Duration = Duration::from_millis(1);
+/// Staging does not wait longer than this for the connection and the first copy of the table.
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long the source keeps trying to deliver the table after it has released the VM.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const RECONNECT_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
+
+pub(crate) const MERGE_REPLY: &[u8] = &[1];
 
 /// The grant that a table is sent to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +45,9 @@ impl From<&Handoff> for Destination {
 }
 
 /// The target answers a message that has a handoff with `()`, once its gate is open.
+///
+/// A link starts with an empty message, which only names the grant. The target answers each later empty message with
+/// [`MERGE_REPLY`], once it has merged the chunks before it. Release 0.1.0 neither sends nor answers those.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct TransferMessage {
     pub destination: Destination,
@@ -112,33 +120,57 @@ impl Channel {
     /// Returns once the target has confirmed the handoff.
     async fn use_link(&self, node: &Arc<AgentNode>, report_contact: impl Fn()) -> Result<(), TransportError> {
         let expected = ExpectedPeer::with_id(Role::Agent, self.peer.host.clone());
-        let mut link = node.endpoint.connect(&self.peer.handoff_address, services::HANDOFF, expected).await?;
-        link.sender.send(&TransferMessage { destination: self.destination.clone(), table_chunk: None, handoff: None });
-        self.state.lock().0 = Some(link.sender.clone());
-        self.send_table(ConnectionTable::export_all);
-        report_contact();
-        loop {
-            match timeout(COPY_INTERVAL, link.receiver.receive::<()>()).await {
-                Ok(confirmation) => break confirmation?,
-                Err(_) if self.state.lock().1.is_some() || link.sender.get_queued_bytes() > 0 => {}
-                Err(_) => self.send_table(ConnectionTable::export_changes),
+        let Link { sender, mut receiver, .. } =
+            node.endpoint.connect(&self.peer.handoff_address, services::HANDOFF, expected).await?;
+        let empty_message = TransferMessage { destination: self.destination.clone(), table_chunk: None, handoff: None };
+        sender.send(&empty_message);
+        self.state.lock().0 = Some(sender.clone());
+        // A cutover can follow the staging call at once, and its handoff must not queue behind a large table.
+        match self.send_table(ConnectionTable::export_all) {
+            0 | 1 => report_contact(),
+            _ => sender.send(&empty_message),
+        }
+        let wait_for_confirmation = async {
+            loop {
+                match &receiver.receive_encoded().await?[..] {
+                    MERGE_REPLY => report_contact(),
+                    reply => return decode::<()>(reply),
+                }
             }
+        };
+        tokio::select! {
+            result = wait_for_confirmation => result?,
+            never = self.copy_changes(&sender) => match never {},
         }
         node.update(|agent, now| agent.handle_handoff_confirmed(&self.destination.vm, self.destination.epoch, now));
         Ok(())
     }
 
-    /// Sends what `export` returns, if a link is open. The handoff, if there is one, shares the last message.
-    fn send_table(&self, export: fn(&ConnectionTable) -> Vec<Bytes>) {
-        let (Some(sender), handoff) = &*self.state.lock() else { return };
+    /// Keeps the target's copy of the table current until the VM is released or the link fails.
+    async fn copy_changes(&self, sender: &Sender) -> Infallible {
+        loop {
+            sleep(MIN_COPY_INTERVAL).await;
+            let _ = timeout(MAX_COPY_INTERVAL, self.table.wait_for_backlog()).await;
+            if sender.wait_until_drained().await.is_err() || self.state.lock().1.is_some() {
+                return std::future::pending().await;
+            }
+            self.send_table(ConnectionTable::export_changes);
+        }
+    }
+
+    /// Sends what `export` returns, if a link is open, and returns the number of chunks. The handoff, if there is one,
+    /// shares the last message.
+    fn send_table(&self, export: fn(&ConnectionTable) -> Vec<Bytes>) -> usize {
+        let (Some(sender), handoff) = &*self.state.lock() else { return 0 };
         let send = |table_chunk, handoff| {
             sender.send(&TransferMessage { destination: self.destination.clone(), table_chunk, handoff });
         };
         let mut chunks = export(&self.table);
-        let last_chunk = chunks.pop();
+        let (chunk_count, last_chunk) = (chunks.len(), chunks.pop());
         chunks.into_iter().for_each(|chunk| send(Some(chunk), None));
         if last_chunk.is_some() || handoff.is_some() {
             send(last_chunk, handoff.clone());
         }
+        chunk_count
     }
 }

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use bytes::Bytes;
 use epochwall_policy::Id;
 use epochwall_protocol::LinkId;
 use epochwall_protocol::agent::Admission;
-use epochwall_transport::{Link, Listener, Receiver};
+use epochwall_transport::{Link, Listener, Receiver, Sender};
 use tokio::time::timeout;
 
 use crate::AgentNode;
-use crate::transfer_source::{Destination, TransferMessage};
+use crate::transfer_source::{Destination, MERGE_REPLY, TransferMessage};
 
 /// How long a link may take to name its grant, and how long this host may take to learn of that grant.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,10 +22,10 @@ impl AgentNode {
     pub async fn accept_sources(self: Arc<Self>, mut listener: Listener) {
         for id in 0.. {
             let Link { peer, sender, receiver, .. } = listener.accept().await;
-            self.core.lock().source_links.insert(id, sender);
+            self.core.lock().source_links.insert(id, sender.clone());
             let node = self.clone();
             tokio::spawn(async move {
-                let Err(error) = node.read_transfer(id, &peer.id, receiver).await;
+                let Err(error) = node.read_transfer(id, &peer.id, &sender, receiver).await;
                 tracing::debug!(source = %peer.id, "handoff link closed: {error:#}");
                 node.core.lock().source_links.remove(&id);
             });
@@ -35,6 +36,7 @@ impl AgentNode {
         self: &Arc<Self>,
         link: LinkId,
         source: &Id,
+        sender: &Sender,
         mut receiver: Receiver,
     ) -> anyhow::Result<std::convert::Infallible> {
         let mut message: TransferMessage = timeout(ADMISSION_TIMEOUT, receiver.receive()).await??;
@@ -55,6 +57,9 @@ impl AgentNode {
                 ensure!(admission == Admission::Accepted, "epoch {} is revoked or released", handoff.epoch);
             }
             message = receiver.receive().await?;
+            if message.table_chunk.is_none() && message.handoff.is_none() {
+                sender.send_encoded(Bytes::from_static(MERGE_REPLY));
+            }
         }
     }
 }

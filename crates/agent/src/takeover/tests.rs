@@ -7,7 +7,7 @@ use epochwall_transport::{encode, services};
 
 use super::*;
 use crate::Index;
-use crate::transfer_source::{Destination, TransferMessage};
+use crate::transfer_source::{Destination, MERGE_REPLY, TransferMessage};
 
 fn parse_id(text: &str) -> Id {
     text.parse().unwrap()
@@ -48,4 +48,5 @@ fn handoff_message_matches_its_version() {
     let destination = Destination::from(&handoff);
     let message = TransferMessage { destination, table_chunk: Some("chunk".into()), handoff: Some(handoff) };
     assert_eq!(encode(&message), &b"\x02\x02vm\x03\x01\x05chunk\x01\x02\x02vm\x03\x04"[..]);
+    assert_eq!((&encode(&())[..], MERGE_REPLY), (&b""[..], &b"\x01"[..]));
 }

@@ -22,6 +22,11 @@ impl Bitmap {
     }
 
     #[inline]
+    pub fn get_count(&self) -> usize {
+        self.count
+    }
+
+    #[inline]
     pub fn contains(&self, index: u32) -> bool {
         self.words[index as usize / 64] >> (index % 64) & 1 == 1
     }

@@ -61,6 +61,12 @@ impl ConnectionTable {
         std::iter::from_fn(export_chunk).map(Bytes::from).collect()
     }
 
+    /// Completes when so many connections have changed since the last export that the next one should not wait.
+    /// Only the latest caller is woken.
+    pub async fn wait_for_backlog(&self) {
+        std::future::poll_fn(|context| self.lock().connections.poll_backlog(context)).await
+    }
+
     /// Merges one exported chunk, also after the gate has opened. Import chunks in the order of their export.
     ///
     /// An imported connection is judged under this host's rules before any of its packets passes.

@@ -1,5 +1,7 @@
 //! One VM's entries: lookup, insertion, expiry and eviction. Times are milliseconds of the clock.
 
+use std::task::Waker;
+
 use epochwall_policy::Direction;
 
 use super::bitmap::Bitmap;
@@ -34,6 +36,8 @@ pub(crate) struct ConnectionStore {
     pub(super) changed: Bitmap,
     /// Exported entries that changed and were then removed. Their copies might outlive them.
     pub(super) removed_keys: Vec<FlowKey>,
+    /// Woken when the next export has become large.
+    pub(super) export_waker: Option<Waker>,
     eviction_cursor: u32,
     sweep_cursor: u32,
     next_full_sweep: u64,
@@ -53,6 +57,7 @@ impl ConnectionStore {
             evictable: Bitmap::default(),
             changed: Bitmap::default(),
             removed_keys: Vec::new(),
+            export_waker: None,
             eviction_cursor: 0,
             sweep_cursor: 0,
             next_full_sweep: 0,

@@ -4,6 +4,8 @@
 //! bits), the state flags (8), the expected TCP sequence number (32), the remaining milliseconds (32; zero removes the
 //! entry), and the local and remote addresses (32 or 128 each).
 
+use std::task::{Context, Poll, Waker};
+
 use bytes::{Buf, BufMut};
 
 use super::entry::{ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, STATE_FLAGS};
@@ -15,6 +17,8 @@ const MAX_CHUNK_LENGTH: usize = 64 * 1024;
 const TRANSPORT_LENGTH: usize = 6;
 const FIXED_LENGTH: usize = TRANSPORT_LENGTH + 9;
 const MAX_RECORD_LENGTH: usize = FIXED_LENGTH + 32;
+/// The number of unexported changes that wakes the exporter. Fewer cost a handoff less than its one message does.
+const BACKLOG_THRESHOLD: usize = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ImportError {
@@ -79,6 +83,24 @@ pub(super) fn decode_chunk(chunk: &[u8]) -> Result<Vec<Record>, ImportError> {
 }
 
 impl ConnectionStore {
+    #[inline]
+    fn has_backlog(&self) -> bool {
+        self.changed.get_count() + self.removed_keys.len() >= BACKLOG_THRESHOLD
+    }
+
+    pub(super) fn poll_backlog(&mut self, context: &Context<'_>) -> Poll<()> {
+        self.export_waker = (!self.has_backlog()).then(|| context.waker().clone());
+        if self.export_waker.is_some() { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    /// A worker calls this after each batch.
+    #[inline]
+    pub fn wake_exporter(&mut self) {
+        if self.export_waker.is_some() && self.has_backlog() {
+            self.export_waker.take().into_iter().for_each(Waker::wake);
+        }
+    }
+
     /// Makes the following chunks include every entry.
     pub(super) fn mark_all_changed(&mut self) {
         self.changed.fill(self.used_count);

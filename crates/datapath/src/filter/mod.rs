@@ -254,10 +254,11 @@ impl VmState {
         verdicts[0]
     }
 
-    /// Counts the final verdicts of a batch, and logs its drops while the log has budget.
+    /// Counts the final verdicts of a batch, announces its changes, and logs its drops while the log has budget.
     #[inline]
     pub fn record_verdicts(&mut self, gate: &Gate, batch: &Batch<'_>, now: u64, result: &BatchResult) {
         self.counters[batch.direction as usize].add_batch(result);
+        self.connections.wake_exporter();
         if self.drop_log.has_budget(now) {
             for (frame_index, reason) in result.iter_drops() {
                 if self.drop_log.has_budget(now) {

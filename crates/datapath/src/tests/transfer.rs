@@ -1,11 +1,19 @@
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::{Context, Wake, Waker};
+
 use bytes::Bytes;
 use epochwall_policy::Direction::{Egress, Ingress};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::fixture::{TestVm, allow_port};
 use super::frames::{FAMILIES, Packet};
 use crate::DropReason::*;
 use crate::ImportError;
-use crate::flow::tcp_flag::{RST, SYN};
+use crate::flow::tcp_flag::{ACK, RST, SYN};
+use crate::verdict::Verdict;
 
 const IPV4: [&str; 2] = FAMILIES[0];
 const IPV4_RECORD_LENGTH: usize = 23;
@@ -86,7 +94,7 @@ fn a_flow_that_stays_active_during_a_long_precopy_is_exported_again() {
         let mut target = TestVm::new(&[allow_port(Egress, 0)]);
         import_chunks(&target, &chunks);
         target.advance_seconds(idle_time);
-        assert_eq!(target.send_packet(&datagram.to_reply()) == crate::verdict::Verdict::Forward, is_forwarded);
+        assert_eq!(target.send_packet(&datagram.to_reply()) == Verdict::Forward, is_forwarded);
     }
 }
 
@@ -104,6 +112,75 @@ fn a_connection_that_ended_after_staging_is_removed_unless_it_was_reopened() {
     target.assert_dropped(&ended[1], NoMatchingRule);
     target.advance_seconds(3600);
     target.assert_forwarded(&reopened[1]);
+}
+
+#[derive(Default)]
+struct WakeCounter(AtomicUsize);
+
+impl Wake for WakeCounter {
+    fn wake(self: Arc<Self>) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+#[test]
+fn a_backlog_of_changes_wakes_the_exporter_once_and_unchanged_connections_do_not() {
+    let mut source = TestVm::new(&[allow_port(Egress, 0)]);
+    let (table, counter) = (source.gate.connections.clone(), Arc::new(WakeCounter::default()));
+    let waker = Waker::from(counter.clone());
+    let is_ready = || pin!(table.wait_for_backlog()).poll(&mut Context::from_waker(&waker)).is_ready();
+    for round in 0..2 {
+        assert!(!is_ready());
+        let mut ports = round * 1000..;
+        let segments: Vec<_> = ports.by_ref().take(127).map(|port| source.connect(IPV4, Egress, [port, 443])).collect();
+        segments.iter().flatten().for_each(|segment| source.assert_forwarded(segment));
+        assert_eq!(counter.0.load(Ordering::Relaxed), usize::from(round));
+        ports.take(200).for_each(|port| drop(source.connect(IPV4, Egress, [port, 443])));
+        assert_eq!(counter.0.load(Ordering::Relaxed), usize::from(round) + 1);
+        assert!(is_ready());
+        table.export_changes();
+    }
+}
+
+/// The source opens, resets, reopens, evicts and revokes connections between exports, and after the last but one.
+#[test]
+fn the_target_decides_like_the_source_whenever_the_changes_are_exported() {
+    let rule_sets = [vec![allow_port(Egress, 0)], vec![allow_port(Egress, 443)]];
+    for seed in 0..200 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let (mut source, mut target) = (TestVm::with_limit(&rule_sets[0], 12), TestVm::new(&[]));
+        let segments: Vec<_> = (0..24)
+            .map(|port| Packet::create_tcp(IPV4, Egress, [port, [80, 443][usize::from(port % 2)]], ACK))
+            .collect();
+        let (mut rule_index, mut is_open) = (0, vec![false; segments.len()]);
+        for _ in 0..100 {
+            let index = random.random_range(0..segments.len());
+            let segment = &segments[index];
+            match random.random_range(0..10) {
+                0 => import_chunks(&target, &source.gate.connections.export_changes()),
+                1 => {
+                    rule_index = 1 - rule_index;
+                    source.set_rules(&rule_sets[rule_index]);
+                }
+                2..5 => is_open[index] &= source.send_packet(&segment.with_flags(RST)) != Verdict::Forward,
+                _ => {
+                    let handshake =
+                        [segment.with_flags(SYN), segment.to_reply().with_flags(SYN | ACK), segment.clone()];
+                    is_open[index] |= handshake.iter().all(|packet| source.send_packet(packet) == Verdict::Forward);
+                }
+            }
+        }
+        import_chunks(&target, &source.gate.connections.export_changes());
+        target.set_rules(&rule_sets[rule_index]);
+        // Only established connections outlast this. A closed one that the source has evicted may remain until then.
+        [&mut source, &mut target].into_iter().for_each(|vm| vm.advance_seconds(120));
+        for (index, reply) in segments.iter().map(Packet::to_reply).enumerate() {
+            let verdict = target.send_packet(&reply);
+            assert_eq!(verdict, source.send_packet(&reply), "seed {seed}, connection {index}");
+            let is_permitted = is_open[index] && (rule_index == 0 || index % 2 == 1);
+            assert_eq!(verdict == Verdict::Forward, is_permitted, "seed {seed}, connection {index}");
+        }
+    }
 }
 
 #[test]
