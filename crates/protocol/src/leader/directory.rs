@@ -39,6 +39,8 @@ pub(super) struct DirectoryTracker {
     running_since: Time,
     /// Until this time, relays may be busy with a bulk entry.
     busy_until: Time,
+    /// A relay last heard before this time was silent at a tick. A bulk entry does not bring it back.
+    silence_cutoff: Time,
     /// The dedicated relays that are responsive or expected back, each with the time at which it was last responsive.
     expected_relays: BTreeMap<Id, (DirectoryEntry, Time)>,
     /// So many relays have failed that their hosts would overwhelm the rest, so the directory keeps them all.
@@ -56,6 +58,7 @@ impl DirectoryTracker {
             required_revision: 0,
             running_since: now,
             busy_until: now,
+            silence_cutoff: Time::ZERO,
             expected_relays: BTreeMap::new(),
             is_degraded: false,
             reloading_at: now,
@@ -63,13 +66,18 @@ impl DirectoryTracker {
     }
 
     pub fn record_entry(&mut self, effects: &Effects, now: Time) {
-        if effects.vms.len() + effects.policies.len() >= BULK_ITEM_COUNT {
+        if effects.vm_write_count + effects.policies.len() >= BULK_ITEM_COUNT {
             self.busy_until = now + BULK_SILENCE_TIMEOUT;
         }
     }
 
     pub fn is_responsive(&self, relay: &RelayTracker, now: Time) -> bool {
-        now < relay.heard_at + if now < self.busy_until { BULK_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT }
+        relay.heard_at >= self.get_silence_cutoff(now)
+    }
+
+    fn get_silence_cutoff(&self, now: Time) -> Time {
+        let timeout = if now < self.busy_until { BULK_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
+        self.silence_cutoff.max(now.saturating_sub(timeout))
     }
 }
 
@@ -96,6 +104,7 @@ impl Leader {
         if tracker.revisions.back().is_some_and(|&(time, _)| now > time + SILENCE_TIMEOUT / 2) {
             tracker.running_since = now;
         }
+        tracker.silence_cutoff = tracker.get_silence_cutoff(now);
         tracker.revisions.push_back((now, state.revision));
         while let Some((_, revision)) = tracker.revisions.pop_front_if(|(time, _)| now >= *time + LAG_TIMEOUT) {
             tracker.required_revision = revision;

@@ -94,6 +94,7 @@ impl Fanout {
     pub fn remove_subscriber(&mut self, host: HostIndex) {
         if let Some(slot) = self.slots.get_mut(host as usize).and_then(Option::take) {
             self.subscriber_count -= 1;
+            self.pacer.remove_update(host);
             for update in [slot.due, slot.in_flight].into_iter().flatten() {
                 self.leave_group(update);
             }

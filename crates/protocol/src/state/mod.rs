@@ -108,6 +108,8 @@ pub struct Effects {
     pub policies: Vec<Id>,
     /// Each changed VM with each host that held a grant on it before or after the entry.
     pub vms: Vec<(HostIndex, Id)>,
+    /// The number of writes to the VM table, which include VMs that no host holds.
+    pub vm_write_count: usize,
     /// Hosts whose session opened or ended.
     pub sessions: Vec<HostIndex>,
     /// Set if the entry must be acknowledged.

@@ -122,6 +122,7 @@ impl State {
             let is_detached = |policy: &&Id| !vm.spec.list_policies().any(|other| other == *policy);
             self.effects.detached_policies.extend(old.spec.list_policies().filter(is_detached).cloned());
         }
+        self.effects.vm_write_count += 1;
         self.effects.vms.extend(hosts.into_iter().map(|host| (host, id.clone())));
         if vm.is_deleted && vm.grants.is_empty() {
             self.tables.vms.remove(&id);

@@ -1,7 +1,7 @@
 //! Invariants over seeded random command sequences.
 
 use epochwall_protocol::command::{BulkVm, Command, Idempotency, Request};
-use epochwall_protocol::state::{Decision, GrantState, State, Tables};
+use epochwall_protocol::state::{Decision, GrantState, State, Tables, Vm};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -91,4 +91,46 @@ fn restored_replica_matches_and_a_refusal_changes_nothing() {
         assert_valid_grants(&State::from(state.start_history(1 << 40)));
     }
     assert!(accepted_count > 5_000 && refused_count > 5_000, "{accepted_count} accepted, {refused_count} refused");
+}
+
+#[test]
+fn bulk_load_creates_the_same_state_as_separate_puts_and_placements() {
+    let mut separate = Fixture::new();
+    separate.accept(put_vm("idle", &[]));
+    separate.expire_session(2);
+    separate.accept(Command::Acknowledge { through: separate.state.revision, except: Vec::new() });
+    let (mut bulk, base_revision) = (separate.state.clone(), separate.state.revision);
+    // New VMs on a live host, on a host without a session and on none; then an unplaced VM and a placed one that exist.
+    let placements = [("live", Some(1)), ("dead", Some(2)), ("unplaced", None), ("idle", Some(1)), ("vm", Some(0))];
+    let policies = ["acme.db", "other.web"];
+    let build_vm = |(id, host): (_, Option<usize>)| BulkVm {
+        id: parse_id(id),
+        spec: build_spec(&policies),
+        host: host.map(|host| parse_id(HOSTS[host])),
+    };
+    let vms = placements.map(build_vm).into();
+    let command = Command::BulkLoad { policies: vec![(parse_id("other.web"), build_rules([3]))], vms };
+    let (result, effects) = bulk.apply(TERM, Some(command.into()));
+    result.unwrap();
+    separate.accept(put_policy("other.web", [3]));
+    for (id, host) in placements {
+        separate.accept(put_vm(id, &policies));
+        host.filter(|_| id != "vm").map(|host| separate.accept(place_vm(id, host, 0)));
+    }
+
+    assert_eq!(describe_indexes(&bulk), describe_indexes(&separate.state));
+    assert_eq!(bulk.vms.len(), separate.state.vms.len());
+    for (id, vm) in &separate.state.vms {
+        // The load does at one revision what the separate commands do at several.
+        let mut expected = Vm::clone(vm);
+        let grant_revisions = expected.grants.iter_mut().flat_map(|grant| [&mut grant.epoch, &mut grant.since]);
+        let revisions = [&mut expected.spec_version, &mut expected.modified, &mut expected.latest_epoch];
+        grant_revisions.chain(revisions).for_each(|revision| *revision = (*revision).min(base_revision + 1));
+        assert_eq!(format!("{:?}", bulk.vms[id]), format!("{expected:?}"), "{id}");
+    }
+    let change = effects.change.unwrap();
+    assert_eq!((&change.holders[..], &change.detached_policies[..]), (&[0, 1][..], &[parse_id("acme.web")][..]));
+    assert!(
+        placements.iter().all(|&(id, host)| host.is_none_or(|host| effects.vms.contains(&(host as u32, parse_id(id)))))
+    );
 }

@@ -1,0 +1,254 @@
+//! An agent's copy of a policy, while it is behind the index or is being indexed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_policy::{RuleDelta, RuleSet};
+use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, RuleIndex};
+use epochwall_protocol::messages::{
+    AgentToRelay, Cursor, GrantView, PolicyUpdate, RelayToAgent, SessionKey, Update, VmView,
+};
+use epochwall_protocol::state::{GrantState, PolicyEdit};
+use epochwall_protocol::{LinkId, Revision, Time};
+
+use crate::fixture::*;
+
+const SESSION: SessionKey = SessionKey { history: 1, id: 1 };
+const LINK: LinkId = 0;
+const POLICY: &str = "acme.web";
+/// An index of this many rules asks for a rebuild once it is patched.
+const DEGRADED_RULE_COUNT: usize = 5;
+
+/// Holds the sorted priorities. Like the real index, it knows no rule ids, and so accepts a rule twice.
+#[derive(Debug)]
+struct PriorityIndex {
+    priorities: Vec<u32>,
+    is_patched: bool,
+}
+
+fn list_priorities(rules: &RuleSet) -> Vec<u32> {
+    let mut priorities: Vec<_> = rules.iter().map(|rule| rule.priority).collect();
+    priorities.sort_unstable();
+    priorities
+}
+
+impl RuleIndex for PriorityIndex {
+    /// A removal needs a build.
+    fn apply_delta(&self, delta: &RuleDelta) -> Option<Self> {
+        let priorities = [self.priorities.clone(), list_priorities(&delta.added)].concat();
+        delta.removed.is_empty().then_some(Self { priorities, is_patched: true })
+    }
+
+    fn needs_rebuild(&self) -> bool {
+        self.is_patched && self.priorities.len() == DEGRADED_RULE_COUNT
+    }
+}
+
+fn create_config() -> AgentConfig {
+    let (failure_domain, zone, handoff_address, random_seed) = Default::default();
+    let seed_addresses = vec!["relay-0:7400".to_owned()];
+    AgentConfig { host: parse_id(HOSTS[0]), failure_domain, zone, handoff_address, seed_addresses, random_seed }
+}
+
+/// An agent with a session, whose relay is the test.
+struct AgentFixture {
+    agent: Agent<PriorityIndex>,
+    nonce: [u8; 32],
+    update_count: u64,
+    /// The version of the policy that was announced last.
+    version: Revision,
+    fetch_count: usize,
+    builds: Vec<(u64, RuleSet)>,
+    /// The version and the priorities that the gate enforces.
+    gate: Option<(Revision, Vec<u32>)>,
+}
+
+impl AgentFixture {
+    fn wrap(agent: Agent<PriorityIndex>) -> Self {
+        let (nonce, update_count, fetch_count, builds, gate) = Default::default();
+        let mut fixture = Self { agent, nonce, update_count, version: 10, fetch_count, builds, gate };
+        fixture.poll();
+        fixture
+    }
+
+    /// The policy has the priority 1 at version 10, and its build has started.
+    fn start_build() -> Self {
+        let mut fixture = Self::wrap(Agent::new(create_config(), Vec::new(), Time::ZERO));
+        fixture.receive(RelayToAgent::Directory(Arc::default()));
+        let (nonce, lease) = (fixture.nonce, Duration::from_secs(5));
+        fixture.receive(RelayToAgent::Opened { nonce, session: SESSION, lease, generation: 0 });
+        fixture.receive(RelayToAgent::Lease { session: SESSION, sent_at: Time::ZERO, generation: 0, progress: None });
+        fixture.place_vm();
+        fixture.answer_fetch(10, &[1]);
+        fixture
+    }
+
+    /// The gate is open at version 10.
+    fn open_gate() -> Self {
+        let mut fixture = Self::start_build();
+        fixture.finish_build(&[1]);
+        assert_eq!(fixture.gate, Some((10, vec![1])));
+        fixture
+    }
+
+    fn receive(&mut self, message: RelayToAgent) {
+        self.agent.handle_relay_message(LINK, message, Time::ZERO);
+        self.poll();
+    }
+
+    fn send_update(&mut self, fill_update: impl FnOnce(&mut Update)) {
+        self.update_count += 1;
+        let cursor = Cursor { subscription: 1, update_count: self.update_count };
+        let (vms, removed_vms, policies) = Default::default();
+        let mut update = Update { session: SESSION, cursor, revision: self.version, vms, removed_vms, policies };
+        fill_update(&mut update);
+        self.receive(RelayToAgent::Update(update));
+    }
+
+    fn place_vm(&mut self) {
+        let version = self.version;
+        let grants = vec![GrantView { epoch: version, state: GrantState::Active, peer: None }];
+        let (policies, identity) = (vec![parse_id(POLICY)], Default::default());
+        let view = VmView { modified: version, spec_version: 2, policies, identity, grants };
+        self.send_update(|update| {
+            update.vms.push((parse_id("vm"), view));
+            update.policies.push(PolicyUpdate { id: parse_id(POLICY), version, edits: Vec::new() });
+        });
+    }
+
+    fn edit_policy(&mut self, removed: &[u32], added: &[u32]) {
+        let [removed, added] = [removed, added].map(|priorities| build_rules(priorities.iter().copied()));
+        let (base, version) = (self.version, self.version + 1);
+        let edits = vec![Arc::new(PolicyEdit { base, version, delta: RuleDelta { removed, added } })];
+        self.version = version;
+        self.send_update(|update| update.policies.push(PolicyUpdate { id: parse_id(POLICY), version, edits }));
+    }
+
+    #[track_caller]
+    fn answer_fetch(&mut self, version: Revision, priorities: &[u32]) {
+        assert_eq!(std::mem::take(&mut self.fetch_count), 1);
+        let (id, rules) = (parse_id(POLICY), build_rules(priorities.iter().copied()));
+        self.receive(RelayToAgent::Policy { history: SESSION.history, id, version, rules });
+    }
+
+    #[track_caller]
+    fn finish_build(&mut self, expected_priorities: &[u32]) {
+        let (build, rules) = self.builds.pop().expect("the agent has started a build");
+        let priorities = list_priorities(&rules);
+        assert_eq!(priorities, expected_priorities);
+        self.agent.handle_index_built(build, PriorityIndex { priorities, is_patched: false }, Time::ZERO);
+        self.poll();
+    }
+
+    fn run_timer(&mut self) {
+        self.agent.handle_timeout(Time::ZERO);
+        self.poll();
+    }
+
+    fn get_priorities(&self) -> Option<Vec<u32>> {
+        self.agent.get_policy_rules(&parse_id(POLICY)).as_ref().map(list_priorities)
+    }
+
+    fn poll(&mut self) {
+        while let Some(action) = self.agent.poll_action() {
+            match action {
+                AgentAction::Send(_, AgentToRelay::Open(request)) => self.nonce = request.nonce,
+                AgentAction::Send(_, AgentToRelay::Fetch { .. }) => self.fetch_count += 1,
+                AgentAction::BuildIndex { build, rules } => self.builds.push((build, rules)),
+                AgentAction::SetGates { mut gates, .. } => {
+                    let gate = gates.pop().and_then(|(_, gate)| gate);
+                    self.gate = gate.map(|gate| (gate.version, gate.policies[0].1.priorities.clone()));
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn rules_include_every_edit_before_and_after_the_timer() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.edit_policy(&[], &[2]);
+    fixture.edit_policy(&[], &[3]);
+    assert_eq!(fixture.gate, Some((12, vec![1, 2, 3])));
+    assert_eq!(fixture.get_priorities(), Some(vec![1, 2, 3]));
+    fixture.run_timer();
+    assert_eq!(fixture.get_priorities(), Some(vec![1, 2, 3]));
+    assert!(fixture.fetch_count == 0 && fixture.builds.is_empty());
+}
+
+#[test]
+fn successor_resumes_with_the_deferred_edits() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.edit_policy(&[], &[2]);
+    let mut successor = AgentFixture::wrap(Agent::resume(create_config(), fixture.agent.save(), Time::ZERO));
+    successor.finish_build(&[1, 2]);
+    assert_eq!(successor.gate, Some((11, vec![1, 2])));
+}
+
+#[test]
+fn build_starts_from_the_deferred_edits_without_a_fetch() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.edit_policy(&[], &[2, 3]);
+    fixture.edit_policy(&[2], &[]);
+    fixture.finish_build(&[1, 3]);
+    assert_eq!((fixture.gate, fixture.fetch_count), (Some((12, vec![1, 3])), 0));
+}
+
+#[test]
+fn rebuilt_index_catches_up_with_edits_that_were_deferred_during_the_rebuild() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.edit_policy(&[], &[2, 3, 4, 5]);
+    fixture.edit_policy(&[], &[6]);
+    fixture.finish_build(&[1, 2, 3, 4, 5]);
+    assert_eq!(fixture.gate, Some((12, vec![1, 2, 3, 4, 5, 6])));
+    assert!(fixture.fetch_count == 0 && fixture.builds.is_empty());
+}
+
+#[test]
+fn more_edits_than_the_buffer_holds_need_no_fetch() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.edit_policy(&[], &[2, 3, 4, 5, 6]);
+    (7..=1_100).for_each(|priority| fixture.edit_policy(&[], &[priority]));
+    fixture.run_timer();
+    assert_eq!((fixture.get_priorities(), fixture.fetch_count), (Some((1..=1_100).collect()), 0));
+}
+
+#[test]
+fn edit_that_fits_the_index_but_not_the_rules_replaces_both_at_the_timer() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.edit_policy(&[], &[1]);
+    fixture.edit_policy(&[], &[2]);
+    assert_eq!(fixture.get_priorities(), None);
+    let successor = AgentFixture::wrap(Agent::resume(create_config(), fixture.agent.save(), Time::ZERO));
+    assert!(successor.builds.is_empty() && successor.gate.is_none());
+    fixture.run_timer();
+    fixture.answer_fetch(12, &[1, 2, 3]);
+    fixture.finish_build(&[1, 2, 3]);
+    assert_eq!(fixture.gate, Some((12, vec![1, 2, 3])));
+}
+
+#[test]
+fn edit_that_fits_neither_is_not_reported_until_the_policy_is_fetched_and_indexed() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.edit_policy(&[7], &[]);
+    fixture.answer_fetch(11, &[2]);
+    assert_eq!((fixture.gate.clone(), fixture.agent.get_applied_revision()), (Some((10, vec![1])), 10));
+    fixture.finish_build(&[2]);
+    assert_eq!((fixture.gate, fixture.agent.get_applied_revision()), (Some((11, vec![2])), 11));
+}
+
+/// The first build ends while the agent has no rules. Its index must not be patched later without reaching the gate.
+#[test]
+fn gate_opens_after_its_policy_is_dropped_and_announced_again_during_its_build() {
+    let mut fixture = AgentFixture::start_build();
+    fixture.send_update(|update| update.removed_vms.push(parse_id("vm")));
+    fixture.place_vm();
+    fixture.edit_policy(&[], &[2]);
+    fixture.finish_build(&[1]);
+    fixture.answer_fetch(10, &[1]);
+    if !fixture.builds.is_empty() {
+        fixture.finish_build(&[1, 2]);
+    }
+    assert_eq!(fixture.gate, Some((11, vec![1, 2])));
+}

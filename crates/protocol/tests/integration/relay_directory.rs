@@ -1,0 +1,123 @@
+//! When the leader removes a silent relay from the directory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_protocol::command::{BulkVm, Command, Request};
+use epochwall_protocol::leader::{BULK_ITEM_COUNT, Leader, LeaderAction, LeaderConfig, TICK_INTERVAL};
+use epochwall_protocol::messages::{Entry, Hello, LeaderToRelay, RelayToLeader};
+use epochwall_protocol::replica::{BACKLOG_LIMIT_BYTES, Replica};
+use epochwall_protocol::{LinkId, Time};
+
+use crate::fixture::*;
+
+const RELAY_LINK: LinkId = 0;
+
+/// A leader with one dedicated relay.
+struct LeaderFixture {
+    leader: Leader,
+    replica: Replica,
+    now: Time,
+    is_relay_listed: bool,
+}
+
+impl LeaderFixture {
+    fn new() -> Self {
+        let (replica, now) = (Replica::new(Fixture::new().state, BACKLOG_LIMIT_BYTES), Time::ZERO);
+        let mut leader = Leader::new(LeaderConfig { witness_limit: 0 }, TERM, &replica.state, now);
+        leader.handle_link_opened(&replica.state, RELAY_LINK, parse_id("relay-0"), false, now);
+        let (nonce, address, failure_domain, zone, stream_after) = Default::default();
+        let hello = Hello { history: replica.state.history, nonce, address, failure_domain, zone, stream_after };
+        leader.handle_message(&replica, RELAY_LINK, RelayToLeader::Hello(hello), now);
+        let mut fixture = Self { leader, replica, now, is_relay_listed: false };
+        fixture.run_with_heartbeats(1_000);
+        assert!(fixture.is_relay_listed);
+        fixture
+    }
+
+    fn load_vms(&mut self, vm_count: usize, host: Option<&str>) {
+        let (spec, prefix) = (build_spec(&[]), self.replica.state.revision);
+        let build_vm = |index| BulkVm {
+            id: parse_id(&format!("vm-{prefix}-{index}")),
+            spec: spec.clone(),
+            host: host.map(parse_id),
+        };
+        let request = Request::from(Command::BulkLoad { policies: vec![], vms: (0..vm_count).map(build_vm).collect() });
+        let (result, effects) = self.replica.apply(Entry { term: TERM, data: Some(request.encode()) }, Some(request));
+        result.unwrap();
+        self.leader.handle_applied(&self.replica, &effects, self.now);
+    }
+
+    fn tick(&mut self) {
+        self.now += TICK_INTERVAL;
+        self.leader.tick(&self.replica, self.now);
+        while let Some(action) = self.leader.poll_action() {
+            match action {
+                LeaderAction::StartQuorumRound(round) => {
+                    self.leader.handle_quorum_round(&self.replica.state, round, self.now);
+                }
+                LeaderAction::Send(_, LeaderToRelay::Directory(directory)) => {
+                    self.is_relay_listed = !directory.relays.is_empty();
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn run_with_heartbeats(&mut self, duration_ms: u64) {
+        let deadline = self.now + Duration::from_millis(duration_ms);
+        while self.now < deadline {
+            self.tick();
+            let (revision, renewals) = (Some(self.replica.state.revision), Arc::default());
+            let heartbeat = RelayToLeader::Heartbeat { batch: 0, revision, subscriber_count: 0, renewals };
+            self.leader.handle_message(&self.replica, RELAY_LINK, heartbeat, self.now);
+        }
+    }
+
+    /// Returns whether the relay is listed at the end.
+    fn run_silently(&mut self, duration_ms: u64) -> bool {
+        let deadline = self.now + Duration::from_millis(duration_ms);
+        while self.now < deadline {
+            self.tick();
+        }
+        self.is_relay_listed
+    }
+}
+
+#[test]
+fn relay_may_be_silent_for_half_a_second_after_a_bulk_entry() {
+    for host in [Some(HOSTS[0]), None] {
+        let mut fixture = LeaderFixture::new();
+        fixture.load_vms(BULK_ITEM_COUNT, host);
+        assert!(fixture.run_silently(500), "host is {host:?}");
+        fixture.run_with_heartbeats(1_000);
+        assert!(fixture.run_silently(200) && !fixture.run_silently(75), "the ordinary timeout must return");
+    }
+}
+
+#[test]
+fn small_entry_does_not_extend_the_timeout() {
+    let mut fixture = LeaderFixture::new();
+    fixture.load_vms(BULK_ITEM_COUNT - 1, Some(HOSTS[0]));
+    assert!(!fixture.run_silently(275));
+}
+
+#[test]
+fn dead_relay_leaves_after_a_second_although_bulk_entries_continue() {
+    let mut fixture = LeaderFixture::new();
+    let listings = [(); 6].map(|()| {
+        fixture.load_vms(BULK_ITEM_COUNT, Some(HOSTS[0]));
+        fixture.run_silently(225)
+    });
+    assert_eq!(listings, [true, true, true, true, false, false]);
+}
+
+#[test]
+fn only_a_heartbeat_and_no_bulk_entry_brings_a_silent_relay_back() {
+    let mut fixture = LeaderFixture::new();
+    assert!(!fixture.run_silently(300));
+    fixture.load_vms(BULK_ITEM_COUNT, Some(HOSTS[0]));
+    assert!(!fixture.run_silently(50));
+    fixture.run_with_heartbeats(50);
+    assert!(fixture.is_relay_listed);
+}
