@@ -4,12 +4,14 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
+use epochwall_policy::Id;
 use epochwall_protocol::messages::{RelayToAgent, RelayToLeader};
 use epochwall_protocol::relay::{Relay, RelayAction};
 use epochwall_protocol::{LinkId, Time};
 use epochwall_transport::Sender;
 use parking_lot::MutexGuard;
 
+use crate::throttle::Throttle;
 use crate::witness_client::WitnessClients;
 use crate::{RelayNode, read_clock};
 
@@ -23,6 +25,9 @@ type AgentMessages = Vec<(Sender, RelayToAgent)>;
 pub(crate) struct Core {
     pub relay: Relay,
     senders: HashMap<LinkId, Sender>,
+    /// One for each host that has ever connected.
+    throttles: HashMap<Id, Arc<Throttle>>,
+    throttles_by_link: HashMap<LinkId, Arc<Throttle>>,
     next_link: LinkId,
     /// Messages for agents, apart from updates, which stay in the state machine until a thread is ready to write them.
     outbox: VecDeque<(Sender, RelayToAgent)>,
@@ -31,8 +36,8 @@ pub(crate) struct Core {
 
 impl Core {
     pub fn new(relay: Relay) -> Self {
-        let (senders, outbox, witness_clients) = Default::default();
-        Self { relay, senders, next_link: 0, outbox, witness_clients }
+        let (senders, throttles, throttles_by_link, outbox, witness_clients) = Default::default();
+        Self { relay, senders, throttles, throttles_by_link, next_link: 0, outbox, witness_clients }
     }
 
     fn take_updates(&mut self, messages: &mut AgentMessages) {
@@ -84,7 +89,9 @@ impl RelayNode {
     ) {
         match action {
             // The link that asked encodes the reply, so a flood of fetches slows that link and cannot fill the outbox.
-            RelayAction::SendToAgent(link, policy @ RelayToAgent::Policy { .. }) => {
+            RelayAction::SendToAgent(link, RelayToAgent::Policy { history, id, version, rules }) => {
+                core.throttles_by_link.get(&link).inspect(|throttle| throttle.charge_policy(rules.get_encoded_size()));
+                let policy = RelayToAgent::Policy { history, id, version, rules };
                 messages.extend(core.senders.get(&link).map(|sender| (sender.clone(), policy)));
             }
             RelayAction::SendToAgent(link, message) => {
@@ -127,8 +134,17 @@ impl RelayNode {
         link
     }
 
+    pub(crate) fn register_throttle(&self, link: LinkId, host: Id) -> Arc<Throttle> {
+        let mut core = self.core.lock();
+        let throttle = core.throttles.entry(host).or_default().clone();
+        core.throttles_by_link.insert(link, throttle.clone());
+        throttle
+    }
+
     pub(crate) fn unregister_link(&self, link: LinkId) {
-        self.core.lock().senders.remove(&link);
+        let mut core = self.core.lock();
+        core.senders.remove(&link);
+        core.throttles_by_link.remove(&link);
     }
 }
 

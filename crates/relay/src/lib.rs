@@ -3,6 +3,7 @@
 mod dispatch;
 mod links;
 mod snapshot;
+mod throttle;
 mod witness_client;
 
 use std::collections::HashSet;

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_protocol::LinkId;
 use epochwall_protocol::messages::{AgentToRelay, LeaderToRelay, WitnessRequest};
 use epochwall_protocol::relay::STORE_LINK_TIMEOUT;
-use epochwall_transport::{Backoff, ExpectedPeer, Link, Role, services};
+use epochwall_transport::{Backoff, ExpectedPeer, Link, Role, decode, services};
 use tokio::time::timeout;
 
 use crate::RelayNode;
+use crate::throttle::Throttle;
 
 /// The interval at which a store node sends `None` on each link of the [leader](services::LEADER) service.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
@@ -16,25 +18,29 @@ const RECONNECT_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(20), 
 pub(crate) const ANY_STORE: ExpectedPeer = ExpectedPeer::with_roles(&[Role::Store]);
 
 impl RelayNode {
-    pub(crate) async fn serve_agent(self: Arc<Self>, Link { peer, sender, mut receiver, .. }: Link) {
-        let link = self.register_link(sender);
-        self.update(|relay, _| relay.handle_agent_link_opened(link, peer.id.clone()));
-        let error = loop {
-            match receiver.receive().await {
-                Ok(message) => {
-                    let is_fetch = matches!(message, AgentToRelay::Fetch { .. });
-                    self.update(|relay, now| relay.handle_agent_message(link, message, now));
-                    // One read can hold thousands of fetches, and each encodes a whole policy.
-                    if is_fetch {
-                        tokio::task::yield_now().await;
-                    }
-                }
-                Err(error) => break error,
+    pub(crate) async fn serve_agent(self: Arc<Self>, mut link: Link) {
+        let (id, host) = (self.register_link(link.sender.clone()), link.peer.id.clone());
+        let throttle = self.register_throttle(id, host.clone());
+        self.update(|relay, _| relay.handle_agent_link_opened(id, host.clone()));
+        let error = self.read_agent_link(id, &mut link, &throttle).await.err();
+        tracing::debug!(%host, ?error, "agent link closed");
+        self.update(|relay, _| relay.handle_agent_link_closed(id));
+        self.unregister_link(id);
+    }
+
+    async fn read_agent_link(self: &Arc<Self>, id: LinkId, link: &mut Link, throttle: &Throttle) -> anyhow::Result<()> {
+        while throttle.wait_until_readable(&link.sender).await {
+            let encoded = link.receiver.receive_encoded().await?;
+            let message = decode(&encoded)?;
+            throttle.charge_request(&message, encoded.len());
+            let is_fetch = matches!(message, AgentToRelay::Fetch { .. });
+            self.update(|relay, now| relay.handle_agent_message(id, message, now));
+            // One read can hold thousands of fetches, and each encodes a whole policy.
+            if is_fetch {
+                tokio::task::yield_now().await;
             }
-        };
-        tracing::debug!(host = %peer.id, %error, "agent link closed");
-        self.update(|relay, _| relay.handle_agent_link_closed(link));
-        self.unregister_link(link);
+        }
+        Ok(())
     }
 
     pub(crate) async fn serve_witness_requests(self: Arc<Self>, mut link: Link) {

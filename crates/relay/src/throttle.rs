@@ -1,0 +1,71 @@
+//! Limits the rate at which the relay reads from one host, so that a flood slows only that host's own links.
+//!
+//! Each message costs time, and a host may spend one second per second. Nothing is dropped: TCP holds the rest back.
+
+use std::time::Duration;
+
+use epochwall_protocol::Time;
+use epochwall_protocol::messages::AgentToRelay;
+use epochwall_transport::Sender;
+use parking_lot::Mutex;
+
+use crate::read_clock;
+
+/// How far a host's spending may run ahead of the clock.
+const BURST: Duration = Duration::from_secs(2);
+const MESSAGE_COST: Duration = Duration::from_micros(100);
+/// An `Open` or an `End` can become a log entry, and a `Subscribe` compares all of the host's VMs.
+const SESSION_MESSAGE_COST: Duration = Duration::from_millis(50);
+/// Reports are passed on to the leader, on the link that carries every host's renewals.
+const REQUEST_BYTE_COST: Duration = Duration::from_nanos(125);
+/// A subscription's lists are sorted under the relay's lock.
+const SUBSCRIPTION_BYTE_COST: Duration = Duration::from_micros(1);
+const POLICY_BYTE_COST: Duration = Duration::from_nanos(16);
+/// A link with more unsent replies than this is not read until they are sent.
+const UNSENT_LIMIT_BYTES: usize = 32 << 20;
+/// A waiting link notices within this time that it was closed.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Shared by all of a host's links, and kept when they close, so that reconnecting gains nothing.
+#[derive(Default)]
+pub(crate) struct Throttle {
+    spent_until: Mutex<Time>,
+}
+
+impl Throttle {
+    pub fn charge_request(&self, message: &AgentToRelay, size_bytes: usize) {
+        let (message_cost, byte_cost) = match message {
+            AgentToRelay::Open(_) | AgentToRelay::End(_) => (SESSION_MESSAGE_COST, REQUEST_BYTE_COST),
+            AgentToRelay::Subscribe(_) => (SESSION_MESSAGE_COST, SUBSCRIPTION_BYTE_COST),
+            _ => (MESSAGE_COST, REQUEST_BYTE_COST),
+        };
+        self.spend(message_cost + byte_cost * size_bytes as u32);
+    }
+
+    pub fn charge_policy(&self, size_bytes: usize) {
+        self.spend(POLICY_BYTE_COST * size_bytes as u32);
+    }
+
+    fn spend(&self, cost: Duration) {
+        let mut spent_until = self.spent_until.lock();
+        *spent_until = (*spent_until).max(read_clock()) + cost;
+    }
+
+    /// Waits until the link of `sender` may be read. Returns false if it closed during the wait.
+    pub async fn wait_until_readable(&self, sender: &Sender) -> bool {
+        if sender.get_queued_bytes() > UNSENT_LIMIT_BYTES && sender.wait_until_drained().await.is_err() {
+            return false;
+        }
+        while let Some(delay) = self.get_delay() {
+            tokio::time::sleep(delay.min(POLL_INTERVAL)).await;
+            if sender.is_closed() {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn get_delay(&self) -> Option<Duration> {
+        self.spent_until.lock().checked_sub(read_clock() + BURST)
+    }
+}
