@@ -71,12 +71,12 @@ def run_cargo(workspace: Path, arguments: list[str], thread_count: int) -> tuple
 
 
 def list_simulation_checks(seed_count: int, thread_count: int) -> list[list[str]]:
-    """Returns the Cargo arguments for the first random seeds, the scripted scenarios and the remaining seeds."""
+    """Returns the Cargo arguments for the first random seeds, the scripted tests of both crates and the other seeds."""
     first_count = min(seed_count, 2_000)
     simulate = ["run", "--example", "simulate", "--", "--max-failures=1", f"--threads={thread_count}"]
     return [
         [*simulate, f"--seeds={first_count}"],
-        ["test", "--test", "integration", "--", "--skip=_model::", "--skip=random_runs::"],
+        ["test", "--package=epochwall-protocol", "--test=integration", "--", "--skip=_model::", "--skip=random_runs::"],
         [*simulate, f"--first-seed={first_count}", f"--seeds={seed_count - first_count}"],
     ]
 

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use strum::VariantArray;
 
 use super::{Profile, Run, choose};
 use crate::cluster::{Exit, Fault, NodeId};
 
-#[derive(Clone, Copy, Debug)]
-enum Kind {
+#[derive(Clone, Copy, Debug, VariantArray)]
+pub(super) enum Kind {
     StopAgent,
     StopRelay,
     StopLeader,
@@ -37,33 +38,6 @@ enum Kind {
     Repair,
 }
 
-const KINDS: [Kind; KIND_COUNT] = {
-    use Kind::*;
-    [
-        StopAgent,
-        StopRelay,
-        StopLeader,
-        RestartWitnesses,
-        StoreOutage,
-        Pause,
-        Block,
-        IsolateHost,
-        IsolateNode,
-        Partition,
-        PartitionFromStore,
-        PartitionWithLeader,
-        StallStore,
-        StallBuilds,
-        Duplicate,
-        Elect,
-        BreakLink,
-        Replay,
-        ForceExpiry,
-        Restore,
-        Repair,
-    ]
-};
-pub(super) const KIND_COUNT: usize = 21;
 const EXITS: [Exit; 4] = [Exit::Crash, Exit::PowerLoss, Exit::Shutdown, Exit::Upgrade];
 /// The time that the tolerable profile leaves between the repair of one control-plane fault and the next fault.
 const QUIET_PERIOD: Duration = Duration::from_secs(7);
@@ -72,8 +46,7 @@ const TRANSFER_PERIOD: Duration = Duration::from_millis(100);
 
 impl Run {
     pub(super) fn inject_fault(&mut self) -> Result<(), String> {
-        let weighted: Vec<_> = KINDS.into_iter().zip(&self.fault_weights).collect();
-        let kind = weighted.choose_weighted(&mut self.cluster.random, |(_, weight)| **weight);
+        let kind = self.fault_weights.choose_weighted(&mut self.cluster.random, |(_, weight)| *weight);
         match (self.profile, kind) {
             (Profile::Unrestricted, Ok(&(kind, _))) => return self.inject_unrestricted_fault(kind),
             _ => self.inject_tolerable_fault(),

@@ -11,6 +11,7 @@ use epochwall_protocol::command::Request;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use strum::VariantArray;
 
 use crate::cluster::{Backup, Cluster, Config, Exit, Fault};
 
@@ -45,7 +46,7 @@ struct Run {
     cluster: Cluster,
     profile: Profile,
     /// The relative frequency of each kind of fault. Each run omits some kinds, so that the others pile up.
-    fault_weights: Vec<u32>,
+    fault_weights: Vec<(faults::Kind, u32)>,
     /// No control-plane fault of the tolerable profile starts before this time.
     quiet_until: Time,
     requests: Vec<Request>,
@@ -63,7 +64,10 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Result<Summary, String> {
     let mut run = Run {
         cluster: Cluster::new(config, seed),
         profile,
-        fault_weights: (0..faults::KIND_COUNT).map(|_| choose(&mut random, &[0, 0, 1, 1, 4])).collect(),
+        fault_weights: faults::Kind::VARIANTS
+            .iter()
+            .map(|&kind| (kind, choose(&mut random, &[0, 0, 1, 1, 4])))
+            .collect(),
         quiet_until: Time::ZERO,
         requests: Vec::new(),
         backup: None,

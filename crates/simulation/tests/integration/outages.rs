@@ -240,3 +240,36 @@ fn agent_finds_its_seed_relays_when_every_listed_node_falls_silent() {
         scenario.wait(LEASE * 2);
     });
 }
+
+/// The host knows of a change whose rules no remaining relay has. Nothing waits for it, so closing would only drop traffic.
+#[test]
+fn open_gate_waits_for_its_new_rules_while_no_relay_can_deliver_them() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, leader) = (scenario.source, scenario.get_leader().unwrap());
+        scenario.require_availability(&[source]);
+        let (primary, gate) = (scenario.find_primary_relay(source).unwrap(), scenario.get_gate("vm"));
+        let other_relays = scenario.list_dedicated_relays().filter(|&relay| relay != primary);
+        other_relays.for_each(|relay| scenario.inject(Fault::Blocked(leader, relay)));
+        scenario.inject(Fault::Blocked(source, primary));
+        let fetch_count = scenario.get_count("policy fetches");
+        scenario.change_policy("web", Edit::Fetch);
+        scenario.run_until(millis(100), |cluster| cluster.get_count("policy fetches") > fetch_count).unwrap();
+        scenario.list_stores().chain([primary]).for_each(|node| scenario.inject(Fault::Stopped(node, Exit::Crash)));
+        scenario.wait(LEASE * 4);
+        assert_eq!(scenario.get_gate("vm"), gate);
+    });
+}
+
+#[test]
+fn agent_returns_to_its_best_relay_after_a_search_settled_for_a_store_node() {
+    run_scenario(Config::default(), |scenario| {
+        let source = scenario.source;
+        scenario.require_availability(&[source]);
+        let best_relay = scenario.find_primary_relay(source);
+        scenario.list_dedicated_relays().for_each(|relay| scenario.inject(Fault::Blocked(relay, source)));
+        let stores = scenario.list_stores();
+        scenario.run_until(LEASE, |cluster| stores.contains(&cluster.find_primary_relay(source).unwrap())).unwrap();
+        scenario.repair_all();
+        scenario.run_until(LEASE, |cluster| cluster.find_primary_relay(source) == best_relay).unwrap();
+    });
+}
