@@ -1,7 +1,7 @@
 //! Brings a cluster to a workload's initial state. A cluster that already has most of it gets only the difference.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -70,9 +70,11 @@ pub async fn load_fleet(
 fn compute_marker_id(workload: &Workload) -> Id {
     let digests: Vec<_> =
         workload.policies.par_iter().map(|policy| (&policy.id, policy.rules.compute_digest())).collect();
-    let mut hasher = DefaultHasher::new();
-    digests.hash(&mut hasher);
-    format_id(format_args!("{:016x}", hasher.finish()))
+    format_id(format_args!("{:016x}", compute_hash(&digests)))
+}
+
+fn compute_hash(value: &impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
 }
 
 /// Returns the number of rules that it sent.
@@ -123,8 +125,9 @@ async fn load_vms(client: &Client, workload: &Workload) -> Result<()> {
                 .push((vm.id.clone(), Placement { host: vm.host.clone(), expected_epoch: Some(current.latest_epoch) }));
         }
     }
-    // One host's VMs arrive together, so that it fetches and indexes a shared policy once.
-    puts.sort_by(|left, right| left.host.cmp(&right.host));
+    // One host's VMs arrive together, so that it fetches and indexes a shared policy once. The hosts are shuffled,
+    // because neighbouring ones share a machine, whose cores would otherwise do the whole fleet's indexing in turn.
+    puts.sort_by_cached_key(|vm| compute_hash(&vm.host));
     let requests = puts.chunks(VMS_PER_REQUEST).map(|vms| BulkLoad { policies: Vec::new(), vms: vms.to_vec() });
     send_bulk_loads(client, requests.collect()).await?;
     run_concurrently(moves, CALL_CONCURRENCY, |(vm, placement)| {
