@@ -105,11 +105,12 @@ fn small_entry_does_not_extend_the_timeout() {
 #[test]
 fn dead_relay_leaves_after_a_second_although_bulk_entries_continue() {
     let mut fixture = LeaderFixture::new();
+    assert!(fixture.run_silently(200));
     let listings = [(); 6].map(|()| {
         fixture.load_vms(BULK_ITEM_COUNT, Some(HOSTS[0]));
         fixture.run_silently(225)
     });
-    assert_eq!(listings, [true, true, true, true, false, false]);
+    assert_eq!(listings, [true, true, true, false, false, false]);
 }
 
 #[test]
