@@ -107,11 +107,20 @@ pub(crate) fn is_head_worthwhile<const W: usize>(entries: &[Entry<W>]) -> bool {
     matched_count >= MIN_HEAD_MATCHES
 }
 
-/// Estimates the nanoseconds of a lookup that reads this many bitmap lines and blocks.
+/// The most that one lookup reads in one remainder.
+pub(crate) struct ReadBounds {
+    pub line_count: usize,
+    pub block_count: usize,
+    pub endpoint_count: usize,
+}
+
+/// Estimates the nanoseconds of a lookup that checks `table_block_count` blocks and then searches `remainders`.
 pub(crate) fn estimate_worst_case_ns<const W: usize>(
-    remainder_count: usize,
-    line_count: usize,
-    block_count: usize,
+    table_block_count: usize,
+    remainders: impl Iterator<Item = ReadBounds>,
 ) -> u32 {
-    (10 + remainder_count * 4 * (W + 3) + line_count + block_count * (2 + W / 4)) as u32
+    let block_ns = 2 + W / 4;
+    let remainder_ns = remainders
+        .map(|bounds| 4 * (W + 3) + bounds.line_count + bounds.block_count * block_ns + bounds.endpoint_count);
+    (10 + table_block_count * block_ns + remainder_ns.sum::<usize>()) as u32
 }

@@ -1,10 +1,23 @@
 //! Sixteen values or keys side by side, as one vector reads them.
 
-use fearless_simd::{mask32x16, prelude::*, u32x16};
+use fearless_simd::{i16x32, i32x16, mask32x16, prelude::*, u32x16};
 
 use crate::key::PacketKey;
 
 pub(crate) const LANE_COUNT: usize = 16;
+
+/// For each hashed word of a key, two odd 16-bit multipliers.
+const COEFFICIENTS: [u32; 9] = [
+    0x6a09_4e67,
+    0xbb67_ae85,
+    0x7c6f_9373,
+    0xa54f_553b,
+    0x510f_727f,
+    0x9b05_688d,
+    0x5f83_b9ab,
+    0x4be1_8d19,
+    0x77bb_9d5d,
+];
 
 /// One value for each of 16 tables, packets or rules.
 #[derive(Clone, Copy, Default)]
@@ -92,14 +105,14 @@ impl<const W: usize> KeyLanes<W> {
     /// Hashes the bitwise AND of each lane with `other`: 16 masks with one key, or 16 keys with one mask.
     #[inline(always)]
     pub fn hash_masked<S: Simd>(&self, simd: S, other: &PacketKey<W>) -> u32x16<S> {
-        const MULTIPLIER: u32 = 0x9e37_79b1;
-        let mut hash = u32x16::splat(simd, 0);
-        for word in 0..=W {
-            hash = (hash ^ (self.get_word(word).load(simd) & other.get_word(word))) * MULTIPLIER;
-            // A prefix varies only in its high bits, which a multiplication does not propagate downward.
-            hash ^= hash >> 15;
+        let mut sum = i32x16::splat(simd, 0);
+        for (word, &coefficients) in COEFFICIENTS[..=W].iter().enumerate() {
+            // A prefix varies only in its high bits. Multiplying each half of a word by itself moves them down.
+            let halves: i16x32<S> = (self.get_word(word).load(simd) & other.get_word(word)).bitcast();
+            sum += halves.pairwise_dot_product(u32x16::splat(simd, coefficients).bitcast::<i16x32<S>>());
         }
-        hash * MULTIPLIER
+        let sum: u32x16<S> = sum.bitcast();
+        (sum ^ (sum >> 15)) * 0x9e37_79b1
     }
 }
 

@@ -82,9 +82,7 @@ impl<const W: usize> Part<W> {
     /// Estimates the nanoseconds of the slowest possible lookup.
     pub fn estimate_lookup_cost(&self) -> u32 {
         let table_blocks = self.longest_chains.iter().copied().map(usize::from).sum();
-        let (line_count, block_count) = (self.remainders.iter().map(Remainder::get_read_bounds))
-            .fold((0, table_blocks), |total, (lines, blocks)| (total.0 + lines, total.1 + blocks));
-        estimate_worst_case_ns::<W>(self.remainders.len(), line_count, block_count)
+        estimate_worst_case_ns::<W>(table_blocks, self.remainders.iter().map(Remainder::get_read_bounds))
     }
 
     pub fn get_size_bytes(&self) -> usize {

@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use fearless_simd::{Level, dispatch, prelude::*, u8x64, u32x16, u64x8};
 
-use super::cells::{CutTree, Endpoints, SortedCuts};
-use super::{GROUP_RULES, LINE_BYTES, Line, PAIR_COUNT, RankedField, Remainder, list_all_groups};
+use super::cells::{CutTree, Endpoints, MAX_CELLS, SortedCuts};
+use super::exclusions::InnerEndpoints;
+use super::{
+    GROUP_RULES, LINE_BYTES, Line, MAX_CHECKED_CANDIDATES, PAIR_COUNT, RankedField, Remainder, list_all_groups,
+};
 use crate::batch::iter_bits;
 use crate::block::{BLOCK_LANES, Block};
 use crate::entry::Entry;
@@ -32,28 +35,39 @@ impl<const W: usize> Remainder<W> {
         Self::build_index(entries, first_position, budget_bytes, true)
     }
 
-    /// Builds coarse rows and no summaries, which is enough for [`Self::may_precede`].
+    /// Builds coarse rows, and no summaries or inner endpoints, which is enough for [`Self::may_precede`].
     pub fn build_for_overlaps(entries: &[Entry<W>]) -> Self {
         Self::build_index(entries, 0, 0, false)
     }
 
-    fn build_index(entries: &[Entry<W>], first_position: usize, budget_bytes: usize, allows_summaries: bool) -> Self {
+    fn build_index(entries: &[Entry<W>], first_position: usize, budget_bytes: usize, is_searched: bool) -> Self {
         let group_count = entries.len().div_ceil(GROUP_RULES);
-        let has_summaries = allows_summaries && group_count >= MIN_SUMMARIZED_GROUPS;
+        let has_summaries = is_searched && group_count >= MIN_SUMMARIZED_GROUPS;
         let summary_bytes =
             usize::from(has_summaries) * entries.len() * PAIR_COUNT * SUMMARIES_PER_RULE * size_of::<u64>();
         let cell_budget_bytes = budget_bytes.saturating_sub(FIXED_BYTES + summary_bytes);
         let aligned_row_bytes = group_count * LINE_BYTES;
         let min_row_bytes = if group_count == 1 { entries.len().div_ceil(BLOCK_LANES) } else { aligned_row_bytes };
-        let (cuts, max_false_candidates) = cut_fields(entries, cell_budget_bytes / (min_row_bytes + CUT_BYTES));
+        let (cuts, inner_counts) = cut_fields(entries, cell_budget_bytes / (min_row_bytes + CUT_BYTES));
+        let max_false_candidates = inner_counts.iter().sum();
+        let records_endpoints = |field: Field| {
+            is_searched && max_false_candidates > MAX_CHECKED_CANDIDATES && inner_counts[field.index] > 0
+        };
         let mut first_rows = [0; _];
         let mut row_count = 1;
         let mut fields = Vec::new();
-        for field in Field::iter_all::<W>().filter(|field| !cuts[field.index].is_empty()) {
+        for field in Field::iter_all::<W>().filter(|field| !cuts[field.index].is_empty() || records_endpoints(*field)) {
             let tree = CutTree::new(&cuts[field.index]);
             first_rows[field.index] = row_count as u16;
             row_count += tree.cell_count;
-            fields.push(RankedField { field, tree, first_summary: 0, summary_shift: 0, summary_stride: 0 });
+            fields.push(RankedField {
+                field,
+                tree,
+                inner_endpoints: InnerEndpoints::default(),
+                first_summary: 0,
+                summary_shift: 0,
+                summary_stride: 0,
+            });
         }
         let mut shared_lines: Arc<[Line]> = std::iter::repeat_n(Line::ZERO, row_count * group_count).collect();
         let lines = Arc::make_mut(&mut shared_lines);
@@ -63,10 +77,18 @@ impl<const W: usize> Remainder<W> {
             first_row * group_count..(first_row + ranked.tree.cell_count) * group_count
         };
         let mut densities = [0; Field::MAX_COUNT];
-        for ranked in &fields {
-            let bit_count =
-                dispatch!(Level::new(), simd => fill_rows(simd, ranked, entries, &mut lines[locate_rows(ranked)]));
-            densities[ranked.field.index] = bit_count / ranked.tree.cell_count;
+        let mut ranges = Vec::new();
+        for ranked in &mut fields {
+            let (field, rows) = (ranked.field, &mut lines[locate_rows(ranked)]);
+            let bit_count = dispatch!(Level::new(), simd => {
+                locate_ranges(simd, ranked, entries, &mut ranges);
+                fill_rows(simd, &ranges, rows)
+            });
+            densities[field.index] = bit_count / ranked.tree.cell_count;
+            if records_endpoints(field) {
+                ranked.inner_endpoints =
+                    InnerEndpoints::collect(&cuts[field.index], field.max_value, inner_counts[field.index], &ranges);
+            }
         }
         fields.sort_by_key(|ranked| densities[ranked.field.index]);
 
@@ -164,54 +186,66 @@ fn pack_rows(rows: &[Line], row_bytes: usize) -> Arc<[Line]> {
     lines
 }
 
-/// Returns each field's cuts, the finest within `row_budget`, and the most false candidates that one packet can have.
-fn cut_fields<const W: usize>(entries: &[Entry<W>], row_budget: usize) -> (Vec<Vec<u32>>, usize) {
+/// Returns each field's cuts, the finest within `row_budget`, and the most endpoints inside one of its cells.
+fn cut_fields<const W: usize>(entries: &[Entry<W>], row_budget: usize) -> (Vec<Vec<u32>>, Vec<usize>) {
     let endpoints: Vec<_> = Field::iter_all::<W>()
         .map(|field| Endpoints::collect(entries.iter().map(|entry| entry.get_range(field)), field.max_value))
         .collect();
-    let cut_all = |inner_limit| -> (Vec<_>, Vec<_>) {
-        endpoints.iter().map(|endpoints| endpoints.choose_cuts(inner_limit)).unzip()
+    let cut_all = |inner_limit, max_cells| -> (Vec<_>, Vec<_>) {
+        endpoints.iter().map(|endpoints| endpoints.choose_cuts(inner_limit, max_cells)).unzip()
     };
-    let mut inner_limit = RELAXED_INNER_ENDPOINTS;
-    let (mut cuts, mut inner_counts) = cut_all(inner_limit);
+    let (mut inner_limit, mut max_cells) = (RELAXED_INNER_ENDPOINTS, MAX_CELLS);
+    let (mut cuts, mut inner_counts) = cut_all(inner_limit, max_cells);
+    // Half the cells fit the cache better. In two fields, they allow as many false candidates as all cells do in four.
+    if matches!(cuts.iter().filter(|cuts| cuts.len() >= MAX_CELLS / 2).count(), 1 | 2) {
+        max_cells /= 2;
+        (cuts, inner_counts) = cut_all(inner_limit, max_cells);
+    }
     let is_affordable = |cuts: &[Vec<u32>]| cuts.iter().map(|cuts| cuts.len() + 1).sum::<usize>() <= row_budget;
     while inner_limit > 0 && is_affordable(&cuts) {
         inner_limit = inner_limit * 2 / 3;
-        let finer = cut_all(inner_limit);
+        let finer = cut_all(inner_limit, max_cells);
         if !is_affordable(&finer.0) {
             break;
         }
         (cuts, inner_counts) = finer;
     }
-    (cuts, inner_counts.into_iter().sum())
+    (cuts, inner_counts)
+}
+
+/// Lists each rule's first and last value in the field, then their cells.
+#[inline(always)]
+fn locate_ranges<S: Simd, const W: usize>(
+    simd: S,
+    ranked: &RankedField,
+    entries: &[Entry<W>],
+    ranges: &mut Vec<[u32; 4]>,
+) {
+    ranges.clear();
+    for chunk in entries.chunks(LANE_COUNT) {
+        let [mut firsts, mut lasts] = [[0; LANE_COUNT]; 2];
+        for (lane, entry) in chunk.iter().enumerate() {
+            (firsts[lane], lasts[lane]) = entry.get_range(ranked.field);
+        }
+        let [first_cells, last_cells] =
+            ranked.tree.find_cells(simd, [u32x16::load_array(simd, firsts), u32x16::load_array(simd, lasts)]);
+        ranges.extend((0..chunk.len()).map(|lane| [firsts[lane], lasts[lane], first_cells[lane], last_cells[lane]]));
+    }
 }
 
 /// Toggles each rule's bit where its range starts and after it ends, then accumulates the toggles from row to row.
 /// Returns the count of set bits.
 #[inline(always)]
-fn fill_rows<S: Simd, const W: usize>(
-    simd: S,
-    ranked: &RankedField,
-    entries: &[Entry<W>],
-    lines: &mut [Line],
-) -> usize {
-    let group_count = entries.len().div_ceil(GROUP_RULES);
+fn fill_rows<S: Simd>(simd: S, ranges: &[[u32; 4]], lines: &mut [Line]) -> usize {
+    let group_count = ranges.len().div_ceil(GROUP_RULES);
     let mut bit_count = 0;
-    for (start, chunk) in (0..).step_by(LANE_COUNT).zip(entries.chunks(LANE_COUNT)) {
-        let mut bounds = [[0; LANE_COUNT]; 2];
-        for (lane, entry) in chunk.iter().enumerate() {
-            (bounds[0][lane], bounds[1][lane]) = entry.get_range(ranked.field);
+    for (position, &[_, _, first_cell, last_cell]) in ranges.iter().enumerate() {
+        let (first_cell, end_cell) = (first_cell as usize, last_cell as usize + 1);
+        Line::toggle_bit(&mut lines[first_cell * group_count..], position);
+        if end_cell * group_count < lines.len() {
+            Line::toggle_bit(&mut lines[end_cell * group_count..], position);
         }
-        let [first_cells, last_cells] =
-            ranked.tree.find_cells(simd, [u32x16::load_array(simd, bounds[0]), u32x16::load_array(simd, bounds[1])]);
-        for lane in 0..chunk.len() {
-            let (first_cell, end_cell) = (first_cells[lane] as usize, last_cells[lane] as usize + 1);
-            Line::toggle_bit(&mut lines[first_cell * group_count..], start + lane);
-            if end_cell < ranked.tree.cell_count {
-                Line::toggle_bit(&mut lines[end_cell * group_count..], start + lane);
-            }
-            bit_count += end_cell - first_cell;
-        }
+        bit_count += end_cell - first_cell;
     }
     for index in group_count..lines.len() {
         lines[index].0 = (lines[index - group_count].load(simd) ^ lines[index].load(simd)).to_array();

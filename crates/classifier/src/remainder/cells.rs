@@ -12,11 +12,14 @@ const PAGE_CELLS: usize = 2 * LANE_COUNT;
 const PAGE_LEVELS: u32 = PAGE_CELLS.ilog2();
 pub(super) const MAX_CELLS: usize = LANE_COUNT * PAGE_CELLS;
 
+/// A gap between endpoints is wide if it is more than this fraction of the field, so a field has no more wide gaps.
+const MAX_WIDE_GAPS: u32 = 8;
+
 type Page = [Lanes; 2];
 
 /// The values after which some range starts or at which one ends.
 pub(super) struct Endpoints {
-    /// The distinct values in order, each with its count of ranges.
+    /// The distinct values in order, each with its count of ranges, or `u32::MAX` if it borders a wide gap.
     runs: Vec<(u32, u32)>,
     endpoint_count: usize,
 }
@@ -30,30 +33,38 @@ impl Endpoints {
             values.extend((last < max_value).then_some(last));
         }
         values.sort_unstable();
-        let runs = values.chunk_by(u32::eq).map(|run| (run[0], run.len() as u32)).collect();
+        let mut runs: Vec<_> = values.chunk_by(u32::eq).map(|run| (run[0], run.len() as u32)).collect();
+        // Many packets fall into a wide gap between endpoints. As a cell of its own, it gives them no false candidate.
+        for gap in 0..=runs.len() {
+            let start = gap.checked_sub(1).map_or(0, |run| runs[run].0);
+            if runs.get(gap).map_or(max_value, |run| run.0) - start > max_value / MAX_WIDE_GAPS {
+                let end = runs.len().min(gap + 1);
+                runs[gap.saturating_sub(1)..end].iter_mut().for_each(|run| run.1 = u32::MAX);
+            }
+        }
         Self { runs, endpoint_count: values.len() }
     }
 
     /// Returns the last value of each cell but the last, and the most endpoints that lie inside one cell. That count
-    /// exceeds `inner_limit` only to stay within [`MAX_CELLS`], and never exceeds the endpoints divided by it.
-    pub fn choose_cuts(&self, mut inner_limit: usize) -> (Vec<u32>, usize) {
-        // Each cut consumes more endpoints than the limit, so this one gives fewer than `MAX_CELLS` cuts.
-        let safe_limit = self.endpoint_count / MAX_CELLS;
+    /// exceeds `inner_limit` only to stay within `max_cells`, and never exceeds the endpoints divided by `max_cells - 16`.
+    pub fn choose_cuts(&self, mut inner_limit: usize, max_cells: usize) -> (Vec<u32>, usize) {
+        // Each cut borders a wide gap or consumes more endpoints than the limit, so this limit gives few enough cuts.
+        let safe_limit = self.endpoint_count / (max_cells - 2 * MAX_WIDE_GAPS as usize);
         loop {
-            if let Some(result) = self.try_cuts(inner_limit) {
+            if let Some(result) = self.try_cuts(inner_limit, max_cells) {
                 return result;
             }
             inner_limit = (inner_limit + safe_limit.div_ceil(8)).min(safe_limit);
         }
     }
 
-    fn try_cuts(&self, inner_limit: usize) -> Option<(Vec<u32>, usize)> {
+    fn try_cuts(&self, inner_limit: usize, max_cells: usize) -> Option<(Vec<u32>, usize)> {
         let mut cuts = Vec::new();
         let (mut inner_count, mut max_inner_count) = (0, 0);
         for &(value, count) in &self.runs {
             inner_count += count as usize;
             if inner_count > inner_limit {
-                (cuts.len() + 1 < MAX_CELLS).then(|| cuts.push(value))?;
+                (cuts.len() + 1 < max_cells).then(|| cuts.push(value))?;
                 inner_count = 0;
             }
             max_inner_count = max_inner_count.max(inner_count);

@@ -9,6 +9,7 @@
 
 mod build;
 mod cells;
+mod exclusions;
 mod search;
 
 use std::sync::Arc;
@@ -18,7 +19,9 @@ use fearless_simd::{prelude::*, u8x64};
 pub(crate) use search::RemainderScratch;
 
 use self::cells::{CutTree, SortedCuts};
+use self::exclusions::InnerEndpoints;
 use crate::block::{BLOCK_LANES, Block};
+use crate::cost::ReadBounds;
 use crate::entry::Entry;
 use crate::key::Field;
 
@@ -26,7 +29,10 @@ const LINE_BYTES: usize = 64;
 const GROUP_BLOCKS: usize = LINE_BYTES;
 pub(crate) const GROUP_RULES: usize = GROUP_BLOCKS * BLOCK_LANES;
 /// A summary has 64 bits. More rules are divided among several remainders.
-pub(crate) const MAX_REMAINDER_RULES: usize = 64 * GROUP_RULES;
+const MAX_GROUPS: usize = 64;
+pub(crate) const MAX_REMAINDER_RULES: usize = MAX_GROUPS * GROUP_RULES;
+/// A remainder in which a packet can have more false candidates than this records its [`InnerEndpoints`].
+const MAX_CHECKED_CANDIDATES: usize = 48;
 /// The most whole blocks of rules whose endpoints always fit the cells of a field, so that the rows are exact.
 pub(crate) const HEAD_RULES: usize = (cells::MAX_CELLS - 1) / 2 / BLOCK_LANES * BLOCK_LANES;
 /// Fields 0 and 1 form a pair, and so do fields 2 and 3.
@@ -89,6 +95,7 @@ pub(crate) struct Remainder<const W: usize> {
 struct RankedField {
     field: Field,
     tree: CutTree,
+    inner_endpoints: InnerEndpoints,
     first_summary: u32,
     summary_shift: u32,
     summary_stride: u32,
@@ -116,10 +123,23 @@ impl<const W: usize> Remainder<W> {
         Some(())
     }
 
-    /// Returns upper bounds of the lines and the blocks that one lookup reads.
-    pub fn get_read_bounds(&self) -> (usize, usize) {
-        let line_count = self.ranked_fields.len() * self.group_count as usize;
-        (line_count, self.blocks.len().min(self.max_false_candidates + self.removed_count + 1))
+    #[inline(always)]
+    fn has_inner_endpoints(&self) -> bool {
+        self.max_false_candidates > MAX_CHECKED_CANDIDATES
+    }
+
+    /// Returns upper bounds of what one lookup reads.
+    pub fn get_read_bounds(&self) -> ReadBounds {
+        let (checked_count, endpoint_count) = if self.has_inner_endpoints() {
+            (search::MAX_FALSE_CHECKS, self.max_false_candidates)
+        } else {
+            (self.max_false_candidates, 0)
+        };
+        ReadBounds {
+            line_count: self.ranked_fields.len() * self.group_count as usize,
+            block_count: self.blocks.len().min(checked_count + self.removed_count + 1),
+            endpoint_count,
+        }
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -129,7 +149,11 @@ impl<const W: usize> Remainder<W> {
             + size_of_val(&*self.lines)
             + self.cuts.get_size_bytes()
             + size_of_val(&*self.ranked_fields)
-            + self.ranked_fields.iter().map(|ranked| ranked.tree.get_size_bytes()).sum::<usize>()
+            + self
+                .ranked_fields
+                .iter()
+                .map(|ranked| ranked.tree.get_size_bytes() + ranked.inner_endpoints.get_size_bytes())
+                .sum::<usize>()
             + size_of_val(&*self.summaries)
     }
 }

@@ -5,6 +5,7 @@
 
 use fearless_simd::{prelude::*, u8x64, u32x16, u64x8};
 
+use super::exclusions::Exclusions;
 use super::{GROUP_BLOCKS, LINE_BYTES, PAIR_COUNT, Remainder, list_all_groups};
 use crate::batch::{BATCH_SIZE, BATCH_VECTORS, Batch, iter_bits, list_lanes_with_bits};
 use crate::block::BLOCK_LANES;
@@ -18,8 +19,13 @@ use crate::probes::{Blocks, ProbeScratch};
 const MAX_ROUNDS: usize = 4;
 /// A round has a fixed cost of a few mispredicted loop exits.
 const MIN_ROUND_PACKETS: u32 = 4;
-/// The cells of fewer packets are found faster one packet at a time than for the whole batch in vectors.
+/// The cells of fewer packets are found faster one packet at a time than for the whole batch in vectors. Without
+/// wide vectors, that holds for any number of packets.
 const MIN_VECTOR_PACKETS: u32 = 12;
+/// A packet that finishes by itself checks this many blocks at most before it collects its [`Exclusions`].
+const MAX_CHECKS_BEFORE_EXCLUSION: u32 = 11;
+/// The most false candidates whose blocks one lookup checks, in a remainder that has its inner endpoints.
+pub(super) const MAX_FALSE_CHECKS: usize = MAX_ROUNDS + MAX_CHECKS_BEFORE_EXCLUSION as usize;
 
 /// One value per packet.
 type Column<T> = [T; BATCH_SIZE];
@@ -35,11 +41,13 @@ pub(crate) struct RemainderScratch {
     open_blocks: Column<u64>,
     /// The blocks of the first open group that have a candidate.
     candidates: Column<u64>,
+    exclusions: Exclusions,
 }
 
 /// The slices of a remainder, copied so that loops keep them in registers.
 #[derive(Clone, Copy)]
 struct View<'a, const W: usize> {
+    remainder: &'a Remainder<W>,
     blocks: Blocks<'a, W>,
     rows: &'a [u8],
     /// One bit for each byte of a line that belongs to the row.
@@ -50,6 +58,7 @@ impl<const W: usize> Remainder<W> {
     #[inline(always)]
     fn get_view(&self) -> View<'_, W> {
         View {
+            remainder: self,
             blocks: Blocks { built: &self.blocks, patched: &[], first_number: self.first_block },
             rows: bytemuck::cast_slice(&self.lines),
             row_mask: u64::MAX >> (LINE_BYTES as u32).saturating_sub(self.row_bytes),
@@ -71,6 +80,7 @@ impl RemainderScratch {
             open_groups: [0; _],
             open_blocks: [0; _],
             candidates: [0; _],
+            exclusions: Exclusions::EMPTY,
         }
     }
 
@@ -254,7 +264,14 @@ impl RemainderScratch {
                 for packet in iter_bits(packets) {
                     let Some(view) = get_view(packet) else { continue };
                     let progress = (self.open_groups[packet], self.open_blocks[packet]);
-                    if let Some(outcome) = view.finish_search(simd, row_offsets, packet, progress, batch.keys[packet]) {
+                    if let Some(outcome) = view.finish_search(
+                        simd,
+                        row_offsets,
+                        packet,
+                        progress,
+                        batch.keys[packet],
+                        &mut self.exclusions,
+                    ) {
                         batch.offer_outcome(packet, outcome, true);
                     }
                 }
@@ -358,22 +375,43 @@ impl<const W: usize> View<'_, W> {
         packet: usize,
         (open_groups, open_blocks): (u64, u64),
         key: PacketKey<W>,
+        exclusions: &mut Exclusions,
     ) -> Option<Outcome> {
         let mut groups = iter_bits(open_groups);
         let mut group = groups.next()?;
         let mut candidates = self.list_candidates(simd, row_offsets, packet, group) & open_blocks;
-        loop {
+        let mut check_budget =
+            if self.remainder.has_inner_endpoints() { MAX_CHECKS_BEFORE_EXCLUSION } else { u32::MAX };
+        while let Some(later_budget) = check_budget.checked_sub(candidates.count_ones()) {
             // Reading the next rows before the unpredictable exit of the inner loop overlaps their cache misses.
             let next_group = groups.next();
             let next_candidates = self.list_candidates(simd, row_offsets, packet, next_group.unwrap_or(group));
-            for offset in iter_bits(candidates) {
-                let block_number = group * GROUP_BLOCKS + offset;
-                let lanes = self.blocks.get(block_number).match_key(simd, &key).to_bitmask();
-                if lanes != 0 {
-                    return Some(self.get_outcome(block_number, lanes.trailing_zeros() as usize % BLOCK_LANES));
-                }
+            if let Some(outcome) = self.check_blocks(simd, group, candidates, &key) {
+                return Some(outcome);
             }
-            (group, candidates) = (next_group?, next_candidates);
+            (group, candidates, check_budget) = (next_group?, next_candidates, later_budget);
         }
+        exclusions.collect(simd, self.remainder, &key);
+        for group in iter_bits(open_groups >> group << group) {
+            let rules = self.intersect_rows(simd, row_offsets, packet, group) & !exclusions.load_group(simd, group);
+            let candidates = rules.simd_ne(0).to_bitmask() & self.row_mask;
+            if let Some(outcome) = self.check_blocks(simd, group, candidates, &key) {
+                return Some(outcome);
+            }
+        }
+        None
+    }
+
+    /// Returns the first match in the blocks of `group` that have a bit in `candidates`.
+    #[inline(always)]
+    fn check_blocks<S: Simd>(self, simd: S, group: usize, candidates: u64, key: &PacketKey<W>) -> Option<Outcome> {
+        for offset in iter_bits(candidates) {
+            let block_number = group * GROUP_BLOCKS + offset;
+            let lanes = self.blocks.built[block_number].match_key(simd, key).to_bitmask();
+            if lanes != 0 {
+                return Some(self.get_outcome(block_number, lanes.trailing_zeros() as usize % BLOCK_LANES));
+            }
+        }
+        None
     }
 }

@@ -160,3 +160,43 @@ fn rules_after_a_head_that_shadows_most_of_them_match_the_reference() {
         });
     }
 }
+
+/// Each box has rules that cover only one half of it in one field, so a packet in the box has many false candidates
+/// before the late rule that covers the whole box. Filler rules use up the cells of `filled_field_count` fields.
+#[test]
+fn packets_with_many_false_candidates_match_the_reference() {
+    for (is_ipv6, filled_field_count) in [(false, 0), (false, 2), (false, 4), (true, 4)] {
+        let context = format!("false candidates, is_ipv6 {is_ipv6}, {filled_field_count} filled fields");
+        check_rule_set(&context, 12_000, |random, rule| {
+            let is_filler = filled_field_count > 0 && rule.priority % 4 != 0;
+            let box_number: u16 = random.random_range(0..if filled_field_count > 0 { 20 } else { 80 });
+            let halved_field = if rule.priority < 11_000 { random.random_range(0..4) } else { usize::MAX };
+            let [source_ports, destination_ports, source, destination] = std::array::from_fn(|field| {
+                let (first, length) = match (is_filler, field == halved_field) {
+                    (true, _) if field < filled_field_count => (32768 | random.random::<u16>(), 16),
+                    (true, _) => (32768, 1),
+                    (false, true) => (box_number << 8 | u16::from(box_number % 2 == 1) << 7, 9),
+                    (false, false) => (box_number << 8, 8),
+                };
+                let address: IpAddr = if is_ipv6 {
+                    Ipv6Addr::from_bits(u128::from(first) << 112).into()
+                } else {
+                    Ipv4Addr::from_bits(u32::from(first) << 16).into()
+                };
+                (
+                    IpNet::new_assert(address, length),
+                    PortRange { first, last: first | u16::MAX.unbounded_shr(length.into()) },
+                )
+            });
+            (rule.source, rule.destination) = (Some(source.0), Some(destination.0));
+            (rule.source_ports, rule.destination_ports) = (source_ports.1, destination_ports.1);
+            if is_filler {
+                rule.protocol = Some(protocol::UDP);
+            }
+            // This rule shadows the filler, which keeps it out of hash tables.
+            if rule.priority == 1 && filled_field_count > 0 {
+                *rule = Rule { protocol: Some(protocol::UDP), ..create_rule(1) };
+            }
+        });
+    }
+}
