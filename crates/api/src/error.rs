@@ -146,6 +146,7 @@ impl From<Refusal> for ApiError {
             UnknownPolicy { .. } => (UNPROCESSABLE, "unknown-policy"),
             InvalidRules(_) => (UNPROCESSABLE, "invalid-patch"),
             IdempotencyKeyReused => (UNPROCESSABLE, "idempotency-key-reused"),
+            PredecessorMissing => (StatusCode::FAILED_DEPENDENCY, "predecessor-missing"),
             PolicyAttached { .. } => (CONFLICT, "policy-attached"),
             VmBeingDeleted(_) | Settling(_) => (CONFLICT, "fence-pending"),
             EpochMismatch { .. } => (CONFLICT, "epoch-mismatch"),

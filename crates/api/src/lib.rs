@@ -14,6 +14,7 @@ mod metrics;
 mod openapi;
 mod parameters;
 mod routes;
+mod sequencing;
 mod server;
 mod write;
 
@@ -35,6 +36,7 @@ struct Api {
     /// Connections to the other store nodes.
     peers: HttpClient,
     limits: limits::Limits,
+    sequencer: sequencing::Sequencer,
     metrics: metrics::Metrics,
     operations: openapi::Operations,
     openapi_json: Bytes,
@@ -46,6 +48,7 @@ pub async fn serve(listener: TcpListener, store: Store, endpoint: &Endpoint, ca_
     let api = Arc::new(Api {
         peers: create_http_client(load_tls_config(ca_file)?),
         limits: limits::Limits::new(),
+        sequencer: sequencing::Sequencer::default(),
         operations: openapi::Operations::from_document(openapi::build_document()),
         openapi_json: generate_openapi_json().into(),
         metrics,

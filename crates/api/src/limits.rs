@@ -14,6 +14,10 @@ use crate::error::{ApiError, Result};
 
 /// A tenant may spend this much of its rate at once.
 const BURST: Duration = Duration::from_secs(1);
+/// The writes of a burst are proposed at this multiple of the tenant's rate, apart from the first
+/// [`UNPACED_BURST`]'s worth. Otherwise their updates would queue ahead of every other tenant's.
+const PACED_RATE_FACTOR: u32 = 2;
+const UNPACED_BURST: Duration = Duration::from_millis(50);
 /// A change typically comes with two reads: the current rules, and the change's progress.
 const READS_PER_CHANGE: u32 = 2;
 const MIN_READS_PER_SECOND: u32 = 200;
@@ -36,6 +40,7 @@ pub struct Limits {
 struct TenantLimits {
     reads: RateLimiter,
     writes: RateLimiter,
+    proposals: Arc<Mutex<RateLimiter>>,
     uploads: Arc<Mutex<RateLimiter>>,
     outstanding_bytes: Arc<Semaphore>,
     /// One permit, so that a tenant's jobs queue behind each other and not in front of other tenants' jobs.
@@ -45,6 +50,8 @@ struct TenantLimits {
 /// Held by a tenant's request until it is answered.
 pub struct Admission {
     outstanding_bytes: OwnedSemaphorePermit,
+    proposals: Arc<Mutex<RateLimiter>>,
+    proposal_cost: Duration,
     uploads: Arc<Mutex<RateLimiter>>,
     job: Arc<Semaphore>,
 }
@@ -58,6 +65,25 @@ impl Admission {
         }
         self.outstanding_bytes.merge(reserve_bytes(self.outstanding_bytes.semaphore(), extra_bytes)?);
         self.charge_upload(extra_bytes)
+    }
+
+    /// Delays a write that is part of a burst. Refuses it if that would take until `deadline`.
+    pub async fn pace_write(&self, deadline: tokio::time::Instant) -> Result<()> {
+        let now = Instant::now();
+        let max_delay = deadline.into_std().saturating_duration_since(now);
+        let result =
+            self.proposals.lock().reserve(self.proposal_cost, UNPACED_BURST.max(self.proposal_cost), max_delay, now);
+        let delay = result.map_err(|delay| {
+            ApiError::too_many_requests(
+                "rate-limited",
+                delay,
+                "the tenant's earlier writes would delay this one past its timeout",
+            )
+        })?;
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        Ok(())
     }
 
     /// Charges a request that rewrites `size_bytes` of stored rules as if it had uploaded them.
@@ -94,6 +120,7 @@ impl Limits {
         let limits = tenants.entry(tenant.clone()).or_insert_with(|| TenantLimits {
             reads: RateLimiter::new(now),
             writes: RateLimiter::new(now),
+            proposals: Arc::new(Mutex::new(RateLimiter::new(now))),
             uploads: Arc::new(Mutex::new(RateLimiter::new(now))),
             outstanding_bytes: Arc::new(Semaphore::new(OUTSTANDING_BYTES)),
             job: Arc::new(Semaphore::new(1)),
@@ -106,7 +133,8 @@ impl Limits {
                 "reads",
             ),
         };
-        limiter.acquire(Duration::from_secs(1) / rate.max(1), BURST, now).map_err(|delay| {
+        let cost = Duration::from_secs(1) / rate.max(1);
+        limiter.acquire(cost, BURST, now).map_err(|delay| {
             ApiError::too_many_requests(
                 "rate-limited",
                 delay,
@@ -114,7 +142,13 @@ impl Limits {
             )
         })?;
         let outstanding_bytes = reserve_bytes(&limits.outstanding_bytes, MIN_REQUEST_BYTES)?;
-        Ok(Admission { outstanding_bytes, uploads: limits.uploads.clone(), job: limits.job.clone() })
+        Ok(Admission {
+            outstanding_bytes,
+            proposals: limits.proposals.clone(),
+            proposal_cost: cost / PACED_RATE_FACTOR,
+            uploads: limits.uploads.clone(),
+            job: limits.job.clone(),
+        })
     }
 
     /// Waits for the caller's turn to run a blocking job, which must hold the result until it ends.
@@ -140,18 +174,40 @@ impl RateLimiter {
 
     /// Admits a request that uses `cost` of the rate, or returns how long until it would be admitted.
     fn acquire(&mut self, cost: Duration, burst: Duration, now: Instant) -> std::result::Result<(), Duration> {
+        self.reserve(cost, burst, Duration::ZERO, now).map(drop)
+    }
+
+    /// Like [`Self::acquire`], but also admits a request that must first wait for up to `max_delay`, and returns its delay.
+    fn reserve(
+        &mut self,
+        cost: Duration,
+        burst: Duration,
+        max_delay: Duration,
+        now: Instant,
+    ) -> std::result::Result<Duration, Duration> {
         let paid_until = self.paid_until.max(now) + cost;
-        if paid_until > now + burst {
-            return Err(paid_until - (now + burst));
+        let delay = paid_until.saturating_duration_since(now + burst);
+        if delay > max_delay {
+            return Err(delay);
         }
         self.paid_until = paid_until;
-        Ok(())
+        Ok(delay)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rate_limiter_spaces_reservations_beyond_the_burst() {
+        let (start, millisecond) = (Instant::now(), Duration::from_millis(1));
+        let mut limiter = RateLimiter::new(start);
+        let mut reserve = || limiter.reserve(10 * millisecond, 20 * millisecond, 25 * millisecond, start);
+        let expected = [Ok(0), Ok(0), Ok(10), Ok(20), Err(30), Err(30)];
+        let to_milliseconds = |delay: Duration| delay.as_millis();
+        assert_eq!(expected.map(|_| reserve().map(to_milliseconds).map_err(to_milliseconds)), expected);
+    }
 
     #[test]
     fn rate_limiter_admits_one_burst_and_then_the_rate() {

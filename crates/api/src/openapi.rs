@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use axum::http::Method;
 use epochwall_client::types::{Change, HostState, Problem};
-use utoipa::openapi::path::{ParameterIn, PathItem};
+use utoipa::openapi::path::{Parameter, ParameterIn, PathItem};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa::{IntoParams, IntoResponses, OpenApi};
 
 use crate::error::PROBLEM_CONTENT_TYPE;
-use crate::parameters::{IdempotencyKey, TimeoutQuery};
+use crate::parameters::{IdempotencyKey, PredecessorKey, TimeoutQuery};
 use crate::routes;
 
 #[derive(OpenApi)]
@@ -51,10 +51,14 @@ pub fn generate_openapi_json() -> String {
 pub fn build_document() -> openapi::OpenApi {
     let mut document = BaseDocument::openapi().merge_from(routes::create_api_routes().into_openapi());
     for (method, operation) in document.paths.paths.values_mut().flat_map(list_operations) {
+        let is_conditional = list_parameters(operation).any(is_version_condition);
         let parameters = operation.parameters.get_or_insert_default();
         parameters.extend(TimeoutQuery::into_params(|| None).into_iter().map(Into::into));
         if !method.is_safe() {
             parameters.extend(IdempotencyKey::into_params(|| None).into_iter().map(Into::into));
+        }
+        if is_conditional {
+            parameters.extend(PredecessorKey::into_params(|| None).into_iter().map(Into::into));
         }
         for (status, description) in PROBLEM_RESPONSES {
             let content = Content::new(Some(Ref::from_schema_name("Problem")));
@@ -75,12 +79,23 @@ fn list_operations(item: &mut PathItem) -> impl Iterator<Item = (Method, &mut op
         .filter_map(|(method, operation)| Some((method, operation.as_mut()?)))
 }
 
+fn list_parameters(operation: &openapi::path::Operation) -> impl Iterator<Item = &Parameter> {
+    operation.parameters.iter().flatten().filter_map(|parameter| match parameter {
+        openapi::RefOr::T(parameter) => Some(parameter),
+        openapi::RefOr::Ref(_) => None,
+    })
+}
+
+fn is_version_condition(parameter: &Parameter) -> bool {
+    parameter.name == "If-Match"
+}
+
 /// What the gateway needs to know about one documented operation.
 pub struct Operation {
     method: Method,
     pub name: Arc<String>,
     pub query_names: Vec<String>,
-    /// Whether it takes `If-Match`.
+    /// Whether it takes `If-Match` and `Epochwall-After`.
     pub is_conditional: bool,
 }
 
@@ -90,16 +105,12 @@ pub struct Operations(HashMap<String, Vec<Operation>>);
 impl Operations {
     pub fn from_document(document: openapi::OpenApi) -> Self {
         let describe_operation = |(method, operation): (Method, &mut openapi::path::Operation)| {
-            let parameters = operation.parameters.iter().flatten().filter_map(|parameter| match parameter {
-                openapi::RefOr::T(parameter) => Some(parameter),
-                openapi::RefOr::Ref(_) => None,
-            });
-            let queries = parameters.clone().filter(|parameter| parameter.parameter_in == ParameterIn::Query);
+            let queries = list_parameters(operation).filter(|parameter| parameter.parameter_in == ParameterIn::Query);
             Operation {
                 method,
                 name: Arc::new(operation.operation_id.clone().unwrap_or_default()),
                 query_names: queries.map(|parameter| parameter.name.clone()).collect(),
-                is_conditional: parameters.clone().any(|parameter| parameter.name == "If-Match"),
+                is_conditional: list_parameters(operation).any(is_version_condition),
             }
         };
         let paths = document.paths.paths.into_iter();

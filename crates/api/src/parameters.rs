@@ -7,7 +7,7 @@ use axum::http::header::{IF_MATCH, IF_NONE_MATCH};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue};
 use epochwall_client::types::{Page, PageQuery};
-use epochwall_client::{DEFAULT_TIMEOUT_MS, IDEMPOTENCY_KEY_HEADER, MAX_PAGE_SIZE, MAX_TIMEOUT_MS};
+use epochwall_client::{DEFAULT_TIMEOUT_MS, IDEMPOTENCY_KEY_HEADER, MAX_PAGE_SIZE, MAX_TIMEOUT_MS, PREDECESSOR_HEADER};
 use epochwall_policy::Id;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -56,6 +56,15 @@ pub struct IdempotencyKey(
 );
 
 #[derive(IntoParams)]
+#[into_params(names("Epochwall-After"), parameter_in = Header)]
+pub struct PredecessorKey(
+    /// The `Idempotency-Key` of a write by the same token, which need not have been answered. This write is committed
+    /// after that one, or refused with 424.
+    #[param(value_type = Option<String>, nullable = false, min_length = 1, max_length = 255)]
+    pub HeaderValue,
+);
+
+#[derive(IntoParams)]
 #[into_params(names("If-Match"), parameter_in = Header)]
 pub struct ExpectedVersion(
     /// The `version` that the policy or VM must have. `"0"` means that it must not exist.
@@ -69,6 +78,7 @@ pub struct CommonParameters {
     pub expected_version: Option<ExpectedVersion>,
     /// Set for every write. It is generated if the caller sent none, so that a leader change can be retried.
     pub idempotency_key: Option<IdempotencyKey>,
+    pub predecessor_key: Option<PredecessorKey>,
 }
 
 impl CommonParameters {
@@ -87,16 +97,30 @@ impl CommonParameters {
         if timeout_ms > MAX_TIMEOUT_MS {
             return Err(ApiError::invalid(format!("timeout_ms {timeout_ms}: the limit is {MAX_TIMEOUT_MS}")));
         }
-        let (mut expected_version, mut idempotency_key) = (None, None);
+        let (mut expected_version, mut idempotency_key, mut predecessor_key) = (None, None, None);
         if !request.method.is_safe() {
             expected_version = parse_expected_version(&request.headers)?;
-            idempotency_key = Some(parse_idempotency_key(&request.headers)?);
+            let key = parse_key(&request.headers, IDEMPOTENCY_KEY_HEADER)?.unwrap_or_else(generate_key);
+            idempotency_key = Some(IdempotencyKey(key));
+            predecessor_key = parse_key(&request.headers, PREDECESSOR_HEADER)?.map(PredecessorKey);
+        }
+        if request.headers.get_all(PREDECESSOR_HEADER).iter().count() > 1 {
+            return Err(ApiError::invalid("Epochwall-After is repeated; a write has one predecessor"));
+        }
+        if predecessor_key.is_some() && !operation.is_conditional {
+            return Err(ApiError::invalid("Epochwall-After applies only to writes of one policy or VM"));
         }
         if expected_version.is_some() && !operation.is_conditional {
             return Err(ApiError::invalid("If-Match applies only to writes of one policy or VM"));
         }
         let should_wait = parse_query::<WaitQuery>(query)?.wait.unwrap_or(true);
-        Ok(Self { timeout: Duration::from_millis(timeout_ms), should_wait, expected_version, idempotency_key })
+        Ok(Self {
+            timeout: Duration::from_millis(timeout_ms),
+            should_wait,
+            expected_version,
+            idempotency_key,
+            predecessor_key,
+        })
     }
 }
 
@@ -119,18 +143,18 @@ fn parse_expected_version(headers: &HeaderMap) -> Result<Option<ExpectedVersion>
     }
 }
 
-fn parse_idempotency_key(headers: &HeaderMap) -> Result<IdempotencyKey> {
-    match headers.get(IDEMPOTENCY_KEY_HEADER) {
-        Some(key) if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => Ok(IdempotencyKey(key.clone())),
-        Some(key) => Err(ApiError::invalid(format!(
-            "Idempotency-Key has {} bytes; use 1 to {MAX_IDEMPOTENCY_KEY_BYTES}",
+fn parse_key(headers: &HeaderMap, name: &str) -> Result<Option<HeaderValue>> {
+    match headers.get(name) {
+        Some(key) if !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => Err(ApiError::invalid(format!(
+            "the {name} header has {} bytes; use 1 to {MAX_IDEMPOTENCY_KEY_BYTES}",
             key.len()
         ))),
-        None => {
-            let key = format!("{:032x}", rand::random::<u128>());
-            Ok(IdempotencyKey(key.try_into().expect("hexadecimal digits are a valid header value")))
-        }
+        key => Ok(key.cloned()),
     }
+}
+
+fn generate_key() -> HeaderValue {
+    format!("{:032x}", rand::random::<u128>()).try_into().expect("hexadecimal digits are a valid header value")
 }
 
 /// A validated [`PageQuery`].

@@ -1,8 +1,9 @@
 //! Commits a command, and waits until the hosts enforce it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use axum::http::StatusCode;
+use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use epochwall_client::types::{Change, ChangeState};
 use epochwall_policy::Id;
@@ -12,16 +13,19 @@ use epochwall_protocol::state::Tables;
 use epochwall_protocol::{Revision, compute_digest};
 use epochwall_store::{Store, StoreError};
 use ring::digest::{Context, SHA256};
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 use crate::access::read_unix_time_ms;
 use crate::call::{Call, encode_json};
 use crate::error::{ApiError, Result};
+use crate::sequencing::Slot;
 
 /// The greatest number of awaited hosts that a response names.
 const NAMED_HOST_LIMIT: usize = 100;
 /// The greatest number of hosts or witnesses that an error message names.
 const DETAIL_NAME_LIMIT: usize = 5;
+/// How long a write is held for its predecessor to be proposed.
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// What a successful response says, besides that the change is committed.
 pub enum Completion {
@@ -67,24 +71,44 @@ impl Call {
 
     /// Returns once the command is stored on a majority and applied here.
     pub async fn commit(&self, command: Command) -> Result<Outcome> {
+        let idempotency = self.compute_idempotency().await?;
+        let slot = idempotency.map(|idempotency| self.api.sequencer.acquire_slot(idempotency.key));
+        if let Some(admission) = &self.admission {
+            admission.pace_write(self.deadline).await?;
+        }
+        if self.api.store.read_leader(|_, _, _| ()).is_err() {
+            // A new leader has not yet applied its log, so it does not know every idempotency key.
+            let barrier = timeout_at(self.deadline, self.api.store.get_consensus().wait_for_read_barrier()).await;
+            barrier.ok().and_then(|result| result.ok()).ok_or_else(ApiError::no_leader)?;
+        }
         let request = Request {
             command,
+            predecessor: self.wait_for_predecessor().await?,
             author: Some(Author {
                 name: self.caller.token.id.clone(),
                 is_tenant: self.caller.get_tenant().is_some(),
                 unix_time_ms: read_unix_time_ms(),
             }),
-            idempotency: self.compute_idempotency().await?,
+            idempotency,
             expected_version: self.parameters.expected_version.as_ref().map(|version| version.0),
         };
-        let store = &self.api.store;
         loop {
             // The token may have been revoked while the body arrived, or while the VM settled.
-            let first_revision = self.read_local_state(|state| Ok(get_first_revision(state)))?;
-            let result = timeout_at(self.deadline, store.submit(request.clone())).await.map_err(|_| {
-                ApiError::timeout("a majority of the voters did not store the change in time; it may yet be committed")
-                    .with_unknown_state()
+            let (first_revision, repeated_result) = self.read_local_state(|state| {
+                Ok((get_first_revision(state), idempotency.and_then(|key| state.find_repeated_result(key))))
             })?;
+            let result = match repeated_result {
+                Some(result) => result.map_err(StoreError::from),
+                None => {
+                    let submit = self.api.store.submit(request.clone(), || slot.iter().for_each(Slot::mark_queued));
+                    timeout_at(self.deadline, submit).await.map_err(|_| {
+                        ApiError::timeout(
+                            "a majority of the voters did not store the change in time; it may yet be committed",
+                        )
+                        .with_unknown_state()
+                    })?
+                }
+            };
             let Err(StoreError::Refused(refusal @ (Refusal::Settling(vm) | Refusal::VmBeingDeleted(vm)))) = &result
             else {
                 // A no-op can depend on a revision before a restore, which `/v1/changes` no longer vouches for.
@@ -94,16 +118,33 @@ impl Call {
         }
     }
 
+    /// Returns the predecessor's key, unless there is none or it is already applied.
+    ///
+    /// A predecessor that does not arrive in time is left for the log to refuse, because only the log knows whether an
+    /// earlier attempt at this write took effect.
+    async fn wait_for_predecessor(&self) -> Result<Option<u128>> {
+        let Some(header) = &self.parameters.predecessor_key else { return Ok(None) };
+        let key = self.hash_key(&header.0);
+        // Acquired before the state is read, because the predecessor releases its slot after it is applied.
+        let slot = self.api.sequencer.acquire_slot(key);
+        if self.read_local_state(|state| Ok(state.is_request_accepted(key)))? {
+            return Ok(None);
+        }
+        let _ = timeout_at(self.deadline.min(Instant::now() + PREDECESSOR_TIMEOUT), slot.wait_until_queued()).await;
+        Ok(Some(key))
+    }
+
+    fn hash_key(&self, key: &HeaderValue) -> u128 {
+        u128::from_le_bytes(hash_parts(&[&self.caller.digest, key.as_bytes()]))
+    }
+
     async fn compute_idempotency(&self) -> Result<Option<Idempotency>> {
         let Some(key) = &self.parameters.idempotency_key else { return Ok(None) };
         let body_digest = self.process_body(compute_digest).await?;
         let version = self.parameters.expected_version.as_ref().map(|version| version.0.to_le_bytes());
         let version = version.as_ref().map_or(&[][..], |bytes| bytes);
         let request = [&body_digest, self.method.as_str().as_bytes(), self.uri.path().as_bytes(), b" ", version];
-        Ok(Some(Idempotency {
-            key: u128::from_le_bytes(hash_parts(&[&self.caller.digest, key.0.as_bytes()])),
-            fingerprint: u64::from_le_bytes(hash_parts(&request)),
-        }))
+        Ok(Some(Idempotency { key: self.hash_key(&key.0), fingerprint: u64::from_le_bytes(hash_parts(&request)) }))
     }
 }
 

@@ -15,6 +15,8 @@ pub use self::request::{Client, WriteOptions};
 pub const LEADER_HEADER: &str = "epochwall-leader";
 /// The request header that makes a repeated write take effect once.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// The request header that makes a write take effect only after the write with this idempotency key has.
+pub const PREDECESSOR_HEADER: &str = "epochwall-after";
 /// The request header by which a client says that it repeats a 503 on another node. The server then answers 503 as soon
 /// as it lacks a leader, with `state` set if the write may have taken effect, instead of retrying until the timeout.
 pub const FAILOVER_HEADER: &str = "epochwall-failover";

@@ -16,7 +16,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::nodes::{Node, Nodes};
 use crate::types::{ChangeState, Problem};
-use crate::{ClientError, DEFAULT_TIMEOUT_MS, FAILOVER_HEADER, IDEMPOTENCY_KEY_HEADER, LEADER_HEADER};
+use crate::{
+    ClientError, DEFAULT_TIMEOUT_MS, FAILOVER_HEADER, IDEMPOTENCY_KEY_HEADER, LEADER_HEADER, PREDECESSOR_HEADER,
+};
 
 /// How long after its timeout a call still waits for the server's 504, which says whether the write was committed.
 const TIMEOUT_GRACE: Duration = Duration::from_secs(2);
@@ -35,11 +37,14 @@ pub struct WriteOptions {
     pub if_match: Option<u64>,
     /// Defaults to a random key. Repeating a `wait: false` call with its key and `wait: true` awaits its completion.
     pub idempotency_key: Option<String>,
+    /// The idempotency key of a write by the same token, which need not have been answered or even sent. This write is
+    /// committed after that one, or refused with 424.
+    pub predecessor_key: Option<String>,
 }
 
 impl Default for WriteOptions {
     fn default() -> Self {
-        Self { wait: true, timeout: None, if_match: None, idempotency_key: None }
+        Self { wait: true, timeout: None, if_match: None, idempotency_key: None, predecessor_key: None }
     }
 }
 
@@ -131,6 +136,9 @@ impl Client {
         if method != Method::GET {
             let key = options.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
             headers.insert(IDEMPOTENCY_KEY_HEADER, key.try_into().map_err(describe_configuration_error)?);
+        }
+        if let Some(key) = &options.predecessor_key {
+            headers.insert(PREDECESSOR_HEADER, key.try_into().map_err(describe_configuration_error)?);
         }
         if let Some(version) = options.if_match {
             headers.insert(IF_MATCH, format!("\"{version}\"").try_into().map_err(describe_configuration_error)?);

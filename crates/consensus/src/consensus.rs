@@ -9,7 +9,8 @@ use bytes::Bytes;
 use epochwall_policy::Id;
 use epochwall_transport::{Endpoint, Link};
 use openraft::LogIdOptionExt;
-use openraft::errors::{ClientWriteError, RaftError};
+use openraft::errors::ClientWriteError;
+use openraft::impls::ProgressResponder;
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -130,6 +131,11 @@ impl<M: StateMachine> Consensus<M> {
 
     /// Appends an entry on the leader, and returns its output once it is committed and applied here.
     pub async fn propose(&self, data: Bytes) -> Result<M::Output, ProposeError> {
+        self.propose_and_notify(data, || ()).await
+    }
+
+    /// Like [`Self::propose`]. Calls `on_queued` once no later proposal on this node can precede the entry in the log.
+    pub async fn propose_and_notify(&self, data: Bytes, on_queued: impl FnOnce()) -> Result<M::Output, ProposeError> {
         if data.len() > MAX_ENTRY_BYTES {
             return Err(ProposeError::TooLarge(data.len()));
         }
@@ -140,12 +146,19 @@ impl<M: StateMachine> Consensus<M> {
             // After a transfer, the successor commits the entry within this time.
             sleep(self.node.config.get_election_timeout()).await;
         };
+        let write = async {
+            let (responder, result) = ProgressResponder::complete_only();
+            instance.raft.client_write_ff(Data::Loaded(data), Some(responder)).await.ok()?;
+            on_queued();
+            result.await.ok()
+        };
         let response = tokio::select! {
             biased;
-            outcome = instance.raft.client_write(Data::Loaded(data)) => outcome.map_err(|error| match error {
-                RaftError::APIError(ClientWriteError::ForwardToLeader(_)) => ProposeError::NotLeader,
-                _ => ProposeError::OutcomeUnknown,
-            })?,
+            result = write => match result {
+                Some(Ok(response)) => response,
+                Some(Err(ClientWriteError::ForwardToLeader(_))) => return Err(ProposeError::NotLeader),
+                _ => return Err(ProposeError::OutcomeUnknown),
+            },
             () = wait_until_deposed => return Err(ProposeError::OutcomeUnknown),
         };
         self.node.metrics.proposal_seconds.observe(start.elapsed().as_secs_f64());

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::state::{Decision, Quota, Token, VmSpec, Witness};
 use crate::{Epoch, HostIndex, Revision, SessionId, Term};
 
+/// Starts an entry that has a predecessor, whose key follows. Any other entry starts with its command's variant index.
+const PREDECESSOR_TAG: u8 = 0x7f;
+
 /// The payload of one log entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -16,21 +19,33 @@ pub struct Request {
     pub idempotency: Option<Idempotency>,
     /// The request is refused unless the policy or VM that it names has this version.
     pub expected_version: Option<Revision>,
+    /// The request is refused unless a recent request with this [`Idempotency::key`] was accepted.
+    #[serde(skip)]
+    pub predecessor: Option<u128>,
 }
 
 impl Request {
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("a request has no unserializable field").into()
+        let bytes = match self.predecessor {
+            Some(key) => postcard::to_stdvec(&(PREDECESSOR_TAG, key, self)),
+            None => postcard::to_stdvec(self),
+        };
+        bytes.expect("a request has no unserializable field").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, postcard::Error> {
-        postcard::from_bytes(bytes)
+        match bytes {
+            [PREDECESSOR_TAG, rest @ ..] => {
+                postcard::from_bytes(rest).map(|(key, request)| Self { predecessor: Some(key), ..request })
+            }
+            _ => postcard::from_bytes(bytes),
+        }
     }
 }
 
 impl From<Command> for Request {
     fn from(command: Command) -> Self {
-        Self { command, author: None, idempotency: None, expected_version: None }
+        Self { command, author: None, idempotency: None, expected_version: None, predecessor: None }
     }
 }
 
@@ -241,6 +256,8 @@ pub enum Refusal {
     TooLarge(usize),
     #[error("the idempotency key was already used for a different request")]
     IdempotencyKeyReused,
+    #[error("the write that Epochwall-After names has not taken effect: it was refused, or has not arrived")]
+    PredecessorMissing,
     #[error("token {0} already exists")]
     TokenExists(Id),
     #[error("token {0} is the last operator token; create another one first")]

@@ -69,8 +69,8 @@ impl Store {
         }
     }
 
-    /// Returns once the request is committed and applied.
-    pub async fn submit(&self, request: Request) -> Result<Outcome, StoreError> {
+    /// Returns once the request is committed and applied. Calls `on_queued` once no later request can overtake it.
+    pub async fn submit(&self, request: Request, on_queued: impl FnOnce()) -> Result<Outcome, StoreError> {
         let admission = &self.0.admission;
         let _permit = admission.writes.try_acquire().map_err(|_| StoreError::Overloaded)?;
         let is_bulk = matches!(&request.command, Command::BulkLoad { policies, vms } if policies.len() + vms.len() >= BULK_ITEM_COUNT);
@@ -89,7 +89,7 @@ impl Store {
             })
             .await?;
         }
-        match self.0.consensus.propose(data).await {
+        match self.0.consensus.propose_and_notify(data, on_queued).await {
             Ok(output) => Ok(output?),
             Err(ProposeError::NotLeader) => Err(StoreError::NotLeader),
             Err(ProposeError::OutcomeUnknown) => Err(StoreError::OutcomeUnknown),

@@ -29,7 +29,7 @@ pub struct ContextArgs {
     /// A file that holds the bearer token; --token takes precedence
     #[arg(long, global = true, env = "EPOCHWALL_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// A directory from `dev up`, which supplies whatever the options above do not
+    /// A directory from `dev up` or `dev plan`, which supplies whatever the options above do not
     #[arg(long, global = true, env = "EPOCHWALL_DIR")]
     dir: Option<PathBuf>,
     /// How long each request may take, including the wait for enforcement
@@ -87,7 +87,8 @@ impl ContextArgs {
     fn read_cluster_file(&self) -> Result<Option<ClusterFile>> {
         let Some(directory) = &self.dir else { return Ok(None) };
         let path = directory.join("cluster.json");
-        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
-        read().map(Some).with_context(|| format!("cannot read {}", path.display()))
+        let read = || anyhow::Ok(serde_json::from_slice::<ClusterFile>(&fs::read(&path)?)?);
+        let cluster = read().with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Some(ClusterFile { ca_file: directory.join(&cluster.ca_file), ..cluster }))
     }
 }

@@ -16,7 +16,7 @@ use super::faults::Faults;
 use super::fleet::Fleet;
 use super::history::{History, Operation, Sample, Status, WriteRecord};
 use super::load::{TenantTokens, get_tenant};
-use super::requests::{Commit, Request, WriteOutcome};
+use super::requests::{Commit, Request, Resource, WriteOutcome};
 use super::schedule::{Schedule, Step};
 use super::timer::sleep_precisely;
 use crate::probe::Prober;
@@ -36,8 +36,10 @@ pub struct Driver {
     pub faults: Faults,
     pub fleet: Mutex<Fleet>,
     pub history: Mutex<History>,
-    /// By event index: set once the event's successors may be sent.
-    order_releases: Vec<SetOnce<()>>,
+    /// By event index: set once the event's successors may be sent, to true if its write is known to be committed.
+    order_releases: Vec<SetOnce<bool>>,
+    /// Makes the idempotency keys of this run unique.
+    run_id: u64,
     pub timeout: Duration,
     probes_per_change: usize,
     pub start_time: Instant,
@@ -71,6 +73,7 @@ impl Driver {
             fleet: Mutex::new(Fleet::new(&workload)),
             history: Mutex::default(),
             order_releases: workload.events.iter().map(|_| SetOnce::new()).collect(),
+            run_id: rand::random(),
             timeout: Duration::from_millis(config.timeout_ms),
             probes_per_change: config.probes_per_change.into(),
             steps: schedule.steps,
@@ -227,7 +230,7 @@ impl Driver {
         let successor_time = self.steps[call.event_index].successor_time_ms.map(|time_ms| self.to_instant(time_ms));
         let release_order = |commit: Option<Commit>| {
             commit.map(on_commit);
-            self.release_order(call.event_index);
+            let _ = self.order_releases[call.event_index].set(commit.is_some());
         };
         self.send_and_record(call, client, request, successor_time, release_order).await
     }
@@ -241,9 +244,18 @@ impl Driver {
         on_commit: impl FnOnce(Option<Commit>),
     ) -> WriteOutcome {
         let send_time = self.start_time.elapsed();
-        let outcome = request.send_ordered(client, call.scheduled_time + self.timeout, successor_time, on_commit).await;
+        let key = match request.get_changed_resource() {
+            Some(Resource::Policy(_)) => self.format_change_key(call.event_index),
+            // A VM's event may consist of several writes.
+            _ => format!("{:032x}", rand::random::<u128>()),
+        };
+        let (deadline, find_predecessor_key) =
+            (call.scheduled_time + self.timeout, || self.find_predecessor_key(call.event_index));
+        let outcome =
+            request.send_ordered(client, deadline, &key, find_predecessor_key, successor_time, on_commit).await;
         if !outcome.is_refused {
             let record = WriteRecord {
+                event_index: call.event_index,
                 request,
                 send_time,
                 revision: outcome.commit.map(|commit| commit.revision),
@@ -253,6 +265,19 @@ impl Driver {
             self.history.lock().writes.push(record);
         }
         outcome
+    }
+
+    fn format_change_key(&self, event_index: usize) -> String {
+        format!("{:016x}-{event_index}", self.run_id)
+    }
+
+    /// Returns the key of the last earlier change to the event's policy that has not failed, unless it is committed.
+    fn find_predecessor_key(&self, event_index: usize) -> Option<String> {
+        let get_previous = |index: &usize| self.steps[*index].previous_change;
+        let (index, is_committed) = std::iter::successors(get_previous(&event_index), get_previous)
+            .map(|index| (index, self.order_releases[index].get()))
+            .find(|(_, is_committed)| *is_committed != Some(&false))?;
+        is_committed.is_none().then(|| self.format_change_key(index))
     }
 
     /// Describes a call that has just ended.
@@ -291,7 +316,7 @@ impl Driver {
 
     pub fn release_order(&self, event_index: usize) {
         // Releasing twice is harmless.
-        let _ = self.order_releases[event_index].set(());
+        let _ = self.order_releases[event_index].set(false);
     }
 
     fn to_instant(&self, time_ms: u64) -> Instant {

@@ -69,6 +69,7 @@ pub struct Sample {
 
 /// A write that was not refused.
 pub struct WriteRecord {
+    pub event_index: usize,
     pub request: Arc<Request>,
     pub send_time: Duration,
     /// `None` if it is unknown whether the write was committed.

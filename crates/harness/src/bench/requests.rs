@@ -8,6 +8,7 @@ use epochwall_policy::{Id, RuleSet};
 
 /// A write whose successor is due within this time is sent in two steps: commit, then wait.
 const TWO_STEP_HORIZON: Duration = Duration::from_millis(20);
+const HTTP_FAILED_DEPENDENCY: u16 = 424;
 
 /// What commit order is kept for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -79,7 +80,8 @@ impl Request {
         }
     }
 
-    /// Sends the request and waits for its acknowledgement until `deadline`.
+    /// Sends the request and waits for its acknowledgement until `deadline`. The store commits it after the write that
+    /// `find_predecessor_key` names.
     ///
     /// Calls `on_commit` once, when the request is committed or has failed, and as early as a successor that is due at
     /// `successor_time` needs it. The API answers a call only once, so an early commit takes a second call. Most writes
@@ -88,11 +90,24 @@ impl Request {
         &self,
         client: &Client,
         deadline: Instant,
+        key: &str,
+        find_predecessor_key: impl Fn() -> Option<String>,
         successor_time: Option<Instant>,
         on_commit: impl FnOnce(Option<Commit>),
     ) -> WriteOutcome {
-        let key = format!("{:032x}", rand::random::<u128>());
-        let send = |wait| self.send(client, deadline, &key, wait);
+        let send = async |wait| loop {
+            let options = WriteOptions {
+                wait,
+                idempotency_key: Some(key.into()),
+                predecessor_key: find_predecessor_key(),
+                ..WriteOptions::default()
+            };
+            let outcome = self.send(client, deadline, options).await;
+            // The predecessor is late, or it has failed and an earlier write takes its role.
+            if outcome.error.as_ref().and_then(ClientError::get_status) != Some(HTTP_FAILED_DEPENDENCY) {
+                return outcome;
+            }
+        };
         if successor_time.is_some_and(|time| time < Instant::now() + TWO_STEP_HORIZON) {
             let first = send(false).await;
             on_commit(first.commit);
@@ -133,13 +148,13 @@ impl Request {
         }
     }
 
-    async fn send(&self, client: &Client, deadline: Instant, key: &str, wait: bool) -> WriteOutcome {
+    async fn send(&self, client: &Client, deadline: Instant, options: WriteOptions) -> WriteOutcome {
         let timeout = deadline.saturating_duration_since(Instant::now());
         if timeout.is_zero() {
             let error = ClientError::Unreachable("the operation timed out before it could be sent".into());
             return WriteOutcome { commit: None, error: Some(error), is_refused: true };
         }
-        let options = &WriteOptions { wait, timeout: Some(timeout), if_match: None, idempotency_key: Some(key.into()) };
+        let options = &WriteOptions { timeout: Some(timeout), ..options };
         WriteOutcome::from_result(match self {
             Self::PatchPolicy(id, patch) => client.patch_policy(id, patch, options).await,
             Self::PutPolicy(id, rules) => client.put_policy(id, rules, options).await,

@@ -20,6 +20,8 @@ pub struct Step {
     pub request: Option<Arc<Request>>,
     /// The events that must commit before this one is sent.
     pub predecessors: Vec<usize>,
+    /// For a policy change, the previous change to that policy. The store keeps the two in order.
+    pub previous_change: Option<usize>,
     /// The scheduled time of the first event that has this one as a predecessor.
     pub successor_time_ms: Option<u64>,
     /// Matches a rule that the event changes, where there is one.
@@ -55,7 +57,9 @@ impl Schedule {
                 creation_events.insert(policy, index);
             }
             let resource = policy.cloned().map(Resource::Policy).or(event.kind.get_vm().cloned().map(Resource::Vm));
-            let mut predecessors = Vec::from_iter(resource.and_then(|resource| last_events.insert(resource, index)));
+            let last_event = resource.and_then(|resource| last_events.insert(resource, index));
+            let previous_change = last_event.filter(|_| policy.is_some());
+            let mut predecessors = Vec::from_iter(last_event.filter(|_| policy.is_none()));
             predecessors
                 .extend(event.kind.get_attached_policies().iter().filter_map(|policy| creation_events.get(policy)));
             for &predecessor in &predecessors {
@@ -65,7 +69,13 @@ impl Schedule {
             let rule = compiler.choose_rule(&event.kind);
             let packet = rule.and_then(|rule| Packet::generate_match(&mut compiler.random, &rule));
             let packet = packet.unwrap_or_else(Packet::create_default);
-            steps.push(Step { request: request.map(Arc::new), predecessors, successor_time_ms: None, packet });
+            steps.push(Step {
+                request: request.map(Arc::new),
+                predecessors,
+                previous_change,
+                successor_time_ms: None,
+                packet,
+            });
         }
         Ok(Self { steps })
     }

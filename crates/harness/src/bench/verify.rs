@@ -33,6 +33,8 @@ pub enum ViolationKind {
     ClosedGate,
     /// The store's rules differ from the result of the changes that it committed.
     LostChange,
+    /// A change to a policy was committed before the change of an earlier event.
+    CommitOrder,
 }
 
 #[derive(Default)]
@@ -85,11 +87,29 @@ pub fn verify_history(workload: &Workload, history: &History) -> Findings {
         findings.check_probe(probe, !is_open && probe.is_open_expected == Some(true), ViolationKind::ClosedGate);
         findings.check_probe(probe, is_open && probe.is_open_expected == Some(false), ViolationKind::WrongHost);
     }
+    verify_commit_order(&history.writes, &mut findings);
     let mut open_probes: Vec<_> = history.probes.iter().filter(|probe| probe.reply.is_gate_open()).collect();
     verify_progress(&open_probes, &history.writes, &mut findings);
     open_probes.sort_by_key(|probe| probe.reply.version);
     verify_rules(workload, &open_probes, &history.writes, &mut findings);
     findings
+}
+
+/// Checks that each policy's revisions follow the order of its events. A write that changes nothing repeats a revision.
+fn verify_commit_order(writes: &[WriteRecord], findings: &mut Findings) {
+    let mut writes: Vec<_> = writes.iter().collect();
+    writes.sort_by_key(|write| write.event_index);
+    let mut last_revisions = HashMap::new();
+    for write in writes {
+        if let (Some(Resource::Policy(policy)), Some(revision)) = (write.request.get_changed_resource(), write.revision)
+            && let Some(previous) =
+                last_revisions.insert(policy.clone(), revision).filter(|&previous| previous > revision)
+        {
+            findings.record_violation(ViolationKind::CommitOrder, || {
+                format!("policy {policy} has revision {revision} for a later event than revision {previous}")
+            });
+        }
+    }
 }
 
 /// Checks, in order of time, that no VM's epoch or version steps back, and that each epoch has one host.

@@ -69,8 +69,8 @@ impl Indexes {
         for (&revision, change) in &tables.unacknowledged {
             indexes.add_detachments(revision, &change.detached_policies);
         }
-        let outcomes = tables.recent_requests.iter();
-        indexes.outcomes = outcomes.map(|&(request, outcome)| (request.key, (request.fingerprint, outcome))).collect();
+        let outcomes = tables.recent_requests.iter().map(|request| (request.idempotency, request.outcome));
+        indexes.outcomes = outcomes.map(|(request, outcome)| (request.key, (request.fingerprint, outcome))).collect();
         indexes
     }
 

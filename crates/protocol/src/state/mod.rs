@@ -6,6 +6,7 @@ mod indexes;
 mod placement;
 mod policies;
 mod records;
+mod requests;
 mod sessions;
 mod snapshot;
 mod vms;
@@ -19,11 +20,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::records::*;
 pub use self::snapshot::SnapshotError;
-use crate::command::{Command, Idempotency, Outcome, Refusal, Request};
+use crate::command::{Command, Outcome, Refusal, Request};
 use crate::{HistoryId, HostIndex, Revision, Term};
-
-/// The number of recent idempotency keys whose outcome is kept: 27 minutes at 300 changes per second.
-pub const IDEMPOTENCY_KEY_LIMIT: usize = 500_000;
 
 /// Everything that a snapshot holds. Cloning takes constant time, so long reads work on a clone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,7 +45,9 @@ pub struct Tables {
     pub quotas: OrdMap<Id, Quota>,
     /// Oldest first.
     #[serde(skip)]
-    recent_requests: Vector<(Idempotency, Outcome)>,
+    recent_requests: Vector<requests::AcceptedRequest>,
+    #[serde(skip)]
+    retained_requests: requests::RetainedRequests,
 }
 
 impl Tables {
@@ -65,6 +65,7 @@ impl Tables {
             revoked_serials: OrdSet::new(),
             quotas: OrdMap::new(),
             recent_requests: Vector::new(),
+            retained_requests: Default::default(),
         }
     }
 
@@ -148,22 +149,6 @@ impl State {
         self.tables.revision += 1;
         let result = request.map_or(Err(Refusal::Void), |request| self.apply_once(term, request));
         (result, std::mem::take(&mut self.effects))
-    }
-
-    fn apply_once(&mut self, term: Term, request: Request) -> Result<Outcome, Refusal> {
-        let Some(idempotency) = request.idempotency else { return self.execute(term, request) };
-        if let Some(&(fingerprint, outcome)) = self.indexes.outcomes.get(&idempotency.key) {
-            return (fingerprint == idempotency.fingerprint).then_some(outcome).ok_or(Refusal::IdempotencyKeyReused);
-        }
-        let outcome = self.execute(term, request)?;
-        self.indexes.outcomes.insert(idempotency.key, (idempotency.fingerprint, outcome));
-        self.tables.recent_requests.push_back((idempotency, outcome));
-        if self.tables.recent_requests.len() > IDEMPOTENCY_KEY_LIMIT
-            && let Some((oldest, _)) = self.tables.recent_requests.pop_front()
-        {
-            self.indexes.outcomes.remove(&oldest.key);
-        }
-        Ok(outcome)
     }
 
     /// Each command validates before it mutates, so that a refusal changes nothing.

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
+use super::requests::AcceptedRequest;
 use super::{Policy, Tables, Vm};
 use crate::command::{Idempotency, Outcome};
 
 const MAGIC: &[u8; 16] = b"epochwall-state\n";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -21,15 +22,18 @@ enum Record {
     Header(Box<Tables>),
     Policy(Id, Arc<Policy>),
     Vm(Id, Arc<Vm>),
-    Request(Idempotency, Outcome),
+    /// Only in format version 1.
+    RequestWithoutAuthor(Idempotency, Outcome),
     End,
+    RecentRequest(AcceptedRequest),
+    RetainedRequest(AcceptedRequest),
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum SnapshotError {
     #[error("the data is not an Epochwall snapshot")]
     BadMagic,
-    #[error("the snapshot has format version {0}; this release reads version {FORMAT_VERSION}")]
+    #[error("the snapshot has format version {0}; this release reads versions 1 to {FORMAT_VERSION}")]
     UnsupportedVersion(u32),
     #[error("record {0} of the snapshot is damaged")]
     Damaged(u64),
@@ -45,7 +49,8 @@ impl Tables {
         let records = std::iter::once(Record::Header(Box::new(self.clone())))
             .chain(self.policies.iter().map(|(id, policy)| Record::Policy(id.clone(), policy.clone())))
             .chain(self.vms.iter().map(|(id, vm)| Record::Vm(id.clone(), vm.clone())))
-            .chain(self.recent_requests.iter().map(|&(request, outcome)| Record::Request(request, outcome)))
+            .chain(self.recent_requests.iter().copied().map(Record::RecentRequest))
+            .chain(self.retained_requests.by_key.values().copied().map(Record::RetainedRequest))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -64,7 +69,7 @@ impl Tables {
             return Err(SnapshotError::BadMagic);
         }
         match u32::from_le_bytes(read_array(&mut reader)?) {
-            FORMAT_VERSION => {}
+            1..=FORMAT_VERSION => {}
             version => return Err(SnapshotError::UnsupportedVersion(version)),
         }
         let mut buffer = Vec::new();
@@ -78,7 +83,11 @@ impl Tables {
                 Record::Header(_) => return Err(SnapshotError::Damaged(record_index)),
                 Record::Policy(id, policy) => drop(tables.policies.insert(id, policy)),
                 Record::Vm(id, vm) => drop(tables.vms.insert(id, vm)),
-                Record::Request(request, outcome) => tables.recent_requests.push_back((request, outcome)),
+                Record::RequestWithoutAuthor(idempotency, outcome) => {
+                    tables.recent_requests.push_back(AcceptedRequest::new(idempotency, outcome, None))
+                }
+                Record::RecentRequest(request) => tables.recent_requests.push_back(request),
+                Record::RetainedRequest(request) => tables.retained_requests.insert(request),
                 Record::End => return Ok(*tables),
             }
         }

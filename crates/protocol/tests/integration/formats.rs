@@ -63,7 +63,7 @@ fn list_requests() -> Vec<Request> {
     let author = Some(Author { name: parse_id("operator"), is_tenant: false, unix_time_ms: 1_700_000_000_000 });
     let build_request = |(key, command)| {
         let idempotency = Some(Idempotency { key, fingerprint: 77 });
-        Request { command, author: author.clone(), idempotency, expected_version: None }
+        Request { author: author.clone(), idempotency, ..Request::from(command) }
     };
     (0..).zip(commands).map(build_request).collect()
 }
