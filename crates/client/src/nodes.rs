@@ -18,6 +18,7 @@ use rustls::pki_types::pem::PemObject;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClientError;
+use crate::connector::LimitedConnector;
 
 /// Shorter than the server's idle timeout, so that the client closes an idle connection first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
@@ -28,7 +29,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
 
 /// A pool of HTTP/1.1 connections over TLS.
-pub type HttpClient = hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
+pub type HttpClient = hyper_util::client::legacy::Client<LimitedConnector<HttpsConnector<HttpConnector>>, Full<Bytes>>;
 
 /// Returns a TLS configuration that trusts only the certificates in `ca_file`.
 pub fn load_tls_config(ca_file: &Path) -> Result<rustls::ClientConfig, ClientError> {
@@ -57,7 +58,7 @@ pub fn create_http_client(tls_config: rustls::ClientConfig) -> HttpClient {
     hyper_util::client::legacy::Client::builder(TokioExecutor::new())
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(IDLE_TIMEOUT)
-        .build(https.wrap_connector(tcp))
+        .build(LimitedConnector::new(https.wrap_connector(tcp)))
 }
 
 pub(crate) struct Node {

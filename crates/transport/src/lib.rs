@@ -8,6 +8,7 @@ mod backoff;
 pub mod certificates;
 mod connection;
 mod credentials;
+mod descriptors;
 mod endpoint;
 mod error;
 mod framing;
@@ -21,6 +22,7 @@ mod session;
 mod socket;
 
 pub use backoff::Backoff;
+pub use descriptors::reserve_file_descriptors;
 pub use endpoint::{Endpoint, Service, TransportConfig};
 pub use error::TransportError;
 pub use identity::{ExpectedPeer, Identity, Role, normalize_serial};

@@ -14,8 +14,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use epochwall_protocol::Location;
-use epochwall_transport::{Endpoint, Listener, Role, Service, TransportConfig};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use epochwall_transport::{Endpoint, Listener, Role, Service, TransportConfig, reserve_file_descriptors};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
@@ -136,9 +135,7 @@ impl CommonArgs {
 impl ServerArgs {
     /// Also raises the soft limit on open files, because a server holds a socket for each of its hosts.
     fn create_runtime(&self) -> Result<Runtime> {
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-            .context("cannot raise the open file limit")?;
+        reserve_file_descriptors().context("cannot raise the open file limit")?;
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let thread_count = self.threads.map_or(core_count.clamp(2, DEFAULT_THREAD_LIMIT), NonZero::get);
         Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?)

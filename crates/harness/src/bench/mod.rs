@@ -81,6 +81,7 @@ pub struct BenchConfig {
 
 /// Runs `workload`, printing progress to standard error. `binary` is the `epochwall` executable.
 pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) -> Result<Report> {
+    epochwall_transport::reserve_file_descriptors().context("cannot raise the open file limit")?;
     let schedule = Schedule::compile(&workload)?;
     let create_file =
         |path: &PathBuf| std::fs::File::create(path).with_context(|| format!("cannot create {}", path.display()));

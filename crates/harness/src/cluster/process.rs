@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use epochwall_policy::Id;
-use epochwall_transport::Role;
+use epochwall_transport::{Role, reserve_file_descriptors};
 use procfs::process::Process;
-use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::Node;
 
@@ -38,8 +38,7 @@ impl Processes {
     /// Starts each of `nodes` that has a command and no process, and updates every `pid`.
     pub fn spawn_missing(&mut self, nodes: &mut [Node]) -> Result<()> {
         // Nodes inherit the limit, and a relay needs a descriptor for each host.
-        let limit = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+        reserve_file_descriptors()?;
         let running_pids: HashMap<_, _> = find_processes(nodes)?.into_iter().collect();
         for (index, node) in nodes.iter_mut().enumerate().filter(|(_, node)| !node.command.is_empty()) {
             node.pid = match running_pids.get(&index) {
