@@ -58,3 +58,26 @@ impl Drop for Slot<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Waker};
+
+    use super::*;
+
+    fn is_queued(slot: &Slot) -> bool {
+        std::pin::pin!(slot.wait_until_queued()).poll(&mut Context::from_waker(Waker::noop())).is_ready()
+    }
+
+    #[test]
+    fn a_successor_sees_its_predecessor_queued_whichever_arrives_first() {
+        let sequencer = Sequencer::default();
+        let (early, predecessor, unrelated) =
+            (sequencer.acquire_slot(1), sequencer.acquire_slot(1), sequencer.acquire_slot(2));
+        assert!(!is_queued(&early));
+        predecessor.mark_queued();
+        assert!(is_queued(&early) && is_queued(&sequencer.acquire_slot(1)) && !is_queued(&unrelated));
+        drop((early, predecessor, unrelated));
+        assert!(sequencer.0.lock().is_empty());
+    }
+}

@@ -27,6 +27,8 @@ pub const DEFAULT_TIMEOUT_MS: u64 = 30_000;
 pub const MAX_TIMEOUT_MS: u64 = 3_600_000;
 /// The greatest size of a request body.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
+/// The greatest number of policies in one bulk load, which is applied under the lock that lease renewals need.
+pub const MAX_BULK_POLICY_COUNT: usize = 50_000;
 /// The greatest number of VMs in one bulk load.
 pub const MAX_BULK_VM_COUNT: usize = 10_000;
 /// The greatest `limit` of a paged list.

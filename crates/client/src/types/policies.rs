@@ -8,7 +8,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::bounded::{deserialize_list, deserialize_optional_list};
 
 use super::VmSpec;
-use crate::MAX_BULK_VM_COUNT;
+use crate::{MAX_BULK_POLICY_COUNT, MAX_BULK_VM_COUNT};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -95,7 +95,8 @@ pub struct Rollback {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BulkLoad {
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_list::<_, _, MAX_BULK_POLICY_COUNT>")]
+    #[schema(max_items = 50000)]
     pub policies: Vec<BulkPolicy>,
     #[serde(default, deserialize_with = "deserialize_list::<_, _, MAX_BULK_VM_COUNT>")]
     #[schema(max_items = 10000)]

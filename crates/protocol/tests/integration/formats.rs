@@ -2,11 +2,11 @@
 
 use epochwall_policy::{Action, Direction, PortRange, Rule, RulePatch, RuleSet, VmIdentity};
 use epochwall_protocol::command::{Author, BulkVm, Command, HandoffResult, Idempotency, Request};
-use epochwall_protocol::state::{Decision, Quota, SnapshotError, Tables, Token, TokenRole, VmSpec, Witness};
+use epochwall_protocol::state::{Decision, Quota, SnapshotError, State, Tables, Token, TokenRole, VmSpec, Witness};
 
 use crate::fixture::*;
 
-const GOLDEN_SNAPSHOT: &[u8] = include_bytes!("golden/snapshot-v1.bin");
+const GOLDEN_SNAPSHOT: &[u8] = include_bytes!("golden/snapshot-v2.bin");
 
 pub fn build_mixed_rules() -> RuleSet {
     let build_rule = |(id, action, source, destination): (&str, _, &str, &str)| Rule {
@@ -75,14 +75,33 @@ fn log_entries_match_the_golden_file() {
 }
 
 #[test]
+fn entry_with_a_predecessor_is_a_tag_and_a_key_before_the_plain_entry() {
+    let request = list_requests().remove(0);
+    let expected = [&[0x7f, 0x81, 0x01][..], &request.encode()].concat();
+    assert_eq!(Request { predecessor: Some(129), ..request }.encode(), expected);
+}
+
+#[test]
 fn snapshot_matches_the_golden_file_and_round_trips() {
     let mut fixture = Fixture::new();
     for request in list_requests() {
         fixture.accept(Request::decode(&request.encode()).unwrap());
     }
-    assert_golden("snapshot-v1.bin", &encode_snapshot(&fixture.state));
+    assert_golden("snapshot-v2.bin", &encode_snapshot(&fixture.state));
     let restored = Tables::read_snapshot(&mut &GOLDEN_SNAPSHOT[..]).unwrap();
     assert_eq!(format!("{restored:?}"), format!("{:?}", *fixture.state));
+}
+
+#[test]
+fn snapshot_of_version_1_has_the_same_tables_and_idempotency_keys() {
+    let [old, new] = [&include_bytes!("golden/snapshot-v1.bin")[..], GOLDEN_SNAPSHOT]
+        .map(|mut bytes| State::from(Tables::read_snapshot(&mut bytes).unwrap()));
+    let describe =
+        |state: &State| format!("{:?}", (state.revision, &state.policies, &state.vms, &state.hosts, &state.tokens));
+    assert_eq!(describe(&old), describe(&new));
+    for idempotency in list_requests().into_iter().filter_map(|request| request.idempotency) {
+        assert_eq!(old.find_repeated_result(idempotency).unwrap(), new.find_repeated_result(idempotency).unwrap());
+    }
 }
 
 #[test]

@@ -1,9 +1,8 @@
 //! Validation, conditions, idempotency, history, quotas and tokens.
 
-use epochwall_policy::MAX_POLICIES_PER_VM;
-use epochwall_policy::RulePatch;
+use epochwall_policy::{Id, MAX_POLICIES_PER_VM, RulePatch};
 use epochwall_protocol::command::{Author, BulkVm, Command, Idempotency, Refusal, Request};
-use epochwall_protocol::state::{Quota, Token, TokenRole};
+use epochwall_protocol::state::{Quota, State, Tables, Token, TokenRole};
 
 use crate::fixture::*;
 
@@ -78,6 +77,45 @@ fn idempotency_key_replays_the_first_outcome() {
     assert_eq!(fixture.accept(put(1)), first);
     assert_eq!(fixture.state.policies["acme.web"].rules, build_rules([11]));
     assert_eq!(fixture.refuse(put(2)), Refusal::IdempotencyKeyReused);
+}
+
+#[test]
+fn request_is_refused_unless_its_predecessor_was_accepted() {
+    let mut fixture = Fixture::new();
+    let build_request = |key, predecessor, command: Command| {
+        let request = Request { idempotency: Some(Idempotency { key, fingerprint: 0 }), predecessor, ..command.into() };
+        Request::decode(&request.encode()).unwrap()
+    };
+    let successor = build_request(2, Some(1), put_policy("acme.web", [11]));
+    assert_eq!(fixture.refuse(successor.clone()), Refusal::PredecessorMissing);
+    fixture.refuse(build_request(1, None, delete_vm("unknown")));
+    assert_eq!(fixture.refuse(successor.clone()), Refusal::PredecessorMissing);
+    fixture.accept(build_request(1, None, put_policy("acme.web", [10])));
+    let outcome = fixture.accept(successor);
+    assert_eq!(fixture.accept(build_request(2, Some(3), put_policy("acme.web", [11]))), outcome);
+}
+
+#[test]
+fn a_flood_of_requests_does_not_evict_the_key_of_another_author() {
+    let mut fixture = Fixture::new();
+    let mut accept = |name: &Id, key, unix_time_ms| {
+        let author = Some(Author { name: name.clone(), is_tenant: true, unix_time_ms });
+        let command = Command::Acknowledge { through: 0, except: Vec::new() };
+        fixture.accept(Request { author, idempotency: Some(Idempotency { key, fingerprint: 0 }), ..command.into() })
+    };
+    let (quiet, flooding, minute_ms) = (parse_id("quiet"), parse_id("flooding"), 60_000);
+    accept(&quiet, 0, 0);
+    let outcome = accept(&quiet, 1, 2 * minute_ms);
+    for key in 2..500_010 {
+        accept(&flooding, key, 31 * minute_ms);
+    }
+    let restored = State::from(Tables::read_snapshot(&mut &encode_snapshot(&fixture.state)[..]).unwrap());
+    for state in [&fixture.state, &restored] {
+        let find_result = |key, fingerprint| state.find_repeated_result(Idempotency { key, fingerprint });
+        assert_eq!(find_result(0, 0), None);
+        assert_eq!(find_result(1, 0), Some(Ok(outcome)));
+        assert_eq!(find_result(1, 1), Some(Err(Refusal::IdempotencyKeyReused)));
+    }
 }
 
 #[test]

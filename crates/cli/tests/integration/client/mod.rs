@@ -5,4 +5,5 @@ mod commands;
 mod faults;
 pub mod fixture;
 mod operations;
+mod pipelining;
 mod requests;

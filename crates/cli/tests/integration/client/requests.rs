@@ -112,6 +112,7 @@ fn refused_requests_name_their_cause_and_change_nothing() {
         ("POST /v1/vms/refused-vm/migration", json!({"target": "host-9"}), 422, "host-9"),
         ("POST /v1/vms/refused-vm/migration/cutover", json!({"epoch": 1}), 409, "not staged"),
         ("POST /v1/bulk", bulk, 422, "host-9"),
+        ("POST /v1/bulk", json!({"policies": vec![json!({"id": "a", "rules": []}); 50_001]}), 400, "limit is 50000"),
         ("GET /v1/vms?limit=0", Null, 400, "limit 0"),
         ("GET /v2/vms", Null, 404, "/v2/vms"),
     ] {

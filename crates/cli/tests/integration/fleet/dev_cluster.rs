@@ -85,6 +85,7 @@ fn a_planned_cluster_runs_the_benchmark_twice_and_reloads_only_what_changed() {
         directory
     });
     wait_until_ready(&Manifest::read(&plan).unwrap()).unwrap();
+    assert!(run_successfully("host list --dir", &[&plan]).contains("host-3"));
     let [first, second] = [(); 2].map(|()| {
         let command = "bench fleet --scenario storm --hosts 4 --duration 1 --changes-per-second 20 --json --cluster";
         let report: Value = serde_json::from_str(&run_successfully(command, &[&plan])).unwrap();

@@ -112,3 +112,12 @@ fn a_write_with_an_unknown_outcome_excuses_only_later_verdicts() {
     let findings = verify(vec![create_write(create_removal(), None, 10, None)], &probes);
     assert_eq!((findings.violation_counts, findings.unverified_probe_count), ([(WrongVerdict, 1)].into(), 1));
 }
+
+#[test]
+fn changes_to_a_policy_must_commit_in_the_order_of_their_events() {
+    let put = |(revision, send_ms)| {
+        create_write(Request::PutPolicy(parse_id("p"), RuleSet::default()), Some(revision), send_ms, None)
+    };
+    assert_eq!(verify([(11, 2), (10, 1), (11, 3)].map(put).into(), &[]).violation_counts, [].into());
+    assert_eq!(verify([(11, 1), (10, 2)].map(put).into(), &[]).violation_counts, [(CommitOrder, 1)].into());
+}
