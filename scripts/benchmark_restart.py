@@ -13,7 +13,7 @@ from pathlib import Path
 
 from testbed.classbench import convert_to_box, generate_frames, load_rules
 from testbed.cluster import Cluster, add_binary_option, create_rule
-from testbed.filters import VM_ADDRESSES, VM_ID, FilteredLink, create_agent_link
+from testbed.filters import VM_ADDRESSES, VM_ID, VM_MAC, FilteredLink, create_agent_link
 from testbed.generator import FrameGenerator
 from testbed.namespaces import check_condition, open_testbed
 
@@ -43,12 +43,20 @@ def main() -> None:
     parser.add_argument("--rules", type=Path, required=True, help="a ClassBench filter file")
     parser.add_argument("--rule-count", type=int, default=50_000)
     parser.add_argument("--connections", type=int, default=250_000)
+    parser.add_argument("--idle-ports", type=int, default=0, help="the number of other VMs that have a port")
     parser.add_argument("--repeats", type=int, default=20)
     arguments = parser.parse_args()
     with open_testbed() as testbed:
         rules = load_rules(arguments.binary, arguments.rules, arguments.rule_count, testbed.directory)
         generator = FrameGenerator(generate_frames([convert_to_box(rule) for rule in rules], arguments.connections))
-        link, host = create_agent_link(Cluster(testbed, arguments.binary), [*rules, PING_RULE])
+        cluster = Cluster(testbed, arguments.binary)
+        link, host = create_agent_link(cluster, [*rules, PING_RULE])
+        # Ports are attached again in order of id, so the measured one is the last.
+        for index in range(arguments.idle_ports):
+            vm, tap, uplink = f"idle-{index}", f"idle-tap{index}", f"idle-uplink{index}"
+            host.namespace.run_ip(f"link add {tap} up type veth peer {uplink}", f"link set {uplink} up")
+            cluster.create_vm(vm, host, [PING_RULE], VM_MAC, [VM_ADDRESSES[4]])
+            host.run_local_command("port", "attach", vm, "--tap", tap, "--uplink", uplink)
         sender = testbed.cleanup.enter_context(link.client.create_socket(socket.AF_PACKET, socket.SOCK_RAW))
         sender.bind(("eth0", 0))
 
@@ -56,6 +64,8 @@ def main() -> None:
             host.kill_agent(signal_number)
             host.start_agent()
             time.sleep(0.5)
+            # The local API answers once the ports are attached.
+            host.run_local_command("local", "status")
 
         actions: dict[str, Callable[[], object]] = {
             "no restart": lambda: time.sleep(0.1),

@@ -42,7 +42,13 @@ impl AgentNode {
             AgentAction::StoreSecrets(secrets) => self.resources.lock.write_secrets(secrets),
             AgentAction::SetRevokedSerials(serials) => self.endpoint.set_revoked_serials(serials.into_iter().collect()),
             AgentAction::BuildIndex { build, rules } => drop(tokio::spawn(self.clone().build_index(build, rules))),
-            AgentAction::CreateTable(vm) => drop(core.tables.insert(vm, self.datapath.create_connection_table())),
+            AgentAction::CreateTable(vm) => {
+                let table = self.datapath.create_connection_table();
+                if let Some(status) = core.agent.list_vm_statuses(Time::ZERO).find(|status| status.vm == vm) {
+                    core.saved_tables.start_restore(&vm, status.epoch, &table);
+                }
+                core.tables.insert(vm, table);
+            }
             AgentAction::DropTable(vm) => drop(core.tables.remove(&vm)),
             AgentAction::SetGates { lease_deadline, gates } => {
                 let convert_change =
@@ -58,6 +64,7 @@ impl AgentNode {
             }
             AgentAction::CancelTransfer(vm) => core.transfers.remove(&vm).into_iter().for_each(Transfer::cancel),
             AgentAction::SendHandoff { peer, handoff } => {
+                core.saved_tables.wait_for_restore(&handoff.vm);
                 let destination = Destination::from(&handoff);
                 let transfer = match core.transfers.remove(&handoff.vm) {
                     Some(transfer) if transfer.leads_to(&peer, &destination) => transfer,
@@ -74,10 +81,10 @@ impl AgentNode {
 }
 
 impl Core {
-    fn convert_gate(&mut self, vm: Id, gate: Gate<Index>) -> epochwall_datapath::Gate {
+    fn convert_gate(&self, vm: Id, gate: Gate<Index>) -> epochwall_datapath::Gate {
         let Gate { epoch, version, identity, policies } = gate;
         let policies = policies.into_iter().map(|(id, index)| (id, index.0.clone())).collect();
-        self.saved_tables.restore_table(&vm, epoch, &self.tables[&vm]);
+        self.saved_tables.wait_for_restore(&vm);
         epochwall_datapath::Gate { connections: self.tables[&vm].clone(), vm, epoch, version, identity, policies }
     }
 }

@@ -32,7 +32,7 @@ use tokio::sync::Notify;
 
 pub use self::indexing::Index;
 pub use self::lock::DirectoryLock;
-use self::saved_tables::SavedTables;
+use self::saved_tables::{SavedTables, TableWriter};
 pub use self::takeover::{TAKE_OVER_VARIABLE, Takeover};
 
 /// How long a stopping agent waits for its session to end. Otherwise the session has to expire.
@@ -167,8 +167,10 @@ impl AgentNode {
     pub async fn shut_down(self: &Arc<Self>) {
         let gates: Vec<_> =
             self.core.lock().tables.keys().filter_map(|vm| self.datapath.get_gate(vm.as_str())).collect();
+        let writer = TableWriter::start(&self.data_directory, self.resources.lock.get_boot_id(), &gates);
         self.update(Agent::shut_down);
-        if let Err(error) = SavedTables::write(&self.data_directory, self.resources.lock.get_boot_id(), &gates) {
+        local::close_ports(&self.datapath);
+        if let Err(error) = writer.and_then(TableWriter::finish) {
             tracing::warn!(%error, "cannot save the connection tables");
         }
         let wait_for_end = self.wait_until(|agent, _| (!agent.has_session()).then_some(()));

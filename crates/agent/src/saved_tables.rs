@@ -1,60 +1,203 @@
 //! Keeps connection tables on disk between a clean stop and the next start.
+//!
+//! The file is a series of records. The first has whole tables, and is written while the gates are open. The second has
+//! the changes until they closed; release 0.1.0 neither writes nor reads it.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::io::Write;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Read};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochwall_datapath::{ConnectionTable, Gate, read_clock};
 use epochwall_policy::Id;
 use epochwall_protocol::{Epoch, Time};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 const FILE_NAME: &str = "connections";
 const FORMAT_VERSION: u32 = 1;
 /// Idle timeouts do not run while a table is on disk, so this is the most by which a restart extends them.
 const MAX_AGE: Duration = Duration::from_secs(60);
 
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct SavedTables {
+/// An epoch is never reused, and a VM that has been elsewhere returns with a new one.
+type Tables<'a> = BTreeMap<(Id, Epoch), Vec<&'a [u8]>>;
+
+#[derive(Deserialize)]
+struct Record<'a> {
     format_version: u32,
-    boot_id: String,
+    boot_id: &'a str,
     saved_at: Time,
-    /// An epoch is never reused, and a VM that has been elsewhere returns with a new one.
-    tables: BTreeMap<(Id, Epoch), Vec<Bytes>>,
+    #[serde(borrow)]
+    tables: Tables<'a>,
+}
+
+/// The file is not synced, because it is of no use after a reboot.
+pub(crate) struct TableWriter<'a> {
+    file: File,
+    boot_id: &'a str,
+    gates: &'a [Gate],
+}
+
+impl<'a> TableWriter<'a> {
+    /// Writes the tables of `gates`, which may be open. This consumes the changes that a staged migration needs.
+    pub fn start(data_directory: &Path, boot_id: &'a str, gates: &'a [Gate]) -> anyhow::Result<Self> {
+        let path = data_directory.join(FILE_NAME);
+        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+        let writer = Self { file, boot_id, gates };
+        writer.append_record(ConnectionTable::export_all).map(|()| writer)
+    }
+
+    /// The gates must be closed.
+    pub fn finish(self) -> anyhow::Result<()> {
+        self.append_record(ConnectionTable::export_changes)
+    }
+
+    fn append_record(&self, export: fn(&ConnectionTable) -> Vec<Bytes>) -> anyhow::Result<()> {
+        let saved_at = read_clock();
+        let tables: BTreeMap<_, _> =
+            self.gates.iter().map(|gate| ((&gate.vm, gate.epoch), export(&gate.connections))).collect();
+        // The fields of `Record`. `Bytes` is serialized in one piece, and a slice byte by byte.
+        let record = (FORMAT_VERSION, self.boot_id, saved_at, tables);
+        postcard::to_io(&record, BufWriter::new(&self.file))?.into_inner().map_err(|error| error.into_error())?;
+        Ok(())
+    }
+}
+
+struct RestoreRequest {
+    vm: Id,
+    epoch: Epoch,
+    table: Arc<ConnectionTable>,
+    /// Dropped when the request is complete.
+    _completion: mpsc::Sender<()>,
+}
+
+/// Restores tables on a thread of its own, while the agent fetches and indexes the rules.
+#[derive(Default)]
+pub(crate) struct SavedTables {
+    requests: Option<mpsc::Sender<RestoreRequest>>,
+    completions: BTreeMap<Id, mpsc::Receiver<()>>,
 }
 
 impl SavedTables {
-    /// `gates` must be closed. The file is not synced, because it is of no use after a reboot.
-    pub fn write(data_directory: &Path, boot_id: &str, gates: &[Gate]) -> anyhow::Result<()> {
-        let tables = gates.iter().map(|gate| ((gate.vm.clone(), gate.epoch), gate.connections.export_all())).collect();
-        let saved =
-            Self { format_version: FORMAT_VERSION, boot_id: boot_id.to_owned(), saved_at: read_clock(), tables };
-        let mut options = fs::File::options();
-        let mut file =
-            options.write(true).create(true).truncate(true).mode(0o600).open(data_directory.join(FILE_NAME))?;
-        Ok(file.write_all(&postcard::to_stdvec(&saved)?)?)
-    }
-
     /// Removes the file, so that no later start returns to these tables.
     pub fn take(data_directory: &Path, boot_id: &str) -> Self {
-        let path = data_directory.join(FILE_NAME);
-        let bytes = fs::read(&path).and_then(|bytes| fs::remove_file(&path).map(|()| bytes));
-        let saved = bytes.ok().and_then(|bytes| postcard::from_bytes::<Self>(&bytes).ok());
-        saved.filter(|saved| saved.format_version == FORMAT_VERSION && saved.boot_id == boot_id).unwrap_or_default()
+        let (path, boot_id) = (data_directory.join(FILE_NAME), boot_id.to_owned());
+        let (sender, requests) = mpsc::channel();
+        let result = File::open(&path).and_then(|file| {
+            fs::remove_file(&path)?;
+            let thread = std::thread::Builder::new().name("table-loader".into());
+            thread.spawn(move || serve_requests(file, &boot_id, requests).unwrap_or_else(log_read_error))
+        });
+        Self { requests: result.map(|_| sender).map_err(log_read_error).ok(), completions: BTreeMap::new() }
     }
 
-    /// Call this before the gate opens.
-    pub fn restore_table(&mut self, vm: &Id, epoch: Epoch, table: &ConnectionTable) {
-        if self.tables.is_empty() || read_clock() > self.saved_at + MAX_AGE {
-            return self.tables.clear();
+    /// Starts to import what was saved for `vm` at `epoch`, if anything, into its new `table`.
+    pub fn start_restore(&mut self, vm: &Id, epoch: Epoch, table: &Arc<ConnectionTable>) {
+        let (sender, completion) = mpsc::channel();
+        let request = RestoreRequest { vm: vm.clone(), epoch, table: table.clone(), _completion: sender };
+        if self.requests.as_ref().is_some_and(|requests| requests.send(request).is_ok()) {
+            self.completions.insert(vm.clone(), completion);
         }
-        let chunks = self.tables.remove(&(vm.clone(), epoch)).unwrap_or_default();
-        if let Err(error) = chunks.iter().try_for_each(|chunk| table.import(chunk)) {
-            tracing::warn!(%vm, %error, "cannot restore every connection");
+    }
+
+    /// Blocks until the table of `vm` is complete. Call this before its gate opens or it is passed on.
+    pub fn wait_for_restore(&self, vm: &Id) {
+        if let Some(completion) = self.completions.get(vm) {
+            let _ = completion.recv();
+        }
+    }
+}
+
+fn log_read_error(error: io::Error) {
+    if error.kind() != io::ErrorKind::NotFound {
+        tracing::warn!(%error, "cannot read the saved connection tables");
+    }
+}
+
+/// Returns once every table is restored or too old.
+fn serve_requests(mut file: File, boot_id: &str, requests: mpsc::Receiver<RestoreRequest>) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    let (mut tables, deadline) = decode_tables(&bytes, boot_id);
+    while !tables.is_empty()
+        && let Ok(request) = requests.recv_timeout(deadline.saturating_sub(read_clock()))
+        && read_clock() < deadline
+    {
+        let chunks = tables.remove(&(request.vm.clone(), request.epoch)).unwrap_or_default();
+        let errors: Vec<_> = chunks.iter().filter_map(|chunk| request.table.import(chunk).err()).collect();
+        if let Some(error) = errors.first() {
+            tracing::warn!(vm = %request.vm, %error, "cannot restore every connection");
+        }
+    }
+    Ok(())
+}
+
+/// Returns the chunks of the complete records, in order, and the time at which they become too old.
+fn decode_tables<'a>(mut bytes: &'a [u8], boot_id: &str) -> (Tables<'a>, Time) {
+    let (mut tables, mut deadline) = (Tables::new(), Time::MAX);
+    while let Ok((record, remainder)) = postcard::take_from_bytes::<Record>(bytes)
+        && (record.format_version, record.boot_id) == (FORMAT_VERSION, boot_id)
+    {
+        (bytes, deadline) = (remainder, deadline.min(record.saved_at.saturating_add(MAX_AGE)));
+        record.tables.into_iter().for_each(|(key, chunks)| tables.entry(key).or_default().extend(chunks));
+    }
+    (tables, deadline)
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwall_datapath::{Datapath, DatapathConfig};
+
+    use super::*;
+
+    /// A chunk with one UDP connection from `port`.
+    fn create_chunk(port: u8) -> Vec<u8> {
+        [&[1, port, 0, 53, 0, 17, 0, 1, 0, 0, 0, 0, 0x10, 0x27, 0, 0], &b"\x05\0\0\x0a\x09\x71\0\xcb"[..]].concat()
+    }
+
+    fn create_table() -> Arc<ConnectionTable> {
+        Datapath::start(&DatapathConfig::default()).unwrap().create_connection_table()
+    }
+
+    fn count_restored_connections(directory: &Path, boot_id: &str, epoch: Epoch) -> u64 {
+        let (mut saved_tables, vm, table) =
+            (SavedTables::take(directory, boot_id), "vm".parse().unwrap(), create_table());
+        saved_tables.start_restore(&vm, epoch, &table);
+        saved_tables.wait_for_restore(&vm);
+        table.get_counters().connections
+    }
+
+    #[test]
+    fn connection_that_opens_while_the_tables_are_written_is_restored_once_for_its_epoch_and_boot() {
+        let directory = tempfile::tempdir().unwrap();
+        for (boot_id, epoch, expected_count) in [("boot", 7, 2), ("boot", 8, 0), ("other", 7, 0)] {
+            let (vm, identity, connections) = ("vm".parse().unwrap(), Arc::default(), create_table());
+            let gates = [Gate { vm, epoch: 7, version: 1, identity, policies: Default::default(), connections }];
+            gates[0].connections.import(&create_chunk(1)).unwrap();
+            let writer = TableWriter::start(directory.path(), "boot", &gates).unwrap();
+            gates[0].connections.import(&create_chunk(2)).unwrap();
+            writer.finish().unwrap();
+            assert_eq!(count_restored_connections(directory.path(), boot_id, epoch), expected_count);
+            assert_eq!(count_restored_connections(directory.path(), "boot", 7), 0);
+        }
+    }
+
+    #[test]
+    fn record_of_format_version_1_is_restored_unless_it_is_too_old_or_truncated() {
+        let directory = tempfile::tempdir().unwrap();
+        let encode_record = |saved_at: Time| {
+            let saved_at = postcard::to_stdvec(&saved_at).unwrap();
+            [&b"\x01\x04boot"[..], &saved_at, b"\x01\x02vm\x07\x01\x18", &create_chunk(1)].concat()
+        };
+        let record = encode_record(read_clock());
+        let mut cases = vec![(record.clone(), 1), (record[..30].to_vec(), 0), ([&record, &record[..30]].concat(), 1)];
+        cases.extend(read_clock().checked_sub(MAX_AGE).map(|saved_at| (encode_record(saved_at), 0)));
+        for (bytes, expected_count) in cases {
+            fs::write(directory.path().join(FILE_NAME), bytes).unwrap();
+            assert_eq!(count_restored_connections(directory.path(), "boot", 7), expected_count);
         }
     }
 }

@@ -19,7 +19,7 @@ const DROP_ALL_PROGRAM: &str = "1,6 0 0 2";
 const MARK_OFFSET: u32 = 0xffff_f014;
 
 /// The fields of `ip -json -details address show` that matter here.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub(super) struct Interface {
     ifname: String,
     pub ifindex: u32,
@@ -30,23 +30,36 @@ pub(super) struct Interface {
     addr_info: Vec<Address>,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 struct LinkInfo {
     info_kind: Option<String>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 struct Address {
     local: String,
     scope: String,
 }
 
 impl Interface {
-    pub async fn inspect(name: &str) -> Result<Self> {
-        let output = run_program("ip", &["-json", "-details", "address", "show", "dev", name]).await?;
-        let [interface]: [Self; 1] = serde_json::from_slice(&output).context("cannot parse the output of `ip`")?;
+    /// Returns the host's interfaces. The list can be incomplete while interfaces are created or deleted.
+    pub async fn list_interfaces() -> Result<Vec<Self>> {
+        Self::show_interfaces(&[]).await
+    }
+
+    /// Runs `ip` unless `known` has the interface.
+    pub async fn inspect(name: &str, known: &[Self]) -> Result<Self> {
+        let interface = match known.iter().find(|interface| interface.ifname == name) {
+            Some(interface) => interface.clone(),
+            None => Self::show_interfaces(&["dev", name]).await?.pop().context("`ip` listed no interface")?,
+        };
         ensure!(interface.link_type == "ether", "interface {name} is of type {}, not Ethernet", interface.link_type);
         Ok(interface)
+    }
+
+    async fn show_interfaces(selector: &[&str]) -> Result<Vec<Self>> {
+        let output = run_program("ip", &[&["-json", "-details", "address", "show"], selector].concat()).await?;
+        serde_json::from_slice(&output).context("cannot parse the output of `ip`")
     }
 
     /// The agent is the process behind an uplink that is a TAP, so its host side is the network.
@@ -64,26 +77,30 @@ impl Interface {
         }
     }
 
-    pub async fn open_as_guest(&self) -> Result<PortDevice> {
-        let device = self.open_isolated().await?;
-        SockRef::from(&device.descriptor).set_mark(AGENT_MARK).map_err(describe_error)?;
-        // Returns TC_ACT_OK for a frame with the agent's mark, and TC_ACT_SHOT for any other.
-        self.install_filter("egress", &format!("4,32 0 0 {MARK_OFFSET},21 0 1 {AGENT_MARK},6 0 0 0,6 0 0 2")).await?;
-        Ok(device)
-    }
-
-    pub async fn open_as_uplink(&self) -> Result<PortDevice> {
-        match self.is_tap() {
-            true => PortDevice::open_tap(&self.ifname).map_err(describe_error),
-            false => self.open_isolated().await,
-        }
-    }
-
-    async fn open_isolated(&self) -> Result<PortDevice> {
+    pub fn open_as_guest(&self) -> Result<PortDevice> {
         let device = PortDevice::open_interface(&self.ifname).map_err(describe_error)?;
-        run_program("tc", &["qdisc", "replace", "dev", &self.ifname, "clsact"]).await?;
-        self.install_filter("ingress", DROP_ALL_PROGRAM).await?;
+        SockRef::from(&device.descriptor).set_mark(AGENT_MARK).map_err(describe_error)?;
         Ok(device)
+    }
+
+    pub fn open_as_uplink(&self) -> Result<PortDevice> {
+        let open_device = if self.is_tap() { PortDevice::open_tap } else { PortDevice::open_interface };
+        open_device(&self.ifname).map_err(describe_error)
+    }
+
+    pub async fn isolate_as_guest(&self) -> Result<()> {
+        self.block_ingress().await?;
+        // Returns TC_ACT_OK for a frame with the agent's mark, and TC_ACT_SHOT for any other.
+        self.install_filter("egress", &format!("4,32 0 0 {MARK_OFFSET},21 0 1 {AGENT_MARK},6 0 0 0,6 0 0 2")).await
+    }
+
+    pub async fn isolate_as_uplink(&self) -> Result<()> {
+        if self.is_tap() { Ok(()) } else { self.block_ingress().await }
+    }
+
+    async fn block_ingress(&self) -> Result<()> {
+        run_program("tc", &["qdisc", "replace", "dev", &self.ifname, "clsact"]).await?;
+        self.install_filter("ingress", DROP_ALL_PROGRAM).await
     }
 
     async fn install_filter(&self, direction: &str, program: &str) -> Result<()> {

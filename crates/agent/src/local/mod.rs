@@ -23,7 +23,7 @@ use epochwall_client::MAX_BODY_BYTES;
 use epochwall_client::local::SocketPath;
 use socket2::{Domain, SockAddr, Socket, Type};
 
-pub(crate) use self::ports::PortRegistry;
+pub(crate) use self::ports::{PortRegistry, close_ports};
 use self::problem::LocalError;
 use crate::AgentNode;
 

@@ -58,24 +58,39 @@ impl PortRegistry {
     }
 
     /// Attaches each recorded port whose interfaces still exist, and forgets the others.
+    ///
+    /// The filters outlive an agent, so they are renewed only once every port forwards: each takes a run of `tc`.
     pub async fn reattach_ports(&self, datapath: &Datapath) {
         let mut file = self.file.lock().await;
-        for (vm, record) in std::mem::take(&mut file.ports) {
+        let records = std::mem::take(&mut file.ports);
+        if records.is_empty() {
+            return;
+        }
+        let (known, mut results) = (Interface::list_interfaces().await.unwrap_or_default(), Vec::new());
+        for (vm, record) in records {
             let reattach_port = async {
-                let (current_record, interfaces) = inspect_interfaces(record.spec.clone()).await?;
+                let (current_record, interfaces) = inspect_interfaces(record.spec.clone(), &known).await?;
                 ensure!(current_record == record, "its interfaces have been replaced");
-                Ok(datapath.attach_port(vm.clone(), open_devices(&interfaces).await?)?)
+                datapath.attach_port(vm.clone(), open_devices(&interfaces)?)?;
+                Ok(interfaces)
             };
-            match reattach_port.await {
+            let result = reattach_port.await;
+            results.push((vm, record, result));
+        }
+        for (vm, record, result) in results {
+            match async { install_filters(&result?).await }.await {
                 Ok(()) => drop(file.ports.insert(vm, record)),
-                Err(error) => tracing::warn!(%vm, "the port was not attached again: {error:#}"),
+                Err(error) => {
+                    datapath.detach_port(vm.as_str());
+                    tracing::warn!(%vm, "the port was not attached again: {error:#}");
+                }
             }
         }
     }
 
     async fn attach_port(&self, datapath: &Datapath, vm: &Id, spec: PortSpec) -> anyhow::Result<()> {
         let mut file = self.file.lock().await;
-        let (record, interfaces) = inspect_interfaces(spec).await?;
+        let (record, interfaces) = inspect_interfaces(spec, &[]).await?;
         let is_shared =
             |other: &PortRecord| other.interface_indexes.iter().any(|index| record.interface_indexes.contains(index));
         if let Some((other_vm, PortRecord { spec, .. })) =
@@ -92,7 +107,9 @@ impl PortRegistry {
             }
             None => {}
         }
-        datapath.attach_port(vm.clone(), open_devices(&interfaces).await?)?;
+        let devices = open_devices(&interfaces)?;
+        install_filters(&interfaces).await?;
+        datapath.attach_port(vm.clone(), devices)?;
         self.write_record(&mut file, vm, Some(record)).inspect_err(|_| {
             datapath.detach_port(vm.as_str());
         })
@@ -118,8 +135,8 @@ impl PortRegistry {
     }
 }
 
-async fn inspect_interfaces(spec: PortSpec) -> anyhow::Result<(PortRecord, [Interface; 2])> {
-    let (tap, uplink) = (Interface::inspect(&spec.tap).await?, Interface::inspect(&spec.uplink).await?);
+async fn inspect_interfaces(spec: PortSpec, known: &[Interface]) -> anyhow::Result<(PortRecord, [Interface; 2])> {
+    let (tap, uplink) = (Interface::inspect(&spec.tap, known).await?, Interface::inspect(&spec.uplink, known).await?);
     ensure!(tap.ifindex != uplink.ifindex, "tap and uplink are both {}", spec.tap);
     tap.require_unused().context("the agent must be the only path to the VM")?;
     if !uplink.is_tap() {
@@ -128,8 +145,22 @@ async fn inspect_interfaces(spec: PortSpec) -> anyhow::Result<(PortRecord, [Inte
     Ok((PortRecord { spec, interface_indexes: [tap.ifindex, uplink.ifindex] }, [tap, uplink]))
 }
 
-async fn open_devices([tap, uplink]: &[Interface; 2]) -> anyhow::Result<PortDevices> {
-    Ok(PortDevices { guest: tap.open_as_guest().await?, uplink: uplink.open_as_uplink().await? })
+fn open_devices([tap, uplink]: &[Interface; 2]) -> anyhow::Result<PortDevices> {
+    Ok(PortDevices { guest: tap.open_as_guest()?, uplink: uplink.open_as_uplink()? })
+}
+
+async fn install_filters([tap, uplink]: &[Interface; 2]) -> anyhow::Result<()> {
+    tap.isolate_as_guest().await?;
+    uplink.isolate_as_uplink().await
+}
+
+/// Closes every port's devices at once, and keeps their records. Closing a packet socket waits for an RCU grace period,
+/// and an exiting process would wait for one after the other.
+pub(crate) fn close_ports(datapath: &Datapath) {
+    for device in datapath.suspend().ports.into_iter().flat_map(|(_, devices)| [devices.guest, devices.uplink]) {
+        // If the thread cannot start, the device is closed here.
+        let _ = std::thread::Builder::new().spawn(move || drop(device));
+    }
 }
 
 fn describe_port(datapath: &Datapath, vm: Id, PortSpec { tap, uplink }: PortSpec) -> Port {

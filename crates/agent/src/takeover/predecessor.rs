@@ -94,6 +94,7 @@ impl AgentNode {
     }
 
     fn send_state(&self, core: &Core, channel: &mut Channel) -> Result<()> {
+        core.tables.keys().for_each(|vm| core.saved_tables.wait_for_restore(vm));
         channel.send_message(&Snapshot {
             agent: core.agent.save(),
             tables: export_tables(core, ConnectionTable::export_all),
