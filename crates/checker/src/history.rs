@@ -29,6 +29,7 @@ pub enum Record {
     Release(Release),
     Fault(Fault),
     ClockStep(ClockStep),
+    TimerDelay(TimerDelay),
     /// A violation that shows during the run, such as a node that exits or does not rejoin.
     Violation(Violation),
     End(Time),
@@ -219,6 +220,13 @@ pub struct ClockStep {
     pub offset_seconds: i64,
 }
 
+/// The check itself ran late, so the machine was overloaded. This excuses nothing, and helps to explain a drop.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TimerDelay {
+    pub time: Time,
+    pub delay_ms: u64,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     P1,
@@ -251,6 +259,7 @@ pub struct History {
     pub releases: Vec<Release>,
     pub faults: Vec<Fault>,
     pub clock_steps: Vec<ClockStep>,
+    pub timer_delays: Vec<TimerDelay>,
     pub violations: Vec<Violation>,
     pub end: Time,
 }
@@ -272,6 +281,7 @@ impl History {
                 Record::Release(release) => history.releases.push(release),
                 Record::Fault(fault) => history.faults.push(fault),
                 Record::ClockStep(step) => history.clock_steps.push(step),
+                Record::TimerDelay(delay) => history.timer_delays.push(delay),
                 Record::Violation(violation) => history.violations.push(violation),
                 Record::End(end) => return Ok(Self { end, ..history }),
             }

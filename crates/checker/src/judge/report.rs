@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::history::{History, Operation, Promise, Settings, Time, Violation, format_time};
+use crate::history::{History, Operation, Promise, Settings, Time, TimerDelay, Violation, format_time};
 
 const EXAMPLES_PER_PROMISE: usize = 20;
 /// One example is kept from each such interval, so that a burst of violations does not hide a later cause.
@@ -50,6 +50,7 @@ pub struct Report {
     faults: BTreeMap<String, usize>,
     /// From the end of a fault until its nodes had rejoined.
     longest_recovery_ms: u64,
+    longest_timer_delay: Option<TimerDelay>,
     violation_count: usize,
     pub(super) violation_counts: BTreeMap<Promise, usize>,
     /// Examples of each promise.
@@ -77,6 +78,7 @@ impl Report {
             refusals: count_values(history.writes.iter().filter_map(|write| write.refusal.clone())),
             faults: count_values(history.faults.iter().map(|fault| fault.name.clone())),
             longest_recovery_ms: recovery_times.max().unwrap_or(0),
+            longest_timer_delay: history.timer_delays.iter().max_by_key(|delay| delay.delay_ms).copied(),
             violation_count: 0,
             violation_counts: BTreeMap::new(),
             violations: Vec::new(),
@@ -174,6 +176,9 @@ impl fmt::Display for Report {
             }
             false => writeln!(output, "P6:          not judged, because the faults are unknown; {drop_count} drops"),
         }?;
+        if let Some(TimerDelay { time, delay_ms }) = self.longest_timer_delay {
+            writeln!(output, "Overload:    the check itself ran up to {delay_ms} ms late, at {}", format_time(time))?;
+        }
         for violation in &self.violations {
             writeln!(output, "{:?} at {}: {}", violation.promise, format_time(violation.time), violation.message)?;
         }

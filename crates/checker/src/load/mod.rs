@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 pub use self::steps::{MigrationStep, ReachedStep, StepWatchers};
-use crate::history::Recorder;
+use crate::history::{Record, Recorder, TimerDelay};
 use crate::rules::{Padding, create_id};
 
 const VMS_PER_HOST: usize = 2;
@@ -36,6 +36,8 @@ const MIN_POLICY_COUNT: usize = 6;
 /// The timeout of one attempt. A write is repeated under its idempotency key until it has an outcome.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const TIMER_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+const MIN_RECORDED_TIMER_DELAY: Duration = Duration::from_millis(100);
 
 pub struct LoadSettings {
     pub hosts: Vec<Id>,
@@ -152,6 +154,7 @@ impl Load {
             for index in 0..self.stores.len() {
                 observers.spawn(reads::read_continuously(self.clone(), index));
             }
+            observers.spawn(self.clone().record_timer_delays());
             writers.join_all().await;
             observers.join_all().await;
         };
@@ -185,6 +188,17 @@ impl Load {
         let name = format!("{} {purpose} {index}", self.settings.seed);
         let hash = ring::digest::digest(&ring::digest::SHA256, name.as_bytes());
         StdRng::from_seed(hash.as_ref().try_into().expect("SHA-256 has 32 bytes"))
+    }
+
+    async fn record_timer_delays(self: Arc<Self>) {
+        while !self.is_stopped() {
+            let (time, deadline) = (self.recorder.read_clock(), Instant::now() + TIMER_SAMPLE_INTERVAL);
+            tokio::time::sleep_until(deadline.into()).await;
+            let delay = deadline.elapsed();
+            if delay >= MIN_RECORDED_TIMER_DELAY {
+                self.recorder.append(Record::TimerDelay(TimerDelay { time, delay_ms: delay.as_millis() as u64 }));
+            }
+        }
     }
 
     fn is_stopped(&self) -> bool {
