@@ -14,7 +14,7 @@ have one cause: a caller could use a shared resource that no limit charged to it
 | A rollback is a 20-byte request, but every replica rewrites the policy while it applies nothing else. One tenant within its write rate stalled all others | Measured, below | The policy's history is charged to the tenant's upload rate |
 | An emptied policy counted no rules, while its history kept all of them. At the default quota that is 10,000 policies of 100,000 rules, at 31 bytes each: over 30 GB on every store node and relay | Computed; the new test shows the refusal | Growth is refused once the rules, plus those dropped by each policy's last edit, exceed twice the quota |
 | Any connection with a valid token was exempt from eviction, so one tenant's idle connections locked everyone out of a node | A test with a limit of 64 connections failed, and passes now | A tenant protects a sixteenth of the limit; the rest of its connections can be evicted |
-| Replies to `Fetch` waited in the relay's shared, unbounded outbox. One agent that repeats the request would delay every other host's lease | From reading; not reproduced, and no test floods a relay | The asking link's task encodes the reply and then yields, so the flood slows that link |
+| Replies to `Fetch` waited in the relay's shared, unbounded outbox. One agent that repeats the request would delay every other host's lease | From reading; [floods](agent-floods.md) were tested later | The asking link's task encodes the reply and then yields, so the flood slows that link |
 | `remove-voter` of the leader followed by `transfer-leadership`, as in the manual, ended with 504 although the transfer succeeded. A removed leader never hears of its successor | 8 of 8 runs failed; 0 of 8 now | A removed leader refuses the call, and the client's failover reaches the successor |
 
 ### Rollbacks

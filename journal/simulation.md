@@ -27,8 +27,8 @@ takes only whether a command was accepted, and the epochs that were issued.
 
 ## Bugs found
 
-No run of the unmodified machines has broken P1 to P5. All five bugs cost availability. The first four have a scenario that failed
-before the fix; the last has only its seed.
+No run of the unmodified machines has broken P1 to P5. All five bugs cost availability. Each has a scripted test that fails
+without its fix.
 
 | Bug | How it showed | Fix |
 |---|---|---|
@@ -56,12 +56,28 @@ Each run is 100,000 seeds and about 39 simulated days, and took 4 to 5 minutes o
 | 449d40c | 3 of P6, and the closed gate above. |
 | bffba82 | None. |
 
-The three P6 failures at 449d40c had two causes. Their seeds pass now; neither has a scripted scenario.
+The three P6 failures at 449d40c had two causes. Each now has a scenario that fails without its fix.
 
 - Seeds 48137 and 90467: an open gate closed after half a lease without its new rules, while no relay could supply them. That timer now
   runs only while a subscription delivers; [update-stream.md](update-stream.md) has the argument.
 - Seed 58047: after a timeout, an agent settled for a store node's relay and never ranked the relays again once it had an answer. It was
   still there when that node was cut off.
+
+## Tests of one machine
+
+Some behavior breaks no promise when it is wrong, or needs an order of messages that the simulated network cannot be told to produce. These
+tests in `crates/protocol/tests` drive one real machine by hand: report batching, an agent's deferred edits, the policy that is dropped during
+its build, and the silence timeout after a bulk entry. Writing them found three defects that no seed could, because the simulated bulk loads
+are small and the oracle does not judge latency.
+
+| Defect | Fix |
+|---|---|
+| A bulk entry raised the silence timeout from 0.25 to 1 s for every relay, so one that had just been removed was listed again | The cutoff time never moves back |
+| A bulk load of unplaced VMs did not raise it, because only VMs with a host were counted | Count writes to the VM table |
+| A replaced subscription kept its entry in the pacing window for 10 ms, so 16 of them held up the other hosts' paced updates | Remove it with the subscriber |
+
+The first test of "a dead relay leaves although bulk entries continue" passed with no silence timeout at all: the lag timeout, also 1 s, removed
+the relay. Only its mutation showed that.
 
 ## Failures that were the simulator's
 
