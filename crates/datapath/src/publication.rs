@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use crate::synchronization::{AtomicU64, AtomicUsize, UnsafeCell, back_off, fence};
+use crate::synchronization::{AtomicU64, AtomicUsize, UnsafeCell, fence, wait_until};
 
 /// The deadline is inside the snapshot. Otherwise a descheduled worker could pair old gates with a new lease.
 struct Snapshot<G> {
@@ -109,11 +109,7 @@ impl<G: Clone + Default> Publisher<G> {
                 .zip(sequences)
                 .for_each(|(value, sequence)| *value = sequence.0.load(Ordering::Acquire));
             for (sequence, observed) in sequences.iter().zip(observed) {
-                let mut attempt = 0u32;
-                while observed % 2 == 1 && sequence.0.load(Ordering::Acquire) == observed {
-                    back_off(attempt);
-                    attempt = attempt.saturating_add(1);
-                }
+                wait_until(|| observed % 2 == 0 || sequence.0.load(Ordering::Acquire) != observed);
             }
         }
     }

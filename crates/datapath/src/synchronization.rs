@@ -2,7 +2,7 @@
 #![allow(unsafe_code)]
 
 pub(crate) use std::sync::atomic::{AtomicU64, AtomicUsize, fence};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Has the interface of loom's cell, which detects a write during the life of a [`ConstPtr`].
 #[derive(Default)]
@@ -29,10 +29,19 @@ impl<T> ConstPtr<T> {
     }
 }
 
-/// About 30 µs: several batches. A worker that takes longer is probably descheduled and may need this CPU.
-const SPIN_ATTEMPTS: u32 = 1500;
+/// Longer than the longest batch, or a timer interrupt in a virtual machine. A worker that takes longer is probably
+/// descheduled and may need this CPU.
+const SPIN_DURATION: Duration = Duration::from_micros(150);
 
-/// Waits between two polls of a condition that a worker makes true at the end of its batch.
-pub(crate) fn back_off(attempt: u32) {
-    if attempt < SPIN_ATTEMPTS { std::hint::spin_loop() } else { std::thread::sleep(Duration::from_micros(10)) }
+/// Polls a condition that a worker makes true at the end of its batch.
+#[inline]
+pub(crate) fn wait_until(is_done: impl Fn() -> bool) {
+    let mut start = None;
+    while !is_done() {
+        if start.get_or_insert_with(Instant::now).elapsed() < SPIN_DURATION {
+            std::hint::spin_loop();
+        } else {
+            std::thread::sleep(Duration::from_micros(10));
+        }
+    }
 }

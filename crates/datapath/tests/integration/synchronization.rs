@@ -3,6 +3,8 @@
 pub(crate) use loom::cell::UnsafeCell;
 pub(crate) use loom::sync::atomic::{AtomicU64, AtomicUsize, fence};
 
-pub(crate) fn back_off(_attempt: u32) {
-    loom::thread::yield_now();
+pub(crate) fn wait_until(is_done: impl Fn() -> bool) {
+    while !is_done() {
+        loom::thread::yield_now();
+    }
 }
