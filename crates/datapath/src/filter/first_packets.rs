@@ -9,9 +9,12 @@ use fearless_simd::{Level, dispatch, prelude::*, u16x32};
 use crate::connections::Entry;
 use crate::flow::{orient_pair, to_bits};
 use crate::mask::iter_bits;
+use crate::memory::prefetch;
 
 const COLUMN_COUNT: usize = 6;
 const LINE_LENGTH: usize = 32;
+/// In lines. The hardware prefetcher stops at the end of each page.
+const PREFETCH_DISTANCE: usize = 32;
 
 /// The cache lines that the scans of one generation may read: about 60 µs. Every rule change on the host waits for the
 /// batch that runs them.
@@ -103,6 +106,7 @@ impl FirstPackets {
         let mut candidates = Candidates::new();
         dispatch!(Level::new(), simd => {
             'lines: for (line_index, line) in first_column.iter().enumerate() {
+                first_column.get(line_index + PREFETCH_DISTANCE).into_iter().for_each(prefetch);
                 let mut lanes = line.match_range(simd, first_lowest, first_span);
                 for &(column, lowest, span) in later_conditions {
                     if lanes == 0 {
