@@ -58,7 +58,14 @@ impl Pipeline {
     fn process_prefix(&mut self, vm: &str, batch: &Batch<'_>, connections: Option<&ConnectionTable>) -> BatchResult {
         let mut verdicts = ArrayVec::from([Verdict::Drop(DropReason::GateClosed); BATCH_SIZE]);
         verdicts.truncate(batch.frames.len());
-        let mut result = BatchResult { verdicts, forwarded: 0, epoch: 0, version: 0, has_first_fragment: false };
+        let mut result = BatchResult {
+            verdicts,
+            forwarded: 0,
+            epoch: 0,
+            version: 0,
+            has_first_fragment: false,
+            frame_limit: BATCH_SIZE,
+        };
         let now = to_milliseconds(self.now);
 
         self.reader.enter(|snapshot| {

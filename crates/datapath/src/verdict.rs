@@ -25,6 +25,8 @@ pub(crate) struct BatchResult {
     pub version: u64,
     /// A first fragment may release held ones.
     pub has_first_fragment: bool,
+    /// The most frames that the port should receive for its next batch, so that its turn stays short. At least 1.
+    pub frame_limit: usize,
 }
 
 impl BatchResult {

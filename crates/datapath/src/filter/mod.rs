@@ -83,7 +83,7 @@ impl VmState {
 
     /// Writes `result.verdicts`, and shortens them if only the first frames can be filtered in a bounded time.
     pub fn filter_batch(&mut self, gate: &Gate, batch: &Batch<'_>, now: u64, result: &mut BatchResult) {
-        let BatchResult { verdicts, has_first_fragment, .. } = result;
+        let BatchResult { verdicts, has_first_fragment, frame_limit, .. } = result;
         let Batch { direction, port_kind, .. } = *batch;
         let identity = &*gate.identity;
         if port_kind == PortKind::Real
@@ -96,7 +96,8 @@ impl VmState {
         let is_checked = direction == Direction::Egress && identity.source_check;
         let source_check = if is_checked { SourceCheck::new(identity) } else { SourceCheck::DISABLED };
         let context = Context { gate, direction, port_kind, source_check, now };
-        verdicts.truncate(self.policies.adopt_gate(gate, &mut self.connections));
+        *frame_limit = self.policies.adopt_gate(gate, &mut self.connections);
+        verdicts.truncate(*frame_limit);
         let frames = &batch.frames[..verdicts.len()];
 
         let mut packets = ArrayVec::new();

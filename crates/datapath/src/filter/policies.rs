@@ -24,7 +24,8 @@ use crate::rule_hits::RuleHits;
 
 /// The policy position of a packet that no rule matches, and of an entry that is not allowed or is marked.
 const NO_POLICY: u8 = u8::MAX;
-/// Every rule change on the host waits for the batches in progress, so a VM with expensive policies gets shorter ones.
+/// Every rule change on the host and every other port of the worker waits for the batch in progress, so a VM
+/// with expensive policies gets shorter ones.
 const MAX_BATCH_NANOSECONDS: u32 = 80_000;
 
 /// One packet to classify: first with its previous result, if that was `allow`, and after the search with its current result.
@@ -149,7 +150,7 @@ impl PolicyTracker {
             .flat_map(|direction| [(direction, false), (direction, true)])
             .map(get_cost)
             .fold(1, u32::max);
-        self.batch_limit = (MAX_BATCH_NANOSECONDS / cost).max(1) as usize;
+        self.batch_limit = ((MAX_BATCH_NANOSECONDS / cost) as usize).clamp(1, BATCH_SIZE);
     }
 
     /// Marks the entries whose first packet matches `rule` and whose policy has one of `positions`. Returns false if that

@@ -98,9 +98,14 @@ impl PortDevice {
         open().map_err(|error| io::Error::new(error.kind(), format!("cannot open TAP {name:?}: {error}")))
     }
 
-    /// Receives up to one batch. Returns `None` if the queue is empty or the device is gone, and otherwise must be
-    /// called again.
-    pub(super) fn receive_frames<'a>(&self, buffers: &'a mut FrameBuffers) -> Option<ArrayVec<&'a [u8], BATCH_SIZE>> {
+    /// Receives up to `frame_limit` frames, at most one batch. Returns `None` if the queue is empty or the device is
+    /// gone, and otherwise must be called again.
+    pub(super) fn receive_frames<'a>(
+        &self,
+        buffers: &'a mut FrameBuffers,
+        frame_limit: usize,
+    ) -> Option<ArrayVec<&'a [u8], BATCH_SIZE>> {
+        let buffers = &mut buffers[..frame_limit * FRAME_CAPACITY];
         let mut lengths = ArrayVec::<usize, BATCH_SIZE>::new();
         let result = match self.kind {
             DeviceKind::PacketSocket => self.receive_messages(buffers, &mut lengths),
@@ -121,6 +126,7 @@ impl PortDevice {
             [libc::iovec; BATCH_SIZE],
             [AuxiliaryMessage; BATCH_SIZE],
         ) = unsafe { zeroed() };
+        let capacity = (buffers.len() / FRAME_CAPACITY).min(BATCH_SIZE);
         let parts = vectors.iter_mut().zip(&mut controls).zip(buffers.chunks_exact_mut(FRAME_CAPACITY));
         for (message, ((vector, control), buffer)) in messages.iter_mut().zip(parts) {
             *vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
@@ -128,9 +134,10 @@ impl PortDevice {
             message.msg_hdr.msg_controllen = size_of_val(control) as _;
             message.msg_hdr.msg_control = ptr::from_mut(control).cast();
         }
-        // SAFETY: every pointer in `messages` refers to live, exclusively borrowed memory of the stated length.
+        // SAFETY: every pointer in the first `capacity` messages refers to live, exclusively borrowed memory of the
+        // stated length.
         let count = check_result(unsafe {
-            libc::recvmmsg(self.descriptor.as_raw_fd(), messages.as_mut_ptr(), BATCH_SIZE as _, 0, ptr::null_mut())
+            libc::recvmmsg(self.descriptor.as_raw_fd(), messages.as_mut_ptr(), capacity as _, 0, ptr::null_mut())
         })?;
         let received = messages[..count].iter().zip(&controls).zip(buffers.chunks_exact_mut(FRAME_CAPACITY));
         for ((message, control), buffer) in received {

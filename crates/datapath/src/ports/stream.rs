@@ -78,8 +78,10 @@ impl StreamPort {
 
 impl Port for StreamPort {
     fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn {
-        self.port.replace_trace(self.create_batch());
-        self.batch_count += 1;
+        if !self.port.is_inside_batch() {
+            self.port.replace_trace(self.create_batch());
+            self.batch_count += 1;
+        }
         self.port.run_turn(pipeline, buffers)
     }
 }

@@ -145,6 +145,10 @@ pub(crate) struct SyntheticPort {
     vm: Id,
     trace: Trace,
     next_batch: usize,
+    /// The frames of `next_batch` that have been submitted.
+    submitted_count: usize,
+    /// From the last batch.
+    frame_limit: usize,
     /// Zero submits frames as fast as the worker takes them.
     frame_interval: Duration,
     next_turn: Duration,
@@ -156,19 +160,36 @@ pub(crate) struct SyntheticPort {
 
 impl SyntheticPort {
     pub fn new(vm: Id, trace: Trace, frame_interval: Duration) -> Self {
-        Self { vm, trace, next_batch: 0, frame_interval, next_turn: Duration::ZERO, pass_count: 0, unexpected_count: 0 }
+        Self {
+            vm,
+            trace,
+            next_batch: 0,
+            submitted_count: 0,
+            frame_limit: BATCH_SIZE,
+            frame_interval,
+            next_turn: Duration::ZERO,
+            pass_count: 0,
+            unexpected_count: 0,
+        }
+    }
+
+    /// Whether the last turn submitted only a part of its batch.
+    pub fn is_inside_batch(&self) -> bool {
+        self.submitted_count > 0
     }
 
     /// Continues with `trace`, at the same rate.
     pub fn replace_trace(&mut self, trace: Trace) {
-        (self.trace, self.next_batch) = (trace, 0);
+        (self.trace, self.next_batch, self.submitted_count) = (trace, 0, 0);
     }
 }
 
 impl Port for SyntheticPort {
     fn run_turn(&mut self, pipeline: &mut Pipeline, _: &mut FrameBuffers) -> NextTurn {
         let Some(batch) = self.trace.batches.get(self.next_batch) else { return NextTurn::Never };
-        let mut bytes = &self.trace.bytes[batch.start..];
+        let (submitted_lengths, remaining_lengths) = batch.frame_lengths.split_at(self.submitted_count);
+        let start = batch.start + submitted_lengths.iter().copied().map(usize::from).sum::<usize>();
+        let mut bytes = &self.trace.bytes[start..];
         let take_frame = |&length: &u8| {
             let frame;
             (frame, bytes) = bytes.split_at(length.into());
@@ -176,12 +197,16 @@ impl Port for SyntheticPort {
             prefetch(&frame[MIN_FRAME_LENGTH - 1]);
             frame
         };
-        let frames: ArrayVec<&[u8], BATCH_SIZE> = batch.frame_lengths.iter().map(take_frame).collect();
+        let frames: ArrayVec<&[u8], BATCH_SIZE> =
+            remaining_lengths.iter().take(self.frame_limit).map(take_frame).collect();
         let input = Batch { direction: batch.direction, frames: &frames, port_kind: PortKind::Test, can_hold: false };
-        let forwarded = pipeline.process_batch(self.vm.as_str(), &input).forwarded;
-        self.unexpected_count += u64::from((forwarded ^ batch.expected).count_ones());
+        let result = pipeline.process_batch(self.vm.as_str(), &input);
+        let wrong_verdicts = (result.forwarded ^ batch.expected >> self.submitted_count) << (BATCH_SIZE - frames.len());
+        self.unexpected_count += u64::from(wrong_verdicts.count_ones());
 
-        self.next_batch += 1;
+        self.frame_limit = result.frame_limit;
+        self.submitted_count = (self.submitted_count + frames.len()) % batch.frame_lengths.len();
+        self.next_batch += usize::from(self.submitted_count == 0);
         if self.next_batch == self.trace.batches.len() {
             (self.next_batch, self.pass_count) = (self.trace.loop_start, self.pass_count + 1);
         }

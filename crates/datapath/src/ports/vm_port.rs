@@ -52,11 +52,19 @@ pub(crate) struct VmPort {
     pub devices: Option<PortDevices>,
     pub counters: PortCounters,
     held: HeldFrames<Direction>,
+    /// From the last batch.
+    frame_limit: usize,
 }
 
 impl VmPort {
     pub fn new(vm: Id, devices: PortDevices) -> Self {
-        Self { vm, devices: Some(devices), counters: PortCounters::default(), held: HeldFrames::new() }
+        Self {
+            vm,
+            devices: Some(devices),
+            counters: PortCounters::default(),
+            held: HeldFrames::new(),
+            frame_limit: BATCH_SIZE,
+        }
     }
 
     /// Discards every frame that has arrived and not been transmitted.
@@ -70,7 +78,7 @@ impl VmPort {
 
 impl Port for VmPort {
     fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn {
-        let Self { vm, devices: Some(devices), counters, held } = self else { return NextTurn::Never };
+        let Self { vm, devices: Some(devices), counters, held, frame_limit } = self else { return NextTurn::Never };
         let mut forward_frames = |pipeline: &mut Pipeline, direction, frames: &[&[u8]], can_hold| -> BatchResult {
             let result =
                 pipeline.process_batch(vm.as_str(), &Batch { direction, frames, port_kind: PortKind::Real, can_hold });
@@ -82,11 +90,12 @@ impl Port for VmPort {
         };
         let (mut may_have_frames, mut has_first_fragment, mut received_count) = (false, false, 0);
         for direction in Direction::ALL {
-            let Some(frames) = devices.get_path(direction).0.receive_frames(buffers) else { continue };
+            let Some(frames) = devices.get_path(direction).0.receive_frames(buffers, *frame_limit) else { continue };
             pipeline.update_time();
             may_have_frames = true;
             received_count += frames.len() as u64;
             let result = forward_frames(pipeline, direction, &frames, held.has_capacity());
+            *frame_limit = result.frame_limit;
             has_first_fragment |= result.has_first_fragment;
             for (frame, _) in frames.iter().zip(result.verdicts).filter(|(_, verdict)| *verdict == Verdict::Hold) {
                 held.hold_frame(direction, frame, pipeline.now);

@@ -2,9 +2,12 @@
 
 use std::io::ErrorKind;
 use std::os::unix::net::UnixDatagram;
+use std::sync::Arc;
 
+use epochwall_classifier::PolicyIndex;
 use epochwall_datapath::{Datapath, DatapathConfig, DeviceKind, DropReason, PortDevice, PortDevices};
 use epochwall_policy::Direction::{Egress, Ingress};
+use epochwall_policy::{Action, PortRange, Rule, RuleSet};
 
 use crate::fixture::{TIMEOUT, VALID_LEASE, build_fragments, build_frame, create_gate, create_id, wait_until};
 
@@ -46,6 +49,31 @@ fn start_with_open_gate() -> Datapath {
     let datapath = Datapath::start(&DatapathConfig::default()).unwrap();
     datapath.publish(VALID_LEASE, vec![create_gate(&datapath, "a", 1, 53)]);
     datapath
+}
+
+#[test]
+fn a_port_with_expensive_policies_delivers_every_queued_frame_in_its_short_turns() {
+    for kind in [DeviceKind::PacketSocket, DeviceKind::Tap] {
+        let datapath = Datapath::start(&DatapathConfig::default()).unwrap();
+        let mut gate = create_gate(&datapath, "a", 1, 53);
+        let create_rule = |number| Rule {
+            source_ports: PortRange { first: number, last: 40_000 - number },
+            destination_ports: PortRange { first: 9000 - number, last: 50_000 + number },
+            ..Rule::new(create_id(&format!("rule-{number}")), 0, Ingress, Action::Deny)
+        };
+        let index = Arc::new(PolicyIndex::build(&RuleSet::from_rules((1..4000).map(create_rule).collect()).unwrap()));
+        // So many that at most 8 frames fit in the time of a batch.
+        let policy_count = 10_000_u32.div_ceil(index.get_lookup_cost(Ingress, false));
+        gate.policies.extend((0..policy_count).map(|_| (create_id("expensive"), index.clone())));
+        datapath.publish(VALID_LEASE, vec![gate]);
+        let (guest, uplink) = attach_port(&datapath, kind);
+        // The frames queue while the datapath is suspended. The first batch sets the port's limit for the others.
+        let frames: Vec<_> = (0..100).map(|number| build_frame(Ingress, 53, &[number])).collect();
+        let descriptors = datapath.suspend();
+        frames.iter().for_each(|frame| uplink.send_frame(frame));
+        datapath.resume(descriptors).unwrap();
+        frames.iter().for_each(|frame| guest.assert_next_frame(frame));
+    }
 }
 
 #[test]
