@@ -37,7 +37,7 @@ pub struct DatapathConfig {
 /// The limit and the idle timeouts of each VM's connection table.
 #[derive(Args, Clone, Copy, Debug)]
 pub struct ConnectionConfig {
-    /// Most tracked connections per VM; each uses about 80 bytes
+    /// Most tracked connections per VM; each uses about 90 bytes
     #[arg(long, env = "EPOCHWALL_MAX_CONNECTIONS", default_value_t = 262_144,
         value_parser = value_parser!(u32).range(1..=1 << 24))]
     pub max_connections: u32,

@@ -73,7 +73,9 @@ impl ConnectionTable {
     pub fn import(&self, chunk: &[u8]) -> Result<(), ImportError> {
         let records = transfer::decode_chunk(chunk)?;
         let mut state = self.lock();
-        let result = state.connections.import_records(&records, to_milliseconds(read_clock()));
+        let VmState { connections, policies, .. } = &mut *state;
+        let result = connections.import_records(&records, to_milliseconds(read_clock()));
+        policies.reserve_rows(connections);
         MappedMutexGuard::unlock_fair(state);
         result
     }

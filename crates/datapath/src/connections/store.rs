@@ -118,9 +118,9 @@ impl ConnectionStore {
         self.index.find(hash, |index| self.get(index).key == *key)
     }
 
-    /// Whether [`Self::get`] accepts `index`.
-    pub fn has_index(&self, index: u32) -> bool {
-        index < self.used_count
+    /// Returns the end of the indexes that have ever had an entry.
+    pub fn get_used_count(&self) -> u32 {
+        self.used_count
     }
 
     #[inline(always)]

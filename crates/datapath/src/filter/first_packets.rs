@@ -77,11 +77,17 @@ fn get_row_bounds(rule: &Rule) -> [[u16; COLUMN_COUNT]; 2] {
 
 impl FirstPackets {
     #[inline(always)]
+    pub fn reserve_rows(&mut self, row_count: u32) {
+        let line_count = (row_count as usize).div_ceil(LINE_LENGTH);
+        if line_count > self.columns[0].len() {
+            self.columns.iter_mut().for_each(|column| column.resize(line_count, Line::default()));
+        }
+    }
+
+    #[inline(always)]
     pub fn set_row(&mut self, entry_index: u32, entry: &Entry) {
         let (line, lane) = (entry_index as usize / LINE_LENGTH, entry_index as usize % LINE_LENGTH);
-        if line >= self.columns[0].len() {
-            self.columns.iter_mut().for_each(|column| column.resize(line + 1, Line::default()));
-        }
+        self.reserve_rows(entry_index + 1);
         let (key, origin) = (&entry.key, entry.get_origin());
         let row =
             create_row(origin, key.is_ipv6(), key.get_protocol(), key.get_addresses(origin), key.get_ports(origin));

@@ -163,7 +163,7 @@ impl PolicyTracker {
         line_budget: &mut usize,
     ) -> bool {
         let Some(mut candidates) = self.first_packets.find_candidates(rule, line_budget) else { return false };
-        candidates.retain(|&mut index| connections.has_index(index));
+        candidates.retain(|&mut index| index < connections.get_used_count());
         candidates.iter().for_each(|&index| connections.prefetch_entry(index));
         for index in candidates {
             let entry = connections.get_mut(index);
@@ -271,6 +271,11 @@ impl PolicyTracker {
                 self.policies[position].hits.add_hit(&gate.policies[position].1, token);
             }
         }
+    }
+
+    /// Allocates what judging the entries of `connections` needs, so that the first packets after a migration do not.
+    pub fn reserve_rows(&mut self, connections: &ConnectionStore) {
+        self.first_packets.reserve_rows(connections.get_used_count());
     }
 
     pub fn copy_hits(&self, policy: &Id) -> Option<RuleHits> {

@@ -5,7 +5,7 @@ use epochwall_policy::{Action, PortRange, Rule};
 
 use super::fixture::{TestVm, allow_port, create_id, create_rule};
 use super::frames::{FAMILIES, Packet};
-use crate::DropReason::ConnectionRevoked;
+use crate::DropReason::{ConnectionRevoked, NoMatchingRule};
 
 /// Opens ingress UDP flows to port 53, and returns a reply of each.
 fn open_flows(vm: &mut TestVm, source_ports: std::ops::Range<u16>) -> Vec<Packet> {
@@ -15,6 +15,14 @@ fn open_flows(vm: &mut TestVm, source_ports: std::ops::Range<u16>) -> Vec<Packet
         request.to_reply()
     };
     source_ports.map(open_flow).collect()
+}
+
+/// The second policy allows ingress to port 53.
+fn create_vm_with_empty_first_policy() -> TestVm {
+    let mut vm = TestVm::new(&[]);
+    vm.gate.policies.extend(TestVm::new(&[allow_port(Ingress, 53)]).gate.policies);
+    vm.publish_gate();
+    vm
 }
 
 fn deny_source_port(port: u16) -> Rule {
@@ -30,7 +38,7 @@ fn a_revocation_reaches_a_connection_that_was_idle_during_many_later_changes() {
         for port in 22..=22 + later_change_count {
             vm.apply_delta(0, &[], &[create_rule(Ingress, Action::Deny, port)]);
             let datagram = Packet::create_udp(FAMILIES[0], Ingress, [9, 1], 0);
-            vm.assert_dropped(&datagram, crate::DropReason::NoMatchingRule);
+            vm.assert_dropped(&datagram, NoMatchingRule);
         }
         vm.assert_dropped(&segment, ConnectionRevoked);
     }
@@ -40,12 +48,12 @@ fn a_revocation_reaches_a_connection_that_was_idle_during_many_later_changes() {
 fn a_delta_revokes_and_restores_any_number_of_connections() {
     let (allow, deny) = ([allow_port(Ingress, 53)], [create_rule(Ingress, Action::Deny, 53)]);
     for flow_count in [1, 1024, 1025, 3000] {
-        for (removed, added) in [(&allow[..], &[][..]), (&[], &deny)] {
-            let mut vm = TestVm::new(&allow);
+        for (position, removed, added) in [(1, &allow[..], &[][..]), (1, &[], &deny), (0, &[], &deny)] {
+            let mut vm = create_vm_with_empty_first_policy();
             let replies = open_flows(&mut vm, 1000..1000 + flow_count);
-            vm.apply_delta(0, removed, added);
+            vm.apply_delta(position, removed, added);
             replies.iter().for_each(|reply| vm.assert_dropped(reply, ConnectionRevoked));
-            vm.apply_delta(0, added, removed);
+            vm.apply_delta(position, added, removed);
             replies.iter().for_each(|reply| vm.assert_forwarded(reply));
         }
     }
@@ -63,9 +71,7 @@ fn deltas_with_more_rules_than_one_batch_may_scan_revoke_every_connection() {
 
 #[test]
 fn an_allow_rule_added_to_an_earlier_policy_keeps_a_connection_whose_policy_is_replaced() {
-    let mut vm = TestVm::new(&[]);
-    vm.gate.policies.extend(TestVm::new(&[allow_port(Ingress, 53)]).gate.policies);
-    vm.publish_gate();
+    let mut vm = create_vm_with_empty_first_policy();
     let reply = open_flows(&mut vm, 9..10).remove(0);
     vm.apply_delta(0, &[], &[allow_port(Ingress, 0)]);
     vm.assert_forwarded(&reply);
