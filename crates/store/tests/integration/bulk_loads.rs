@@ -47,13 +47,13 @@ async fn second_bulk_load_waits_until_the_relays_confirm_the_first_or_count_as_b
     let fixture = Fixture::start().await;
     let confirmed_revision = start_relay(&fixture).await;
     let submit = async |prefix| {
-        let revision = fixture.store.submit(load_bulk(prefix)).await.unwrap().revision;
+        let revision = fixture.store.submit(load_bulk(prefix), || ()).await.unwrap().revision;
         (revision, fixture.is_relay_healthy("relay-0"))
     };
     let write_policy = async {
         wait_until(|| fixture.store.read_state(|state| !state.vms.is_empty()).unwrap()).await;
         let command = Command::PutPolicy { id: parse_id("acme.web"), rules: RuleSet::default() };
-        fixture.store.submit(command.into()).await.unwrap().revision
+        fixture.store.submit(command.into(), || ()).await.unwrap().revision
     };
 
     // The relay confirms nothing, so only its removal lets the second load in. A small write does not wait.

@@ -90,7 +90,7 @@ async fn start_agent(fixture: &Fixture, host: &str, rule_count: u32) -> (Link, S
     let policy = parse_id(&format!("acme.{host}"));
     let vm = BulkVm { id: parse_id(host), spec: build_spec(vec![policy.clone()]), host: Some(parse_id(host)) };
     let command = Command::BulkLoad { policies: vec![(policy, rules)], vms: vec![vm] };
-    fixture.store.submit(command.into()).await.unwrap();
+    fixture.store.submit(command.into(), || ()).await.unwrap();
     call(&mut link, &subscribe(session, 1, 0), |message| matches!(message, RelayToAgent::Update(_)).then_some(()))
         .await;
     (link, session)
