@@ -13,7 +13,14 @@ from synthetic import CLOUD_GENERATORS, HOSTILE_GENERATORS
 SMALL_RULE_COUNT = 800
 LARGE_RULE_COUNT = 20_000
 INTERLEAVED_POLICY_COUNT = 40
-WORST_CASE_FILLER_COUNTS = (0, 14_000, 17_000, 19_000)
+# The count of filler rules, and whether they restrict addresses.
+WORST_CASES = {
+    "filler-0": (0, True),
+    "filler-14000": (14_000, True),
+    "filler-17000": (17_000, True),
+    "port-filler-14000": (14_000, False),
+    "port-filler-17000": (17_000, False),
+}
 TRACE_GENERATORS = {
     "uniform": rules.generate_uniform_trace,
     "skewed": rules.generate_skewed_trace,
@@ -64,9 +71,9 @@ def write_case(random: Random, directory: Path, policies: Sequence[Sequence[Rule
         rules.write_trace(directory / f"{name}.trace", headers)
 
 
-def write_worst_case(random: Random, directory: Path, filler_count: int, header_count: int) -> None:
+def write_worst_case(random: Random, directory: Path, filler: tuple[int, bool], header_count: int) -> None:
     directory.mkdir(parents=True, exist_ok=True)
-    policy, headers = worst_case.generate_case(random, LARGE_RULE_COUNT, filler_count, header_count)
+    policy, headers = worst_case.generate_case(random, LARGE_RULE_COUNT, *filler, header_count)
     rules.write_rules(directory / "00.rules", policy)
     rules.write_trace(directory / "miss.trace", ([*header, 0] for header in headers))
 
@@ -81,9 +88,9 @@ def main() -> None:
     for name, policies in list_cases(Random(arguments.seed), arguments.classbench_directory):
         random = Random(f"{arguments.seed} {name}")
         write_case(random, arguments.output_directory / name, policies, arguments.header_count)
-    for filler_count in WORST_CASE_FILLER_COUNTS:
-        directory = arguments.output_directory / f"worst/filler-{filler_count}"
-        write_worst_case(Random(arguments.seed), directory, filler_count, arguments.header_count // 8)
+    for name, filler in WORST_CASES.items():
+        directory = arguments.output_directory / "worst" / name
+        write_worst_case(Random(arguments.seed), directory, filler, arguments.header_count // 8)
 
 
 if __name__ == "__main__":

@@ -1,14 +1,19 @@
 //! Up to 64 packets on their way through a lookup.
 
-use fearless_simd::{mask64x8, prelude::*, u64x8};
+use std::hint::select_unpredictable;
 
-use crate::entry::{CONTESTED_MASK, IS_CONTESTED};
+use fearless_simd::{prelude::*, u64x8};
+
+use crate::entry::{ACTION_SHIFT, CONTESTED_MASK, IS_CONTESTED};
 use crate::key::PacketKey;
 use crate::lanes::LANE_COUNT;
 use crate::outcome::{OUTCOME_MASK, Outcome};
 
 pub(crate) const BATCH_SIZE: usize = 64;
 pub(crate) const BATCH_VECTORS: usize = BATCH_SIZE / LANE_COUNT;
+
+/// Until a lookup finishes, a miss may have a block number in its token, so this and every higher outcome is one.
+const FIRST_MISS: u64 = OUTCOME_MASK;
 
 /// Those past the batch's packet count have arbitrary values.
 pub(crate) type Keys<const W: usize> = [PacketKey<W>; BATCH_SIZE];
@@ -38,14 +43,24 @@ impl<'a, const W: usize> Batch<'a, W> {
     pub fn offer_outcomes<S: Simd>(&mut self, simd: S, outcomes: &[u64; BATCH_SIZE]) {
         for (best, offered) in self.outcomes.as_chunks_mut().0.iter_mut().zip(outcomes.as_chunks().0) {
             let (earlier, offered) = (u64x8::load_array_ref(simd, best), u64x8::load_array_ref(simd, offered));
-            *best = find_misses(offered).select(earlier, earlier.min(offered) & !IS_CONTESTED).to_array();
+            *best = offered.simd_ge(FIRST_MISS).select(earlier, earlier.min(offered) & !IS_CONTESTED).to_array();
         }
     }
 
     /// Keeps the best of each packet's outcomes in `rows`, and resets them to misses.
     #[inline(always)]
     pub fn take_minimum<S: Simd>(&mut self, simd: S, rows: &mut [[u64; BATCH_SIZE]]) {
-        let mut best = [u64x8::splat(simd, 0); BATCH_SIZE / 8];
+        if self.packet_count <= 8 {
+            self.take_vector_minimum::<S, 1>(simd, rows);
+        } else {
+            self.take_vector_minimum::<S, { BATCH_SIZE / 8 }>(simd, rows);
+        }
+    }
+
+    /// [`Self::take_minimum`] for the first `N` vectors of 8 packets.
+    #[inline(always)]
+    fn take_vector_minimum<S: Simd, const N: usize>(&mut self, simd: S, rows: &mut [[u64; BATCH_SIZE]]) {
+        let mut best = [u64x8::splat(simd, 0); N];
         for (best, outcomes) in best.iter_mut().zip(self.outcomes.as_chunks().0) {
             *best = u64x8::load_array_ref(simd, outcomes);
         }
@@ -53,27 +68,20 @@ impl<'a, const W: usize> Batch<'a, W> {
             for (best, outcomes) in best.iter_mut().zip(row.as_chunks().0) {
                 *best = best.min(u64x8::load_array_ref(simd, outcomes));
             }
-            *row = [Outcome::NO_MATCH.0; _];
+            row[..8 * N].fill(Outcome::NO_MATCH.0);
         }
         for (best, outcomes) in best.iter().zip(self.outcomes.as_chunks_mut::<8>().0) {
             *outcomes = best.to_array();
         }
     }
 
-    /// Writes each packet's outcome to the start of `outcomes`, with `part_token` in place of the contested bits.
+    /// Writes each packet's outcome to the start of `outcomes`, with the token bits of its part in place of the contested
+    /// bits.
     #[inline(always)]
-    pub fn finish<S: Simd>(&self, simd: S, part_token: u32, outcomes: &mut [Outcome]) {
-        let no_match = u64x8::splat(simd, Outcome::NO_MATCH.0);
-        let finish_vector = |best: &[u64]| {
-            let best = u64x8::from_slice(simd, &best[..8]);
-            find_misses(best).select(no_match, best & !CONTESTED_MASK | u64::from(part_token)).to_array().map(Outcome)
-        };
-        let (vectors, rest) = outcomes[..self.packet_count].as_chunks_mut();
-        for (vector, best) in vectors.iter_mut().zip(self.outcomes.as_chunks::<8>().0) {
-            *vector = finish_vector(best);
-        }
-        if !rest.is_empty() {
-            rest.copy_from_slice(&finish_vector(&self.outcomes[8 * vectors.len()..])[..rest.len()]);
+    pub fn finish(&self, outcomes: &mut [Outcome], get_part_token: impl Fn(usize) -> u32) {
+        for (packet, (outcome, &best)) in outcomes[..self.packet_count].iter_mut().zip(&self.outcomes).enumerate() {
+            let finished = best & !CONTESTED_MASK | u64::from(get_part_token(packet));
+            *outcome = select_unpredictable(best >= FIRST_MISS, Outcome::NO_MATCH, Outcome(finished));
         }
     }
 
@@ -83,17 +91,21 @@ impl<'a, const W: usize> Batch<'a, W> {
         self.list_with_bits(simd, IS_CONTESTED)
     }
 
+    /// Returns one bit per packet, set if a rule with `precedence` would override its outcome.
+    #[inline(always)]
+    pub fn list_overridden_by<S: Simd>(&self, simd: S, precedence: u64) -> u64 {
+        let (mut packets, last_tie) = (0, precedence | ((1 << ACTION_SHIFT) - 1));
+        for (vector, outcomes) in self.outcomes.as_chunks().0.iter().enumerate() {
+            packets |= u64x8::load_array_ref(simd, outcomes).simd_gt(last_tie).to_bitmask() << (8 * vector);
+        }
+        packets & u64::MAX >> (BATCH_SIZE - self.packet_count)
+    }
+
     /// Returns one bit per packet, set if its outcome has any of `bits`. The batch must not be empty.
     #[inline(always)]
     pub fn list_with_bits<S: Simd>(&self, simd: S, bits: u64) -> u64 {
         list_lanes_with_bits(simd, &self.outcomes, bits) & u64::MAX >> (BATCH_SIZE - self.packet_count)
     }
-}
-
-/// Until a lookup finishes, a miss may have a block number in its token.
-#[inline(always)]
-fn find_misses<S: Simd>(outcomes: u64x8<S>) -> mask64x8<S> {
-    outcomes.simd_ge(OUTCOME_MASK)
 }
 
 /// Returns one bit per value, set if the value has any of `bits`.

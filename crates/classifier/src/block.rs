@@ -3,7 +3,7 @@
 use fearless_simd::{mask64x8, prelude::*, u16x32, u32x16, u64x8};
 
 use crate::entry::{CONTESTED_MASK, Entry, PROTOCOL_MASK};
-use crate::instruction_set::has_wide_vectors;
+use crate::instruction_set::count_registers;
 use crate::key::{PacketKey, count_bits_after};
 use crate::outcome::{OUTCOME_MASK, Outcome, encode_position};
 
@@ -82,7 +82,7 @@ impl<const W: usize> Block<W> {
     #[inline(always)]
     pub fn find_match<S: Simd>(&self, simd: S, key: &PacketKey<W>, token: u32) -> Outcome {
         let lanes = self.match_key(simd, key);
-        if has_wide_vectors::<S>() {
+        if count_registers::<S>() == 1 {
             let tokens = u64x8::from_fn(simd, |lane| u64::from(token | encode_position(0, lane)));
             let outcomes = u64x8::load_array_ref(simd, &self.attributes) & OUTCOME_MASK | tokens;
             return Outcome(outcomes.compress_merge(lanes, u64x8::splat(simd, Outcome::NO_MATCH.0))[0]);

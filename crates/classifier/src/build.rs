@@ -1,14 +1,14 @@
 //! Builds a part: divides the rules between hash tables and remainders, and packs the slots' rules into blocks.
 
-use std::ops::RangeBounds;
+use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
 use fearless_simd::{Level, dispatch, prelude::*};
 
 use crate::block::{BLOCK_LANES, Block};
 use crate::cost::{
-    choose_first_deferred_table, estimate_candidate_cycles, estimate_cycles_without_tables, estimate_remainder_cycles,
-    estimate_table_cycles, is_head_worthwhile,
+    choose_first_deferred_table, estimate_candidate_cycles, estimate_remainder_cycles, estimate_scan,
+    estimate_table_cycles, is_head_worthwhile, list_samples,
 };
 use crate::entry::{CONTESTED_MASK, Entry, IS_CONTESTED, IS_CONTESTED_BY_TABLE};
 use crate::key::PacketKey;
@@ -20,8 +20,8 @@ use crate::tables::{
     get_chain_length,
 };
 
-/// The rules whose first packets stand for the traffic when costs are estimated.
-const SAMPLE_COUNT: usize = 32;
+/// If the leading rules need more tables, too few would be left for the others, and all rules share their tables.
+const MAX_LEADING_TABLES: usize = 5;
 const SLOTS_PER_KEY: usize = 3;
 /// The rows of the remainders may grow until the part has this multiple of the size of its entries: 47 bytes per IPv4
 /// rule.
@@ -50,8 +50,20 @@ pub(crate) fn build_part<const W: usize>(mut entries: Vec<Entry<W>>) -> Option<P
         return None;
     }
     entries.sort_unstable_by_key(Entry::get_precedence);
+    let samples = list_samples(&entries);
+    let scan = estimate_scan(&entries, &samples);
     let mut builder = Builder::new(&entries);
-    builder.choose_tables();
+    builder.choose_tables(0..scan.leading_count, &samples, scan.cycles);
+    if scan.leading_count < entries.len() {
+        match builder.part.table_count {
+            0 => {}
+            1..=MAX_LEADING_TABLES => builder.choose_trailing_tables(scan.leading_count),
+            _ => {
+                builder = Builder::new(&entries);
+                builder.choose_tables(0..entries.len(), &samples, scan.cycles);
+            }
+        }
+    }
     Some(builder.finish())
 }
 
@@ -64,6 +76,8 @@ impl<'a, const W: usize> Builder<'a, W> {
             directory: Directory::EMPTY,
             table_count: 0,
             deferred_tables: 0,
+            trailing_tables: 0,
+            trailing_precedence: 0,
             remainders: Arc::new([]),
             longest_chains: [0; MAX_TABLES],
             lookup_cost: 0,
@@ -80,28 +94,30 @@ impl<'a, const W: usize> Builder<'a, W> {
         }
     }
 
-    /// Adds tables greedily, then keeps as many as give the lowest estimated cost together with the remainders. The
-    /// last lane of the directory is left for the overlay.
-    fn choose_tables(&mut self) {
-        let step = self.entries.len().div_ceil(SAMPLE_COUNT);
-        let samples: Vec<_> = self.entries[step / 2..].iter().step_by(step).map(Entry::get_first_key).collect();
-        let mut unassigned: Vec<u32> = (0..self.entries.len() as u32).collect();
-        let mut best_cycles = estimate_cycles_without_tables(self.entries, &samples)
-            + estimate_candidate_cycles(self.entries.len(), self.entries.len());
-        let (mut best_directory, mut best_count, mut table_cycles) = (Directory::EMPTY, 0, 0.0);
+    /// Adds tables for the entries at `indexes` greedily, then keeps as many as give the lowest estimated cost together
+    /// with the remainders, which cost `scan_cycles` with no new table. The last lane of the directory is left for the
+    /// overlay.
+    fn choose_tables(&mut self, indexes: Range<usize>, samples: &[PacketKey<W>], scan_cycles: f32) {
+        let leftover_count = self.count_unassigned(indexes.start);
+        let mut unassigned: Vec<u32> = indexes.clone().map(|index| index as u32).collect();
+        let mut best_cycles =
+            scan_cycles + estimate_candidate_cycles(leftover_count + indexes.len(), self.entries.len());
+        let (mut best_directory, mut best_count) = (self.part.directory.clone(), self.part.table_count);
+        let mut table_cycles = 0.0;
         while !unassigned.is_empty() && self.part.table_count < MAX_TABLES - 1 {
             // The best outcome is a table that takes all the other rules.
-            let probe_rate = unassigned.len() as f32 / self.entries.len() as f32;
+            let probe_rate = unassigned.len() as f32 / indexes.len() as f32;
             if table_cycles + estimate_table_cycles(probe_rate) >= best_cycles {
                 break;
             }
             let earlier_count = unassigned.len();
             self.add_table(&mut unassigned);
-            let added_cycles = estimate_table_cycles(self.measure_probe_rate(&samples));
-            let remainder_cycles = estimate_remainder_cycles(unassigned.len())
-                + estimate_candidate_cycles(unassigned.len(), self.entries.len());
+            let added_cycles = estimate_table_cycles(self.measure_probe_rate(samples));
+            let remainder_count = leftover_count + unassigned.len();
+            let remainder_cycles = estimate_remainder_cycles(remainder_count)
+                + estimate_candidate_cycles(remainder_count, self.entries.len());
             table_cycles += added_cycles;
-            let held_fraction = (earlier_count - unassigned.len()) as f32 / self.entries.len() as f32;
+            let held_fraction = (earlier_count - unassigned.len()) as f32 / indexes.len() as f32;
             // The rules of a table that hashes nothing are compared with 16 packets at once, without probes.
             let is_scanned = self.part.directory.find_only_slot(self.part.table_count - 1).is_some();
             self.table_costs.push((if is_scanned { estimate_table_cycles(0.0) } else { added_cycles }, held_fraction));
@@ -120,6 +136,29 @@ impl<'a, const W: usize> Builder<'a, W> {
         self.part.slots.truncate(self.slot_ends.last().copied().unwrap_or(RESERVED_SLOTS));
         self.part.slots.shrink_to_fit();
         (self.part.directory, self.part.table_count) = (best_directory, best_count);
+        for slot_index in &mut self.slot_indexes[indexes] {
+            *slot_index = if (*slot_index as usize) < self.part.slots.len() { *slot_index } else { UNASSIGNED };
+        }
+    }
+
+    /// Gives the entries after the first `leading_count` tables of their own, which few packets search.
+    fn choose_trailing_tables(&mut self, leading_count: usize) {
+        let leading_tables = self.part.table_count;
+        let scan_cycles = estimate_remainder_cycles(self.count_unassigned(self.entries.len()));
+        self.choose_tables(
+            leading_count..self.entries.len(),
+            &list_samples(&self.entries[leading_count..]),
+            scan_cycles,
+        );
+        self.part.trailing_tables = (1 << self.part.table_count) - (1 << leading_tables);
+        self.part.trailing_precedence = self.entries[leading_count].get_precedence();
+        // No table is both trailing and deferred.
+        self.table_costs.clear();
+    }
+
+    /// Counts the entries before `end` that no table holds.
+    fn count_unassigned(&self, end: usize) -> usize {
+        self.slot_indexes[..end].iter().filter(|&&slot_index| slot_index == UNASSIGNED).count()
     }
 
     /// Returns the fraction of `samples` that check a block in the last table.

@@ -7,12 +7,13 @@ use fearless_simd::{Level, dispatch, prelude::*};
 use crate::block::{BLOCK_LANES, Block};
 use crate::entry::Entry;
 use crate::key::PacketKey;
+use crate::outcome::Outcome;
 use crate::remainder::{CUT_BYTES, GROUP_RULES, HEAD_RULES};
 
 const TABLE_CYCLES: f32 = 2.0;
 const PROBE_CYCLES: f32 = 6.0;
 const DEFERRAL_CYCLES: f32 = 12.0;
-const REMAINDER_CYCLES: f32 = 18.0;
+const REMAINDER_CYCLES: f32 = 13.0;
 const GROUP_CYCLES: f32 = 14.0;
 const CANDIDATE_CYCLES: f32 = 12.0;
 /// The distinct endpoints per rule in typical remainders.
@@ -21,6 +22,9 @@ const CELLS_PER_RULE: usize = 2;
 const SPARE_BYTES_PER_RULE: usize = 15;
 /// Up to this many groups, a remainder is assumed to be scanned in full.
 const MAX_UNSAMPLED_GROUPS: usize = 4;
+const SAMPLE_COUNT: usize = 32;
+/// The samples that the leading rules may leave unmatched.
+const MAX_TRAILING_SAMPLES: usize = 1;
 const HEAD_SAMPLE_COUNT: usize = 64;
 const MIN_HEAD_MATCHES: usize = 62;
 /// The low bits of both ports, which the summaries of a large remainder do not resolve.
@@ -54,23 +58,42 @@ pub(crate) fn estimate_remainder_cycles(rule_count: usize) -> f32 {
 /// Estimates the cycles per packet that candidate checks add if `rule_count` rules of a part with `part_rule_count`
 /// exceed one group, or the memory budget of exact rows.
 pub(crate) fn estimate_candidate_cycles(rule_count: usize, part_rule_count: usize) -> f32 {
-    let exact_bytes = CELLS_PER_RULE * rule_count * (rule_count.div_ceil(BLOCK_LANES) + CUT_BYTES);
+    let exact_bytes = CELLS_PER_RULE * rule_count * (rule_count.div_ceil(BLOCK_LANES) + CUT_BYTES)
+        + rule_count * size_of::<Outcome>();
     let is_exact = rule_count <= GROUP_RULES && exact_bytes <= SPARE_BYTES_PER_RULE * part_rule_count;
     if is_exact { 0.0 } else { CANDIDATE_CYCLES }
 }
 
-/// Estimates the cycles per packet if the remainders hold all `entries`. A scan is short if early rules shadow the
-/// others, or if so few rules share their ports that the summaries exclude most groups.
-pub(crate) fn estimate_cycles_without_tables<const W: usize>(entries: &[Entry<W>], samples: &[PacketKey<W>]) -> f32 {
+/// Returns packets that stand for the traffic: the first packet of a few evenly spaced rules.
+pub(crate) fn list_samples<const W: usize>(entries: &[Entry<W>]) -> Vec<PacketKey<W>> {
+    let step = entries.len().div_ceil(SAMPLE_COUNT);
+    entries[step / 2..].iter().step_by(step).map(Entry::get_first_key).collect()
+}
+
+/// What a scan of all rules in order shows about the traffic.
+pub(crate) struct ScanEstimate {
+    /// The cycles per packet if the remainders hold all rules. A scan is short if early rules shadow the others, or if
+    /// so few rules share their ports that the summaries exclude most groups.
+    pub cycles: f32,
+    /// The count of leading rules that match nearly all packets, or of all rules if that takes more than half.
+    pub leading_count: usize,
+}
+
+pub(crate) fn estimate_scan<const W: usize>(entries: &[Entry<W>], samples: &[PacketKey<W>]) -> ScanEstimate {
     if entries.len() <= MAX_UNSAMPLED_GROUPS * GROUP_RULES {
-        return estimate_remainder_cycles(entries.len());
+        return ScanEstimate { cycles: estimate_remainder_cycles(entries.len()), leading_count: entries.len() };
     }
     let (mut unmatched, mut scanned_count) = (samples.to_vec(), 0);
-    let mut open_count = 0;
+    let (mut open_count, mut leading_count) = (0, 0);
     dispatch!(Level::new(), simd => {
         for block in Block::create_chain(entries) {
             scanned_count += unmatched.len() * BLOCK_LANES;
-            unmatched.retain(#[inline(always)] |key| block.match_key(simd, key).all_false());
+            leading_count += usize::from(unmatched.len() > MAX_TRAILING_SAMPLES) * BLOCK_LANES;
+            // `retain` would call its closure without the vector instructions.
+            let mut index = 0;
+            while let Some(key) = unmatched.get(index) {
+                if block.match_key(simd, key).any_true() { unmatched.swap_remove(index); } else { index += 1; }
+            }
             if unmatched.is_empty() {
                 break;
             }
@@ -88,7 +111,10 @@ pub(crate) fn estimate_cycles_without_tables<const W: usize>(entries: &[Entry<W>
             }
         }
     });
-    estimate_remainder_cycles(scanned_count.min(open_count).div_ceil(samples.len()))
+    ScanEstimate {
+        cycles: estimate_remainder_cycles(scanned_count.min(open_count).div_ceil(samples.len())),
+        leading_count: if leading_count <= entries.len() / 2 { leading_count } else { entries.len() },
+    }
 }
 
 /// Whether the first [`HEAD_RULES`] of `entries` match so many packets of the others that they should be a remainder
@@ -102,7 +128,11 @@ pub(crate) fn is_head_worthwhile<const W: usize>(entries: &[Entry<W>]) -> bool {
     let samples =
         tail.iter().step_by(tail.len() / HEAD_SAMPLE_COUNT).take(HEAD_SAMPLE_COUNT).map(Entry::get_middle_key);
     let matched_count = dispatch!(Level::new(), simd => {
-        samples.filter(|key| blocks.iter().any(|block| block.match_key(simd, key).any_true())).count()
+        let mut matched_count = 0;
+        for key in samples {
+            matched_count += usize::from(blocks.iter().any(#[inline(always)] |block| block.match_key(simd, &key).any_true()));
+        }
+        matched_count
     });
     matched_count >= MIN_HEAD_MATCHES
 }

@@ -35,8 +35,8 @@ pub(crate) fn call_separately<S: Simd>(simd: S, stage: impl FnOnce()) {
     simd.vectorize(stage);
 }
 
-/// Whether 64 bytes are one register, so that permutations and compressions are single instructions.
+/// Counts the registers of a 64-byte vector. Only with one are permutations and compressions single instructions.
 #[inline(always)]
-pub(crate) fn has_wide_vectors<S: Simd>() -> bool {
-    size_of::<S::u8s>() >= 64
+pub(crate) fn count_registers<S: Simd>() -> u32 {
+    (64 / size_of::<S::u8s>()) as u32
 }

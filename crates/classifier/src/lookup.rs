@@ -181,21 +181,18 @@ impl Stages {
                 if let Some(part) = &get_parts(index)[direction as usize] {
                     self.search_part(simd, batch, selections, part);
                 }
-                batch.finish(simd, get_token(direction), outcomes);
+                batch.finish(outcomes, |_| get_token(direction));
             } else {
                 packet_count = outcomes.len().min(BATCH_SIZE);
-                let (mut parts, mut tokens) = ([None; BATCH_SIZE], [0; BATCH_SIZE]);
+                let mut parts = [None; BATCH_SIZE];
                 for packet in 0..packet_count {
                     let Lookup { index, direction, key } = request.get_lookup(start + packet);
                     parts[packet] = get_parts(index)[direction as usize].as_deref();
-                    (key_buffer[packet], tokens[packet]) = (key, get_token(direction));
+                    key_buffer[packet] = key;
                 }
                 let batch = &mut Batch::new(key_buffer, packet_count);
                 self.search_parts(simd, batch, &parts);
-                batch.finish(simd, 0, outcomes);
-                for (outcome, &token) in outcomes.iter_mut().zip(&tokens[..packet_count]) {
-                    outcome.0 |= u64::from(token);
-                }
+                batch.finish(outcomes, |packet| get_token(request.get_lookup(start + packet).direction));
             }
             start += packet_count;
         }
@@ -215,7 +212,7 @@ impl Stages {
             || all.select_all(simd, batch),
         );
         let all_tables = ((1u32 << part.table_count) - 1) as u16;
-        self.search_tables(simd, batch, all, part, all_tables & !part.deferred_tables);
+        self.search_tables(simd, batch, all, part, all_tables & !(part.deferred_tables | part.trailing_tables));
         if part.deferred_tables != 0 {
             call_separately(
                 simd,
@@ -230,6 +227,16 @@ impl Stages {
                 #[inline(always)]
                 || self.remainder.search_remainder(simd, batch, &all.columns, &mut self.probes, remainder),
             );
+        }
+        if part.trailing_tables != 0
+            && let packets @ 1.. = batch.list_overridden_by(simd, part.trailing_precedence)
+        {
+            call_separately(
+                simd,
+                #[inline(always)]
+                || contested.select_lanes(simd, all, packets),
+            );
+            self.search_tables(simd, batch, contested, part, part.trailing_tables);
         }
     }
 

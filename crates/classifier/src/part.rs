@@ -28,6 +28,10 @@ pub(crate) struct Part<const W: usize> {
     /// One bit per table that a packet searches only if the other tables give it no match, or one that has
     /// [`crate::entry::IS_CONTESTED_BY_TABLE`]. A table that receives a new rule stops being deferred.
     pub deferred_tables: u16,
+    /// One bit per table that a packet searches last, and only if a rule with `trailing_precedence` would override its
+    /// outcome. No rule of these tables precedes such a rule.
+    pub trailing_tables: u16,
+    pub trailing_precedence: u64,
     /// In order of precedence.
     pub remainders: Arc<[Remainder<W>]>,
     /// For each table, an upper bound of the blocks in one chain.

@@ -71,6 +71,9 @@ impl<const W: usize> Part<W> {
         let position = chain.entries.partition_point(|other| other.get_precedence() <= entry.get_precedence());
         chain.entries.insert(position, *entry);
         self.deferred_tables &= !(1 << chain.table);
+        if entry.get_precedence() < self.trailing_precedence {
+            self.trailing_tables &= !(1 << chain.table);
+        }
 
         let block_count = chain.entries.len().div_ceil(BLOCK_LANES);
         self.needs_rebuild |= block_count > REBUILD_CHAIN_BLOCKS;

@@ -100,8 +100,9 @@ impl<const W: usize> ShapeSearch<W> {
 
     /// Estimates the distinct keys of the rules that fit `table`.
     pub fn count_keys(&mut self, table: Shape) -> usize {
-        self.count_held(table, self.count_fitting(table));
-        let empty_count = self.bucket_sizes.iter().filter(|&&size| size == 0).count();
+        self.count_held(table, self.count_fitting(table), 0);
+        let empty_count: u32 =
+            dispatch!(Level::new(), _ => self.bucket_sizes.iter().map(|&size| u32::from(size == 0)).sum());
         let bucket_count = self.bucket_sizes.len() as f32;
         (bucket_count * (bucket_count / empty_count as f32).ln()) as usize
     }
@@ -120,7 +121,7 @@ impl<const W: usize> ShapeSearch<W> {
             if (fitting_count, length_sum) <= best_score {
                 break;
             }
-            let held_count = self.count_held(shape, fitting_count);
+            let held_count = self.count_held(shape, fitting_count, best.held_count);
             if (held_count, length_sum) > best_score {
                 *best = Choice { shape, held_count };
             }
@@ -131,18 +132,24 @@ impl<const W: usize> ShapeSearch<W> {
         dispatch!(Level::new(), _ => self.shapes.iter().map(|shape| u32::from(shape.fits(table))).sum::<u32>()) as usize
     }
 
-    fn count_held(&mut self, table: Shape, fitting_count: usize) -> usize {
+    /// If the count is below `min_count`, the result may be any other number below it.
+    fn count_held(&mut self, table: Shape, fitting_count: usize, min_count: usize) -> usize {
         dispatch!(Level::new(), simd => self.hash_fitting(simd, table));
         let bucket_count = (2 * fitting_count).next_power_of_two().max(2);
         let hash_shift = 32 - bucket_count.ilog2();
         self.bucket_sizes.clear();
         self.bucket_sizes.resize(bucket_count, 0);
-        let mut held_count = 0;
-        for hash in &self.hashes[..fitting_count] {
-            let size = &mut self.bucket_sizes[(hash >> hash_shift) as usize];
-            let is_held = usize::from(*size) < BLOCK_LANES;
-            *size += u8::from(is_held);
-            held_count += usize::from(is_held);
+        let (mut held_count, bucket_sizes) = (fitting_count, self.bucket_sizes.as_mut_slice());
+        for hashes in self.hashes[..fitting_count].chunks(4 * LANE_COUNT) {
+            for hash in hashes {
+                let size = &mut bucket_sizes[(hash >> hash_shift) as usize];
+                let is_full = usize::from(*size) >= BLOCK_LANES;
+                *size += u8::from(!is_full);
+                held_count -= usize::from(is_full);
+            }
+            if held_count < min_count {
+                break;
+            }
         }
         held_count
     }

@@ -45,7 +45,8 @@ impl<const W: usize> Remainder<W> {
         let has_summaries = is_searched && group_count >= MIN_SUMMARIZED_GROUPS;
         let summary_bytes =
             usize::from(has_summaries) * entries.len() * PAIR_COUNT * SUMMARIES_PER_RULE * size_of::<u64>();
-        let cell_budget_bytes = budget_bytes.saturating_sub(FIXED_BYTES + summary_bytes);
+        let outcome_bytes = usize::from(group_count == 1) * entries.len() * size_of::<Outcome>();
+        let cell_budget_bytes = budget_bytes.saturating_sub(FIXED_BYTES + summary_bytes + outcome_bytes);
         let aligned_row_bytes = group_count * LINE_BYTES;
         let min_row_bytes = if group_count == 1 { entries.len().div_ceil(BLOCK_LANES) } else { aligned_row_bytes };
         let (cuts, inner_counts) = cut_fields(entries, cell_budget_bytes / (min_row_bytes + CUT_BYTES));
@@ -77,7 +78,7 @@ impl<const W: usize> Remainder<W> {
             first_row * group_count..(first_row + ranked.tree.cell_count) * group_count
         };
         let mut densities = [0; Field::MAX_COUNT];
-        let mut ranges = Vec::new();
+        let mut ranges = Vec::with_capacity(entries.len());
         for ranked in &mut fields {
             let (field, rows) = (ranked.field, &mut lines[locate_rows(ranked)]);
             let bit_count = dispatch!(Level::new(), simd => {

@@ -4,6 +4,8 @@
 //! rule that overlaps it. A lookup intersects one row per field and checks the surviving rules in order. A survivor
 //! fails that check only if one of its ranges ends inside the packet's cell, and a cell contains few such endpoints.
 //!
+//! A packet that meets many such survivors removes them all at once, by comparing its values with those endpoints.
+//!
 //! A row has one cache line per group of 512 rules. For a pair of fields, a summary lists the groups in which the
 //! rows of two cells intersect, so that a lookup skips the others.
 
@@ -11,6 +13,7 @@ mod build;
 mod cells;
 mod exclusions;
 mod search;
+mod view;
 
 use std::sync::Arc;
 

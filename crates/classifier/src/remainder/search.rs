@@ -3,32 +3,30 @@
 //! Each round finds the next candidate block of every unfinished packet and checks those blocks as probes. Neither
 //! step has a branch that depends on a packet. The few packets that outlast the rounds finish one by one.
 
-use fearless_simd::{prelude::*, u8x64, u32x16, u64x8};
+use fearless_simd::{prelude::*, u32x16, u64x8};
 
 use super::exclusions::Exclusions;
-use super::{GROUP_BLOCKS, LINE_BYTES, PAIR_COUNT, Remainder, list_all_groups};
+use super::view::{MAX_CHECKS_BEFORE_EXCLUSION, View};
+use super::{GROUP_BLOCKS, PAIR_COUNT, Remainder, list_all_groups};
 use crate::batch::{BATCH_SIZE, BATCH_VECTORS, Batch, iter_bits, list_lanes_with_bits};
-use crate::block::BLOCK_LANES;
-use crate::instruction_set::has_wide_vectors;
+use crate::instruction_set::count_registers;
 use crate::key::{Field, PacketKey};
 use crate::lanes::{KeyLanes, LANE_COUNT, number_lanes};
-use crate::outcome::{Outcome, TOKEN_REMAINDER, encode_position};
+use crate::outcome::Outcome;
 use crate::part::Part;
-use crate::probes::{Blocks, ProbeScratch};
+use crate::probes::ProbeScratch;
 
 const MAX_ROUNDS: usize = 4;
 /// A round has a fixed cost of a few mispredicted loop exits.
 const MIN_ROUND_PACKETS: u32 = 4;
-/// The cells of fewer packets are found faster one packet at a time than for the whole batch in vectors. Without
-/// wide vectors, that holds for any number of packets.
+/// The cells of fewer packets are found faster one packet at a time than for the whole batch in vectors. The
+/// cost of a permutation, and so this limit, grows with the square of the registers per vector.
 const MIN_VECTOR_PACKETS: u32 = 12;
-/// A packet that finishes by itself checks this many blocks at most before it collects its [`Exclusions`].
-const MAX_CHECKS_BEFORE_EXCLUSION: u32 = 11;
 /// The most false candidates whose blocks one lookup checks, in a remainder that has its inner endpoints.
 pub(super) const MAX_FALSE_CHECKS: usize = MAX_ROUNDS + MAX_CHECKS_BEFORE_EXCLUSION as usize;
 
 /// One value per packet.
-type Column<T> = [T; BATCH_SIZE];
+pub(super) type Column<T> = [T; BATCH_SIZE];
 
 #[repr(C, align(64))]
 pub(crate) struct RemainderScratch {
@@ -44,27 +42,7 @@ pub(crate) struct RemainderScratch {
     exclusions: Exclusions,
 }
 
-/// The slices of a remainder, copied so that loops keep them in registers.
-#[derive(Clone, Copy)]
-struct View<'a, const W: usize> {
-    remainder: &'a Remainder<W>,
-    blocks: Blocks<'a, W>,
-    rows: &'a [u8],
-    /// One bit for each byte of a line that belongs to the row.
-    row_mask: u64,
-}
-
 impl<const W: usize> Remainder<W> {
-    #[inline(always)]
-    fn get_view(&self) -> View<'_, W> {
-        View {
-            remainder: self,
-            blocks: Blocks { built: &self.blocks, patched: &[], first_number: self.first_block },
-            rows: bytemuck::cast_slice(&self.lines),
-            row_mask: u64::MAX >> (LINE_BYTES as u32).saturating_sub(self.row_bytes),
-        }
-    }
-
     /// Returns the groups that the summaries at `indexes` leave open.
     #[inline(always)]
     fn read_summaries(&self, indexes: [u32; PAIR_COUNT]) -> u64 {
@@ -102,7 +80,7 @@ impl RemainderScratch {
         if packets == 0 {
             return;
         }
-        let field_count = if !has_wide_vectors::<S>() || packets.count_ones() < MIN_VECTOR_PACKETS {
+        let field_count = if packets.count_ones() < MIN_VECTOR_PACKETS * count_registers::<S>().pow(2) {
             self.open_groups = [0; _];
             for packet in iter_bits(packets) {
                 self.select_rows(simd, remainder, packet, &batch.keys[packet]);
@@ -331,87 +309,10 @@ fn count_trailing_zeros<S: Simd>(values: u64x8<S>) -> u64x8<S> {
 #[inline(always)]
 fn find_first_bit<S: Simd>(words: u64x8<S>) -> u64 {
     let (simd, has_bit) = (words.simd, words.simd_ne(0));
-    if has_wide_vectors::<S>() {
+    if count_registers::<S>() == 1 {
         let positions = count_trailing_zeros(words) + u64x8::from_fn(simd, |word| 64 * word as u64);
         return positions.compress_merge(has_bit, u64x8::splat(simd, u64::MAX))[0];
     }
     let word = has_bit.to_bitmask().trailing_zeros();
     (64 * word + words[word as usize % 8].trailing_zeros()).into()
-}
-
-impl<const W: usize> View<'_, W> {
-    #[inline(always)]
-    fn get_outcome(self, block_number: usize, lane: usize) -> Outcome {
-        let position = encode_position(usize::from(self.blocks.first_number) + block_number, lane);
-        Outcome::new(self.blocks.built[block_number].get_attributes(lane), TOKEN_REMAINDER | position)
-    }
-
-    /// Returns one bit per rule of `group`.
-    #[inline(always)]
-    fn intersect_rows<S: Simd>(self, simd: S, row_offsets: &[Column<u32>], packet: usize, group: usize) -> u8x64<S> {
-        let rows = &self.rows[group * LINE_BYTES..];
-        // One comparison with this offset replaces the addition and the comparison of each slice's bounds check.
-        let last_offset = rows.len().checked_sub(LINE_BYTES).expect("a row has a line per group");
-        let mut candidates = u8x64::splat(simd, u8::MAX);
-        for offsets in row_offsets {
-            let offset = offsets[packet] as usize;
-            assert!(offset <= last_offset, "offset must be the start of a row");
-            candidates &= u8x64::from_slice(simd, &rows[offset..offset + LINE_BYTES]);
-        }
-        candidates
-    }
-
-    /// Returns one bit per block of `group`.
-    #[inline(always)]
-    fn list_candidates<S: Simd>(self, simd: S, row_offsets: &[Column<u32>], packet: usize, group: usize) -> u64 {
-        self.intersect_rows(simd, row_offsets, packet, group).simd_ne(0).to_bitmask() & self.row_mask
-    }
-
-    #[inline(always)]
-    fn finish_search<S: Simd>(
-        self,
-        simd: S,
-        row_offsets: &[Column<u32>],
-        packet: usize,
-        (open_groups, open_blocks): (u64, u64),
-        key: PacketKey<W>,
-        exclusions: &mut Exclusions,
-    ) -> Option<Outcome> {
-        let mut groups = iter_bits(open_groups);
-        let mut group = groups.next()?;
-        let mut candidates = self.list_candidates(simd, row_offsets, packet, group) & open_blocks;
-        let mut check_budget =
-            if self.remainder.has_inner_endpoints() { MAX_CHECKS_BEFORE_EXCLUSION } else { u32::MAX };
-        while let Some(later_budget) = check_budget.checked_sub(candidates.count_ones()) {
-            // Reading the next rows before the unpredictable exit of the inner loop overlaps their cache misses.
-            let next_group = groups.next();
-            let next_candidates = self.list_candidates(simd, row_offsets, packet, next_group.unwrap_or(group));
-            if let Some(outcome) = self.check_blocks(simd, group, candidates, &key) {
-                return Some(outcome);
-            }
-            (group, candidates, check_budget) = (next_group?, next_candidates, later_budget);
-        }
-        exclusions.collect(simd, self.remainder, &key);
-        for group in iter_bits(open_groups >> group << group) {
-            let rules = self.intersect_rows(simd, row_offsets, packet, group) & !exclusions.load_group(simd, group);
-            let candidates = rules.simd_ne(0).to_bitmask() & self.row_mask;
-            if let Some(outcome) = self.check_blocks(simd, group, candidates, &key) {
-                return Some(outcome);
-            }
-        }
-        None
-    }
-
-    /// Returns the first match in the blocks of `group` that have a bit in `candidates`.
-    #[inline(always)]
-    fn check_blocks<S: Simd>(self, simd: S, group: usize, candidates: u64, key: &PacketKey<W>) -> Option<Outcome> {
-        for offset in iter_bits(candidates) {
-            let block_number = group * GROUP_BLOCKS + offset;
-            let lanes = self.blocks.built[block_number].match_key(simd, key).to_bitmask();
-            if lanes != 0 {
-                return Some(self.get_outcome(block_number, lanes.trailing_zeros() as usize % BLOCK_LANES));
-            }
-        }
-        None
-    }
 }

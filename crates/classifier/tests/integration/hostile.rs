@@ -47,7 +47,8 @@ fn check_rule_set(name: &str, rule_count: usize, mut restrict_rule: impl FnMut(&
     let promoted: Vec<_> = rules[..20].iter().map(|rule| Rule { priority: 0, ..rule.clone() }).collect();
     let delta = create_delta(&rules[..20], &promoted);
     let (patched, set) = (index.apply_delta(&delta).unwrap(), set.apply_delta(&delta).unwrap());
-    let packets = generate_packets(&mut generator, &rules, packet_count);
+    let mut packets = generate_packets(&mut generator, &rules, packet_count);
+    packets.extend(generate_packets(&mut generator, &promoted, 100));
     assert_matches_reference(&patched, &set, &packets, &format!("{name}, promoted"));
     index
 }
@@ -193,10 +194,40 @@ fn packets_with_many_false_candidates_match_the_reference() {
             if is_filler {
                 rule.protocol = Some(protocol::UDP);
             }
-            // This rule shadows the filler, which keeps it out of hash tables.
-            if rule.priority == 1 && filled_field_count > 0 {
-                *rule = Rule { protocol: Some(protocol::UDP), ..create_rule(1) };
+            // The last of these rules shadows the filler, and no table can hold the others. So the build makes no table.
+            if rule.priority <= 600 {
+                let protocol = if rule.priority == 600 { protocol::UDP } else { protocol::SCTP };
+                *rule = Rule { protocol: Some(protocol), ..create_rule(rule.priority) };
             }
         });
     }
+}
+
+/// Rule 800 matches the lowest port of all others, so the later ones get trailing tables, which only high ports reach.
+/// There they compete with copies of a wide rule, which are in the remainder.
+#[test]
+fn trailing_tables_override_other_rules_only_by_precedence() {
+    for (is_ipv6, tie_count) in [(false, 1), (true, 1), (false, 500)] {
+        check_rule_set(&format!("trailing tables, is_ipv6 {is_ipv6}, {tie_count} ties"), 3000, |random, rule| {
+            let host = generate_prefix(random, is_ipv6, 32);
+            match rule.priority {
+                ..800 => rule.source = host,
+                800 => rule.destination_ports.last = 15_000,
+                1300..1450 => rule.destination_ports.first = 15_000,
+                _ => rule.destination = host,
+            }
+            rule.priority /= tie_count;
+        });
+    }
+}
+
+/// The rules before the one that matches everything differ mostly by protocol, so they need too many tables to leave
+/// some for the later rules.
+#[test]
+fn rules_that_need_many_leading_tables_match_the_reference() {
+    check_rule_set("many leading tables", 8000, |_, rule| {
+        let (host, number) = (rule.priority % 64, rule.priority / 64);
+        rule.protocol = Some(128 + number as u8).filter(|_| rule.priority != 3600);
+        rule.source = rule.protocol.and(format!("10.0.{host}.1/32").parse().ok());
+    });
 }

@@ -36,7 +36,7 @@ pub fn generate_packets(generator: &mut RuleGenerator, rules: &[Rule], packet_co
 }
 
 /// Classifies each packet against its own index, in one batch per address family. Asserts that `classify_keys` gives
-/// the same outcomes.
+/// the same verdicts.
 pub fn classify_packets(instruction_set: InstructionSet, packets: &[(&PolicyIndex, Packet)]) -> Vec<Outcome> {
     let mut outcomes = vec![Outcome::default(); packets.len()];
     classify_family(instruction_set, packets, &mut outcomes, |header| match (header.source, header.destination) {
@@ -83,7 +83,9 @@ fn classify_family<K: Key>(
         key_outcomes.resize(start + keys.len(), Outcome::default());
         instruction_set.classify_keys(run[0].index, run[0].direction, &keys, &mut key_outcomes[start..]);
     }
-    assert_eq!(key_outcomes, family_outcomes, "classify_keys and classify_batch, {}", instruction_set.get_name());
+    let [key_verdicts, verdicts] =
+        [&key_outcomes, &family_outcomes].map(|outcomes| Vec::from_iter(outcomes.iter().copied().map(get_verdict)));
+    assert_eq!(key_verdicts, verdicts, "classify_keys and classify_batch, {}", instruction_set.get_name());
     for (position, outcome) in positions.into_iter().zip(family_outcomes) {
         outcomes[position] = outcome;
     }
