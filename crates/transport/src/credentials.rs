@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use parking_lot::Mutex;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, verify_server_cert_signed_by_trust_anchor};
-use rustls::crypto::ring::cipher_suite;
+use rustls::crypto::ring::{cipher_suite, kx_group};
 use rustls::crypto::{CryptoProvider, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
@@ -19,16 +19,17 @@ use rustls::{ClientConfig, ConfigBuilder, DigitallySignedStruct, RootCertStore, 
 
 use crate::{Identity, TransportConfig, TransportError};
 
-/// AES-128-GCM is preferred because it is the cheapest per message; see journal/transport.md.
+/// AES-128-GCM and X25519 are preferred because they are the cheapest per message and per handshake; see journal/transport.md.
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let cipher_suites = vec![
         cipher_suite::TLS13_AES_128_GCM_SHA256,
         cipher_suite::TLS13_AES_256_GCM_SHA384,
         cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
     #[allow(deprecated, reason = "deprecated for lacking post-quantum key exchange; see docs/security.md")]
     let defaults = rustls::crypto::ring::default_provider();
-    Arc::new(CryptoProvider { cipher_suites, ..defaults })
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..defaults })
 });
 
 /// One consistent version of the three files.
