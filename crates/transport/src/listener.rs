@@ -1,6 +1,9 @@
 //! Acceptance of connections, with bounded concurrent handshakes.
+//!
+//! Under overload, the newest connection starts its handshake first, and only when no started one waits for a thread.
+//! In arrival order, each client would reach its timeout halfway through, retry, and keep the overload going for ever.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -18,8 +21,9 @@ use crate::handshake::run_server_handshake;
 use crate::socket::bind_listener;
 use crate::{Endpoint, Link, Service, TransportError};
 
-/// Further connections wait in the kernel's listen backlog.
 const MAX_PENDING_HANDSHAKES: usize = 512;
+/// Beyond this many connections that wait to start their handshake, the oldest is closed.
+const MAX_WAITING_CONNECTIONS: usize = 512;
 /// When every slot is taken, a handshake of this age is aborted, so stalled clients cannot hold all the slots.
 const EVICTION_AGE: Duration = Duration::from_secs(1);
 const ACCEPT_QUEUE_LENGTH: usize = 128;
@@ -85,6 +89,7 @@ impl Acceptor {
         let mut handshakes = JoinSet::new();
         // Keyed by arrival order.
         let mut pending: BTreeMap<u64, (Instant, AbortHandle)> = BTreeMap::new();
+        let mut waiting = VecDeque::new();
         let mut connection_count = 0;
         loop {
             let is_full = pending.len() >= MAX_PENDING_HANDSHAKES;
@@ -98,25 +103,33 @@ impl Acceptor {
                         return;
                     }
                 }
-                accepted = socket.accept(), if !is_full => match accepted {
-                    Ok((stream, remote_address)) => {
-                        let key = connection_count;
-                        connection_count += 1;
-                        let acceptor = Arc::clone(&self);
-                        let task = async move { (key, acceptor.establish_link(stream, remote_address).await) };
-                        pending.insert(key, (Instant::now(), handshakes.spawn(task)));
+                _ = self.compute_permits.acquire(), if !is_full && !waiting.is_empty() => {
+                    let Some((stream, remote_address)) = waiting.pop_back() else { continue };
+                    let key = connection_count;
+                    connection_count += 1;
+                    let acceptor = Arc::clone(&self);
+                    let task = async move { (key, acceptor.establish_link(stream, remote_address).await) };
+                    pending.insert(key, (Instant::now(), handshakes.spawn(task)));
+                }
+                () = sleep_until(oldest_start + EVICTION_AGE), if is_full && !waiting.is_empty() => {
+                    if let Some((_, (_, handshake))) = pending.pop_first() {
+                        handshake.abort();
+                        self.log_failure(format_args!("aborted the oldest of {MAX_PENDING_HANDSHAKES} handshakes"));
+                    }
+                }
+                accepted = socket.accept() => match accepted {
+                    Ok(connection) => {
+                        if waiting.len() == MAX_WAITING_CONNECTIONS {
+                            waiting.pop_front();
+                            self.log_failure(format_args!("closed the oldest of {MAX_WAITING_CONNECTIONS} waiting connections"));
+                        }
+                        waiting.push_back(connection);
                     }
                     Err(error) => {
                         self.log_failure(format_args!("accept failed: {error}"));
                         sleep(ACCEPT_RETRY_DELAY).await;
                     }
                 },
-                () = sleep_until(oldest_start + EVICTION_AGE), if is_full => {
-                    if let Some((_, (_, handshake))) = pending.pop_first() {
-                        handshake.abort();
-                        self.log_failure(format_args!("aborted the oldest of {MAX_PENDING_HANDSHAKES} handshakes"));
-                    }
-                }
             }
         }
     }
