@@ -1,6 +1,7 @@
 //! The datapath's public API with real threads and sockets, and the model check of its snapshot protocol.
 
 mod fixture;
+mod gates;
 mod ports;
 mod probe;
 #[path = "../../src/publication.rs"]
