@@ -2,11 +2,13 @@
 """Measures the pause in forwarding while an agent is restarted under a ping every millisecond. Needs root."""
 
 import argparse
+import os
 import re
 import signal
 import socket
 import statistics
 import subprocess
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -37,6 +39,17 @@ def measure_gap(link: FilteredLink, action: Callable[[], object]) -> tuple[float
     return gap_s * 1000, max(int(number) for _, number in replies) - len(replies)
 
 
+def hold_descriptors(notify_socket: socket.socket) -> None:
+    """Emulates systemd's file descriptor store, except that a restarted agent is not given the descriptors."""
+    stored: dict[bytes, list[int]] = {}
+    while True:
+        message, descriptors, _, _ = socket.recv_fds(notify_socket, 4096, 2)
+        if descriptors:
+            for replaced in stored.get(message, []):
+                threading.Thread(target=os.close, args=(replaced,)).start()
+            stored[message] = descriptors
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_binary_option(parser)
@@ -44,11 +57,17 @@ def main() -> None:
     parser.add_argument("--rule-count", type=int, default=50_000)
     parser.add_argument("--connections", type=int, default=250_000)
     parser.add_argument("--idle-ports", type=int, default=0, help="the number of other VMs that have a port")
+    parser.add_argument("--descriptor-store", action="store_true", help="hold the ports' sockets, as systemd does")
     parser.add_argument("--repeats", type=int, default=20)
     arguments = parser.parse_args()
     with open_testbed() as testbed:
         rules = load_rules(arguments.binary, arguments.rules, arguments.rule_count, testbed.directory)
         generator = FrameGenerator(generate_frames([convert_to_box(rule) for rule in rules], arguments.connections))
+        if arguments.descriptor_store:
+            os.environ["NOTIFY_SOCKET"] = str(testbed.directory / "notify")
+            notify_socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+            notify_socket.bind(os.environ["NOTIFY_SOCKET"])
+            threading.Thread(target=hold_descriptors, args=(notify_socket,), daemon=True).start()
         cluster = Cluster(testbed, arguments.binary)
         link, host = create_agent_link(cluster, [*rules, PING_RULE])
         # Ports are attached again in order of id, so the measured one is the last.

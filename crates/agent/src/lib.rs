@@ -3,6 +3,7 @@
 //! One thread handles every link, so that an update goes from the socket to the workers and back without a wake-up.
 
 mod actions;
+mod descriptor_store;
 mod indexing;
 mod local;
 mod lock;
@@ -117,6 +118,7 @@ impl AgentNode {
         let node = Self::assemble(config, endpoint, agent, datapath, resources)?;
         node.core.lock().saved_tables = SavedTables::take(&node.data_directory, node.resources.lock.get_boot_id());
         node.update(|_, _| ());
+        descriptor_store::discard_inherited_sockets();
         node.ports.reattach_ports(&node.datapath).await;
         node.spawn_tasks();
         tokio::spawn(node.clone().accept_sources(listener));

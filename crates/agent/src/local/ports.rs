@@ -18,6 +18,7 @@ use super::NodeState;
 use super::interfaces::Interface;
 use super::problem::{LocalError, Result};
 use crate::AgentNode;
+use crate::descriptor_store::{close_on_thread, remove_sockets, store_sockets};
 
 const FILE_NAME: &str = "ports.json";
 const FORMAT_VERSION: u32 = 1;
@@ -71,7 +72,7 @@ impl PortRegistry {
             let reattach_port = async {
                 let (current_record, interfaces) = inspect_interfaces(record.spec.clone(), &known).await?;
                 ensure!(current_record == record, "its interfaces have been replaced");
-                datapath.attach_port(vm.clone(), open_devices(&interfaces)?)?;
+                attach_devices(datapath, &vm, open_devices(&interfaces)?)?;
                 Ok(interfaces)
             };
             let result = reattach_port.await;
@@ -81,7 +82,7 @@ impl PortRegistry {
             match async { install_filters(&result?).await }.await {
                 Ok(()) => drop(file.ports.insert(vm, record)),
                 Err(error) => {
-                    datapath.detach_port(vm.as_str());
+                    detach_devices(datapath, &vm);
                     tracing::warn!(%vm, "the port was not attached again: {error:#}");
                 }
             }
@@ -109,15 +110,15 @@ impl PortRegistry {
         }
         let devices = open_devices(&interfaces)?;
         install_filters(&interfaces).await?;
-        datapath.attach_port(vm.clone(), devices)?;
+        attach_devices(datapath, vm, devices)?;
         self.write_record(&mut file, vm, Some(record)).inspect_err(|_| {
-            datapath.detach_port(vm.as_str());
+            detach_devices(datapath, vm);
         })
     }
 
     fn detach_port(&self, datapath: &Datapath, file: &mut PortFile, vm: &Id) -> anyhow::Result<()> {
         self.write_record(file, vm, None)?;
-        datapath.detach_port(vm.as_str());
+        detach_devices(datapath, vm);
         Ok(())
     }
 
@@ -149,6 +150,16 @@ fn open_devices([tap, uplink]: &[Interface; 2]) -> anyhow::Result<PortDevices> {
     Ok(PortDevices { guest: tap.open_as_guest()?, uplink: uplink.open_as_uplink()? })
 }
 
+fn attach_devices(datapath: &Datapath, vm: &Id, devices: PortDevices) -> io::Result<()> {
+    store_sockets(vm, &devices);
+    datapath.attach_port(vm.clone(), devices).inspect_err(|_| remove_sockets(vm.as_str()))
+}
+
+fn detach_devices(datapath: &Datapath, vm: &Id) {
+    datapath.detach_port(vm.as_str());
+    remove_sockets(vm.as_str());
+}
+
 async fn install_filters([tap, uplink]: &[Interface; 2]) -> anyhow::Result<()> {
     tap.isolate_as_guest().await?;
     uplink.isolate_as_uplink().await
@@ -158,8 +169,7 @@ async fn install_filters([tap, uplink]: &[Interface; 2]) -> anyhow::Result<()> {
 /// and an exiting process would wait for one after the other.
 pub(crate) fn close_ports(datapath: &Datapath) {
     for device in datapath.suspend().ports.into_iter().flat_map(|(_, devices)| [devices.guest, devices.uplink]) {
-        // If the thread cannot start, the device is closed here.
-        let _ = std::thread::Builder::new().spawn(move || drop(device));
+        close_on_thread(vec![device.descriptor]);
     }
 }
 

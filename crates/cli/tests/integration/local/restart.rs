@@ -1,8 +1,9 @@
 //! A new agent process takes over from a running one.
 
 use std::io::{Read, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::net::{UnixDatagram, UnixListener, UnixStream};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use epochwall_harness::cluster::RestartDisk;
@@ -81,6 +82,31 @@ fn predecessor_names_its_successor_to_the_service_manager() {
     let mut message = [0; 64];
     let length = manager.recv(&mut message).unwrap();
     assert_eq!(String::from_utf8_lossy(&message[..length]).trim(), format!("MAINPID={successor_id}"));
+}
+
+#[test]
+fn restarted_agent_closes_the_stored_sockets_and_removes_them_from_the_service_manager() {
+    let fixture = Fixture::start();
+    fixture.cluster.stop_node("host-0").unwrap();
+    let path = fixture.cluster.get_directory().join("notify.sock");
+    let (manager, (stored_socket, mut peer)) = (UnixDatagram::bind(&path).unwrap(), UnixStream::pair().unwrap());
+    manager.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    peer.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    let mut agent = Command::new("sh")
+        .args(["-c", r#"LISTEN_PID=$$ LISTEN_FDS=1 LISTEN_FDNAMES=vm exec "$@" 3<&0 </dev/null"#, "sh"])
+        .args(&fixture.cluster.get_manifest().find_node("host-0").unwrap().command)
+        .env("NOTIFY_SOCKET", path)
+        .stdin(OwnedFd::from(stored_socket))
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    let mut message = [0; 64];
+    let (message_length, peer_length) = (manager.recv(&mut message), peer.read(&mut [0]));
+    let exit_status = agent.try_wait().unwrap();
+    agent.kill().unwrap();
+    agent.wait().unwrap();
+    assert_eq!(String::from_utf8_lossy(&message[..message_length.unwrap()]), "FDSTOREREMOVE=1\nFDNAME=vm\n");
+    assert_eq!((peer_length.unwrap(), exit_status), (0, None));
 }
 
 #[test]

@@ -1,0 +1,53 @@
+//! Keeps a reference to each packet socket in systemd's file descriptor store. Without systemd it does nothing.
+//!
+//! The last close of a packet socket waits for an RCU grace period, about 30 ms. A process that holds the last reference
+//! to each of its sockets therefore needs over a second to exit, and its successor cannot start until then.
+
+use std::os::fd::{AsFd, FromRawFd, OwnedFd};
+
+use epochwall_datapath::{DeviceKind, PortDevices};
+use epochwall_policy::Id;
+use sd_notify::NotifyState;
+
+/// Replaces the stored sockets of `vm`. A TAP is not stored, because the next process could not open it then.
+pub(crate) fn store_sockets(vm: &Id, PortDevices { guest, uplink }: &PortDevices) {
+    remove_sockets(vm.as_str());
+    let sockets = [guest, uplink].into_iter().filter(|device| device.kind == DeviceKind::PacketSocket);
+    let descriptors: Vec<_> = sockets.map(|device| device.descriptor.as_fd()).collect();
+    // Otherwise systemd would drop a socket whose interface goes down.
+    let message = [NotifyState::FdStore, NotifyState::FdName(vm.as_str()), NotifyState::Custom("FDPOLL=0")];
+    if let Err(error) = sd_notify::notify_with_fds(&message, &descriptors) {
+        tracing::warn!(%vm, %error, "cannot pass the port's sockets to systemd");
+    }
+}
+
+pub(crate) fn remove_sockets(vm: &str) {
+    if let Err(error) = sd_notify::notify(&[NotifyState::FdStoreRemove, NotifyState::FdName(vm)]) {
+        tracing::warn!(vm, %error, "cannot remove the port's sockets from systemd");
+    }
+}
+
+/// Discards the sockets that an earlier process stored. Call this before storing any, and before running a program.
+#[allow(unsafe_code)]
+pub(crate) fn discard_inherited_sockets() {
+    static DISCARD: std::sync::Once = std::sync::Once::new();
+    DISCARD.call_once(|| match sd_notify::listen_fds_with_names() {
+        Ok(inherited) => {
+            let adopt_socket = |(descriptor, vm): (_, String)| {
+                remove_sockets(&vm);
+                // SAFETY: systemd passed the descriptor to this process, and nothing else takes ownership of it.
+                unsafe { OwnedFd::from_raw_fd(descriptor) }
+            };
+            close_on_thread(inherited.map(adopt_socket).collect());
+        }
+        // A successor inherits its predecessor's environment, with the names but without the descriptors.
+        Err(error) => tracing::debug!(%error, "systemd passed no usable descriptors"),
+    });
+}
+
+/// If no thread can start, the calling thread closes `descriptors`.
+pub(crate) fn close_on_thread(descriptors: Vec<OwnedFd>) {
+    if !descriptors.is_empty() {
+        let _ = std::thread::Builder::new().name("socket-closer".into()).spawn(move || drop(descriptors));
+    }
+}
