@@ -165,7 +165,7 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Returns when [`Self::handle_timeout`] is next due. Any other call can change it.
     pub fn get_next_deadline(&self) -> Option<Time> {
-        let request_at = self.uplinks.primary.map(|_| self.schedule.get_deadline());
+        let request_at = self.uplinks.can_send_requests().then(|| self.schedule.get_deadline());
         [self.uplinks.deadline, request_at, self.vm_deadline].into_iter().flatten().min()
     }
 

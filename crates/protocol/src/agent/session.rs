@@ -163,7 +163,7 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     pub(super) fn send_requests(&mut self, now: Time) {
-        if now < self.schedule.get_deadline() || self.uplinks.primary.is_none() {
+        if now < self.schedule.get_deadline() || !self.uplinks.can_send_requests() {
             return;
         }
         self.schedule.probe_at = None;

@@ -39,6 +39,9 @@ pub(super) struct Uplinks {
     /// The relays' addresses, best first.
     ranking: Vec<String>,
     links: Vec<Uplink>,
+    /// Links that timed out and stay open for one more lease, unless they are replaced. If their relay is only slow, it
+    /// still renews the lease, and a new handshake would only add to its load.
+    overdue_links: Vec<Uplink>,
     next_link: LinkId,
     /// For each address that failed, the number of consecutive failures and the time of the next attempt.
     failures: BTreeMap<String, (u32, Time)>,
@@ -65,6 +68,7 @@ impl Uplinks {
             directory: Arc::default(),
             ranking: Vec::new(),
             links: Vec::new(),
+            overdue_links: Vec::new(),
             next_link: 0,
             failures: BTreeMap::new(),
             timeout_count: 0,
@@ -104,7 +108,15 @@ impl Uplinks {
         (old.revoked_serials != self.directory.revoked_serials).then(|| self.directory.revoked_serials.clone())
     }
 
+    pub fn can_send_requests(&self) -> bool {
+        self.primary.is_some() || !self.overdue_links.is_empty()
+    }
+
     pub fn handle_answer(&mut self, link: LinkId) {
+        for restored in self.overdue_links.extract_if(.., |other| other.id == link) {
+            self.links.push(Uplink { announced_primary: None, ..restored });
+            self.deadline = Some(Time::ZERO);
+        }
         if let Some(link) = self.links.iter_mut().find(|other| other.id == link) {
             link.answer_deadline = None;
             self.failures.remove(&link.address);
@@ -124,10 +136,12 @@ impl Uplinks {
             link.answer_deadline.get_or_insert(deadline);
             link.id
         };
-        self.links.iter_mut().filter(is_selected).map(start_timeout).collect()
+        let overdue_links = self.overdue_links.iter().map(|link| link.id);
+        self.links.iter_mut().filter(is_selected).map(start_timeout).chain(overdue_links).collect()
     }
 
     pub fn fail_link(&mut self, link: LinkId, now: Time) {
+        self.overdue_links.retain(|other| other.id != link);
         let Some(position) = self.links.iter().position(|other| other.id == link) else { return };
         let address = self.links.remove(position).address;
         let backoff = self.add_jitter(INITIAL_BACKOFF, now);
@@ -144,18 +158,23 @@ impl Uplinks {
             while let Some(link) = self.links.iter().find(|link| link.answer_deadline.is_some_and(|time| now >= time)) {
                 // An attempt that times out beside a working link says nothing about that link.
                 let is_alarming = link.is_ready || self.links.iter().all(|other| !other.is_ready);
-                actions.push_back(AgentAction::Disconnect(link.id));
+                let link = link.clone();
                 self.fail_link(link.id, now);
+                match link.is_ready {
+                    true => self.overdue_links.push(Uplink { answer_deadline: Some(now + lease), ..link }),
+                    false => actions.push_back(AgentAction::Disconnect(link.id)),
+                }
                 if is_alarming {
                     (self.timeout_count, self.is_searching) = (self.timeout_count.saturating_add(1), true);
                 }
             }
             self.connect_to_best_relays(lease, now, actions);
+            self.close_surplus_links(now, actions);
             self.assign_roles(actions);
         }
         let retry_times = self.failures.values().map(|&(_, time)| time).filter(|&time| time > now);
-        self.deadline =
-            self.links.iter().filter_map(|link| link.answer_deadline).chain(retry_times).chain(self.connect_at).min();
+        let answer_deadlines = self.links.iter().chain(&self.overdue_links).filter_map(|link| link.answer_deadline);
+        self.deadline = answer_deadlines.chain(retry_times).chain(self.connect_at).min();
         self.primary != old_primary
     }
 
@@ -210,13 +229,28 @@ impl Uplinks {
         candidates.into_iter().take(LINK_COUNT.min(SEARCH_LINK_LIMIT - connecting_count)).cloned().collect()
     }
 
-    /// The best ready link is the primary, the next one is the standby, and any others are closed.
-    fn assign_roles<I>(&mut self, actions: &mut VecDeque<AgentAction<I>>) {
+    /// Sorts the links, and keeps the two best that are ready.
+    fn close_surplus_links<I>(&mut self, now: Time, actions: &mut VecDeque<AgentAction<I>>) {
         let get_rank = |link: &Uplink| self.ranking.iter().position(|other| *other == link.address);
         self.links.sort_by_key(|link| (!link.is_ready, get_rank(link).unwrap_or(usize::MAX)));
-        let ready_count = self.links.partition_point(|link| link.is_ready);
-        let surplus_links = self.links.drain(ready_count.min(LINK_COUNT)..ready_count);
-        actions.extend(surplus_links.map(|link| AgentAction::Disconnect(link.id)));
+        let (mut kept_addresses, mut surplus_links) = (Vec::new(), Vec::new());
+        surplus_links.extend(self.links.extract_if(.., |link| {
+            // A restored link makes an attempt to reach the same relay surplus.
+            let is_surplus =
+                kept_addresses.contains(&link.address) || link.is_ready && kept_addresses.len() == LINK_COUNT;
+            kept_addresses.extend((link.is_ready && !is_surplus).then(|| link.address.clone()));
+            is_surplus
+        }));
+        surplus_links.extend(self.overdue_links.extract_if(.., |link| {
+            kept_addresses.len() == LINK_COUNT
+                || kept_addresses.contains(&link.address)
+                || link.answer_deadline <= Some(now)
+        }));
+        actions.extend(surplus_links.iter().map(|link| AgentAction::Disconnect(link.id)));
+    }
+
+    /// The best ready link is the primary, and the other one is the standby.
+    fn assign_roles<I>(&mut self, actions: &mut VecDeque<AgentAction<I>>) {
         let mut ready_links = self.links.iter_mut().filter(|link| link.is_ready);
         let primary = ready_links.next();
         self.primary = primary.as_ref().map(|link| link.id);
