@@ -7,7 +7,7 @@ use epochwall_protocol::command::{Command, Outcome, Refusal, Request};
 use epochwall_protocol::leader::{BULK_ITEM_COUNT, Condition, Leader, WatchId};
 use epochwall_protocol::replica::Replica;
 use epochwall_protocol::state::{State, Tables};
-use epochwall_protocol::{HostIndex, Revision, Time};
+use epochwall_protocol::{HostIndex, Time};
 use epochwall_relay::read_clock;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -20,7 +20,7 @@ const UNCOMMITTED_WRITE_LIMIT: usize = 4096;
 const LARGE_WRITE_BYTES: usize = 64 << 10;
 const CONCURRENT_LARGE_WRITE_LIMIT: usize = 2;
 const RELAY_LAG_LIMIT_BYTES: u64 = 16 << 20;
-const RELAY_LAG_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const ADMISSION_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StoreError {
@@ -79,12 +79,12 @@ impl Store {
         let (mut _bulk_permit, mut _large_permit) = (None, None);
         if is_bulk {
             _bulk_permit = admission.bulk_loads.acquire().await.ok();
-            let revision = self.read_leader(|_, state, _| state.revision)?;
-            self.wait_for_relays(|_, relayed_revision| relayed_revision >= revision).await?;
+            self.poll_leader(|leader, replica, now| leader.is_ready_for_bulk_entry(&replica.state, now)).await?;
         }
         if data.len() >= LARGE_WRITE_BYTES {
             _large_permit = admission.large_writes.acquire().await.ok();
-            self.wait_for_relays(|replica, relayed_revision| {
+            self.poll_leader(|leader, replica, now| {
+                let relayed_revision = leader.get_relayed_revision(&replica.state, now);
                 replica.count_bytes_after(relayed_revision) <= Some(RELAY_LAG_LIMIT_BYTES)
             })
             .await?;
@@ -124,13 +124,10 @@ impl Store {
         result.ok_or(StoreError::NotLeader)
     }
 
-    /// Waits until `is_ready` accepts the revision that every healthy relay has confirmed.
-    async fn wait_for_relays(&self, is_ready: impl Fn(&Replica, Revision) -> bool) -> Result<(), StoreError> {
-        let check = |leader: &mut Leader, replica: &Replica, now| {
-            is_ready(replica, leader.get_relayed_revision(&replica.state, now))
-        };
-        while !self.0.machine.update_leader(check).ok_or(StoreError::NotLeader)? {
-            tokio::time::sleep(RELAY_LAG_POLL_INTERVAL).await;
+    /// Waits until `is_ready` returns true.
+    async fn poll_leader(&self, is_ready: impl Fn(&mut Leader, &Replica, Time) -> bool) -> Result<(), StoreError> {
+        while !self.0.machine.update_leader(&is_ready).ok_or(StoreError::NotLeader)? {
+            tokio::time::sleep(ADMISSION_POLL_INTERVAL).await;
         }
         Ok(())
     }

@@ -8,14 +8,12 @@ use epochwall_policy::Id;
 
 use super::{Leader, RelayTracker};
 use crate::messages::{Directory, DirectoryEntry, Hello};
-use crate::state::{Effects, State};
+use crate::state::State;
 use crate::{Revision, Time};
 
 /// A relay that has missed five heartbeats is silent.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
-/// An entry that changes this many VMs and policies takes a relay milliseconds to apply, and the largest take 0.2 s.
-pub const BULK_ITEM_COUNT: usize = 256;
-/// Replaces [`SILENCE_TIMEOUT`] for this long after such an entry. Moving a busy relay's hosts would only add load.
+/// Replaces [`SILENCE_TIMEOUT`] for this long after a bulk entry. Moving a busy relay's hosts would only add load.
 const BULK_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A relay that lacks an entry this old is behind.
 const LAG_TIMEOUT: Duration = Duration::from_secs(1);
@@ -65,10 +63,8 @@ impl DirectoryTracker {
         }
     }
 
-    pub fn record_entry(&mut self, effects: &Effects, now: Time) {
-        if effects.vm_write_count + effects.policies.len() >= BULK_ITEM_COUNT {
-            self.busy_until = now + BULK_SILENCE_TIMEOUT;
-        }
+    pub fn tolerate_busy_relays(&mut self, now: Time) {
+        self.busy_until = now + BULK_SILENCE_TIMEOUT;
     }
 
     pub fn is_responsive(&self, relay: &RelayTracker, now: Time) -> bool {

@@ -2,6 +2,7 @@
 //! decides when a change is acknowledged. All of its state is soft, and lasts for one term.
 
 mod acknowledgements;
+mod bulk;
 mod directory;
 mod expiry;
 mod feed;
@@ -17,7 +18,7 @@ use std::time::Duration;
 use epochwall_policy::Id;
 use smallvec::SmallVec;
 
-pub use self::directory::BULK_ITEM_COUNT;
+pub use self::bulk::BULK_ITEM_COUNT;
 pub use self::status::{AwaitedHost, ChangeStatus, HostStatus, RelayStatus};
 pub use self::watches::{Condition, WatchId};
 use crate::budget::MessageBudget;
@@ -73,6 +74,7 @@ pub struct Leader {
     watches: watches::Watches,
     directory: directory::DirectoryTracker,
     witnesses: witnesses::WitnessTracker,
+    last_bulk: Option<bulk::BulkEntry>,
     actions: VecDeque<LeaderAction>,
 }
 
@@ -130,6 +132,7 @@ impl Leader {
             watches: watches::Watches::default(),
             directory: directory::DirectoryTracker::new(now),
             witnesses: witnesses::WitnessTracker::default(),
+            last_bulk: None,
             actions: VecDeque::new(),
         };
         for (&revision, change) in &state.unacknowledged {
@@ -228,7 +231,7 @@ impl Leader {
             self.track_change(state, state.revision, change, now);
         }
         self.mark_urgent_relays(effects);
-        self.directory.record_entry(effects, now);
+        self.record_bulk_entry(state, effects, now);
         for (host, vm) in &effects.vms {
             self.check_vm_watches(state, vm);
             self.retire_grants(state, *host, now);
