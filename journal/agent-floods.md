@@ -42,3 +42,5 @@ would back up was wrong at this size. Most of each "after" count is the burst of
 - Large reports still delay renewals by up to 0.2 s while the burst lasts. An agent retries after 0.5 s.
 - The budget is per relay. A host that connects to 36 relays can cause 720 log entries a second. Not measured.
 - Five hosts that each spend their burst on reports within one batch could exceed the 96 MiB limit of a message to the leader, which closes that link. Not tested.
+- A report lists every VM whose gate is closed, and an agent sends one after each index build. By estimate, a cold start of a host with over 1,000 VMs that each have their own
+  policy exceeds the burst, and that host's link lags until the agent moves to its standby relay. Not measured; the benchmarks have 20 VMs per host.
