@@ -1,5 +1,6 @@
 //! Migrations under failures.
 
+use epochwall_protocol::agent::Admission;
 use epochwall_protocol::agent::ReleaseError;
 use epochwall_protocol::leader::Condition;
 use epochwall_protocol::state::Decision::{self, Abort, Cutover};
@@ -194,5 +195,19 @@ fn target_that_the_log_activates_never_opens_at_an_older_version() {
         scenario.finish(epoch, Cutover);
         scenario.wait(millis(1_000));
         assert_eq!(scenario.get_gate("vm"), None);
+    });
+}
+
+#[test]
+fn target_admits_the_source_only_for_the_staged_epoch() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let aborted_epoch = scenario.stage(target);
+        scenario.finish(aborted_epoch, Decision::Abort);
+        scenario.converge();
+        let staged_epoch = scenario.stage(target);
+        let (agent, history) = (scenario.find_agent(target).unwrap(), scenario.get_state().history);
+        let admit = |epoch| agent.admit_sender(scenario.get_identity(source), history, &parse_id("vm"), epoch);
+        assert_eq!([aborted_epoch, staged_epoch].map(admit), [Admission::Refused, Admission::Accepted]);
     });
 }

@@ -1,4 +1,4 @@
-//! When the leader removes a silent relay from the directory.
+//! When the leader removes a silent relay from the directory, and when it answers a relay.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -121,4 +121,26 @@ fn only_a_heartbeat_and_no_bulk_entry_brings_a_silent_relay_back() {
     assert!(!fixture.run_silently(50));
     fixture.run_with_heartbeats(50);
     assert!(fixture.is_relay_listed);
+}
+
+#[test]
+fn heartbeat_is_answered_only_by_a_round_that_began_after_it_arrived() {
+    let LeaderFixture { mut leader, replica, now, .. } = LeaderFixture::new();
+    let rounds = [1, 2].map(|batch| {
+        let heartbeat =
+            RelayToLeader::Heartbeat { batch, revision: None, subscriber_count: 0, renewals: Arc::default() };
+        leader.handle_message(&replica, RELAY_LINK, heartbeat, now);
+        leader.tick(&replica, now);
+        let select_round = |action| if let LeaderAction::StartQuorumRound(round) = action { Some(round) } else { None };
+        std::iter::from_fn(|| leader.poll_action()).filter_map(select_round).last().unwrap()
+    });
+    let answered_batches = rounds.map(|round| {
+        leader.handle_quorum_round(&replica.state, round, now);
+        let select_batch = |action| match action {
+            LeaderAction::Send(_, LeaderToRelay::Renewed { batch, .. }) => Some(batch),
+            _ => None,
+        };
+        std::iter::from_fn(|| leader.poll_action()).filter_map(select_batch).max()
+    });
+    assert_eq!(answered_batches, [Some(1), Some(2)]);
 }

@@ -1,4 +1,4 @@
-//! When a relay passes its hosts' reports to the leader.
+//! When a relay passes its hosts' reports to the leader, and when it replaces its replica.
 
 use std::collections::BTreeMap;
 
@@ -32,7 +32,7 @@ impl RelayFixture {
             fixture.accept(place_vm(vm, host, 0));
         }
         let (address, failure_domain, zone) = Default::default();
-        let config = RelayConfig { nonce: 0, address, failure_domain, zone, is_embedded: true };
+        let config = RelayConfig { nonce: 0, address, failure_domain, zone, is_embedded: false };
         let (state, now) = (fixture.state, Time::ZERO);
         let mut relay = Relay::new(config, now);
         relay.handle_snapshot(state.clone());
@@ -146,4 +146,15 @@ fn replaced_subscriptions_do_not_fill_the_pacing_window() {
     (2..100).for_each(|number| fixture.subscribe(0, number));
     fixture.subscribe(1, 2);
     assert_eq!(fixture.report(1), [[1]]);
+}
+
+#[test]
+fn leader_of_a_later_history_makes_the_relay_close_its_links_and_load_a_snapshot() {
+    let RelayFixture { mut relay, state, now, .. } = RelayFixture::new();
+    relay.handle_leader_message(LEADER_LINK + 1, LeaderToRelay::Leading { history: state.history + 1, term: 0 }, now);
+    assert_eq!((relay.get_revision(), relay.count_subscribers()), (None, 0));
+    let actions: Vec<_> = std::iter::from_fn(|| relay.poll_action()).collect();
+    let closed_count = actions.iter().filter(|action| matches!(action, RelayAction::CloseAgentLink(_))).count();
+    assert_eq!(closed_count, HOSTS.len());
+    assert!(actions.iter().any(|action| matches!(action, RelayAction::LoadSnapshot)), "{actions:?}");
 }
