@@ -12,8 +12,8 @@ use crate::{HostIndex, LinkId, Time};
 
 /// Lower classes are served first: placement, then changes in order of their host count, then new subscriptions.
 type Class = usize;
-/// From this class on, which has 16 hosts or more, updates are paced.
-const FIRST_PACED_CLASS: Class = 3;
+/// From this class on, which has 64 hosts or more, updates are paced.
+const FIRST_PACED_CLASS: Class = 4;
 const SUBSCRIPTION_CLASS: Class = 6;
 const CLASS_COUNT: usize = SUBSCRIPTION_CLASS + 1;
 /// This many reports are sent without waiting, so that the leader works while the rest arrive.
@@ -185,7 +185,7 @@ impl Fanout {
         let mut is_batched = !is_awaited;
         if let Some(update) = acknowledged {
             is_batched = self.leave_group(update);
-            self.pacer.remove_update(host);
+            self.pacer.acknowledge_update(host, now);
             sampled_at.into_iter().for_each(|time| self.pacer.record_idle_round_trip(now.saturating_sub(time)));
             due.into_iter().for_each(|due| self.queues[due.class].push_back(host));
         }
