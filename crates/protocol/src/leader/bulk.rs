@@ -27,6 +27,15 @@ impl Leader {
         }
     }
 
+    /// Relays stay busy after a bulk entry for as long as its hosts fetch their rules.
+    pub(super) fn track_bulk_entry(&mut self, state: &State, now: Time) {
+        if self.is_ready_for_bulk_entry(state, now) {
+            self.last_bulk = None;
+        } else {
+            self.directory.tolerate_busy_relays(now);
+        }
+    }
+
     /// Returns whether the healthy relays have applied the last bulk entry, and most of its hosts have indexed their
     /// rules or have had a lease to do so.
     pub fn is_ready_for_bulk_entry(&self, state: &State, now: Time) -> bool {

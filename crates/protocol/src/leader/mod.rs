@@ -240,6 +240,7 @@ impl Leader {
 
     pub fn tick(&mut self, replica: &Replica, now: Time) {
         let state = &replica.state;
+        self.track_bulk_entry(state, now);
         self.update_directory(state, now);
         self.update_witnesses(state, now);
         self.actions.extend(self.rounds.start(now));
