@@ -1,11 +1,11 @@
-//! When the leader removes a silent relay from the directory, and when it answers a relay.
+//! When the leader removes a silent relay from the directory, answers a relay, and admits a bulk load.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_protocol::command::{BulkVm, Command, Request};
 use epochwall_protocol::leader::{BULK_ITEM_COUNT, Leader, LeaderAction, LeaderConfig, TICK_INTERVAL};
-use epochwall_protocol::messages::{Entry, Hello, LeaderToRelay, RelayToLeader};
+use epochwall_protocol::messages::{Entry, Hello, LeaderToRelay, RelayToLeader, Report, SessionKey, VmStatus};
 use epochwall_protocol::replica::{BACKLOG_LIMIT_BYTES, Replica};
 use epochwall_protocol::{LinkId, Time};
 
@@ -72,6 +72,22 @@ impl LeaderFixture {
             let heartbeat = RelayToLeader::Heartbeat { batch: 0, revision, subscriber_count: 0, renewals };
             self.leader.handle_message(&self.replica, RELAY_LINK, heartbeat, self.now);
         }
+    }
+
+    /// Host 0 reports the current revision, with one VM.
+    fn report(&mut self, is_ready: bool) {
+        let state = &self.replica.state;
+        let session = SessionKey { history: state.history, id: state.get_session_id(0).unwrap() };
+        let (epoch, is_open, contacted_epoch, is_handing_off, handoff) = Default::default();
+        let statuses =
+            vec![VmStatus { vm: parse_id("vm"), epoch, is_ready, is_open, contacted_epoch, is_handing_off, handoff }];
+        let (received, applied) = (state.revision, state.revision);
+        let report = Report { session, sequence: 0, received, applied, statuses, dropped_vm_ms: 0 };
+        self.leader.handle_message(&self.replica, RELAY_LINK, RelayToLeader::Reports(vec![(0, report)]), self.now);
+    }
+
+    fn is_ready_for_bulk_entry(&self) -> bool {
+        self.leader.is_ready_for_bulk_entry(&self.replica.state, self.now)
     }
 
     /// Returns whether the relay is listed at the end.
@@ -143,4 +159,29 @@ fn heartbeat_is_answered_only_by_a_round_that_began_after_it_arrived() {
         std::iter::from_fn(|| leader.poll_action()).filter_map(select_batch).max()
     });
     assert_eq!(answered_batches, [Some(1), Some(2)]);
+}
+
+#[test]
+fn next_bulk_load_waits_for_the_relays() {
+    let mut fixture = LeaderFixture::new();
+    fixture.load_vms(BULK_ITEM_COUNT, None);
+    assert!(!fixture.is_ready_for_bulk_entry());
+    fixture.run_with_heartbeats(25);
+    assert!(fixture.is_ready_for_bulk_entry());
+}
+
+#[test]
+fn next_bulk_load_waits_for_a_host_to_apply_and_index_the_last_one_but_only_for_a_lease() {
+    let mut fixture = LeaderFixture::new();
+    fixture.report(true);
+    fixture.load_vms(BULK_ITEM_COUNT, Some(HOSTS[0]));
+    fixture.run_with_heartbeats(25);
+    assert!(!fixture.is_ready_for_bulk_entry());
+    fixture.report(true);
+    assert!(fixture.is_ready_for_bulk_entry());
+    fixture.report(false);
+    fixture.run_with_heartbeats(4_950);
+    assert!(!fixture.is_ready_for_bulk_entry());
+    fixture.run_with_heartbeats(25);
+    assert!(fixture.is_ready_for_bulk_entry());
 }

@@ -1,6 +1,6 @@
 //! Tests of the replicated state, of the encodings, and of single state machines. `epochwall-simulation` tests them together.
 
-mod agent_rules;
+mod agent;
 mod changes;
 mod fixture;
 mod formats;

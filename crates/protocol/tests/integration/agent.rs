@@ -1,4 +1,4 @@
-//! An agent's copy of a policy, while it is behind the index or is being indexed.
+//! An agent's copy of a policy while it is behind the index or is being indexed, and its link to a slow relay.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,6 +58,8 @@ struct AgentFixture {
     /// The version of the policy that was announced last.
     version: Revision,
     fetch_count: usize,
+    renewal_count: usize,
+    is_disconnected: bool,
     builds: Vec<(u64, RuleSet)>,
     /// The version and the priorities that the gate enforces.
     gate: Option<(Revision, Vec<u32>)>,
@@ -65,8 +67,9 @@ struct AgentFixture {
 
 impl AgentFixture {
     fn wrap(agent: Agent<PriorityIndex>) -> Self {
-        let (nonce, update_count, fetch_count, builds, gate) = Default::default();
-        let mut fixture = Self { agent, nonce, update_count, version: 10, fetch_count, builds, gate };
+        let (nonce, update_count, fetch_count, renewal_count, is_disconnected, builds, gate) = Default::default();
+        let mut fixture =
+            Self { agent, nonce, update_count, version: 10, fetch_count, renewal_count, is_disconnected, builds, gate };
         fixture.poll();
         fixture
     }
@@ -145,6 +148,14 @@ impl AgentFixture {
         self.poll();
     }
 
+    /// Runs each timer that is due by `deadline`. The relay answers nothing.
+    fn run_until(&mut self, deadline: Time) {
+        while let Some(now) = self.agent.get_next_deadline().filter(|&now| now <= deadline) {
+            self.agent.handle_timeout(now);
+            self.poll();
+        }
+    }
+
     fn get_priorities(&self) -> Option<Vec<u32>> {
         self.agent.get_policy_rules(&parse_id(POLICY)).as_ref().map(list_priorities)
     }
@@ -154,6 +165,8 @@ impl AgentFixture {
             match action {
                 AgentAction::Send(_, AgentToRelay::Open(request)) => self.nonce = request.nonce,
                 AgentAction::Send(_, AgentToRelay::Fetch { .. }) => self.fetch_count += 1,
+                AgentAction::Send(LINK, AgentToRelay::Renew { .. }) => self.renewal_count += 1,
+                AgentAction::Disconnect(LINK) => self.is_disconnected = true,
                 AgentAction::BuildIndex { build, rules } => self.builds.push((build, rules)),
                 AgentAction::SetGates { mut gates, .. } => {
                     let gate = gates.pop().and_then(|(_, gate)| gate);
@@ -251,4 +264,27 @@ fn gate_opens_after_its_policy_is_dropped_and_announced_again_during_its_build()
         fixture.finish_build(&[1, 2]);
     }
     assert_eq!(fixture.gate, Some((11, vec![1, 2])));
+}
+
+/// The first renewal is sent after 1 s, and times out 1.5 s later.
+#[test]
+fn link_that_times_out_still_carries_renewals_and_is_restored_by_an_answer() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.run_until(Time::from_millis(2_600));
+    assert_eq!((fixture.agent.get_primary_link(), fixture.is_disconnected), (None, false));
+    let (renewal_count, now) = (fixture.renewal_count, Time::from_secs(4));
+    fixture.run_until(now);
+    assert!(fixture.renewal_count > renewal_count);
+    let lease = RelayToAgent::Lease { session: SESSION, sent_at: Time::from_secs(1), generation: 0, progress: None };
+    fixture.agent.handle_relay_message(LINK, lease, now);
+    assert_eq!(fixture.agent.get_primary_link(), Some(LINK));
+}
+
+#[test]
+fn link_that_times_out_is_closed_after_one_more_lease() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.run_until(Time::from_millis(7_400));
+    assert!(!fixture.is_disconnected);
+    fixture.run_until(Time::from_millis(7_600));
+    assert!(fixture.is_disconnected);
 }
