@@ -65,15 +65,10 @@ until three quarters are back, so nobody moves. Expiry pauses while they load. A
 The same test then had host tables loaded within 0.3 s, no dropped VM-second and no failed operation, although six relays never came back (the
 test restarted them before their predecessors had released the port). Replicas took 10 to 58 s, and the slowest change 91 s.
 
-## A cold start still drops traffic
+## A cold start dropped traffic
 
-Loading 600,000 VMs at once makes 833 agents per machine build indexes, at load averages above 80. Relays log storms of handshakes, so their hosts are
-moving. Gates that were already open lost their lease on 915 hosts, for 5,034 VM-seconds in all. Wrong guess: that the relay beside them is
-starved. With relays at `nice -10` it was 1,098 hosts and 5,850 VM-seconds. Second wrong guess: that relays
-fall a second behind on entries full of VMs and leave the directory. Holding each such entry until the relays were within 128 KiB gave 858 hosts and
-4,814 VM-seconds, so it was not kept. One machine with 900 agents on eight cores drops nothing, in a load that lasts 6 s. The cause is open, and the
-next step is to log why the leader drops a relay and why an agent leaves one. The agents themselves, the tunnel's kernel threads, or a
-leader busy with the reports of 600,000 closed gates could each explain it. The benchmark counts drops only after loading, which hid this at first.
+Gates that were already open lost their lease on about 1,000 hosts. The benchmark counted drops only after loading, which hid this at
+first. [overload.md](overload.md) has the cause and the fix, and [wide-changes.md](wide-changes.md) the later work on latency.
 
 ## Losing the store for 11 minutes
 

@@ -1,0 +1,66 @@
+# Keeping leases under overload
+
+## Problem
+
+Two loads made healthy hosts drop traffic. Nothing was wrongly allowed in either.
+
+- A cold start of 600,000 VMs on 40 machines cost 900 to 2,100 hosts their lease, for 4,800 to 16,200 VM-seconds.
+- 2,500 agents with their stores and relays on one 8-core machine, which is the density of 10,000 on 32 cores, lost every
+  link while loading. **Three of four such clusters were still down ten minutes later**, with no load but their own retries.
+
+## Wrong guesses
+
+| Guess | Test | Result |
+|---|---|---|
+| The agents starve the relay on their machine | Relays at `nice -10` | 5,850 VM-seconds instead of 5,034. It was true, but only the second cause |
+| Relays fall a second behind | Hold each bulk entry until they are within 128 KiB | 4,814. An entry of 5,000 VMs is one step, however few are in flight |
+
+Both were tested without any log of why a relay left the directory. Adding that log, and one of each agent's primary relay,
+showed the cause in the first run. Both logs stayed.
+
+## Bulk entries
+
+A relay needs 20 to 30 µs per VM, so an entry of 5,000 VMs held its lock for 100 to 150 ms, and the loader kept eight in flight. Two in
+a row exceed the 250 ms after which the leader drops a relay. Every relay left and rejoined the directory many times; the agents
+changed their primary 260,000 times, and each change repeated their fetches.
+
+| Option | Verdict |
+|---|---|
+| Split a bulk load into small entries | The API promises that it is atomic |
+| Renew from a second table with its own lock | The relay would keep heartbeating while its replica is stuck, and the leader has the same lock |
+| Build indexes at a low priority | It would slow an agent's restart on a busy host, to suit a test in which 833 hosts share a machine |
+| **Admit one bulk entry at a time, and allow 1 s of silence while relays or hosts work on it** | Chosen |
+
+| Step, on 40 machines | Dropped VM-seconds | Every gate open |
+|---|---|---|
+| Before | 16,231 | 106 s |
+| One entry at a time, 1 s of tolerance, and one table write per new VM instead of two (not measured apart) | 1,080 | 159 s |
+| The benchmark loads hosts in a shuffled order | 0 | 105 s |
+
+The last step changes the benchmark, not the product. In the order of their names, all 833 hosts of one machine received their VMs within two
+seconds: about 25 core-seconds of indexing on 8 cores, beside the relay and the network's tunnel, while 35 machines were idle.
+
+The product's answer to that is backpressure, which the single machine needed anyway: the next entry now also waits until 80% of the
+previous one's hosts have indexed their rules, for one lease at most. A closed gate never delays an acknowledgement, so until then
+nothing had told the loader that hosts were behind.
+
+## The handshake collapse
+
+In the stuck clusters, 3,100 connections per second were opened and none completed. Each listener had 1,000 in its backlog and 512 in progress.
+
+1. **The key exchange was P-384.** It was 50% of all CPU time. rustls 0.23.49 lists it first for ring; X25519 had been
+   assumed, and the "1 ms per handshake" was never broken down. The order is now explicit.
+2. **The listener served the oldest connection first.** With a backlog, every client that gets a turn is about to time out, or is evicted
+   after 1 s while it waits for the server's own threads. Skipping closed clients, the earlier fix, only trims the queue to that point.
+   It now starts the newest first, and only while no started handshake waits for a thread.
+3. **An agent closed a link that had not answered for 1.5 s.** That turns a slow relay into a handshake, at the worst moment. The agent now looks
+   for another relay as before, but keeps renewing on the old link, and restores it if it answers.
+
+| Step, on four 8-core machines | Recovered | Hosts' lease outages while loading | Primary changes |
+|---|---|---|---|
+| Before | 1 of 4 | | |
+| 1 and 2 | 4 of 4, after 20 to 45 s | 1,081 to 2,582 | 16,000 to 22,000 |
+| 3, and waiting for the hosts' indexes | 4 of 4 | 0, 0, 0 and 142 | 10,000 to 14,000, and 30,000 |
+
+The steps within a row were not measured apart. In the run with 142, a relay was dropped after the tolerance had ended, while hosts were still
+fetching; the tolerance now lasts until they are done.

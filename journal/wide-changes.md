@@ -1,0 +1,64 @@
+# What a wide change costs, and what it costs the others
+
+## Where the time goes at 30,000 hosts
+
+A temporary build logged when each relay's reports reached the leader. Over 30 wide changes, in ms after the leader applied the entry:
+
+| | First report | Fastest machine done | Median machine | Slowest machine | Whole call |
+|---|---|---|---|---|---|
+| Range | 3–6 | 16–23 | 22–30 | 35–64 | 42–76 |
+
+Two of the 36 machines were last in 19 of the 30 changes, and took twice as long as the median from their first report on. So the p99
+is the CPU time of the slowest machine's 670 agents and relay: about 215 µs per agent and 80 µs in the relay, when profiled. The commit and the
+client add 8 ms. The machines' kernel also runs a memory monitor, `kdamond`, which takes a whole core for seconds at a time; it was left alone.
+
+## The agent's share
+
+Separate runs differ by 10% with nothing changed. So variants ran at once, dealt over the 833 agents of one machine, and each row is the
+median CPU time per wide change in two such runs.
+
+| Variant | µs | MiB per agent | Decision |
+|---|---|---|---|
+| Reference | 165, 165 | 4.3 | |
+| One `malloc` arena, no trimming | 156, 163 | 4.3 | No gain |
+| Code in huge pages, shared through `tmpfs` | 158, 158 | 4.7 | Not kept: 4%, and `ext4` would not map it |
+| Heap in huge pages, one arena | 145, 143 | 5.2 | See below |
+| Both | 137, 133 | 5.5 | |
+
+The guess was that TLB misses under nested paging dominate. They are at most a fifth. A call graph showed the largest part that no
+change waits for: copying the rule set, at 14%. An agent needs its rules only to rebuild an index, so it now patches the index at once and the
+rules at its next timer. In two later runs:
+
+| Variant | µs | Decision |
+|---|---|---|
+| Reference | 185, 181 | |
+| Deferred rule edits; the figure includes the deferred work | 173, 168 | Kept |
+| With the heap in huge pages too | 166, 161 | Not kept: 4% for 1.2 MiB and `unsafe` calls into glibc |
+
+What remains is flat: a third is the kernel's wake-up, read and write, and no function of ours exceeds 2%.
+
+Scheduling does not help either. Agents in `SCHED_BATCH`, at `nice 10` or in `SCHED_IDLE` left the wide median at 28 to 33 ms, and a 100 µs
+EEVDF slice for stores and relays left the narrow p99 within its noise.
+
+## Reports travel together
+
+A narrow change has 45 VMs on average, so about two hosts per relay, and each report was a message of its own. At 300 changes/s that is two thirds of the
+leader's budget of 20,000 messages per second. A relay now holds a report until the other hosts of the same change have reported, or until its
+next 5 ms tick. With the deferred edits, the narrow p99 at 30,000 hosts went from 41–50 ms to 24–28, but on another cluster with a faster network: the
+previous figures on a network like it were 27 to 32.
+
+## The pacing window
+
+2,500 hosts and 3 relays on one 8-core machine, 100 changes/s, four machines, runs of 20 s in rotation. Each cell is the median of the runs.
+
+| Window per relay | Runs | Narrow p99 | Wide p50 |
+|---|---|---|---|
+| Idle round trip / 10 µs, which came to 36–71 | 6 | 51 | 84 |
+| 16 | 7 | 31 | 94 |
+| 8 | 7 | 24 | 92 |
+| **Shrinks while updates take over twice the idle round trip** | 12, afterwards | 35 | 84 |
+
+A fixed window is no option: 16 updates per 3 ms round trip would make a wide change take 150 ms on a real network. The earlier window assumed
+that hosts answer 100,000 updates per second if they answer one quickly, which holds only if they do not share cores or a link. TCP Vegas's rule,
+a fixed number of queued updates, was rejected on paper: on a jittery network it takes the jitter for a queue and closes the window.
+Changes on fewer than 64 hosts of a relay are no longer paced, so that a small window never slows them.
