@@ -1,6 +1,6 @@
 //! Sixteen values or keys side by side, as one vector reads them.
 
-use fearless_simd::{i16x32, i32x16, mask32x16, prelude::*, u32x16};
+use fearless_simd::{i16x32, i32x16, mask32x16, prelude::*, u32x4, u32x16};
 
 use crate::key::PacketKey;
 
@@ -60,19 +60,18 @@ impl<const W: usize> KeyLanes<W> {
         for first_word in (0..W + 2).step_by(4) {
             let mut rows = [u32x16::splat(simd, 0); 4];
             for (row, keys) in rows.iter_mut().zip(keys.as_chunks::<4>().0) {
-                *row = u32x16::from_fn(
-                    simd,
-                    #[inline(always)]
-                    |lane| keys[lane / 4].get_word(first_word + lane % 4),
-                );
+                let mut quarters = [u32x4::splat(simd, 0); 4];
+                for (quarter, key) in quarters.iter_mut().zip(keys) {
+                    *quarter = u32x4::load_array(simd, std::array::from_fn(|word| key.get_word(first_word + word)));
+                }
+                *row = quarters[0].combine(quarters[1]).combine(quarters[2].combine(quarters[3]));
             }
             let (even, odd) = rows[0].deinterleave(rows[1]);
             let (later_even, later_odd) = rows[2].deinterleave(rows[3]);
             (rows[0], rows[2]) = even.deinterleave(later_even);
             (rows[1], rows[3]) = odd.deinterleave(later_odd);
-            let words = self.addresses.iter_mut().chain([&mut self.ports, &mut self.protocol]);
-            for (lanes, row) in words.skip(first_word).zip(rows) {
-                lanes.0 = row.to_array();
+            for word in first_word..(first_word + 4).min(W + 2) {
+                self.get_word_mut(word).0 = rows[word - first_word].to_array();
             }
         }
     }
