@@ -16,12 +16,16 @@ use crate::part::Part;
 use crate::remainder::{GROUP_RULES, HEAD_RULES, MAX_EXAMINED_POSITION, MAX_REMAINDER_RULES, Remainder};
 use crate::shape_search::ShapeSearch;
 use crate::tables::{
-    Directory, MAX_TABLES, RESERVED_SLOTS, SLOT_BLOCK_SHIFT, SLOT_FILTER_MASK, SLOT_LENGTH_SHIFT, encode_slot,
-    get_chain_length,
+    Directory, MAX_CHAIN_LENGTH, MAX_TABLES, RESERVED_SLOTS, SLOT_BLOCK_SHIFT, SLOT_FILTER_MASK, SLOT_LENGTH_SHIFT,
+    encode_slot, get_chain_length,
 };
 
 /// If the leading rules need more tables, too few would be left for the others, and all rules share their tables.
 const MAX_LEADING_TABLES: usize = 5;
+/// In a larger part, slots take rules for two blocks. With one, it would run out of tables and get a large remainder.
+const MAX_ONE_BLOCK_RULES: usize = 32_768;
+/// The rule count of a slot is stored in place of its chain length.
+const MAX_SLOT_RULES: usize = MAX_CHAIN_LENGTH;
 const SLOTS_PER_KEY: usize = 3;
 /// The rows of the remainders may grow until the part has this multiple of the size of its entries: 47 bytes per IPv4
 /// rule.
@@ -171,16 +175,17 @@ impl<'a, const W: usize> Builder<'a, W> {
     }
 
     /// Adds the best table for the entries at `unassigned`, and removes the indexes of those that it holds. A slot
-    /// takes its first rules up to one block.
+    /// takes its first rules up to its capacity.
     fn add_table(&mut self, unassigned: &mut Vec<u32>) {
         let mut search = ShapeSearch::new(unassigned.iter().map(|&index| &self.entries[index as usize]));
         let choice = search.choose_shape();
         let slot_count = (choice.held_count * 5 / 4).min(search.count_keys(choice.shape) * SLOTS_PER_KEY);
         self.part.add_table(choice.shape, slot_count.next_power_of_two().max(2));
         self.slot_ends.push(self.part.slots.len());
+        let capacity = if self.entries.len() > MAX_ONE_BLOCK_RULES { MAX_SLOT_RULES } else { BLOCK_LANES };
         search.locate_rules(&self.part.directory, self.part.table_count - 1, |position, address| {
             let slot = &mut self.part.slots[address.slot_index as usize];
-            if get_chain_length(*slot) < BLOCK_LANES {
+            if get_chain_length(*slot) < capacity {
                 *slot = (*slot + (1 << SLOT_LENGTH_SHIFT)) | address.filter_bits;
                 self.slot_indexes[unassigned[position] as usize] = address.slot_index;
             }
@@ -191,7 +196,6 @@ impl<'a, const W: usize> Builder<'a, W> {
     fn finish(mut self) -> Part<W> {
         let (first_lanes, block_count) = self.pack_slots();
         self.part.built_blocks = std::iter::repeat_n(Block::VACANT, block_count).collect();
-        self.part.longest_chains[..self.part.table_count].fill(1);
 
         let leftover = self.list_entries(self.part.slots.len()..);
         let target_bytes = (size_of_val(self.entries) as f32 * TARGET_SIZE_FACTOR) as usize;
@@ -218,15 +222,15 @@ impl<'a, const W: usize> Builder<'a, W> {
             .collect()
     }
 
-    /// Gives each slot consecutive lanes of one block, best-fit and largest first. Returns each slot's first lane, and
+    /// Gives each slot consecutive lanes of the fewest blocks, best-fit and largest first. Returns each slot's first lane, and
     /// the block count. Blocks are at least half full on average, so 100,000 rules stay far below the 65,536 blocks
     /// that a slot can address.
     fn pack_slots(&mut self) -> (Vec<u8>, usize) {
         let slots = &mut self.part.slots;
         let mut first_lanes = vec![0; slots.len()];
         let (mut block_count, mut slot_start) = (0, RESERVED_SLOTS);
-        for &slot_end in &self.slot_ends {
-            let mut slots_by_size: [Vec<u32>; BLOCK_LANES + 1] = Default::default();
+        for (&slot_end, longest_chain) in self.slot_ends.iter().zip(&mut self.part.longest_chains) {
+            let mut slots_by_size: [Vec<u32>; MAX_SLOT_RULES + 1] = Default::default();
             for (slot_index, slot) in (slot_start as u32..).zip(&slots[slot_start..slot_end]) {
                 slots_by_size[get_chain_length(*slot)].push(slot_index);
             }
@@ -235,11 +239,13 @@ impl<'a, const W: usize> Builder<'a, W> {
                 for slot_index in slot_indexes.into_iter().map(|index| index as usize) {
                     let open_block =
                         (size..BLOCK_LANES).find_map(|free| Some((blocks_by_free_lanes[free].pop()?, free)));
-                    let (block_number, free_lanes) = open_block.unwrap_or((block_count, BLOCK_LANES));
-                    block_count += usize::from(open_block.is_none());
-                    blocks_by_free_lanes[free_lanes - size].push(block_number);
-                    first_lanes[slot_index] = (BLOCK_LANES - free_lanes) as u8;
-                    slots[slot_index] = encode_slot(block_number, 1, slots[slot_index] & SLOT_FILTER_MASK);
+                    let chain_length = size.div_ceil(BLOCK_LANES);
+                    let (first_block, free_lanes) = open_block.unwrap_or((block_count, chain_length * BLOCK_LANES));
+                    block_count = block_count.max(first_block + chain_length);
+                    blocks_by_free_lanes[free_lanes - size].push(first_block + chain_length - 1);
+                    first_lanes[slot_index] = (chain_length * BLOCK_LANES - free_lanes) as u8;
+                    slots[slot_index] = encode_slot(first_block, chain_length, slots[slot_index] & SLOT_FILTER_MASK);
+                    *longest_chain = (*longest_chain).max(chain_length as u8);
                 }
             }
             slot_start = slot_end;
@@ -276,8 +282,9 @@ impl<'a, const W: usize> Builder<'a, W> {
             {
                 contested_bits ^= IS_CONTESTED_BY_TABLE;
             }
-            let block_number = self.part.slots[slot_index as usize] >> SLOT_BLOCK_SHIFT;
-            blocks[block_number as usize].set_entry(usize::from(*lane), entry, contested_bits);
+            let first_block = (self.part.slots[slot_index as usize] >> SLOT_BLOCK_SHIFT) as usize;
+            let offset = usize::from(*lane);
+            blocks[first_block + offset / BLOCK_LANES].set_entry(offset % BLOCK_LANES, entry, contested_bits);
             *lane += 1;
         }
     }

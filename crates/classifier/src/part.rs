@@ -55,7 +55,7 @@ impl<const W: usize> Part<W> {
         self.built_blocks.len() + self.patched_blocks.len()
     }
 
-    /// Whether a patch has made a chain of several blocks.
+    /// Whether some chain may have several blocks.
     #[inline(always)]
     pub fn has_long_chain(&self) -> bool {
         u128::from_ne_bytes(self.longest_chains) & u128::from_ne_bytes([!1; _]) != 0

@@ -8,7 +8,7 @@ use crate::part::Part;
 use crate::shape::Shape;
 use crate::tables::{MAX_BLOCKS, MAX_CHAIN_LENGTH, SLOT_BLOCK_SHIFT, encode_slot, get_chain_length};
 
-/// A build makes chains of one block. A chain longer than this asks for a rebuild. Patches go on while it runs, up to
+/// A build makes chains of one or two blocks. A chain longer than this asks for a rebuild. Patches go on while it runs, up to
 /// [`MAX_CHAIN_LENGTH`].
 const REBUILD_CHAIN_BLOCKS: usize = 3;
 /// The patched blocks or removed rules that a part of any size tolerates.

@@ -231,3 +231,14 @@ fn rules_that_need_many_leading_tables_match_the_reference() {
         rule.source = rule.protocol.and(format!("10.0.{host}.1/32").parse().ok());
     });
 }
+
+/// Each host has 1 to 20 rules, so slots fill one block, two blocks or part of a shared one.
+#[test]
+fn two_block_slots_of_a_large_part_match_the_reference() {
+    check_rule_set("two-block slots", 40_000, |random, rule| {
+        let host = random.random_range(0..4000).min(random.random_range(0..4000));
+        rule.source = format!("10.0.{}.{}/32", host / 256, host % 256).parse().ok();
+        let [below, above] = [(); 2].map(|()| random.random_range(0..32768));
+        rule.destination_ports = PortRange { first: 32767 - below, last: 32768 + above };
+    });
+}
