@@ -21,6 +21,8 @@ use crate::{AgentNode, Core};
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(20);
 /// The timeout of a takeover while there is no lease to protect.
 const UNLEASED_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a takeover waits for the open gates to get their newest rules.
+const RULE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct SuccessorLauncher {
@@ -61,21 +63,28 @@ impl AgentNode {
         }
     }
 
-    /// Blocks the event loop from the request on, so that the state cannot change.
+    /// Blocks the event loop once the state can be resumed, so that the state cannot change.
     async fn serve_successor(self: &Arc<Self>, stream: UnixStream) -> Result<Infallible> {
         let successor_id = stream.peer_cred()?.pid().unwrap_or_default();
         tokio::time::timeout(SUCCESSOR_TIMEOUT, stream.readable()).await??;
+        let wait_for_rules = self.wait_until(|agent, _| agent.is_resumable().then_some(()));
+        // No other task may run between this wait and the snapshot.
+        let is_resumable = tokio::time::timeout(RULE_TIMEOUT, wait_for_rules).await.is_ok();
         // No renewal is sent meanwhile, so the takeover may use half of the lease that is left.
         let remaining_lease = self.read(|agent, now| agent.get_lease_deadline().saturating_sub(now));
         let timeout = if remaining_lease.is_zero() { UNLEASED_TIMEOUT } else { remaining_lease / 2 };
         let mut channel = Channel::new(stream.into_std()?, timeout)?;
         let Request { format_version, fixed_settings } = channel.receive_message()?;
+        let refusal = if fixed_settings != self.fixed_settings {
+            Some(format!("only a full restart can change `{}` to `{fixed_settings}`", self.fixed_settings))
+        } else {
+            (!is_resumable).then(|| format!("an open gate has lacked its newest rules for {RULE_TIMEOUT:?}; try again"))
+        };
         if format_version != FORMAT_VERSION {
             tracing::warn!("the successor reads takeover format {format_version}, not {FORMAT_VERSION}; shutting down");
             channel.send_message(&Answer::ShuttingDown)?;
             self.shut_down().await;
-        } else if fixed_settings != self.fixed_settings {
-            let reason = format!("only a full restart can change `{}` to `{fixed_settings}`", self.fixed_settings);
+        } else if let Some(reason) = refusal {
             channel.send_message(&Answer::Refused(reason.clone()))?;
             bail!(reason);
         } else {

@@ -29,6 +29,12 @@ pub struct SavedAgent {
 }
 
 impl<I: RuleIndex> Agent<I> {
+    /// Whether a successor could open every gate that is open now. It gets only the newest rules, so it could not open
+    /// one that still uses older rules while a policy is fetched.
+    pub fn is_resumable(&self) -> bool {
+        self.vms.list_unsettled().all(|(_, vm)| vm.open_epoch.is_none() || vm.versions.get_lag().is_none())
+    }
+
     /// One process owns a session at a time: stop the workers first, and do not use the agent once a successor may resume.
     pub fn save(&self) -> SavedAgent {
         SavedAgent {

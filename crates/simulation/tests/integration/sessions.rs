@@ -1,9 +1,11 @@
 //! When sessions expire, and when they must not.
 
+use epochwall_protocol::Time;
+use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig};
 use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Condition;
 use epochwall_simulation::cluster::{Config, Exit, Fault};
-use epochwall_simulation::workload::{Edit, parse_id, put_vm};
+use epochwall_simulation::workload::{Edit, LinearIndex, parse_id, put_vm};
 
 use crate::scenario::*;
 
@@ -96,6 +98,36 @@ fn restarted_agent_reopens_its_gates_without_waiting_for_the_lease() {
             scenario.wait_for_gate(millis(500), source);
         });
     }
+}
+
+/// Whether a successor of `agent` forwards `vm` once it has built its indexes, before it reaches any relay.
+fn is_open_in_successor(agent: &Agent<LinearIndex>, now: Time) -> bool {
+    let (failure_domain, zone, handoff_address, seed_addresses, random_seed) = Default::default();
+    let config =
+        AgentConfig { host: parse_id("host"), failure_domain, zone, handoff_address, seed_addresses, random_seed };
+    let mut successor = Agent::resume(config, agent.save(), now);
+    while let Some(action) = successor.poll_action() {
+        if let AgentAction::BuildIndex { build, rules } = action {
+            successor.handle_index_built(build, LinearIndex(rules), now);
+        }
+    }
+    successor.list_vm_statuses(now).any(|status| status.vm.as_str() == "vm" && status.is_open)
+}
+
+#[test]
+fn agent_is_not_resumable_while_an_open_gate_waits_for_a_fetch() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, mut closed_count) = (scenario.source, 0);
+        scenario.accept(put_vm("vm", &["shared", "web", "db"]));
+        for _ in 0..500 {
+            let agent = scenario.find_agent(source).unwrap();
+            let is_open = is_open_in_successor(agent, Time::ZERO);
+            assert!(is_open || !agent.is_resumable());
+            closed_count += usize::from(!is_open);
+            scenario.wait(millis(1) / 10);
+        }
+        assert!(closed_count > 0 && scenario.find_agent(source).unwrap().is_resumable());
+    });
 }
 
 #[test]
