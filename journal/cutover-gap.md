@@ -72,6 +72,22 @@ The request is a message with neither a chunk nor a handoff, which release 0.1.0
 new service name was not needed, and would have needed a fallback to the old one. The price is that staging onto a 0.1.0 target
 waits out the 500 ms timeout. A table of one chunk (2,800 IPv4 connections) skips the request, and so the wait and its round trip.
 
+## Result
+
+The releases before and after, alternating, three runs each; p50 / p99 in ms.
+
+| Connections | Cutover | Before | After |
+|---|---|---|---|
+| 1,000 | After a pre-copy | 0.92 / 1.74, 1.00 / 1.61, 1.06 / 1.77 | 0.43 / 1.97, 0.28 / 0.86, 0.26 / 0.69 |
+| 1,000 | Directly after staging | 0.81 / 1.18, 1.04 / 1.90, 1.00 / 1.54 | 0.35 / 1.02, 0.27 / 0.73, 0.26 / 0.58 |
+| 100,000 | After a pre-copy | 81 / 102, 79 / 99, 79 / 109 | 0.45 / 2.12, 0.24 / 0.74, 0.23 / 0.71 |
+| 100,000 | Directly after staging | 103 / 156, 104 / 142, 100 / 138 | 0.35 / 1.29, 0.25 / 0.89, 0.23 / 0.61 |
+| 100,000, churn | After a pre-copy | | 0.25 / 0.76, 0.33 / 2.48, 0.26 / 0.60 |
+| 100,000, churn | Directly after staging | | 0.26 / 0.62, 0.26 / 0.88, 0.24 / 0.48 |
+
+The gap no longer depends on the number of connections, and its median is under twice the floor. The p99 met 1 ms in two runs of
+three. Between agents of the two releases, 11,200 connections survived two migrations in each direction.
+
 ## Wrong guesses and failures
 
 - "Every refreshed entry counts as dirty." An entry is marked only when its state changes or its expiry crosses a multiple of about a
