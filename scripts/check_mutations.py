@@ -76,7 +76,7 @@ def list_simulation_checks(seed_count: int, thread_count: int) -> list[list[str]
     simulate = ["run", "--example", "simulate", "--", "--max-failures=1", f"--threads={thread_count}"]
     return [
         [*simulate, f"--seeds={first_count}"],
-        ["test", "--package=epochwall-protocol", "--test=integration", "--", "--skip=_model::", "--skip=random_runs::"],
+        ["test", "--package=epochwall-protocol", "--tests", "--", "--skip=_model::", "--skip=random_runs::"],
         [*simulate, f"--first-seed={first_count}", f"--seeds={seed_count - first_count}"],
     ]
 
@@ -94,7 +94,7 @@ def find_detection(workspace: Path, checks: list[list[str]], thread_count: int) 
             return f"seed {match[1]}: {match[2]}"
         if match := re.search(r'counterexample: Some\(\("(\w+)', output):
             return f"search: {match[1]}"
-        if tests := re.findall(r"^---- \w+::(\w+) stdout", output, re.MULTILINE):
+        if tests := re.findall(r"^---- (?:\w+::)+(\w+) stdout", output, re.MULTILINE):
             return f"`{min(tests)}`"
         if not has_passed:
             return f"ERROR: {output[-2000:]}"

@@ -185,3 +185,12 @@ fn next_bulk_load_waits_for_a_host_to_apply_and_index_the_last_one_but_only_for_
     fixture.run_with_heartbeats(25);
     assert!(fixture.is_ready_for_bulk_entry());
 }
+
+#[test]
+fn relay_may_be_silent_for_half_a_second_while_the_hosts_of_a_bulk_load_fetch_their_rules() {
+    let mut fixture = LeaderFixture::new();
+    fixture.load_vms(BULK_ITEM_COUNT, Some(HOSTS[0]));
+    fixture.report(false);
+    fixture.run_with_heartbeats(2_000);
+    assert!(fixture.run_silently(500) && !fixture.run_silently(550));
+}

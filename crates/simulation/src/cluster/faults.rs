@@ -37,6 +37,8 @@ pub enum Fault {
     /// A store node's proposals wait before they reach its log, possibly until a later term.
     StalledProposals(NodeId),
     StalledBuilds(NodeId),
+    /// Each message from this relay to an agent takes 2 to 3 s longer.
+    SlowRelay(NodeId),
     /// A second agent runs with this host's certificate, on another machine.
     Duplicated(NodeId),
 }

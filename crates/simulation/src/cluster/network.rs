@@ -12,7 +12,7 @@ use epochwall_protocol::{Epoch, LinkId, Time};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::{Cluster, Input, NodeId};
+use super::{Cluster, Fault, Input, NodeId};
 
 /// The longest time for which a connection to a machine that has vanished appears open.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -129,7 +129,11 @@ impl Cluster {
 
     /// `end` is the receiving end.
     pub(super) fn send(&mut self, id: LinkId, end: usize, message: Message) {
-        let arrival = self.now + self.generate_latency();
+        let mut arrival = self.now + self.generate_latency();
+        let server = self.network.links[id as usize].nodes[SERVER];
+        if matches!(message, Message::ToAgent(_)) && self.has_fault(Fault::SlowRelay(server)) {
+            arrival += Duration::from_secs(2) + self.generate_duration(Duration::from_secs(1));
+        }
         let link = &mut self.network.links[id as usize];
         if link.is_broken && link.is_closed[end] && !link.is_closed[1 - end] && self.nodes[link.nodes[end]].is_running {
             // The machine no longer knows the connection, and answers with a reset.

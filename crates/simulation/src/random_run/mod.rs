@@ -85,7 +85,7 @@ fn choose<T: Clone>(random: &mut SmallRng, values: &[T]) -> T {
 fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
     let config = Config {
         relay_count: choose(random, &[0, 1, 3, 3, 4, 5]),
-        // A relay batches the reports of a change that affects 16 of its hosts.
+        // 24 hosts that subscribe at once can fill the pacing window of a relay.
         host_count: if random.random_bool(0.02) { 24 } else { choose(random, &[2, 3, 3]) },
         idle_host_count: if random.random_bool(0.03) { 3_100 } else { 0 },
         witness_limit: choose(random, &[0, 3, 3, 5]),

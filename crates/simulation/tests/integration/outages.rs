@@ -273,3 +273,18 @@ fn agent_returns_to_its_best_relay_after_a_search_settled_for_a_store_node() {
         scenario.run_until(LEASE, |cluster| cluster.find_primary_relay(source) == best_relay).unwrap();
     });
 }
+
+/// Every link times out, and so does every new connection. Only the answers on the old links can renew the leases.
+#[test]
+fn traffic_survives_while_every_relay_answers_later_than_the_link_timeout() {
+    run_scenario(Config::default(), |scenario| {
+        let hosts: Vec<_> = scenario.list_hosts().collect();
+        scenario.require_availability(&hosts);
+        scenario.populate_hosts();
+        (0..scenario.list_dedicated_relays().end).for_each(|relay| scenario.inject(Fault::SlowRelay(relay)));
+        scenario.wait(LEASE * 4);
+        scenario.repair_all();
+        scenario.enforce_change("shared", LEASE);
+        scenario.wait(LEASE);
+    });
+}

@@ -1,10 +1,13 @@
 //! The listener keeps serving whatever individual clients do.
 
+use std::time::Duration;
+
 use epochwall_transport::{Role, TransportError};
 use rand::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::fixture::{ANY_STORE, Fixture, SERVICE, connect_to_store, run_with_timeout};
 
@@ -13,14 +16,40 @@ async fn wait_until_closed(stream: &mut TcpStream) {
     let _ = run_with_timeout(stream.read_to_end(&mut Vec::new())).await;
 }
 
-#[tokio::test]
-async fn stalled_handshakes_are_evicted_and_time_out() {
+fn raise_descriptor_limit() {
     let maximum = rustix::process::getrlimit(rustix::process::Resource::Nofile).maximum;
     rustix::process::setrlimit(
         rustix::process::Resource::Nofile,
         rustix::process::Rlimit { current: maximum, maximum },
     )
     .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_newest_waiting_connection_starts_first_and_the_oldest_is_closed() {
+    raise_descriptor_limit();
+    // A blocking task keeps the paused clock from advancing, so no handshake is evicted or times out.
+    let (_clock_guard, release) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || release.recv_timeout(Duration::from_secs(30)));
+    let (fixture, started_at) = (Fixture::new(), Instant::now());
+    let (_, listener) = fixture.start_store(&[SERVICE]).await;
+    // The first 512 take every slot, and the others fill the queue.
+    let mut stalled_streams = Vec::new();
+    for _ in 0..1024 {
+        stalled_streams.push(TcpStream::connect(listener.get_local_address()).await.unwrap());
+    }
+    let free_one_slot = async {
+        wait_until_closed(&mut stalled_streams[512]).await;
+        stalled_streams.remove(0);
+    };
+    let agent = fixture.create_endpoint(Role::Agent, "host-0");
+    tokio::join!(connect_to_store(&agent, &listener), free_one_slot).0.unwrap();
+    assert_eq!(started_at.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test]
+async fn stalled_handshakes_are_evicted_and_time_out() {
+    raise_descriptor_limit();
     let fixture = Fixture::new();
     let (_, listener) = fixture.start_store(&[SERVICE]).await;
     // More than two rounds of the listener's 512 slots: waiting for their timeouts would outlast `connect`.
