@@ -15,7 +15,7 @@ use super::BenchConfig;
 use super::faults::Faults;
 use super::fleet::Fleet;
 use super::history::{History, Operation, Sample, Status, WriteRecord};
-use super::load::{TenantTokens, get_tenant};
+use super::load::get_tenant;
 use super::requests::{Commit, Request, Resource, WriteOutcome};
 use super::schedule::{Schedule, Step};
 use super::timer::sleep_precisely;
@@ -60,16 +60,13 @@ impl Driver {
         workload: Arc<Workload>,
         schedule: Schedule,
         operator_client: Client,
-        tokens: &TenantTokens,
+        tenant_clients: HashMap<Id, Client>,
         prober: Prober,
         faults: Faults,
         config: &BenchConfig,
     ) -> Result<Self> {
-        let create_client = |(tenant, token): (&Id, &epochwall_client::types::CreatedToken)| {
-            Ok((tenant.clone(), operator_client.with_token(&token.secret)?))
-        };
         Ok(Self {
-            tenant_clients: tokens.iter().map(create_client).collect::<Result<_>>()?,
+            tenant_clients,
             fleet: Mutex::new(Fleet::new(&workload)),
             history: Mutex::default(),
             order_releases: workload.events.iter().map(|_| SetOnce::new()).collect(),

@@ -14,7 +14,7 @@ mod schedule;
 mod timer;
 mod verify;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,9 +22,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use epochwall_client::Client;
 use epochwall_client::types::{HostFilter, HostState};
+use epochwall_policy::Id;
 
 use self::driver::Driver;
 use self::faults::Faults;
+use self::load::{TenantTokens, get_tenant};
 use self::report::{DroppedSeconds, sum_dropped_seconds};
 pub use self::report::{LatencySummary, Report};
 use self::schedule::Schedule;
@@ -116,6 +118,7 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
         let (load_dropped_seconds, _) =
             sum_dropped_seconds(&dropped_before_load, &dropped_before, |host| !faults.is_faulty(host));
         client.open_connections(CONNECTION_COUNT).await?;
+        let tenant_clients = create_tenant_clients(&manifest, &workload, &client, &tokens)?;
         let prober = Prober::new(&manifest).await?;
         eprintln!(
             "Every gate is open after {:.1} s, with {load_dropped_seconds:.3} dropped VM-seconds. Replaying {} events",
@@ -124,7 +127,7 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
         );
         let meter = UsageMeter::start(&manifest.nodes)?;
         let driver =
-            Arc::new(Driver::new(workload.clone(), schedule, client.clone(), &tokens, prober, faults, config)?);
+            Arc::new(Driver::new(workload.clone(), schedule, client.clone(), tenant_clients, prober, faults, config)?);
         let cpu_seconds_before = read_own_cpu_seconds();
         tokio::spawn(driver.clone().replay_events()).await??;
         let cpu_share = (read_own_cpu_seconds() - cpu_seconds_before)
@@ -195,6 +198,24 @@ fn connect_or_start(
         None => LocalCluster::start(binary, &cluster_config)?,
     };
     Ok((cluster.get_manifest().clone(), Some(Arc::new(cluster))))
+}
+
+/// Returns clients that share the connections of `client`. Tenants that send deliberate overload get a pool of their own,
+/// because in production they could not occupy another tenant's connections.
+fn create_tenant_clients(
+    manifest: &Manifest,
+    workload: &Workload,
+    client: &Client,
+    tokens: &TenantTokens,
+) -> Result<HashMap<Id, Client>> {
+    let overload_events = workload.events.iter().filter(|event| event.is_overload);
+    let overloading: HashSet<_> = overload_events.filter_map(|event| get_tenant(event.kind.get_policy()?)).collect();
+    let mut clients = HashMap::new();
+    for (tenant, token) in tokens {
+        let base = if overloading.contains(tenant) { manifest.create_client()? } else { client.clone() };
+        clients.insert(tenant.clone(), base.with_token(&token.secret)?);
+    }
+    Ok(clients)
 }
 
 /// Waits until every live host has reported its counter, which it does when it renews, five times per lease.
