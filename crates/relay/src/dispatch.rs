@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use epochwall_policy::Id;
-use epochwall_protocol::messages::{RelayToAgent, RelayToLeader};
+use epochwall_protocol::messages::{AgentToRelay, RelayToAgent, RelayToLeader};
 use epochwall_protocol::relay::{Relay, RelayAction};
 use epochwall_protocol::{LinkId, Time};
 use epochwall_transport::Sender;
@@ -19,6 +19,8 @@ use crate::{RelayNode, read_clock};
 const WRITE_BATCH_SIZE: usize = 4;
 /// One writer thread is woken for this many waiting messages.
 const MESSAGES_PER_WRITER: usize = 8;
+/// Beyond this, every reader waits for the lock.
+const QUEUED_REPORT_LIMIT: usize = 1024;
 
 type AgentMessages = Vec<(Sender, RelayToAgent)>;
 
@@ -58,7 +60,9 @@ impl RelayNode {
     pub fn update<T>(self: &Arc<Self>, handle_event: impl FnOnce(&mut Relay, Time) -> T) -> T {
         let mut core = self.core.lock();
         let (outbox_length, update_count) = (core.outbox.len(), core.relay.count_queued_updates());
-        let result = handle_event(&mut core.relay, read_clock());
+        let (reports, now) = (std::mem::take(&mut *self.queued_reports.lock()), read_clock());
+        reports.into_iter().for_each(|(link, report)| core.relay.handle_agent_message(link, report, now));
+        let result = handle_event(&mut core.relay, now);
         let (mut messages, mut leader_messages) = (Vec::new(), Vec::new());
         while let Some(action) = core.relay.poll_action() {
             self.start_action(&mut core, action, &mut messages, &mut leader_messages);
@@ -78,6 +82,18 @@ impl RelayNode {
         leader_messages.into_iter().for_each(|(sender, message)| sender.send(&message));
         write_messages(&mut messages);
         result
+    }
+
+    /// Passes a report to the state machine before any later event. Only the thread that finds the queue empty waits for
+    /// the lock, because readers that all sleep on it spend most of their time waking each other.
+    pub(crate) fn queue_report(self: &Arc<Self>, link: LinkId, report: AgentToRelay) {
+        let mut reports = self.queued_reports.lock();
+        reports.push((link, report));
+        let report_count = reports.len();
+        drop(reports);
+        if report_count == 1 || report_count >= QUEUED_REPORT_LIMIT {
+            self.update(|_, _| ());
+        }
     }
 
     fn start_action(

@@ -10,8 +10,9 @@ use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
+use epochwall_protocol::messages::AgentToRelay;
 use epochwall_protocol::relay::{Relay, RelayConfig, TICK_INTERVAL};
-use epochwall_protocol::{Location, Time};
+use epochwall_protocol::{LinkId, Location, Time};
 use epochwall_transport::{Endpoint, Link, services};
 use parking_lot::{Condvar, Mutex};
 use tokio::runtime::Handle;
@@ -30,6 +31,8 @@ pub struct RelayNode {
     endpoint: Endpoint,
     runtime: Handle,
     core: Mutex<dispatch::Core>,
+    /// Reports that the next thread to lock `core` passes to the state machine.
+    queued_reports: Mutex<Vec<(LinkId, AgentToRelay)>>,
     /// Wakes the threads that write to agents.
     work_available: Condvar,
     writer_count: usize,
@@ -45,6 +48,7 @@ impl RelayNode {
         let node = Arc::new(Self {
             endpoint,
             core: Mutex::new(dispatch::Core::new(Relay::new(config, read_clock()))),
+            queued_reports: Mutex::default(),
             work_available: Condvar::new(),
             writer_count: runtime.metrics().num_workers(),
             store_addresses: Mutex::default(),

@@ -33,6 +33,10 @@ impl RelayNode {
             let encoded = link.receiver.receive_encoded().await?;
             let message = decode(&encoded)?;
             throttle.charge_request(&message, encoded.len());
+            if matches!(message, AgentToRelay::Report { .. }) {
+                self.queue_report(id, message);
+                continue;
+            }
             let is_fetch = matches!(message, AgentToRelay::Fetch { .. });
             self.update(|relay, now| relay.handle_agent_message(id, message, now));
             // One read can hold thousands of fetches, and each encodes a whole policy.
