@@ -18,7 +18,7 @@ use crate::call::{CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::parameters::{Paging, PathId, parse_query};
 
-/// Counting the closed gates of a host that is down or behind looks up each of its VMs.
+/// Counting the closed gates of a host that lacks its newest grant looks up each of its VMs.
 const DESCRIPTIONS_PER_LOCK: usize = 16;
 const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 

@@ -1,6 +1,6 @@
 //! Tables for people and JSON for scripts.
 
-use std::fmt::{Display, Write as _};
+use std::fmt::Display;
 use std::io::{self, Write as _};
 
 use anyhow::Result;
@@ -55,13 +55,16 @@ pub fn format_fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) ->
 }
 
 fn align_columns<const N: usize>(rows: impl Iterator<Item = [String; N]>) -> String {
-    let rows: Vec<_> = rows.map(|row| row.map(|cell| escape_control_characters(&cell))).collect();
+    let escape_cell =
+        |cell: String| if cell.contains(char::is_control) { escape_control_characters(&cell) } else { cell };
+    let rows: Vec<_> = rows.map(|row| row.map(escape_cell)).collect();
     let widths: [usize; N] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
     let mut text = String::new();
     for row in &rows {
         for (cell, width) in row.iter().zip(widths) {
-            write!(text, "{cell:width$}  ").expect("writing to a string cannot fail");
+            text.push_str(cell);
+            text.extend(std::iter::repeat_n(' ', width + 2 - cell.chars().count()));
         }
         text.truncate(text.trim_end_matches(' ').len());
         text.push('\n');

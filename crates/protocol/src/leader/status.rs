@@ -54,20 +54,10 @@ impl Leader {
     pub fn get_host_status(&self, state: &State, host: HostIndex) -> HostStatus {
         let tracker = &self.hosts[host as usize];
         let report = self.get_report(state, host);
-        let is_closed = |id: &&Id| {
-            let Some(grant) = state.vms[*id].get_placement().filter(|grant| grant.host == host) else { return false };
-            !report.is_some_and(|report| report.shows_open_gate(id, grant.epoch))
-        };
-        // Scanning the VMs of every host is slow, and a host that is current and lists no VM has every gate open.
-        let is_routine = |report: &Report| report.received > 0 && report.statuses.is_empty();
-        let closed_gate_count = match report.is_some_and(is_routine) && tracker.awaited_revisions.is_empty() {
-            true => 0,
-            false => state.get_host_vms(host).iter().filter(is_closed).count(),
-        };
         HostStatus {
             relay: report.and(tracker.relay).and_then(|link| self.relays.get(&link)).map(|relay| relay.id.clone()),
             applied_revision: report.map(|report| report.applied),
-            closed_gate_count,
+            closed_gate_count: count_closed_gates(state, host, report),
             dropped_vm_ms: tracker.report.as_ref().map_or(0, |report| report.dropped_vm_ms),
         }
     }
@@ -142,5 +132,20 @@ impl Leader {
             holder_count: pending.change.holders.len().max(hosts.len()),
             awaited_hosts: hosts.into_iter().map(describe_host).collect(),
         })
+    }
+}
+
+/// Looks up every VM only for a host that has not received its newest grant, because doing so for a whole fleet is slow.
+fn count_closed_gates(state: &State, host: HostIndex, report: Option<&Report>) -> usize {
+    let Some(report) = report else { return state.count_placed_vms(host) };
+    let is_closed = |id: &&Id| {
+        let placement = state.vms.get(*id).and_then(|vm| vm.get_placement());
+        placement.is_some_and(|grant| grant.host == host && !report.shows_open_gate(id, grant.epoch))
+    };
+    let vms = state.get_host_vms(host);
+    if report.received >= state.get_epoch_bound(host) && report.statuses.len() < vms.len() {
+        report.statuses.iter().map(|status| &status.vm).filter(is_closed).count()
+    } else {
+        vms.iter().filter(is_closed).count()
     }
 }

@@ -7,7 +7,7 @@ use imbl::OrdSet;
 
 use super::{GrantState, Policy, State, Tables, Usage, Vm, get_policy_owner};
 use crate::command::Outcome;
-use crate::{HostIndex, Revision, SessionId};
+use crate::{Epoch, HostIndex, Revision, SessionId};
 
 /// Hash maps are only probed, never iterated, so that every replica computes the same results.
 #[derive(Clone, Debug, Default)]
@@ -17,6 +17,10 @@ pub(super) struct Indexes {
     pub sessions: Vec<Option<SessionId>>,
     /// The VMs on which each host holds a grant.
     pub host_vms: Vec<BTreeSet<Id>>,
+    /// The number of VMs that are placed on each host.
+    pub placed_vm_counts: Vec<usize>,
+    /// An upper bound of the epochs of each host's grants.
+    pub epoch_bounds: Vec<Epoch>,
     /// This set and the next are persistent, so that a list can copy one in constant time.
     pub tenant_vms: HashMap<Id, OrdSet<Id>>,
     pub migrating_vms: OrdSet<Id>,
@@ -79,6 +83,8 @@ impl Indexes {
         self.host_by_id.insert(id, host);
         self.sessions.push(session);
         self.host_vms.push(BTreeSet::new());
+        self.placed_vm_counts.push(0);
+        self.epoch_bounds.push(0);
         host
     }
 
@@ -96,6 +102,7 @@ impl Indexes {
     }
 
     pub fn add_vm(&mut self, id: &Id, vm: &Vm) {
+        vm.get_placement().inspect(|grant| self.placed_vm_counts[grant.host as usize] += 1);
         for policy in vm.spec.list_policies() {
             let attachments = self.attachments.entry(policy.clone()).or_default();
             attachments.vm_count += 1;
@@ -103,6 +110,8 @@ impl Indexes {
         }
         for grant in &vm.grants {
             self.host_vms[grant.host as usize].insert(id.clone());
+            let epoch_bound = &mut self.epoch_bounds[grant.host as usize];
+            *epoch_bound = grant.epoch.max(*epoch_bound);
             if grant.state == GrantState::Revoked {
                 self.revoked_grants.entry(grant.host).or_default().insert(id.clone());
             }
@@ -110,6 +119,7 @@ impl Indexes {
     }
 
     pub fn remove_vm(&mut self, id: &Id, vm: &Vm) {
+        vm.get_placement().inspect(|grant| self.placed_vm_counts[grant.host as usize] -= 1);
         for policy in vm.spec.list_policies() {
             let attachments = self.attachments.get_mut(policy).expect("add_vm indexed every attached policy");
             attachments.vm_count -= 1;
@@ -185,6 +195,15 @@ impl State {
     /// Returns the VMs on which the host holds a grant in any state.
     pub fn get_host_vms(&self, host: HostIndex) -> &BTreeSet<Id> {
         &self.indexes.host_vms[host as usize]
+    }
+
+    /// Returns an epoch that no grant of the host exceeds. It may differ between replicas.
+    pub fn get_epoch_bound(&self, host: HostIndex) -> Epoch {
+        self.indexes.epoch_bounds[host as usize]
+    }
+
+    pub fn count_placed_vms(&self, host: HostIndex) -> usize {
+        self.indexes.placed_vm_counts[host as usize]
     }
 
     /// Returns the tenant's VMs, apart from deleted ones, in constant time.
