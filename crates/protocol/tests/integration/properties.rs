@@ -60,6 +60,12 @@ fn assert_valid_grants(state: &State) {
         assert!(count(&[GrantState::Pending]) == 0 || vm.grants.len() > 1, "{vm:?}");
         assert!(vm.spec.list_policies().all(|id| state.policies.contains_key(id)), "{vm:?}");
     }
+    for host in 0..3 {
+        let placements = state.vms.values().filter_map(|vm| vm.get_placement());
+        assert_eq!(state.count_placed_vms(host), placements.filter(|grant| grant.host == host).count());
+        let mut grants = state.vms.values().flat_map(|vm| &vm.grants).filter(|grant| grant.host == host);
+        assert!(grants.all(|grant| grant.epoch <= state.get_epoch_bound(host)));
+    }
     assert!(state.get_revoked_grants().keys().all(|&host| state.get_session_id(host).is_some()));
 }
 
