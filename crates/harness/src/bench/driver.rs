@@ -8,6 +8,7 @@ use anyhow::Result;
 use epochwall_client::Client;
 use epochwall_policy::Id;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::task::JoinSet;
 
@@ -84,7 +85,9 @@ impl Driver {
     }
 
     /// Returns when every event has finished. Fails only if the driver itself cannot continue.
-    pub async fn replay_events(self: Arc<Self>) -> Result<()> {
+    ///
+    /// Deliberate overload runs on `overload_runtime`, so that the work of sending it is not in other events' latencies.
+    pub async fn replay_events(self: Arc<Self>, overload_runtime: Handle) -> Result<()> {
         let mut tasks = JoinSet::new();
         for (index, event) in self.workload.events.iter().enumerate() {
             if let EventKind::Restart { .. } = event.kind {
@@ -96,7 +99,12 @@ impl Driver {
         }
         for (index, event) in self.workload.events.iter().enumerate() {
             sleep_precisely(self.to_instant(event.time_ms)).await?;
-            tasks.spawn(self.clone().run_event(index));
+            let task = self.clone().run_event(index);
+            if event.is_overload {
+                tasks.spawn_on(task, &overload_runtime);
+            } else {
+                tasks.spawn(task);
+            }
             while let Some(result) = tasks.try_join_next() {
                 result??;
             }

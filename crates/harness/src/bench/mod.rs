@@ -109,8 +109,9 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
     check_nodes()?;
     let (dropped_before_load, (load_times, tokens)) = loaded?;
 
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(DRIVER_THREAD_COUNT).enable_all().build()?;
+    let create_runtime =
+        || tokio::runtime::Builder::new_multi_thread().worker_threads(DRIVER_THREAD_COUNT).enable_all().build();
+    let (runtime, overload_runtime) = (create_runtime()?, create_runtime()?);
     let mut report = runtime.block_on(async {
         let client = manifest.create_client()?;
         wait_for_renewals(&client).await?;
@@ -129,7 +130,7 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
         let driver =
             Arc::new(Driver::new(workload.clone(), schedule, client.clone(), tenant_clients, prober, faults, config)?);
         let cpu_seconds_before = read_own_cpu_seconds();
-        tokio::spawn(driver.clone().replay_events()).await??;
+        tokio::spawn(driver.clone().replay_events(overload_runtime.handle().clone())).await??;
         let cpu_share = (read_own_cpu_seconds() - cpu_seconds_before)
             / driver.start_time.elapsed().max(Duration::from_secs(1)).as_secs_f64();
         let usage = meter.finish()?;
