@@ -48,6 +48,31 @@ without the flood. The burst is large so that a full quota of rules loads withou
 The first version reserved 64 MiB for a body of unknown length, which allowed a tenant only two concurrent chunked requests. The
 reservation now grows as bytes arrive.
 
+## The first seconds of a flood
+
+In the storm at 1,000 hosts, a tenant that sends 3,000 changes/s raised the others' p99 tenfold, but only at first. The suspects were its burst
+allowance and the driver's new connections, and a trace ([method](api-pipelining.md#method)) found both. The table has the others' p99 in ms during the
+flood's first 3 s, in three rounds, with each change added to those above it.
+
+| Change | p99 | Where the tail was |
+|---|---|---|
+| None | 149, 103, 141 | 43–63 before the driver sent the request, and 40–48 in receiving the answer |
+| Preallocate the descriptor table. Pipelining and the handshake limit came with it, and were not measured apart | 57, 45, 32 | 22–31 in the relays |
+| Commit a burst at twice the quota's rate | 29, 24, 21 | 9–17 waiting for a connection |
+| The flood has its own connection pool; relays queue reports and pace fewer changes | 18, 15, 18 | 2–5 at each end of the driver |
+| Commit a burst at 1.25 times the rate instead (not kept) | 15, 17, 16 | The same |
+| The flood has its own threads in the driver | 10.8, 10.1, 12.0 | 6 in the relays, against 3.5 |
+| No flood, in the same rounds | 5.9, 5.9, 4.7 | |
+
+- The driver's stalls came whenever it opened many connections. Linux doubles a process's descriptor table when it is full, and with several threads that waits for
+  an RCU grace period, during which no thread can open a socket. A store node has the same table, so any client could cause that stall there.
+- The allowance let 200 changes through in 70 ms, which is the whole system's headroom. A smaller allowance would refuse clients that the documented
+  one admits, so the burst is still admitted and is delayed instead, by at most half a second. Limiting a tenant's unacknowledged writes was rejected, because one
+  silent host would then block all of its changes for a lease.
+- The pool and the threads are corrections to the benchmark, not to the product: a real tenant cannot occupy another's connections or event loop. The flood's
+  requests, rate and handshakes are unchanged.
+- The ratios are 1.8, 1.7 and 2.6, so one round missed the goal. What is left is admitted work: this tenant's quota doubles the fleet's updates.
+
 ## Lists
 
 A list copies the persistent tables in constant time under the apply lock, and reads the copy on a blocking thread. The first
@@ -67,3 +92,8 @@ The last two rows were invisible with 100 live hosts. They showed on a store res
 hosts, all down, and 600,000 placed VMs. Counting closed gates is free for a host that is current, but looks up every VM of a
 host that is down or awaited: status was slowest during an outage or a wide change, which is when it is used. On that store,
 `host list` takes 21 ms for 1,000 rows and `host list --all` takes 0.43 s. 30,000 live hosts were not measured.
+
+`host list --all` was slow for the same reason. On such a store, with eleven calls in each of two alternating rounds, it took 510 and 503 ms, and 97 ms if the hosts had
+no VMs. A host without a report now takes its count from an index of placed VMs, and a host that has received its newest grant looks up only the VMs
+that its report lists. That gave 96 and 113 ms, and cut the store's CPU time from 420 to 35 ms. Padding and escaping the table without temporary strings saved about 15 of
+the command's own 85 ms.

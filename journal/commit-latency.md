@@ -42,6 +42,35 @@ Median in ms, three pairs each, as baseline → variant.
 
 What remains above the floor is four thread hops. Each keeps the disk or the state machine off the thread that answers heartbeats, so they stay.
 
+## In the whole system
+
+The goal of 2 ms is for the whole change. These are the medians of a trace ([method](api-pipelining.md#method)) of the storm at 1,000 hosts, as a range over
+three rounds whose totals were 2.6, 2.9 and 3.3 ms.
+
+| Stage | ms | Threads woken |
+|---|---|---|
+| The driver's timer | 0.03–0.04 | 0 |
+| Client, TLS and HTTP, until the API has the request | 0.13–0.19 | 1 |
+| Token, limits and parsing, until the leader appends | 0.08–0.12 | 1 |
+| Until the first follower appends | 0.14–0.17 | 1 |
+| Until its writer starts | 0.05–0.06 | 1 |
+| Write and `fdatasync` | 0.35–0.41 | 1 |
+| The follower's reply, until the leader commits | 0.22–0.28 | 2 |
+| Until `apply` starts | 0.05–0.07 | 1 |
+| Apply and feed, until a relay has the entry | 0.19–0.24 | 1 |
+| Relay, agents and reports | 1.01–1.25 | 3, and one for each host |
+| The answer, until the client has it | 0.14–0.19 | 1 |
+
+No two syncs are in series, and no stage before the relay costs much more than its wake-ups. Three more options were considered:
+
+| Option | Gain | Decision |
+|---|---|---|
+| `apply` on the Raft thread for batches under 4 KiB | Its stage goes from 0.06 to 0; the totals were 3.2, 3.3, 3.5 without and 3.2, 3.5, 3.2 with | Rejected again |
+| `O_DIRECT` for the log | Three concurrent writers in a C program: 0.55 and 0.61 ms buffered, 0.45 and 0.47 direct; `O_DSYNC` adds nothing | Not built. Lagging followers read the same files through the page cache, and mixing the two can leave stale pages |
+| A follower writes on its Raft thread | Two wake-ups, estimated at 0.13 | Not built: a stalled disk would stop its heartbeats |
+
+All three together would save about 0.3 ms, and the gap is 0.6 to 1.3. With the sync as the only cost before `apply`, and a free answer, a change would still take 1.6 to 1.9 ms.
+
 ## Large entries and snapshots
 
 These effects exceed the noise, and were measured in alternating runs.

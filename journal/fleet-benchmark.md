@@ -38,6 +38,9 @@ Ordering has a limit of its own: a policy takes one change per commit round trip
 busiest policy gets about 400 changes/s. The three runs had medians of 4, 52 and 475 ms, the slow ones with a schedule lag
 p99 of 37 and 276 ms, so they were short of CPU. The driver took one core in the run that kept up.
 
+Policy changes have since become single [pipelined](api-pipelining.md) calls. The two-step form remains for a VM's events, whose
+successors need the commit's result, and for a new policy that a VM is about to attach.
+
 ## Checking
 
 Judging a probe when it arrives needs the rules at its version, which may include a change whose own answer is still in
