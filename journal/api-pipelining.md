@@ -18,7 +18,7 @@ such rounds are included. A development machine at a load average of 40 to 90 ga
 | Stage, median in ms | Waiting for each commit | Pipelined |
 |---|---|---|
 | Scheduled, until the API has the request | 0.4–0.6 | 0.5–0.7 |
-| Until the commit is applied | 1.1–1.7 | 1.2–2.0 |
+| Until the commit is applied | 1.2–1.9 | 1.3–2.2 |
 | Until a relay has applied the entry | 4.3–7.1 | 4.5–9.0 |
 | Until the last report is in | 35–59 | 36–76 |
 | Whole change, p50/p99 | 58/168, 72/150, 43/100 | 66/152, 91/193, 43/116 |
@@ -40,7 +40,7 @@ lock was held 40% of the time. Every report took that lock, so the readers spent
 
 These rows paced only changes with 256 hosts on a relay. With 16, the later rounds gave 8/35, 13/59 and 14/69, which is within the noise.
 
-What remains is building updates under the lock: about 5 µs each, with a profile that suggests cache misses, since any of 16 threads may be
+What remains is building updates under the lock: 3 to 5 µs each, with a profile that suggests cache misses, since any of 16 threads may be
 next. Building them outside it needs a lock for each subscriber and a copy of the policy table, and was not tried. This load is also peculiar to a
 small fleet. Each of 1,000 hosts gets 120 changes per second, and each of 30,000 would get four.
 

@@ -6,6 +6,7 @@ Starts its own cluster. Needs `pip install openapi-python-client schemathesis`.
 
 import argparse
 import importlib
+import json
 import socket
 import struct
 import subprocess
@@ -80,6 +81,16 @@ def run_main_job(cluster: DevCluster) -> None:
     print("The generated client changed a rule during a migration.")
 
 
+def remove_predecessor_parameters(document: Path) -> None:
+    """A random `Epochwall-After` names no write, so the request would wait and get 424 without reaching its command."""
+    content = json.loads(document.read_text())
+    for operation in (operation for path in content["paths"].values() for operation in path.values()):
+        operation["parameters"] = [
+            item for item in operation.get("parameters", []) if item["name"] != "Epochwall-After"
+        ]
+    document.write_text(json.dumps(content))
+
+
 def run_schemathesis(cluster: DevCluster, document: Path, token: str, example_count: int) -> None:
     # A timeout that the fuzzer chooses, such as 0, rightly ends in 504. Known ids let it reach existing resources.
     config = cluster.directory / "schemathesis.toml"
@@ -128,6 +139,7 @@ def main() -> None:
         tenant_token = operator.call("POST", "/v1/tokens", {"id": "fuzzer", "role": "tenant", "tenant": "acme"})[
             "secret"
         ]
+        remove_predecessor_parameters(document)
         for token in (tenant_token, cluster.token):
             run_schemathesis(cluster, document, token, arguments.examples)
 
