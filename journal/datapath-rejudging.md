@@ -72,6 +72,13 @@ Rate during changes over the rate without; median of three 1 s measurements, on 
 | 5 | 0.92 | 0.96 | 0.83 | 0.78 | Not run |
 | 6 | 0.96 | 0.96 | 0.93 | 0.92 | 0.68 |
 
+The finished option 6 against option 3, in three alternating runs of 2 s. The classifier also changed between them.
+
+| | Random policies | 20,000-rule policy | Shared policy | Shared, all addresses and ports | Shared, replaced whole | New connections, M/s |
+|---|---|---|---|---|---|---|
+| 3 | 0.87 to 0.89 | 0.92 to 0.93 | 0.72 to 0.74 | 0.62 to 0.64 | 0.70 to 0.73 | 6.1 to 7.6 |
+| 6 | 0.96 to 0.97 | 0.93 to 0.96 | 0.92 to 0.93 | 0.91 to 0.92 | 0.68 to 0.72 | 6.3 to 6.4 |
+
 - **Option 4** spent 6.5% of the worker's samples in the vector comparison, and about as much on packing each entry's
   fields for it.
 - **Option 5** was expected to cost 15 instructions per packet. It compiled to 55, and its four loads missed the L1 cache,

@@ -136,3 +136,8 @@ such turn. A port now receives only as many frames as its last batch was cut to.
 
 Charging classification time at a higher weight would lift the neighbours above 1.00. It was not built: it would put every
 VM with many new connections below its own share.
+
+The 80 µs come from the classifier's estimate, which assumes warm caches: 9.6 µs per packet for the 16 policies, so 8 frames.
+On a busy machine, whose L3 cache no longer held them, a packet took up to 31 µs, and publishing next to that VM had a p99
+of 150 to 290 µs instead of 57. Tripling the estimate would also cut the batches of VMs with a few large but ordinary
+policies, so it was left. A limit that follows the measured time is the next thing to try.

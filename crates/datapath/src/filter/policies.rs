@@ -28,7 +28,8 @@ const NO_POLICY: u8 = u8::MAX;
 /// with expensive policies gets shorter ones.
 const MAX_BATCH_NANOSECONDS: u32 = 80_000;
 
-/// One packet to classify: first with its previous result, if that was `allow`, and after the search with its current result.
+/// One packet to classify: first with its previous result, if that was `allow`, and after the search with its current
+/// result.
 #[derive(Clone, Copy)]
 pub(super) struct Query<'a> {
     pub key: &'a FlowKey,
