@@ -73,6 +73,10 @@ too, so that the index build starts before the fetch, which could gain at most 1
 - The history check found gates closed for 20 to 50 ms after about one takeover in 500. The snapshot has only the newest rules, while an
   open gate keeps its older ones until a newly attached or replaced policy is fetched. The takeover now waits for an instant at which
   no open gate lags. Passing the older rules would need a new format, and the agent keeps only their indexes.
+- The same check lost three connections when a migration's target and then its source were taken over within 30 ms. The handoff died
+  with the target's link, and the source was replaced before it had reconnected. A successor repeats no handoff, so the target opened
+  250 ms later, without the last changes. The takeover now also waits for unconfirmed handoffs. After a handoff's timeout it proceeds,
+  and ends the source's later attempts to deliver the table.
 - A connection table has one set of change marks, and a staged migration uses it too. A failed takeover consumed changes that the
   migration's target needed. The old process now resends those tables; removing that line fails a test.
 - A start 20 ms after SIGKILL was refused, because the dying process still held the lock. A start now retries for 500 ms.

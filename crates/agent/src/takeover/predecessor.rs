@@ -21,8 +21,8 @@ use crate::{AgentNode, Core};
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(20);
 /// The timeout of a takeover while there is no lease to protect.
 const UNLEASED_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a takeover waits for the open gates to get their newest rules.
-const RULE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a takeover waits for the open gates to get their newest rules, and for handoffs to complete.
+const RESUMABLE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct SuccessorLauncher {
@@ -67,9 +67,9 @@ impl AgentNode {
     async fn serve_successor(self: &Arc<Self>, stream: UnixStream) -> Result<Infallible> {
         let successor_id = stream.peer_cred()?.pid().unwrap_or_default();
         tokio::time::timeout(SUCCESSOR_TIMEOUT, stream.readable()).await??;
-        let wait_for_rules = self.wait_until(|agent, _| agent.is_resumable().then_some(()));
+        let wait_for_state = self.wait_until(|agent, _| agent.is_resumable().then_some(()));
         // No other task may run between this wait and the snapshot.
-        let is_resumable = tokio::time::timeout(RULE_TIMEOUT, wait_for_rules).await.is_ok();
+        let is_resumable = tokio::time::timeout(RESUMABLE_TIMEOUT, wait_for_state).await.is_ok();
         // No renewal is sent meanwhile, so the takeover may use half of the lease that is left.
         let remaining_lease = self.read(|agent, now| agent.get_lease_deadline().saturating_sub(now));
         let timeout = if remaining_lease.is_zero() { UNLEASED_TIMEOUT } else { remaining_lease / 2 };
@@ -78,7 +78,8 @@ impl AgentNode {
         let refusal = if fixed_settings != self.fixed_settings {
             Some(format!("only a full restart can change `{}` to `{fixed_settings}`", self.fixed_settings))
         } else {
-            (!is_resumable).then(|| format!("an open gate has lacked its newest rules for {RULE_TIMEOUT:?}; try again"))
+            (!is_resumable)
+                .then(|| format!("a rule change or a handoff was in progress for {RESUMABLE_TIMEOUT:?}; try again"))
         };
         if format_version != FORMAT_VERSION {
             tracing::warn!("the successor reads takeover format {format_version}, not {FORMAT_VERSION}; shutting down");

@@ -78,6 +78,10 @@ impl GrantTracker {
         self.transfer.as_ref().is_some_and(|transfer| transfer.released_at.is_none())
     }
 
+    pub fn is_handing_off(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.released_at.is_some() && transfer.result.is_none())
+    }
+
     /// Returns the deadline of a handoff that is still unconfirmed.
     pub fn expire_handoff(&mut self, now: Time) -> Option<Time> {
         let transfer = self.transfer.as_mut().filter(|transfer| transfer.result.is_none())?;

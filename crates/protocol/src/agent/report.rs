@@ -123,8 +123,7 @@ impl<I: RuleIndex> HostedVm<I> {
             is_ready: self.versions.get_ready_version().is_some(),
             is_open: has_lease && self.open_epoch == Some(epoch),
             contacted_epoch: transfer.filter(|transfer| transfer.is_contacted).map(|transfer| transfer.epoch),
-            is_handing_off: transfer
-                .is_some_and(|transfer| transfer.released_at.is_some() && transfer.result.is_none()),
+            is_handing_off: self.grants.is_handing_off(),
             handoff: transfer.and_then(|transfer| transfer.result),
         }
     }

@@ -29,10 +29,13 @@ pub struct SavedAgent {
 }
 
 impl<I: RuleIndex> Agent<I> {
-    /// Whether a successor could open every gate that is open now. It gets only the newest rules, so it could not open
-    /// one that still uses older rules while a policy is fetched.
+    /// Whether a successor would lose nothing. It gets only the newest rules, so it could not open a gate that still
+    /// uses older ones while a policy is fetched. And it does not repeat a handoff that is unconfirmed.
     pub fn is_resumable(&self) -> bool {
-        self.vms.list_unsettled().all(|(_, vm)| vm.open_epoch.is_none() || vm.versions.get_lag().is_none())
+        self.vms.list_unsettled().all(|(_, vm)| {
+            let is_lagging = vm.open_epoch.is_some() && vm.versions.get_lag().is_some();
+            !is_lagging && !vm.grants.is_handing_off()
+        })
     }
 
     /// One process owns a session at a time: stop the workers first, and do not use the agent once a successor may resume.

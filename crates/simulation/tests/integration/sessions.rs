@@ -4,6 +4,7 @@ use epochwall_protocol::Time;
 use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig};
 use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Condition;
+use epochwall_protocol::state::Decision;
 use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::{Edit, LinearIndex, parse_id, put_vm};
 
@@ -128,6 +129,25 @@ fn agent_is_not_resumable_while_an_open_gate_waits_for_a_fetch() {
         }
         assert!(closed_count > 0 && scenario.find_agent(source).unwrap().is_resumable());
     });
+}
+
+#[test]
+fn agent_is_not_resumable_until_its_handoff_is_confirmed_or_has_timed_out() {
+    for (is_target_isolated, duration) in [(false, millis(20)), (true, millis(300))] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target) = (scenario.source, scenario.target);
+            let epoch = scenario.stage(target);
+            assert!(scenario.find_agent(source).unwrap().is_resumable());
+            if is_target_isolated {
+                scenario.inject(Fault::Isolated(target));
+            }
+            scenario.release(source, epoch);
+            assert!(!scenario.find_agent(source).unwrap().is_resumable());
+            scenario.wait(duration);
+            assert!(scenario.find_agent(source).unwrap().is_resumable());
+            scenario.finish(epoch, Decision::Cutover);
+        });
+    }
 }
 
 #[test]
