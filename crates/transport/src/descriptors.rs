@@ -16,6 +16,9 @@ pub fn reserve_file_descriptors() -> io::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let count = maximum.unwrap_or(u64::MAX).min(PREALLOCATED_DESCRIPTOR_COUNT);
-    drop(rustix::io::fcntl_dupfd_cloexec(File::open("/dev/null")?, count as i32 - 1)?);
-    Ok(())
+    match rustix::io::fcntl_dupfd_cloexec(File::open("/dev/null")?, count as i32 - 1) {
+        // With EMFILE, the last descriptor is in use, as in a concurrent call, so the table already has its size.
+        Ok(_) | Err(rustix::io::Errno::MFILE) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
 }
