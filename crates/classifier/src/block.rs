@@ -82,7 +82,7 @@ impl<const W: usize> Block<W> {
     #[inline(always)]
     pub fn find_match<S: Simd>(&self, simd: S, key: &PacketKey<W>, token: u32) -> Outcome {
         let lanes = self.match_key(simd, key);
-        if count_registers::<S>() == 1 {
+        if count_registers(simd) == 1 {
             let tokens = u64x8::from_fn(simd, |lane| u64::from(token | encode_position(0, lane)));
             let outcomes = u64x8::load_array_ref(simd, &self.attributes) & OUTCOME_MASK | tokens;
             return Outcome(outcomes.compress_merge(lanes, u64x8::splat(simd, Outcome::NO_MATCH.0))[0]);

@@ -7,8 +7,8 @@ use fearless_simd::{Level, dispatch, prelude::*};
 
 use crate::block::{BLOCK_LANES, Block};
 use crate::cost::{
-    choose_first_deferred_table, estimate_candidate_cycles, estimate_remainder_cycles, estimate_scan,
-    estimate_table_cycles, is_head_worthwhile, list_samples,
+    LEADING_REMAINDER_SHARE, choose_first_deferred_table, estimate_candidate_cycles, estimate_remainder_cycles,
+    estimate_scan, estimate_table_cycles, is_head_worthwhile, list_samples,
 };
 use crate::entry::{CONTESTED_MASK, Entry, IS_CONTESTED, IS_CONTESTED_BY_TABLE};
 use crate::key::PacketKey;
@@ -104,8 +104,9 @@ impl<'a, const W: usize> Builder<'a, W> {
     fn choose_tables(&mut self, indexes: Range<usize>, samples: &[PacketKey<W>], scan_cycles: f32) {
         let leftover_count = self.count_unassigned(indexes.start);
         let mut unassigned: Vec<u32> = indexes.clone().map(|index| index as u32).collect();
-        let mut best_cycles =
-            scan_cycles + estimate_candidate_cycles(leftover_count + indexes.len(), self.entries.len());
+        let remainder_share = if indexes.end < self.entries.len() { LEADING_REMAINDER_SHARE } else { 1.0 };
+        let mut best_cycles = remainder_share * scan_cycles
+            + estimate_candidate_cycles(leftover_count + indexes.len(), self.entries.len());
         let (mut best_directory, mut best_count) = (self.part.directory.clone(), self.part.table_count);
         let mut table_cycles = 0.0;
         while !unassigned.is_empty() && self.part.table_count < MAX_TABLES - 1 {
@@ -118,7 +119,7 @@ impl<'a, const W: usize> Builder<'a, W> {
             self.add_table(&mut unassigned);
             let added_cycles = estimate_table_cycles(self.measure_probe_rate(samples));
             let remainder_count = leftover_count + unassigned.len();
-            let remainder_cycles = estimate_remainder_cycles(remainder_count)
+            let remainder_cycles = remainder_share * estimate_remainder_cycles(remainder_count)
                 + estimate_candidate_cycles(remainder_count, self.entries.len());
             table_cycles += added_cycles;
             let held_fraction = (earlier_count - unassigned.len()) as f32 / indexes.len() as f32;

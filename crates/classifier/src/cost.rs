@@ -13,7 +13,9 @@ use crate::remainder::{CUT_BYTES, GROUP_RULES, HEAD_RULES};
 const TABLE_CYCLES: f32 = 2.0;
 const PROBE_CYCLES: f32 = 6.0;
 const DEFERRAL_CYCLES: f32 = 12.0;
-const REMAINDER_CYCLES: f32 = 13.0;
+const REMAINDER_CYCLES: f32 = 18.0;
+/// The part of a remainder's cost that counts against leading rules, since trailing rules usually need one anyway.
+pub(crate) const LEADING_REMAINDER_SHARE: f32 = 0.75;
 const GROUP_CYCLES: f32 = 14.0;
 const CANDIDATE_CYCLES: f32 = 12.0;
 /// The distinct endpoints per rule in typical remainders.

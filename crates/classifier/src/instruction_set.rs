@@ -37,6 +37,6 @@ pub(crate) fn call_separately<S: Simd>(simd: S, stage: impl FnOnce()) {
 
 /// Counts the registers of a 64-byte vector. Only with one are permutations and compressions single instructions.
 #[inline(always)]
-pub(crate) fn count_registers<S: Simd>() -> u32 {
+pub(crate) fn count_registers<S: Simd>(_simd: S) -> u32 {
     (64 / size_of::<S::u8s>()) as u32
 }

@@ -24,6 +24,9 @@ const MIN_SUMMARIZED_GROUPS: usize = 3;
 pub(crate) const CUT_BYTES: usize = 11;
 /// The bytes of an IPv4 remainder that do not depend on its rules.
 const FIXED_BYTES: usize = 2048;
+/// A port table is small beside the rows of so many rules and cells. A remainder without a budget gets one too.
+const MIN_PORT_TABLE_RULES: usize = 8192;
+const MIN_PORT_TABLE_CELLS: usize = 64;
 const SUMMARIES_PER_RULE: usize = 4;
 /// [`Remainder::may_precede`] answers `true` once it has done this much work.
 pub(crate) const MAX_EXAMINED_POSITION: usize = 16 * GROUP_RULES;
@@ -58,7 +61,11 @@ impl<const W: usize> Remainder<W> {
         let mut row_count = 1;
         let mut fields = Vec::new();
         for field in Field::iter_all::<W>().filter(|field| !cuts[field.index].is_empty() || records_endpoints(*field)) {
-            let tree = CutTree::new(&cuts[field.index]);
+            let mut tree = CutTree::new(&cuts[field.index]);
+            let is_large = entries.len() >= MIN_PORT_TABLE_RULES || budget_bytes == usize::MAX;
+            if is_searched && is_large && field.word == W && tree.cell_count >= MIN_PORT_TABLE_CELLS {
+                tree.add_port_table(&cuts[field.index]);
+            }
             first_rows[field.index] = row_count as u16;
             row_count += tree.cell_count;
             fields.push(RankedField {

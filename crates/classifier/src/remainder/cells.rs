@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use fearless_simd::{prelude::*, u8x64, u32x16};
 
+use crate::instruction_set::count_registers;
 use crate::key::Field;
 use crate::lanes::{LANE_COUNT, Lanes};
 
@@ -14,6 +15,8 @@ pub(super) const MAX_CELLS: usize = LANE_COUNT * PAGE_CELLS;
 
 /// A gap between endpoints is wide if it is more than this fraction of the field, so a field has no more wide gaps.
 const MAX_WIDE_GAPS: u32 = 8;
+
+const PORT_COUNT: usize = 1 << u16::BITS;
 
 type Page = [Lanes; 2];
 
@@ -121,6 +124,8 @@ pub(super) struct CutTree {
     /// A node's index is `1 << level`, plus `1 << n` if its path turned right at level `n`.
     tree_pages: Box<[Page]>,
     level_count: u32,
+    /// The cell of every port. Where permutations take several instructions, one load is faster than the tree.
+    port_cells: Option<Box<[u16; PORT_COUNT]>>,
     pub cell_count: usize,
 }
 
@@ -136,13 +141,33 @@ impl CutTree {
             _ => u32::MAX,
         };
         let tree_pages = (0..1 << level_count).step_by(PAGE_CELLS).map(|start| create_page(start, get_node)).collect();
-        Self { tree_pages, level_count, cell_count }
+        Self { tree_pages, level_count, port_cells: None, cell_count }
+    }
+
+    /// Adds a table of 128 KiB. `cuts` must be the tree's, in a port field.
+    pub fn add_port_table(&mut self, cuts: &[u32]) {
+        let mut cells = Vec::with_capacity(PORT_COUNT);
+        for (cell, end) in (0..).zip(cuts.iter().map(|&cut| cut as usize + 1).chain([PORT_COUNT])) {
+            cells.resize(end, cell);
+        }
+        self.port_cells = cells.try_into().ok();
     }
 
     /// Finds the cell of every lane, by binary searches that read the tree with byte permutations. The vectors advance
     /// level by level together, which hides the latency of each step.
     #[inline(always)]
-    pub fn find_cells<S: Simd, const N: usize>(&self, simd: S, values: [u32x16<S>; N]) -> [u32x16<S>; N] {
+    pub fn find_cells<S: Simd, const N: usize>(&self, simd: S, mut values: [u32x16<S>; N]) -> [u32x16<S>; N] {
+        if count_registers(simd) > 1
+            && let Some(port_cells) = &self.port_cells
+        {
+            for values in &mut values {
+                values
+                    .as_mut_array()
+                    .iter_mut()
+                    .for_each(|value| *value = port_cells[*value as usize % PORT_COUNT].into());
+            }
+            return values;
+        }
         let zero = u32x16::splat(simd, 0);
         // The indexes of the four bytes of a node within its page.
         let mut paths = [u32x16::splat(simd, 0x0302_0100); N];
@@ -176,8 +201,12 @@ impl CutTree {
         cells
     }
 
+    pub fn has_port_table(&self) -> bool {
+        self.port_cells.is_some()
+    }
+
     pub fn get_size_bytes(&self) -> usize {
-        size_of_val(&*self.tree_pages)
+        size_of_val(&*self.tree_pages) + self.port_cells.as_deref().map_or(0, size_of_val)
     }
 }
 

@@ -20,7 +20,8 @@ const MAX_ROUNDS: usize = 4;
 /// A round has a fixed cost of a few mispredicted loop exits.
 const MIN_ROUND_PACKETS: u32 = 4;
 /// The cells of fewer packets are found faster one packet at a time than for the whole batch in vectors. The
-/// cost of a permutation, and so this limit, grows with the square of the registers per vector.
+/// cost of a permutation, and so this limit, grows with the square of the registers per vector, unless port tables
+/// replace most permutations.
 const MIN_VECTOR_PACKETS: u32 = 12;
 /// The most false candidates whose blocks one lookup checks, in a remainder that has its inner endpoints.
 pub(super) const MAX_FALSE_CHECKS: usize = MAX_ROUNDS + MAX_CHECKS_BEFORE_EXCLUSION as usize;
@@ -80,7 +81,9 @@ impl RemainderScratch {
         if packets == 0 {
             return;
         }
-        let field_count = if packets.count_ones() < MIN_VECTOR_PACKETS * count_registers::<S>().pow(2) {
+        let has_port_table = || remainder.ranked_fields.iter().any(|ranked| ranked.tree.has_port_table());
+        let register_count = if count_registers(simd) == 1 || has_port_table() { 1 } else { count_registers(simd) };
+        let field_count = if packets.count_ones() < MIN_VECTOR_PACKETS * register_count.pow(2) {
             self.open_groups = [0; _];
             for packet in iter_bits(packets) {
                 self.select_rows(simd, remainder, packet, &batch.keys[packet]);
@@ -309,7 +312,7 @@ fn count_trailing_zeros<S: Simd>(values: u64x8<S>) -> u64x8<S> {
 #[inline(always)]
 fn find_first_bit<S: Simd>(words: u64x8<S>) -> u64 {
     let (simd, has_bit) = (words.simd, words.simd_ne(0));
-    if count_registers::<S>() == 1 {
+    if count_registers(simd) == 1 {
         let positions = count_trailing_zeros(words) + u64x8::from_fn(simd, |word| 64 * word as u64);
         return positions.compress_merge(has_bit, u64x8::splat(simd, u64::MAX))[0];
     }
