@@ -65,7 +65,8 @@ flood's first 3 s, in three rounds, with each change added to those above it.
 | No flood, in the same rounds | 5.9, 5.9, 4.7 | |
 
 - The driver's stalls came whenever it opened many connections. Linux doubles a process's descriptor table when it is full, and with several threads that waits for
-  an RCU grace period, during which no thread can open a socket. A store node has the same table, so any client could cause that stall there.
+  an RCU grace period, during which no thread can open a socket. A C program with two threads showed 20 to 36 ms at descriptors 256 and 512, and no stall once
+  the table was preallocated. A store node has the same table, so any client could cause that stall there.
 - The allowance let 200 changes through in 70 ms, which is the whole system's headroom. A smaller allowance would refuse clients that the documented
   one admits, so the burst is still admitted and is delayed instead, by at most half a second. Limiting a tenant's unacknowledged writes was rejected, because one
   silent host would then block all of its changes for a lease.

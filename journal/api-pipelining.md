@@ -62,8 +62,14 @@ predecessor has not arrived after 250 ms is proposed anyway. Refusing it directl
 A write whose predecessor is already applied is logged in the old form.
 
 The benchmark now sends every policy change as the single call that a user makes, where it used to need two for a busy policy, and it checks the
-commit order afterwards. On one machine that saved 5 to 11 points of the driver's CPU. The gain on a slow network is in
-[performance.md](../docs/performance.md).
+commit order afterwards. On one machine that saved 5 to 11 points of the driver's CPU.
+
+The large fleet's symptom reproduces on 20 hosts at 1,000 changes/s, behind a proxy that delays API traffic by 4 ms each way. Three alternating runs of 5 s, at a load average of 70:
+
+| Build | Narrow p50, ms | Narrow p99, ms |
+|---|---|---|
+| Waiting for each commit | 29, 24, 20 | 3,044, 2,581, 2,171 |
+| Pipelined, with the other changes of this entry | 19, 20, 19 | 33, 36, 33 |
 
 ## Pipelining made overload worse
 
