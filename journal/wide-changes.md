@@ -56,9 +56,20 @@ previous figures on a network like it were 27 to 32.
 | Idle round trip / 10 µs, which came to 36–71 | 6 | 51 | 84 |
 | 16 | 7 | 31 | 94 |
 | 8 | 7 | 24 | 92 |
-| **Shrinks while updates take over twice the idle round trip** | 12, afterwards | 35 | 84 |
+| Shrinks, down to 8, while updates take over twice the idle round trip | 12, afterwards | 35 | 84 |
 
 A fixed window is no option: 16 updates per 3 ms round trip would make a wide change take 150 ms on a real network. The earlier window assumed
 that hosts answer 100,000 updates per second if they answer one quickly, which holds only if they do not share cores or a link. TCP Vegas's rule,
 a fixed number of queued updates, was rejected on paper: on a jittery network it takes the jitter for a queue and closes the window.
-Changes on fewer than 64 hosts of a relay are no longer paced, so that a small window never slows them.
+
+That minimum looked free there, and was a regression at 30,000 hosts. The relays switched variant every 4 s within one run, so that all four
+saw the same machines, several of which lost half of their CPU time to other tenants. 16 wide changes each:
+
+| Window | Narrow p99 | Wide p50 | Wide maximum |
+|---|---|---|---|
+| Shrinks to 8 | 34 | 76 | 235 |
+| **Shrinks to 24** | 36 | 60 | 94 |
+| Idle round trip / 10 µs | 32 | 60 | 114 |
+| Unlimited | 38 | 60 | 157 |
+
+A stalled core traps the few updates that a small window allows. Changes on fewer than 64 hosts of a relay are no longer paced, so that a small window never slows them.

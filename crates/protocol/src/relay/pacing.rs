@@ -8,7 +8,8 @@ use crate::{HostIndex, Time};
 
 /// The largest window sustains one update in this interval, if the hosts answer as fast as they do when idle.
 const UPDATE_INTERVAL: Duration = Duration::from_micros(10);
-const MIN_WINDOW: usize = 8;
+/// With less, a few hosts that answer late stall the whole change.
+const MIN_WINDOW: usize = 24;
 /// Each report moves the window by the inverse of this. Larger steps make it oscillate.
 const STEPS_PER_UPDATE: usize = 4;
 /// A longer round trip says more about one host than about the network.
@@ -87,7 +88,7 @@ mod tests {
             congested.record_idle_round_trip(Duration::from_micros(if sample_index % 2 == 0 { 100 } else { 10_000 }));
         }
         assert!((290..=300).contains(&distant.get_capacity()));
-        assert!((10..=11).contains(&congested.get_capacity()));
+        assert_eq!(congested.get_capacity(), MIN_WINDOW);
     }
 
     #[test]
@@ -95,8 +96,8 @@ mod tests {
         let idle_round_trip = Duration::from_millis(1);
         let (mut pacer, mut now) = (Pacer::default(), Time::ZERO);
         (0..1000).for_each(|_| pacer.record_idle_round_trip(idle_round_trip));
-        // The path serves one update per `service_time`, so it holds 10, then 200, then 1 without queueing.
-        for (service_micros, expected_windows) in [(100, 15..=26), (5, 95..=100), (1000, MIN_WINDOW..=MIN_WINDOW)] {
+        // The path serves one update per `service_time`, so it holds 20, then 200, then 1 without queueing.
+        for (service_micros, expected_windows) in [(50, 32..=50), (5, 95..=100), (1000, MIN_WINDOW..=MIN_WINDOW)] {
             let service_time = Duration::from_micros(service_micros);
             for _ in 0..2000 {
                 (0..pacer.get_capacity()).for_each(|_| pacer.add_update(0, now));
