@@ -61,7 +61,7 @@ from a temporary coarse remainder of the deferred rules, so no second overlap te
 - **Exact rows beyond the memory budget**: 1.07 to 1.25 / 1.29 to 1.80 on three small ClassBench sets, at 62 to 82 bytes per rule.
 - **Omitting the guard of shifts by 32** in the block check: at most 3%, but it relies on what one instruction set does.
 
-Rule replication, direct port tables and decision trees were not tried.
+Rule replication and direct port tables were tried later: see `classifier-table-choice.md` and `classifier-false-candidates.md`.
 
 ## The slower machine
 
