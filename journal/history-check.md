@@ -106,6 +106,15 @@ show all three causes too.
 3. **The same delay ran out the half lease that an open gate may wait for a policy.** Partitioning all relays for only 2 s
    closed one VM's gate. With the parallel search, 70 pauses and partitions of most or all relays under a 2 s lease closed none.
 
+The stalled and full disks, voter changes, duplicate agents and clock steps broke no promise. Takeovers did, under
+`--hosts 12 --relays 3 --duration 120 --faults 400 --seed 41 --fault-kinds take-over:rack`, which makes 4,800 of them:
+
+4. **A successor started with a gate closed if that gate was waiting for a whole policy.** The old process had kept the old index;
+   the new one dropped the VM's traffic for 20 to 50 ms, until it had fetched the policy: 11 P6 reports. A takeover now waits until no
+   open gate lacks a policy, and the same run has none.
+5. **A takeover of the target, and then of the source, lost the connections in an unconfirmed handoff**: 3 reports in 2 episodes. A
+   takeover now also waits for unconfirmed handoffs.
+
 ## Wrong guesses
 
 - The first finding looked like a safety hole, because hosts lost their sessions 20 ms after the heal while their leases were
@@ -121,3 +130,9 @@ show all three causes too.
   had counted 13,497 receive-buffer errors, though for the whole machine. Excusing unanswered probes would have hidden a hung
   host, so the judge is unchanged and each host has its own socket. Side by side, with 400 hosts and five paused racks,
   the single socket dropped 50,821 datagrams and gave 72 reports; separate sockets dropped none and gave none.
+- One draw of each kind in a long run seemed enough. It finds what a fault breaks always, and not a race: mixed runs with
+  dozens of takeovers were clean, and the takeover defects above need about 500 and 2,400 takeovers. Repeat one short fault at a high
+  rate as well.
+- A run with 729 P6 reports looked like overload and nothing else, since two other clusters on the machine were as slow in those
+  seconds. But one of its three examples had the verdict `gate_closed`, not `lease_expired`, and led to the first takeover defect. The
+  check now records its own timer delays, and still excuses nothing because of them.
