@@ -118,7 +118,7 @@ rate on a host without the disturbing VM, in six runs.
 ### The missing 5% was the measurement
 
 The slowest of 19 neighbours kept 93 to 95% of its rate, which was read as unfair scheduling. The control had never
-been run: between two hosts **without** any disturbing VM, the slowest of 19 also measures 0.95. The minimum of 19 noisy
+been run: between two hosts **without** any disturbing VM, the slowest of 19 also measured 0.95 to 0.99. The minimum of 19 noisy
 ratios is below 1, and each VM's rate depends by a few percent on where its memory lies.
 
 The benchmark now times each port's turns itself, alternates the hosts every 50 ms, and has that control as
@@ -133,6 +133,10 @@ such turn. A port now receives only as many frames as its last batch was cut to.
 |---|---|---|---|
 | Lowest neighbour's worker time over an equal share | 0.988, 0.978, 0.986 | 0.997, 0.993, 0.996 | 0.997 to 0.999 |
 | Rate of all neighbours | 0.96, 0.99, 0.97 | 0.98, 1.01, 1.00 | 0.97 to 1.00 |
+
+Next to a flood, on an idle machine, the lowest neighbour has 0.999 of an equal share of time, like the control, but all
+neighbours together reach 0.97 to 0.99 of their rate, against 1.01. The probable cause is that the flooded VM's table
+displaces their entries from the caches; this machine has no performance counters to confirm it.
 
 Charging classification time at a higher weight would lift the neighbours above 1.00. It was not built: it would put every
 VM with many new connections below its own share.

@@ -73,7 +73,8 @@ impl Pipeline {
                 || {
                     let gate = snapshot.gates.find(vm)?;
                     let mut state = connections.unwrap_or(&gate.connections).lock();
-                    // `self.now` is in the past, so a batch skipped here also fails the lease check. It creates no state.
+                    // `self.now` is in the past, so a batch skipped here also fails the lease check. It creates no
+                    // state.
                     if self.now < snapshot.lease_deadline {
                         state.filter_batch(gate, batch, now, &mut result);
                     }

@@ -5,8 +5,8 @@
 //! may have matched, which gives the same verdict. Only two kinds of change can end that: adding a matching `deny` or
 //! `allow-stateless` rule at or before the position, and removing a matching `allow` rule at it.
 //!
-//! A small change marks the entries that it matches. Any other change makes every entry of its positions stale. The next
-//! packet of a marked or stale entry has the policies searched again.
+//! A small change marks the entries that it matches. Any other change makes every entry of its positions stale. The
+//! next packet of a marked or stale entry has the policies searched again.
 
 use std::ops::RangeInclusive;
 
@@ -97,7 +97,8 @@ pub(crate) struct PolicyTracker {
 }
 
 impl PolicyTracker {
-    /// Starts a new generation if `gate` has other indexes than the last batch had. Returns the longest batch to filter.
+    /// Starts a new generation if `gate` has other indexes than the last batch had. Returns the longest batch to
+    /// filter.
     #[inline]
     pub(super) fn adopt_gate(&mut self, gate: &Gate, connections: &mut ConnectionStore) -> usize {
         let adopted = self.policies.iter().map(|state| (state.index_id, &state.id));
@@ -154,8 +155,8 @@ impl PolicyTracker {
         self.batch_limit = ((MAX_BATCH_NANOSECONDS / cost) as usize).clamp(1, BATCH_SIZE);
     }
 
-    /// Marks the entries whose first packet matches `rule` and whose policy has one of `positions`. Returns false if that
-    /// would exceed `line_budget`.
+    /// Marks the entries whose first packet matches `rule` and whose policy has one of `positions`. Returns false if
+    /// that would exceed `line_budget`.
     fn mark_entries(
         &self,
         connections: &mut ConnectionStore,

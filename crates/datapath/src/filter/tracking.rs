@@ -71,7 +71,8 @@ impl VmState {
             entry_indexes.push(entry_index);
         }
         self.policies.classify(context.gate, &mut queries);
-        // A search from a previous result skips policies that may have gained an `allow` rule, so only its `allow` is final.
+        // A search from a previous result skips policies that may have gained an `allow` rule, so only its `allow` is
+        // final.
         let is_uncertain = |query: &Query<'_>| query.generation != 0 && query.get_entry_action() != Action::Allow;
         let uncertain = select_bits(&queries, is_uncertain);
         if uncertain != 0 {
