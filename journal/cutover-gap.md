@@ -95,3 +95,6 @@ three. Between agents of the two releases, 11,200 connections survived two migra
 - The remaining tail is in the two wake-ups, because a cutover through the API wakes all seven processes at once. A 100 µs scheduler
   slice for the agent's thread (`sched_setattr`), which lets it preempt on waking, did not help: p99 0.9 to 2.6 ms in four series,
   against 0.7 to 1.1 without.
+- The history check lost two connections in one cutover of about 3,500, directly after a migration that had been aborted after its
+  release. The source retries an undelivered handoff for 10 s, and each attempt exports the table. After the abort that table is live
+  again, so the attempts consumed changes that the next migration needed. A VM's next transfer now cancels the previous one.

@@ -73,7 +73,9 @@ impl AgentNode {
                         Transfer::start(self, peer, destination, core.tables[&handoff.vm].clone())
                     }
                 };
-                transfer.finish(handoff);
+                let vm = handoff.vm.clone();
+                transfer.finish(self, handoff);
+                core.transfers.insert(vm, transfer);
             }
             AgentAction::ConfirmHandoff(link) => core.source_links.get(&link).into_iter().for_each(|to| to.send(&())),
         }

@@ -90,7 +90,7 @@ struct Core {
     relay_links: BTreeMap<LinkId, relay_links::RelayLink>,
     /// The links from the sources of migrations.
     source_links: BTreeMap<LinkId, Sender>,
-    /// The migrations that are staged on other hosts.
+    /// The migrations that are staged on other hosts, or were recently handed off.
     transfers: BTreeMap<Id, transfer_source::Transfer>,
     saved_tables: SavedTables,
     deadline: Option<Time>,

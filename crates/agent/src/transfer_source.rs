@@ -87,12 +87,17 @@ impl Transfer {
     }
 
     /// The gate must be closed and the workers drained, so that the table no longer changes.
-    pub fn finish(self, handoff: Handoff) {
+    ///
+    /// The caller keeps the transfer in `Core::transfers`, so that the VM's next one cancels it. After an abort they would
+    /// share the table, and each attempt to deliver this handoff would consume changes that the next one needs.
+    pub fn finish(&self, node: &Arc<AgentNode>, handoff: Handoff) {
         self.channel.state.lock().1 = Some(handoff);
         self.channel.send_table(ConnectionTable::export_changes);
+        let (node, channel) = (node.clone(), self.channel.clone());
         tokio::spawn(async move {
             sleep(DELIVERY_TIMEOUT).await;
-            self.cancel();
+            let is_expired = |_: &Id, transfer: &mut Self| Arc::ptr_eq(&transfer.channel, &channel);
+            node.core.lock().transfers.extract_if(.., is_expired).for_each(|(_, transfer)| transfer.cancel());
         });
     }
 }

@@ -4,6 +4,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use epochwall_harness::cluster::RestartDisk;
 use epochwall_transport::{Endpoint, ExpectedPeer, Listener, Role, TransportConfig, decode, services};
 use tokio::runtime::Runtime;
 
@@ -142,4 +143,23 @@ fn migration_works_with_a_peer_that_knows_no_merge_requests() {
     release_and_check_connections(&fixture, epoch);
     let events = proxy.read_events_until(Event::Confirmation);
     assert_eq!(events, [Event::Greeting, Event::Chunk, Event::Handoff, Event::Confirmation]);
+}
+
+#[test]
+fn undelivered_handoff_of_an_aborted_migration_takes_no_connections_from_the_next() {
+    let fixture = Fixture::start();
+    let prepare_migration = || fixture.read_json("host-0", "vm migrate vm --to host-1 --prepare")["epoch"].clone();
+    let aborted_epoch = prepare_migration();
+    fixture.cluster.stop_node("host-1").unwrap();
+    fixture.read_json("host-0", &format!("local release vm --epoch {aborted_epoch}"));
+    fixture.read_json("host-0", "vm migrate vm --abort");
+    fixture.cluster.restart_node("host-1", RestartDisk::Current).unwrap();
+    fixture.cluster.wait_until_ready().unwrap();
+    let epoch = prepare_migration().as_u64().unwrap();
+    // The connections open over several of the aborted transfer's longest reconnection delays.
+    for port in CONNECTION_PORTS {
+        fixture.send_query("host-0", port);
+        std::thread::sleep(Duration::from_micros(500));
+    }
+    release_and_check_connections(&fixture, epoch);
 }
