@@ -73,7 +73,10 @@ impl Store {
     pub async fn submit(&self, request: Request, on_queued: impl FnOnce()) -> Result<Outcome, StoreError> {
         let admission = &self.0.admission;
         let _permit = admission.writes.try_acquire().map_err(|_| StoreError::Overloaded)?;
-        let is_bulk = matches!(&request.command, Command::BulkLoad { policies, vms } if policies.len() + vms.len() >= BULK_ITEM_COUNT);
+        let is_bulk = match &request.command {
+            Command::BulkLoad { policies, vms } => policies.len() + vms.len() >= BULK_ITEM_COUNT,
+            _ => false,
+        };
         let data = request.encode();
         drop(request);
         let (mut _bulk_permit, mut _large_permit) = (None, None);
