@@ -48,3 +48,27 @@ the others get tables that a packet searches only if no earlier rule matched. Th
 | `acl1_10k` | 0.73 / 1.14 | 0.97 / 0.93 | | 0.71 |
 
 So only large parts get them. `ipc1_100k`, which has two tables, loses 3%. Half as much memory again for the remainder's rows did nothing for `acl2_100k`.
+
+## All changes together
+
+Seed 5 was held back. Against `6bc80b3` in one program, the eight small sets gained 1.1 to 1.5 (one miss trace 1.0), seven 20,000-rule sets 1.18 / 1.15, the
+security group among them 1.62 / 1.51, and 40 interleaved policies 1.01 / 1.09. Builds took 0.94 to 1.10 of the time at 800 rules, and 0.78 at 20,000. The
+1.10 is `acl3_1k`, which now gets a remainder and grows from 32 to 46 bytes per rule. One-rule changes cost the same.
+
+On an idle Zen 3 (AVX2 only, seed 7, medians of three alternating runs, uniform trace), in Mpps:
+
+| Set | Before | After | `rte_acl` | Build before, ms | After |
+|---|---|---|---|---|---|
+| `acl1_1k` | 46.5 | 62.6 | 36.6 | 0.45 | 0.50 |
+| Small security group | 50.8 | 67.9 | 46.0 | 0.23 | 0.21 |
+| `acl1_10k` | 47.6 | 55.4 | 20.5 | 5.7 | 3.6 |
+| Blocklist | 45.8 | 55.5 | 29.1 | 9.5 | 3.9 |
+| Microsegment | 36.9 | 42.6 | 14.1 | 9.3 | 5.5 |
+| Security group | 24.2 | 37.1 | 35.4 | 6.7 | 5.2 |
+| `midpoint` | 40.0 | 98.3 | 64.2 | 9.3 | 7.2 |
+| `hot-buckets` | 13.6 | 17.0 | 18.4 | 12.8 | 8.7 |
+| Worst case, IPv4 | 0.86 | 1.6 | | | |
+| Worst case, IPv6 | 0.31 | 1.1 | | | |
+
+The small builds there are single cold builds, which vary by 30%. The security group still needs the search of a remainder's cells, which is several times
+slower without AVX-512. Its remainder is too small to afford a port table.
