@@ -1,6 +1,6 @@
 //! Fresh builds.
 
-use epochwall_classifier::{InstructionSet, PolicyIndex};
+use epochwall_classifier::{InstructionSet, Ipv4Key, Lookup, Outcome, PolicyIndex, classify_batch};
 use epochwall_policy::{Action, Direction, PacketHeader, PortRange, Rule, RuleSet, protocol, testing::RuleGenerator};
 use rand::Rng;
 
@@ -46,6 +46,16 @@ fn a_batch_may_mix_policies_in_runs_of_any_length() {
         let actual: Vec<_> = classify_packets(instruction_set, &lookups).into_iter().map(get_verdict).collect();
         assert_eq!(actual, expected, "{}", instruction_set.get_name());
     }
+}
+
+#[test]
+fn each_lookup_of_a_batch_searches_its_own_index_and_direction() {
+    let indexes = [1, 2].map(|number| PolicyIndex::build(&RuleSet::from_rules(vec![create_rule(number)]).unwrap()));
+    let lookups = [(1, Direction::Ingress), (0, Direction::Egress), (0, Direction::Ingress)]
+        .map(|(policy, direction)| Lookup { index: &indexes[policy], direction, key: Ipv4Key::default() });
+    let mut outcomes = [Outcome::default(); 3];
+    classify_batch(&lookups, &mut outcomes);
+    assert_eq!(outcomes.map(Outcome::get_priority), [Some(2), None, Some(1)]);
 }
 
 /// A conversion of ranges to masks can open ports beside a range.
