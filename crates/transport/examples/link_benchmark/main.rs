@@ -25,7 +25,7 @@ const ROUND_TRIP_COUNT: usize = 20_000;
 const LINK_COUNT: usize = 5000;
 const FAN_OUT_ROUND_COUNT: usize = 20;
 const STORM_THREAD_COUNT: usize = 4;
-const MAX_RETRY_COUNT: usize = 20;
+const STORM_TIMEOUT: Duration = Duration::from_secs(300);
 const BULK_MESSAGE_BYTES: usize = 16 << 20;
 const BULK_MESSAGE_COUNT: usize = 40;
 
@@ -50,16 +50,17 @@ fn main() -> Result<()> {
 
     let server_runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let address = server_runtime.block_on(contender.clone().start_echo_server())?;
+    let storm_runtime = Builder::new_multi_thread().worker_threads(STORM_THREAD_COUNT).enable_all().build()?;
     let client_runtime = Builder::new_current_thread().enable_all().build()?;
     println!("{name}");
     client_runtime.block_on(async {
         // A spawned task, unlike the future of `block_on`, is scheduled like the tasks of a node.
-        let server = server_runtime.handle().clone();
+        let (server, storm) = (server_runtime.handle().clone(), storm_runtime.handle().clone());
         tokio::spawn(async move {
             let mut link = contender.connect(address).await?;
             measure_round_trips(&mut link).await?;
             measure_fan_out(&contender, address).await?;
-            measure_storm(&contender, address, &server, &mut link).await?;
+            measure_storm(&contender, address, &server, &storm, &mut link).await?;
             measure_bulk(&mut link).await
         })
         .await?
@@ -126,27 +127,32 @@ async fn measure_storm(
     contender: &Contender,
     address: SocketAddr,
     server: &Handle,
+    storm_runtime: &Handle,
     link: &mut LinkHalves,
 ) -> Result<()> {
     // Lets the server close the links of the previous measurement.
     tokio::time::sleep(Duration::from_millis(300)).await;
     let read_server_cpu_time = || server.spawn(async { read_cpu_time(ClockId::ThreadCPUTime) });
-    let storm_runtime = Builder::new_multi_thread().worker_threads(STORM_THREAD_COUNT).enable_all().build()?;
     let (start, cpu_start) = (Instant::now(), read_server_cpu_time().await?);
     let mut connections = JoinSet::new();
     for _ in 0..LINK_COUNT {
         let contender = contender.clone();
         let establish_link = async move {
             let mut backoff = Backoff::default();
-            for retry_count in 0..MAX_RETRY_COUNT {
-                if let Ok(mut link) = contender.connect(address).await {
-                    return time_round_trip(&mut link).await.map(|_| (link, retry_count));
+            let mut retry_count = 0;
+            // The listener closes the connections beyond its queue, so a slower machine needs more attempts.
+            loop {
+                match contender.connect(address).await {
+                    Ok(mut link) => return time_round_trip(&mut link).await.map(|_| (link, retry_count)),
+                    Err(error) if start.elapsed() > STORM_TIMEOUT => {
+                        return Err(error.context(format!("no link after {STORM_TIMEOUT:?}")));
+                    }
+                    Err(_) => retry_count += 1,
                 }
                 backoff.wait().await;
             }
-            anyhow::bail!("no link after {MAX_RETRY_COUNT} attempts")
         };
-        connections.spawn_on(establish_link, storm_runtime.handle());
+        connections.spawn_on(establish_link, storm_runtime);
     }
     let is_finished = Arc::new(AtomicBool::new(false));
     let finish_flag = Arc::clone(&is_finished);
@@ -163,7 +169,6 @@ async fn measure_storm(
     let rate = LINK_COUNT as f64 / start.elapsed().as_secs_f64();
     let cpu_time = (read_server_cpu_time().await? - cpu_start) / LINK_COUNT as u32;
     let retry_count: usize = storm.await?.into_iter().map(|link| link.map(|link| link.1)).sum::<Result<_>>()?;
-    storm_runtime.shutdown_background();
     let longest = samples.iter().max().copied().unwrap_or_default();
     println!("  storm: {rate:.0} links/s, {retry_count} retries; server CPU per link: {cpu_time:.0?}");
     println!("  round trip during the storm: {} max {longest:.1?}", format_percentiles(samples));
