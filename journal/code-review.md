@@ -1,10 +1,12 @@
-# Code review before the first release
+# Code reviews
+
+## Before the first release
 
 The review read the rule-change path (API, store, replicated state, leader, relay, agent) line by line, searched the whole
 tree for repeated and unused code, and ran the manual's commands on a fresh clone. Of the other crates it read only what
 a finding led to.
 
-## Defects
+### Defects
 
 It found no wrong verdict, no read of another tenant's data, and no panic that a client can cause. Four of the five defects
 have one cause: a caller could use a shared resource that no limit charged to it.
@@ -17,7 +19,7 @@ have one cause: a caller could use a shared resource that no limit charged to it
 | Replies to `Fetch` waited in the relay's shared, unbounded outbox. One agent that repeats the request would delay every other host's lease | From reading; [floods](agent-floods.md) were tested later | The asking link's task encodes the reply and then yields, so the flood slows that link |
 | `remove-voter` of the leader followed by `transfer-leadership`, as in the manual, ended with 504 although the transfer succeeded. A removed leader never hears of its successor | 8 of 8 runs failed; 0 of 8 now | A removed leader refuses the call, and the client's failover reaches the successor |
 
-### Rollbacks
+#### Rollbacks
 
 Sixteen connections of one tenant rolled a 100,000-rule policy back and forth, while another tenant changed one rule at a
 time. One run each, with release builds on a 32-core machine at a load average of 40 to 70.
@@ -34,13 +36,13 @@ For the memory, counting dropped rules against the quota itself was rejected: a 
 room by removing rules. Discarding the last edit was rejected too, because a policy that was emptied by mistake is the one
 that most needs a rollback.
 
-## Formats
+### Formats
 
 Only the log and the snapshots had golden files. The agent, leader and witness services and the saved agent now have them,
 and the handoff, takeover and connection table formats are compared with literal bytes. The tests also fail when a message enum gains a
 variant, which leaves the old bytes unchanged but breaks an older peer.
 
-## Structure
+### Structure
 
 - A rule change passes through the crates in the order of `docs/architecture.md`, and only its reports travel back.
   Each runtime crate passes events to one state machine and carries out its actions.
@@ -49,7 +51,7 @@ variant, which leaves the old bytes unchanged but breaks an older peer.
 - Twelve tests have no `assert`. Each fails through `unwrap`, a library's suite, or the simulation's oracle and timeouts.
 - The OpenAPI check's instructions installed unpinned tools into the system's Python. They now use a virtual environment.
 
-## Left
+### Left
 
 - An agent with a valid certificate can open sessions, one log entry each, and send 4 MiB reports, as fast as it likes.
   Revoking its certificate is the only remedy.
@@ -59,3 +61,43 @@ variant, which leaves the old bytes unchanged but breaks an older peer.
 - Many methods are a bare verb (`send`, `apply`, `run`) whose noun is the receiver, as is usual in Rust.
 - The "Performance" sections were measured on a loaded machine, and say so. The review checked that their commands run,
   not their figures.
+
+## The changes after 0.1.0
+
+The review read the product code that changed between commits `d25110f` and `ca4cd4d`, and most of the changed tests and benchmarks. It
+looked first for wrong verdicts, lost connections and stored data that no longer opens. Reading found no wrong verdict. The relay's
+[rate limit](agent-floods.md) and the [retained keys](api-idempotency.md) now address the first two items under "Left" above.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| A source retried an aborted migration's handoff for 10 s. Each attempt exported the live table, and so consumed changes that the next migration needed | Two lost connections in the history check, traced by reading. The defect is also in 0.1.0 | The VM's next transfer [cancels the previous one](cutover-gap.md) |
+| During an upgrade, one write with `Epochwall-After` to an upgraded leader stops every older store node and relay | Run, below | Not fixed. The manual now has the package installed everywhere first, so that a stopped node restarts upgraded |
+| The manual gave no order for an upgrade and listed store nodes first, although an older relay cannot load a snapshot of version 2 | From reading | Relays come first |
+| One mutation's pattern no longer matched its source, so `check_mutations.py` checked nothing and exited | Every pattern was compared with its file | The pattern is corrected |
+| The scan of first packets reads source ports, and four scenarios of `bench pipeline` change only rules whose source ports exclude all traffic. The manual did not say so, and `wide-changes` read like a worst case at 92% | `shared-replacements`, the real worst case, has 72% | The manual says which scenarios match no connection |
+| The changelog lacked the takeover's refusal, the 429 for a paced write, the history check's new faults and the changes to the Rust libraries | From reading | Listed |
+| Nothing called or tested the classifier's public `classify_batch` | A search for callers | It has a test |
+
+Of the changes' four pairs of similar passages, none is repeated logic. No source file exceeds 400 lines.
+
+### Upgrade from 0.1.0
+
+The golden files pin each format, but no test runs two releases together. So a cluster of three store nodes, one relay and two hosts was
+started with a build of `d25110f`. One agent was upgraded by a takeover, and then each other node by a restart. After each restart a rule
+change was enforced and a VM migrated. All succeeded, and the policy's history
+and the VM survived a restart of the whole cluster. The run sent no packets.
+
+In a second cluster only the leader was upgraded, and it got one write whose predecessor did not exist. It answered 424, and the other two store
+nodes and the relay exited at the entry. Started from the new binary, they applied it, and the next write succeeded. Any tenant can do
+this, for as long as an upgrade lasts.
+
+| Option | Why not |
+|---|---|
+| Append the predecessor, which an older decoder ignores | Older replicas would apply a write that newer ones refuse |
+| Let only the leader check the order | The order would not survive a leader change |
+| Refuse the header until every node has reported a release that knows it | This is the right fix. No message carries a node's release, so it needs new Raft and relay messages |
+
+### Left
+
+- The version gate above. Every later addition to the log's format will need it.
+- Nothing in `cargo test` compares the mutations' patterns with the source, so an edit breaks one unnoticed until the script runs.

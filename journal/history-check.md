@@ -114,12 +114,12 @@ The stalled and full disks, voter changes, duplicate agents and clock steps brok
    open gate lacks a policy, and the same run has none.
 5. **A takeover of the target, and then of the source, lost the connections in an unconfirmed handoff**: 3 reports in 2 episodes. A
    takeover now also waits for unconfirmed handoffs, and the same run has none.
+6. **A target lacked the source's last two connections** after a local release had opened its gate, once in 1,408 cutovers of a run
+   with 600 takeovers. Neither host had a fault during the migration, and the same seed on a later commit was clean although nothing was
+   fixed. The cause was the [undelivered handoff of the previous, aborted migration](cutover-gap.md).
 
-Two findings are open:
+One finding is open:
 
-- **A target lacked the source's last two connections** for at least 35 ms after a local release had opened its gate, once in 1,408
-  cutovers of a run with 600 takeovers. The target had been taken over 140 ms before the migration was prepared, and neither host had a
-  fault during it. The same seed on a later commit was clean, which does not show that it is fixed.
 - **Overload costs 2 s leases.** Two runs on a machine with a load average of 60 or more had 729 and 3,936 P6 reports, whose examples were all but one
   `lease_expired`. The leader dropped relays from the directory after 250 ms of silence and restored them at once, and agents changed their primary
   several times a second. In the second run the check's timers were late by only 0.1 to 0.7 s, so the changes seem to prolong the delays. The
