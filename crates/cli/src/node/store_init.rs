@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, lchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -57,19 +57,39 @@ pub fn initialize_store(arguments: InitArgs) -> Result<()> {
     if let Some(path) = &arguments.token_file {
         tables = add_operator_token(tables, path)?;
     }
+    let existing_files = list_files(data_directory);
     let result = epochwall_consensus::create_cluster(data_directory, tables.history, id, voters, |writer| {
         tables.write_snapshot(writer)
     });
     if let (Err(_), Some(path)) = (&result, &arguments.token_file) {
         let _ = std::fs::remove_file(path);
     }
+    let ownership_result = assign_new_files_to_owner(data_directory, &existing_files);
     result.with_context(|| format!("cannot create a cluster in {}", data_directory.display()))?;
+    ownership_result
+        .with_context(|| format!("cannot give the new files to the owner of {}", data_directory.display()))?;
     let (history, policy_count, vm_count) = (tables.history, tables.policies.len(), tables.vms.len());
     println!(
         "Created history {history} with {policy_count} policies and {vm_count} VMs. Start all {} voters.",
         voters.len()
     );
     Ok(())
+}
+
+/// Returns an empty set if `directory` cannot be read, as when it does not exist yet.
+fn list_files(directory: &Path) -> BTreeSet<PathBuf> {
+    std::fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path()).collect()
+}
+
+/// The store node runs as the owner of `data_directory`, and could not open the files that root has created in it.
+fn assign_new_files_to_owner(data_directory: &Path, existing_files: &BTreeSet<PathBuf>) -> std::io::Result<()> {
+    let metadata = data_directory.metadata()?;
+    if !rustix::process::geteuid().is_root() || metadata.uid() == 0 {
+        return Ok(());
+    }
+    list_files(data_directory)
+        .difference(existing_files)
+        .try_for_each(|path| lchown(path, Some(metadata.uid()), Some(metadata.gid())))
 }
 
 fn load_tables(arguments: &InitArgs) -> Result<Tables> {

@@ -1,6 +1,7 @@
 //! The commands that operators use, on clusters of their own.
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
 
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use serde_json::json;
@@ -59,6 +60,11 @@ fn restored_backup_serves_its_rules_and_reuses_no_revision_or_epoch() {
     cluster.kill_node("store-0").unwrap();
     let node = cluster.get_manifest().find_node("store-0").unwrap();
     fs::remove_dir_all(&node.data_directory).unwrap();
+    fs::create_dir(&node.data_directory).unwrap();
+    if rustix::process::geteuid().is_root() {
+        // As with the systemd unit, the emptied directory belongs to another user.
+        chown(&node.data_directory, Some(65_534), None).unwrap();
+    }
     let restore = |file| {
         let voter = format!("--id store-0 --voter store-0={}:{}", node.machine, node.port);
         operator.run(&format!("store init --data-directory data/store-0 {voter} --from-backup {file}"))
@@ -67,6 +73,8 @@ fn restored_backup_serves_its_rules_and_reuses_no_revision_or_epoch() {
     fs::write(cluster.get_directory().join("truncated"), &backup[..backup.len() - 1]).unwrap();
     restore("truncated").expect(1, "truncated or unreadable");
     restore("backup").expect(0, "1 policies and 1 VMs");
+    let owners = [".", "lock", "snapshot"].map(|name| node.data_directory.join(name).metadata().unwrap().uid());
+    assert_eq!(owners, [owners[0]; 3]);
     cluster.restart_node("store-0", RestartDisk::Current).unwrap();
     cluster.wait_until_ready().unwrap();
 
