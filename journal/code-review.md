@@ -51,7 +51,20 @@ variant, which leaves the old bytes unchanged but breaks an older peer.
 - Twelve tests have no `assert`. Each fails through `unwrap`, a library's suite, or the simulation's oracle and timeouts.
 - The OpenAPI check's instructions installed unpinned tools into the system's Python. They now use a virtual environment.
 
-### Left
+### The manual's commands
+
+A later pass ran the manual's commands on a fresh clone, including the libvirt recipe and, under systemd in a QEMU guest, the
+whole operations guide. Two failed.
+
+| Command | Cause | Fix |
+|---|---|---|
+| A restore, then `systemctl start epochwall-store` | `store init` ran as root in an emptied directory of the user `epochwall`. The first installation works because systemd changes ownership recursively, but only if the directory's own is wrong. The unit restarted 90 times in under two minutes | `store init` gives its new files to the directory's owner. Telling operators to delete the directory was rejected, because it may be a mount point |
+| `link_benchmark` | It allowed 20 attempts per link. Since a listener closes the connections beyond its queue, the mean is 7 to 13 retries on a busy machine. A panic from dropping a runtime in a task hid the error | It retries until a timeout |
+
+The libvirt recipe worked unchanged: one TCP connection survived four migrations, with a longest round trip of 0.9 s at a load
+average above 100, and a denied port stayed closed.
+
+## Left
 
 - An agent with a valid certificate can open sessions, one log entry each, and send 4 MiB reports, as fast as it likes.
   Revoking its certificate is the only remedy.
