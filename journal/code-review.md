@@ -84,7 +84,7 @@ looked first for wrong verdicts, lost connections and stored data that no longer
 | Defect | Evidence | Fix |
 |---|---|---|
 | A source retried an aborted migration's handoff for 10 s. Each attempt exported the live table, and so consumed changes that the next migration needed | Two lost connections in the history check, traced by reading. The defect is also in 0.1.0 | The VM's next transfer [cancels the previous one](cutover-gap.md) |
-| During an upgrade, one write with `Epochwall-After` to an upgraded leader stops every older store node and relay | Run, below | Not fixed. The manual now has the package installed everywhere first, so that a stopped node restarts upgraded |
+| During an upgrade, one write with `Epochwall-After` to an upgraded leader stops every older store node and relay | Run, below | Upgraded nodes link with version 2 of the leader service. While any link is at version 1, the leader answers 424 instead of appending such an entry |
 | The manual gave no order for an upgrade and listed store nodes first, although an older relay cannot load a snapshot of version 2 | From reading | Relays come first |
 | One mutation's pattern no longer matched its source, so `check_mutations.py` checked nothing and exited | Every pattern was compared with its file | The pattern is corrected |
 | The scan of first packets reads source ports, and four scenarios of `bench pipeline` change only rules whose source ports exclude all traffic. The manual did not say so, and `wide-changes` read like a worst case at 92% | `shared-replacements`, the real worst case, has 72% | The manual says which scenarios match no connection |

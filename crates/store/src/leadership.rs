@@ -9,7 +9,7 @@ use epochwall_protocol::leader::{Leader, LeaderConfig, TICK_INTERVAL};
 use epochwall_protocol::messages::LeaderToRelay;
 use epochwall_protocol::replica::Replica;
 use epochwall_relay::{KEEPALIVE_INTERVAL, read_clock};
-use epochwall_transport::{Endpoint, Link, Role};
+use epochwall_transport::{Endpoint, Link, Role, services};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior};
 
@@ -115,7 +115,7 @@ impl Machine {
         }
     }
 
-    pub(crate) async fn serve_relay(self: Arc<Self>, Link { peer, sender, mut receiver, .. }: Link) {
+    pub(crate) async fn serve_relay(self: Arc<Self>, Link { peer, service, sender, mut receiver }: Link) {
         let link = {
             let mut guard = self.core.lock();
             let core = &mut *guard;
@@ -131,6 +131,7 @@ impl Machine {
                 );
             }
             core.relay_links.insert(link, (peer, sender));
+            core.version_1_links.extend((service == services::LEADER_V1.name).then_some(link));
             self.perform_actions(guard);
             link
         };
@@ -139,6 +140,7 @@ impl Machine {
         }
         let mut core = self.core.lock();
         core.relay_links.remove(&link);
+        core.version_1_links.remove(&link);
         core.leader.iter_mut().for_each(|leader| leader.handle_link_closed(link));
     }
 }

@@ -48,7 +48,8 @@ struct Shared {
 impl Store {
     /// Lists the services whose links [`Self::accept_link`] takes.
     pub fn list_services() -> Vec<Service> {
-        [epochwall_consensus::SERVICES, &[services::LEADER, services::SNAPSHOT, services::AGENT]].concat()
+        [epochwall_consensus::SERVICES, &[services::LEADER, services::LEADER_V1, services::SNAPSHOT, services::AGENT]]
+            .concat()
     }
 
     pub async fn start(config: StoreConfig, endpoint: Endpoint) -> anyhow::Result<Self> {
@@ -76,7 +77,9 @@ impl Store {
     pub fn accept_link(&self, link: Link) {
         match link.service {
             name if name == services::AGENT.name => self.get_relay().accept_link(link),
-            name if name == services::LEADER.name => drop(tokio::spawn(self.0.machine.clone().serve_relay(link))),
+            name if name == services::LEADER.name || name == services::LEADER_V1.name => {
+                drop(tokio::spawn(self.0.machine.clone().serve_relay(link)))
+            }
             name if name == services::SNAPSHOT.name => drop(tokio::spawn(self.clone().serve_snapshot(link))),
             _ => self.0.consensus.accept_link(link),
         }

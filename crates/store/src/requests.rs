@@ -71,6 +71,10 @@ impl Store {
 
     /// Returns once the request is committed and applied. Calls `on_queued` once no later request can overtake it.
     pub async fn submit(&self, request: Request, on_queued: impl FnOnce()) -> Result<Outcome, StoreError> {
+        // The caller can repeat the write once its predecessor is applied, when the entry no longer needs to name it.
+        if request.predecessor.is_some() && !self.0.machine.core.lock().version_1_links.is_empty() {
+            return Err(Refusal::PredecessorMissing.into());
+        }
         let admission = &self.0.admission;
         let _permit = admission.writes.try_acquire().map_err(|_| StoreError::Overloaded)?;
         let is_bulk = match &request.command {

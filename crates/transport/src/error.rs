@@ -61,3 +61,10 @@ impl From<rustls::Error> for TransportError {
         Self::Tls(error)
     }
 }
+
+impl TransportError {
+    /// Returns whether the server refused the link because it does not offer the requested service.
+    pub fn is_service_missing(&self) -> bool {
+        matches!(self, Self::Tls(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)))
+    }
+}

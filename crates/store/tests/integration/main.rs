@@ -3,3 +3,4 @@
 mod bulk_loads;
 mod fixture;
 mod floods;
+mod upgrades;

@@ -56,8 +56,7 @@ async fn each_service_admits_only_its_client_roles() {
     let address = listener.get_local_address().to_string();
     let next_version = Service { name: "epochwall/relay-test/2", ..RELAY_SERVICE };
     let error = relay.connect(&address, next_version, ANY_STORE).await.unwrap_err();
-    let expected = rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol);
-    assert!(matches!(&error, TransportError::Tls(actual) if *actual == expected), "{error}");
+    assert!(error.is_service_missing(), "{error}");
     let _link = relay.connect(&address, RELAY_SERVICE, ANY_STORE).await.unwrap();
     assert_eq!(listener.accept().await.service, RELAY_SERVICE.name);
 }
