@@ -55,6 +55,8 @@ Each run is 100,000 seeds and about 39 simulated days, and took 4 to 5 minutes o
 | 2294681 | 4 of P6. In two, the directory listed only store nodes, all fell silent, and the agent did not try its seed relays in time. The agent's concurrent search passes a scenario for that. |
 | 449d40c | 3 of P6, and the closed gate above. |
 | bffba82 | None. |
+| 1473115 | None. Agents now keep a link that has timed out. |
+| a696358 | None. It took 12 minutes on an overloaded machine. |
 
 The three P6 failures at 449d40c had two causes. Each now has a scenario that fails without its fix.
 
@@ -75,6 +77,8 @@ are small and the oracle does not judge latency.
 | A bulk entry raised the silence timeout from 0.25 to 1 s for every relay, so one that had just been removed was listed again | The cutoff time never moves back |
 | A bulk load of unplaced VMs did not raise it, because only VMs with a host were counted | Count writes to the VM table |
 | A replaced subscription kept its entry in the pacing window for 10 ms, so 16 of them held up the other hosts' paced updates | Remove it with the subscriber |
+
+A relay now paces only changes on 64 of its hosts or more, and a simulated cluster has at most 24, so the seeds exercise pacing only through subscriptions.
 
 The first test of "a dead relay leaves although bulk entries continue" passed with no silence timeout at all: the lag timeout, also 1 s, removed
 the relay. Only its mutation showed that.
