@@ -64,3 +64,26 @@ In the stuck clusters, 3,100 connections per second were opened and none complet
 
 The steps within a row were not measured apart. In the run with 142, a relay was dropped after the tolerance had ended, while hosts were still
 fetching; the tolerance now lasts until they are done.
+
+## Open
+
+**Restarting every relay at 30,000 hosts dropped 8.9 VM-seconds.** The relays were down for about 1.3 s. Half of the agents had a relay again 0.9 s after
+the median relay had started, 99% after 2.5 s, and the last after 3 s; nine were 10 to 113 ms too late for their lease. Every listener logged that it had
+closed waiting connections, so the new limit of 512 made agents retry. Each agent also opens two links at once, mostly to other machines. Not yet tried:
+one link first and the standby later; a longer waiting queue; a new attempt before a hung one's 1.5 s timeout. One earlier run, with the old listener and
+a shorter outage, dropped nothing.
+
+**3,000 changes/s on one machine got slower.** Narrow p50 / p99 in ms at 1,000 hosts, three alternating rounds of 6 s, with both relays near 200% CPU:
+
+| Build | Rounds |
+|---|---|
+| `d25110f`, whose driver sends one change per policy at a time | 75 / 151, 98 / 158, 36 / 97 |
+| `4a6a1f7`, whose driver pipelines them | 231 / 559, 44 / 211, 123 / 302 |
+| The same, pacing only changes on 256 hosts of a relay or more | 162 / 341, 13 / 88, 63 / 171 |
+
+An idle machine of another type had given 7–16 / 31–70 for a build like the last. The relays are saturated, so small differences in cost move the
+queue a long way. Which change is responsible was not isolated: candidates are the report groups and the throttle, which add work per update, and the pacing class. In one
+round a wide change took 1.5 s, since paced updates have no share of their own while narrow ones keep the relay busy.
+
+**A restart of every store node took 15 s and 35 s** in two history checks with 500 hosts. Replaying up to 131,000 entries since the last snapshot is the
+likely cause; it was not profiled.

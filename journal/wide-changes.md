@@ -73,3 +73,16 @@ saw the same machines, several of which lost half of their CPU time to other ten
 | Unlimited | 38 | 60 | 157 |
 
 A stalled core traps the few updates that a small window allows. Changes on fewer than 64 hosts of a relay are no longer paced, so that a small window never slows them.
+
+## Against the release, on noisy machines
+
+The same 40 machines, of which eight lost 20% to 47% of their CPU time to other tenants, in this order. p50 / p99 in ms:
+
+| Build | Narrow | Wide |
+|---|---|---|
+| `4a6a1f7` | 11 / 51, 12 / 36, 12 / 38 | 90 / 199, 80 / 206, 78 / 196 |
+| `d25110f` | 24 / 55, 22 / 43 | 72 / 148, 70 / 169 |
+| `4a6a1f7` | 22 / 39, 19 / 34 | 77 / 142, 79 / 149 |
+
+The narrow median doubled with the same binary, so only neighbouring rows compare. The narrow p99 is about a quarter lower. The wide change
+gained nothing here, and its median is about 10% higher, which may be the price of the smaller window.
