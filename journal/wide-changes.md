@@ -76,7 +76,7 @@ A stalled core traps the few updates that a small window allows. Changes on fewe
 
 ## Against the release, on noisy machines
 
-The same 40 machines, of which eight lost 20% to 47% of their CPU time to other tenants, in this order. p50 / p99 in ms:
+The same 40 machines, of which nine lost 20% to 47% of their CPU time to other tenants, in this order. p50 / p99 in ms:
 
 | Build | Narrow | Wide |
 |---|---|---|
