@@ -83,7 +83,8 @@ a shorter outage, dropped nothing.
 
 An idle machine of another type had given 7–16 / 31–70 for a build like the last. The relays are saturated, so small differences in cost move the
 queue a long way. Which change is responsible was not isolated: candidates are the report groups and the throttle, which add work per update, and the pacing class. In one
-round a wide change took 1.5 s, since paced updates have no share of their own while narrow ones keep the relay busy.
+round a wide change took 1.5 s, since paced updates have no share of their own while narrow ones keep the relay busy. A profile of such a relay, with the machine
+28% idle, has 37% of its time in kernel wake-ups and context switches, and no function of ours above 4%. That points at the relay's one lock.
 
 **A restart of every store node took 15 s and 35 s** in two history checks with 500 hosts. Replaying up to 131,000 entries since the last snapshot is the
 likely cause; it was not profiled.
