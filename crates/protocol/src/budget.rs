@@ -1,4 +1,4 @@
-//! Bounds the rate of messages that could also be sent later, in fewer and larger ones.
+//! Bounds the rate of messages that can wait: to be sent later in fewer and larger ones, or to be read later.
 
 use std::time::Duration;
 
@@ -7,15 +7,20 @@ use crate::Time;
 /// How far spending may run ahead of the clock.
 const BURST: Duration = Duration::from_millis(20);
 
-/// Each message spends some time. Ordinary load never exhausts the budget, so only overload is batched.
+/// Each message spends some time. Ordinary load never exhausts the budget, so only overload waits.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct MessageBudget {
+pub struct MessageBudget {
     spent_until: Time,
 }
 
 impl MessageBudget {
     pub fn is_available(&self, now: Time) -> bool {
-        self.spent_until < now + BURST
+        self.get_delay(BURST, now).is_none()
+    }
+
+    /// Returns the time until spending is less than `burst` ahead of the clock, or `None` if it already is.
+    pub fn get_delay(&self, burst: Duration, now: Time) -> Option<Duration> {
+        self.spent_until.checked_sub(now + burst)
     }
 
     pub fn spend(&mut self, cost: Duration, now: Time) {

@@ -5,7 +5,7 @@
 //! it and reports back; the leader acknowledges it.
 
 pub mod agent;
-mod budget;
+pub mod budget;
 pub mod command;
 pub mod leader;
 pub mod messages;

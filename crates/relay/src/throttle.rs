@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use epochwall_protocol::Time;
+use epochwall_protocol::budget::MessageBudget;
 use epochwall_protocol::messages::AgentToRelay;
 use epochwall_transport::Sender;
 use parking_lot::Mutex;
@@ -29,7 +29,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Shared by all of a host's links, and kept when they close, so that reconnecting gains nothing.
 #[derive(Default)]
 pub(crate) struct Throttle {
-    spent_until: Mutex<Time>,
+    budget: Mutex<MessageBudget>,
 }
 
 impl Throttle {
@@ -47,8 +47,7 @@ impl Throttle {
     }
 
     fn spend(&self, cost: Duration) {
-        let mut spent_until = self.spent_until.lock();
-        *spent_until = (*spent_until).max(read_clock()) + cost;
+        self.budget.lock().spend(cost, read_clock());
     }
 
     /// Waits until the link of `sender` may be read. Returns false if it closed during the wait.
@@ -66,6 +65,6 @@ impl Throttle {
     }
 
     fn get_delay(&self) -> Option<Duration> {
-        self.spent_until.lock().checked_sub(read_clock() + BURST)
+        self.budget.lock().get_delay(BURST, read_clock())
     }
 }
