@@ -22,6 +22,8 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 SOURCE_DIRECTORY = Path("crates/protocol/src")
 CARGO_OPTIONS = ["--quiet", "--profile", "simulation", "--package", "epochwall-simulation"]
 CHECK_TIMEOUT_SECONDS = 900
+# The status with which timeout(1) reports that the limit passed.
+TIMEOUT_EXIT_STATUS = 124
 
 
 @dataclass(frozen=True)
@@ -39,7 +41,10 @@ def load_mutations(pattern: str) -> list[Mutation]:
         document = tomllib.loads(path.read_text())
         for entry in document["mutation"]:
             mutations.append(Mutation(document["title"], entry["rule"], entry["edits"], entry.get("redundant")))
-    return [mutation for mutation in mutations if re.search(pattern, mutation.rule)]
+    selected = [mutation for mutation in mutations if re.search(pattern, mutation.rule)]
+    if not selected:
+        sys.exit(f"--rule {pattern!r} matches none of the {len(mutations)} rules in crates/simulation/mutations")
+    return selected
 
 
 def mutate_sources(workspace: Path, mutation: Mutation) -> dict[Path, str]:
@@ -67,6 +72,8 @@ def run_cargo(workspace: Path, arguments: list[str], thread_count: int) -> tuple
     }
     command = ["timeout", str(CHECK_TIMEOUT_SECONDS), "cargo", arguments[0], *CARGO_OPTIONS, *arguments[1:]]
     result = subprocess.run(command, cwd=workspace, env=environment, capture_output=True, text=True, check=False)
+    if result.returncode == TIMEOUT_EXIT_STATUS:
+        result.stderr += f"{' '.join(command[2:])} timed out after {CHECK_TIMEOUT_SECONDS} s"
     return result.returncode == 0, result.stdout + result.stderr
 
 
