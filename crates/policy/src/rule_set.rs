@@ -103,6 +103,10 @@ fn find_chunk_index(chunks: &[Chunk], id: &[u8]) -> usize {
     chunks.partition_point(|chunk| Record::read_first(chunk).get_id_bytes() <= id).saturating_sub(1)
 }
 
+fn count_bytes(chunks: &[Chunk]) -> u32 {
+    chunks.iter().map(|chunk| chunk.len() as u32).sum()
+}
+
 impl PartialEq for RuleSet {
     fn eq(&self, other: &Self) -> bool {
         self.ptr_eq(other) || (self.byte_count == other.byte_count && self.iter_records().eq(other.iter_records()))

@@ -1,6 +1,6 @@
 //! Construction of sets: sorting rules and cutting their records into chunks.
 
-use super::{Chunk, RuleSet};
+use super::{Chunk, RuleSet, count_bytes};
 use crate::{
     Id, MAX_RULES_PER_POLICY, Rule, RuleError,
     fields::{RuleFields, check_structure},
@@ -22,13 +22,9 @@ pub(super) struct ChunkBuilder {
 }
 
 impl ChunkBuilder {
-    /// Prepares to rebuild `set` with small changes.
-    pub fn with_capacity_for(set: &RuleSet) -> Self {
-        Self {
-            chunks: Vec::with_capacity(set.chunks.len() + 1),
-            pending: Vec::with_capacity(2 * MAX_CHUNK_BYTES),
-            rule_count: 0,
-        }
+    /// Prepares to rebuild a chunk with small changes.
+    pub fn with_chunk_capacity() -> Self {
+        Self { pending: Vec::with_capacity(MAX_CHUNK_BYTES), ..Self::default() }
     }
 
     pub fn push_record(&mut self, record: Record<'_>) {
@@ -58,13 +54,22 @@ impl ChunkBuilder {
 
     /// Appends `chunk` without counting its records, sharing it unless it must merge with a neighbor.
     pub fn push_chunk(&mut self, chunk: &Chunk) {
-        let has_small_predecessor = (1..MIN_CHUNK_BYTES).contains(&self.pending.len());
-        if has_small_predecessor {
+        if self.has_small_remainder() {
             self.push_bytes(chunk);
         } else {
             self.flush_pending();
             self.chunks.push(chunk.clone());
         }
+    }
+
+    /// Returns whether the last records are too few for a chunk that another one follows.
+    pub fn has_small_remainder(&self) -> bool {
+        (1..MIN_CHUNK_BYTES).contains(&self.pending.len())
+    }
+
+    pub fn into_chunks(mut self) -> Vec<Chunk> {
+        self.flush_pending();
+        self.chunks
     }
 
     fn flush_pending(&mut self) {
@@ -80,13 +85,12 @@ impl ChunkBuilder {
         self.finish_with_count(rule_count)
     }
 
-    pub fn finish_with_count(mut self, rule_count: usize) -> RuleSet {
-        self.flush_pending();
-        if self.chunks.is_empty() {
+    pub fn finish_with_count(self, rule_count: usize) -> RuleSet {
+        let chunks = self.into_chunks();
+        if chunks.is_empty() {
             return RuleSet::default();
         }
-        let byte_count: usize = self.chunks.iter().map(|chunk| chunk.len()).sum();
-        RuleSet { chunks: self.chunks.into(), rule_count: rule_count as u32, byte_count: byte_count as u32 }
+        RuleSet { byte_count: count_bytes(&chunks), chunks: chunks.into(), rule_count: rule_count as u32 }
     }
 }
 

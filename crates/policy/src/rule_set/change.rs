@@ -1,10 +1,10 @@
 //! Patches and deltas. Both work on record bytes and share the chunks that they do not touch.
 
-use std::{cmp::Ordering, sync::Arc};
+use std::{cmp::Ordering, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Chunk, RuleSet, builder::ChunkBuilder, find_chunk_index};
+use super::{Chunk, RuleSet, builder::ChunkBuilder, count_bytes, find_chunk_index};
 use crate::{Id, MAX_RULES_PER_POLICY, RuleError, record::Record};
 
 /// A change as a user submits it. Removals apply first, so one patch can replace a rule.
@@ -12,6 +12,20 @@ use crate::{Id, MAX_RULES_PER_POLICY, RuleError, record::Record};
 pub struct RulePatch {
     pub add: RuleSet,
     pub remove: Vec<Id>,
+}
+
+impl RulePatch {
+    /// Returns by how many rules the patch grows a set that accepts it.
+    pub fn count_net_additions(&self) -> usize {
+        self.add.len().saturating_sub(self.list_removals().len())
+    }
+
+    fn list_removals(&self) -> impl ExactSizeIterator<Item = Removal<'_>> {
+        let mut ids: Vec<&str> = self.remove.iter().map(Id::as_str).collect();
+        ids.sort_unstable();
+        ids.dedup();
+        ids.into_iter().map(|id| Removal { id, expected: None })
+    }
 }
 
 /// The difference between two sets. An edited rule is in both fields.
@@ -59,10 +73,27 @@ impl RuleSet {
     /// # Errors
     /// An id to remove is absent, an id to add remains present, or the result has too many rules.
     pub fn apply_patch(&self, patch: &RulePatch) -> Result<RuleSet, RuleError> {
-        let mut ids: Vec<&str> = patch.remove.iter().map(Id::as_str).collect();
-        ids.sort_unstable();
-        ids.dedup();
-        self.apply_edits(ids.into_iter().map(|id| Removal { id, expected: None }), &patch.add)
+        let mut rules = self.clone();
+        rules.apply_edits(patch.list_removals(), &patch.add, |_, _| ())?;
+        Ok(rules)
+    }
+
+    /// Applies `patch`, and returns the smallest delta from the previous rules. Unless the set has a clone or its number
+    /// of chunks changes, it visits only the chunks from the first edited rule to the last.
+    ///
+    /// # Errors
+    /// As [`Self::apply_patch`]. The set is then unchanged.
+    pub fn patch_in_place(&mut self, patch: &RulePatch) -> Result<RuleDelta, RuleError> {
+        if self.is_empty() {
+            *self = self.apply_patch(patch)?;
+            return Ok(RuleDelta { removed: Self::default(), added: self.clone() });
+        }
+        let (mut removed, mut added) = (ChunkBuilder::default(), ChunkBuilder::default());
+        self.apply_edits(patch.list_removals(), &patch.add, |old, new| {
+            old.into_iter().for_each(|record| removed.push_record(record));
+            new.into_iter().for_each(|record| added.push_record(record));
+        })?;
+        Ok(RuleDelta { removed: removed.finish(), added: added.finish() })
     }
 
     /// Returns this set with `delta` applied.
@@ -72,7 +103,9 @@ impl RuleSet {
     pub fn apply_delta(&self, delta: &RuleDelta) -> Result<RuleSet, RuleError> {
         let removals =
             delta.removed.iter_records().map(|record| Removal { id: record.get_id(), expected: Some(record) });
-        self.apply_edits(removals, &delta.added)
+        let mut rules = self.clone();
+        rules.apply_edits(removals, &delta.added, |_, _| ())?;
+        Ok(rules)
     }
 
     /// Returns the smallest delta that turns this set into `newer`.
@@ -107,46 +140,76 @@ impl RuleSet {
         }
     }
 
-    /// Merges sorted, distinct `removals` and `additions` into a copy of this set.
+    /// Merges sorted, distinct `removals` and `additions` into this set, or changes nothing if it fails. Unless the set is
+    /// empty, it passes the old and the new record of each rule that differs to `record_edit`.
     fn apply_edits<'a>(
-        &self,
+        &mut self,
         removals: impl Iterator<Item = Removal<'a>>,
         additions: &RuleSet,
-    ) -> Result<RuleSet, RuleError> {
+        mut record_edit: impl FnMut(Option<Record<'_>>, Option<Record<'_>>),
+    ) -> Result<(), RuleError> {
         let mut removals = removals.peekable();
-        if removals.peek().is_none() && (self.is_empty() || additions.is_empty()) {
-            return Ok(if self.is_empty() { additions } else { self }.clone());
+        if removals.peek().is_none() && self.is_empty() {
+            *self = additions.clone();
+            return Ok(());
         }
         let mut rule_count = self.len() + additions.len();
         let mut additions = additions.iter_records().peekable();
-        let mut cursor = Cursor::new(self);
-        let mut builder = ChunkBuilder::with_capacity_for(self);
+        let (mut cursor, mut builder) = (Cursor::new(self), ChunkBuilder::with_chunk_capacity());
+        let (mut first_chunk_index, mut is_changed) = (None, false);
         loop {
             let next_addition = additions.peek().map(|record| record.get_id());
             let Some(id) = removals.peek().map(|removal| removal.id).into_iter().chain(next_addition).min() else {
                 break;
             };
+            if first_chunk_index.is_none() {
+                let index = *first_chunk_index.insert(find_chunk_index(&self.chunks, id.as_bytes()));
+                cursor.unopened = &self.chunks[index..];
+            }
             let mut existing = cursor.copy_until(id.as_bytes(), &mut builder);
+            let mut removed = None;
             if let Some(removal) = removals.next_if(|removal| removal.id == id) {
                 let record = existing.take().ok_or_else(|| RuleError::unknown_id(Id::from_validated(id)))?;
                 if removal.expected.is_some_and(|expected| expected != record) {
                     return Err(RuleError::delta_mismatch(Id::from_validated(id)));
                 }
                 cursor.skip_record();
-                rule_count -= 1;
+                (removed, rule_count) = (Some(record), rule_count - 1);
             }
-            if let Some(record) = additions.next_if(|record| record.get_id_bytes() == id.as_bytes()) {
+            let added = additions.next_if(|record| record.get_id_bytes() == id.as_bytes());
+            if let Some(record) = added {
                 if existing.is_some() {
                     return Err(RuleError::duplicate_id(Id::from_validated(id)));
                 }
                 builder.push_bytes(record.as_bytes());
             }
+            if removed != added {
+                is_changed = true;
+                record_edit(removed, added);
+            }
         }
         if rule_count > MAX_RULES_PER_POLICY {
             return Err(RuleError::too_many_rules());
         }
-        cursor.copy_chunks(cursor.unopened.len(), &mut builder);
-        Ok(builder.finish_with_count(rule_count))
+        let Some(start) = first_chunk_index.filter(|_| is_changed) else { return Ok(()) };
+        cursor.copy_chunks(0, &mut builder);
+        while builder.has_small_remainder() && !cursor.unopened.is_empty() {
+            cursor.copy_chunks(1, &mut builder);
+        }
+        self.replace_chunks(start..self.chunks.len() - cursor.unopened.len(), builder.into_chunks());
+        self.rule_count = rule_count as u32;
+        Ok(())
+    }
+
+    fn replace_chunks(&mut self, range: Range<usize>, mut replacement: Vec<Chunk>) {
+        self.byte_count = self.byte_count - count_bytes(&self.chunks[range.clone()]) + count_bytes(&replacement);
+        match Arc::get_mut(&mut self.chunks) {
+            Some(chunks) if range.len() == replacement.len() => chunks[range].swap_with_slice(&mut replacement),
+            _ => {
+                let (before, after) = (&self.chunks[..range.start], &self.chunks[range.end..]);
+                self.chunks = before.iter().cloned().chain(replacement).chain(after.iter().cloned()).collect();
+            }
+        }
     }
 }
 

@@ -16,6 +16,7 @@ fn patches_and_deltas_agree_with_the_model() {
         let mut rules = generator.generate_rule_set([0, 3, 200, 1500][seed as usize % 4]);
         let mut model: BTreeMap<Id, Rule> = rules.iter().map(|rule| (rule.id.clone(), rule)).collect();
         let mut replica = copy_through_binary_form(&rules);
+        let mut edited = copy_through_binary_form(&rules);
         for step in 0..30 {
             let mut patch = generator.generate_patch(&rules, [1, 4, 300][step % 3]);
             if step % 7 == 6 {
@@ -37,6 +38,12 @@ fn patches_and_deltas_agree_with_the_model() {
                 let expected = left.values().filter(|&rule| right.get(&rule.id) != Some(rule)).cloned();
                 assert!(actual.iter().eq(expected), "seed {seed} step {step}");
             }
+            let clone = (step % 4 == 0).then(|| edited.clone());
+            assert_eq!(edited.patch_in_place(&patch).unwrap(), delta, "seed {seed} step {step}");
+            assert!(edited == next && edited.len() == next.len(), "seed {seed} step {step}");
+            assert_eq!(copy_through_binary_form(&edited), next, "seed {seed} step {step}");
+            assert!(clone.is_none_or(|clone| clone == rules), "seed {seed} step {step}");
+            assert_eq!(patch.count_net_additions(), next.len().saturating_sub(rules.len()), "seed {seed} step {step}");
             assert_eq!(next.apply_delta(&delta.invert()).unwrap(), rules, "seed {seed} step {step}");
             let rebuilt = RuleSet::from_rules(model.values().cloned().collect()).unwrap();
             assert_eq!(replica.compute_delta(&rebuilt), delta, "seed {seed} step {step}");
@@ -59,7 +66,9 @@ fn a_change_that_does_not_fit_the_set_is_refused() {
     let next = rules.apply_patch(&patch).unwrap();
     assert_eq!(next.apply_delta(&rules.compute_delta(&next)).unwrap_err().kind, RuleErrorKind::DeltaMismatch);
     patch.remove.push("unknown".parse().unwrap());
-    assert_eq!(rules.apply_patch(&patch).unwrap_err().kind, RuleErrorKind::UnknownId);
+    let mut unshared = copy_through_binary_form(&rules);
+    assert_eq!(unshared.patch_in_place(&patch).unwrap_err().kind, RuleErrorKind::UnknownId);
+    assert_eq!(unshared, rules);
 }
 
 /// Logs and snapshots hold these bytes. A change to them needs a new format version.

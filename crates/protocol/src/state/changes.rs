@@ -30,10 +30,12 @@ impl State {
     }
 
     pub(super) fn acknowledge_changes(&mut self, through: Revision, except: &[Revision]) -> Result<Outcome, Refusal> {
-        for (&revision, change) in self.tables.unacknowledged.clone().range(..=through) {
-            if except.binary_search(&revision).is_err() {
+        // Nearly every change is removed, so inserting the others into a new map costs less than removing each.
+        for (&revision, change) in &std::mem::take(&mut self.tables.unacknowledged) {
+            if revision <= through && except.binary_search(&revision).is_err() {
                 self.indexes.remove_detachments(revision, &change.detached_policies);
-                self.tables.unacknowledged.remove(&revision);
+            } else {
+                self.tables.unacknowledged.insert(revision, change.clone());
             }
         }
         self.accept()
@@ -41,6 +43,8 @@ impl State {
 }
 
 fn sort_distinct<T: Ord>(values: &mut Vec<T>) {
-    values.sort_unstable();
-    values.dedup();
+    if !values.is_sorted_by(|left, right| left < right) {
+        values.sort_unstable();
+        values.dedup();
+    }
 }

@@ -5,9 +5,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use epochwall_policy::Id;
 use imbl::OrdSet;
 
-use super::{GrantState, Policy, State, Tables, Usage, Vm, get_policy_owner};
-use crate::command::Outcome;
+use super::requests::RequestIndex;
+use super::{GrantState, State, Tables, Usage, Vm, get_policy_owner};
 use crate::{Epoch, HostIndex, Revision, SessionId};
+
+/// From this many VMs and requests on, the indexes are built on several threads.
+const PARALLEL_BUILD_ROW_COUNT: usize = 10_000;
 
 /// Hash maps are only probed, never iterated, so that every replica computes the same results.
 #[derive(Clone, Debug, Default)]
@@ -29,8 +32,7 @@ pub(super) struct Indexes {
     /// The unacknowledged changes that detached each policy.
     pub detachments: HashMap<Id, Vec<Revision>>,
     pub usage: HashMap<String, Usage>,
-    /// A tree, because growing a hash map of this size would stall the apply path.
-    pub outcomes: BTreeMap<u128, (u64, Outcome)>,
+    pub requests: RequestIndex,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -51,7 +53,7 @@ impl Attachments {
 
     fn remove_grant(&mut self, host: HostIndex) {
         let position = self.grant_counts.binary_search_by_key(&host, |&(other, _)| other);
-        let position = position.expect("add_vm indexed every grant");
+        let position = position.expect("add_attachments indexed every grant");
         self.grant_counts[position].1 -= 1;
         if self.grant_counts[position].1 == 0 {
             self.grant_counts.remove(position);
@@ -59,22 +61,64 @@ impl Attachments {
     }
 }
 
+/// Sorts each policy's hosts once, where [`Indexes::add_attachments`] would search them for every VM.
+fn build_attachments(tables: &Tables) -> HashMap<Id, Attachments> {
+    let mut policies: HashMap<&Id, (usize, Vec<HostIndex>)> = HashMap::new();
+    for vm in tables.vms.values() {
+        for policy in vm.spec.list_policies() {
+            let (vm_count, hosts) = policies.entry(policy).or_default();
+            *vm_count += 1;
+            hosts.extend(vm.grants.iter().map(|grant| grant.host));
+        }
+    }
+    let count_grants = |(policy, (vm_count, mut hosts)): (&Id, (usize, Vec<HostIndex>))| {
+        hosts.sort_unstable();
+        let grant_counts = hosts.chunk_by(PartialEq::eq).map(|run| (run[0], run.len() as u32)).collect();
+        (policy.clone(), Attachments { vm_count, grant_counts })
+    };
+    policies.into_iter().map(count_grants).collect()
+}
+
+/// Returns the results of both functions, which run on two threads if `is_parallel`.
+fn run_both<A: Send, B>(is_parallel: bool, first: impl FnOnce() -> A + Send, second: impl FnOnce() -> B) -> (A, B) {
+    if !is_parallel {
+        return (first(), second());
+    }
+    std::thread::scope(|scope| {
+        let (thread, second_result) = (scope.spawn(first), second());
+        (thread.join().expect("building an index does not panic"), second_result)
+    })
+}
+
 impl Indexes {
     pub fn build(tables: &Tables) -> Self {
+        let is_parallel = tables.vms.len() + tables.recent_requests.len() >= PARALLEL_BUILD_ROW_COUNT;
+        let ((attachments, requests), (lists, rest)) = run_both(
+            is_parallel,
+            || run_both(is_parallel, || build_attachments(tables), || RequestIndex::build(tables)),
+            || run_both(is_parallel, || Self::build_vm_lists(tables), || Self::build_host_indexes(tables)),
+        );
+        let mut indexes =
+            Self { attachments, requests, tenant_vms: lists.tenant_vms, migrating_vms: lists.migrating_vms, ..rest };
+        tables.policies.iter().for_each(|(id, policy)| indexes.replace_usage(id, Usage::default(), policy.get_usage()));
+        for (&revision, change) in &tables.unacknowledged {
+            indexes.add_detachments(revision, &change.detached_policies);
+        }
+        indexes
+    }
+
+    fn build_vm_lists(tables: &Tables) -> Self {
+        let mut indexes = Self::default();
+        tables.vms.iter().for_each(|(id, vm)| indexes.update_vm_lists(id, None, vm));
+        indexes
+    }
+
+    fn build_host_indexes(tables: &Tables) -> Self {
         let mut indexes = Self::default();
         for host in &tables.hosts {
             indexes.add_host(host.id.clone(), host.session.as_ref().map(|session| session.id));
         }
-        tables.policies.iter().for_each(|(id, policy)| indexes.replace_policy(id, None, Some(policy)));
-        for (id, vm) in &tables.vms {
-            indexes.add_vm(id, vm);
-            indexes.update_vm_lists(id, None, vm);
-        }
-        for (&revision, change) in &tables.unacknowledged {
-            indexes.add_detachments(revision, &change.detached_policies);
-        }
-        let outcomes = tables.recent_requests.iter().map(|request| (request.idempotency, request.outcome));
-        indexes.outcomes = outcomes.map(|(request, outcome)| (request.key, (request.fingerprint, outcome))).collect();
+        tables.vms.iter().for_each(|(id, vm)| indexes.add_grants(id, vm));
         indexes
     }
 
@@ -88,26 +132,31 @@ impl Indexes {
         host
     }
 
-    pub fn replace_policy(&mut self, id: &Id, old: Option<&Policy>, new: Option<&Policy>) {
-        let Some(tenant) = get_policy_owner(id) else { return };
-        let count_rules = |policy: Option<&Policy>| policy.map_or(0, |policy| policy.rules.len() as u64);
-        let count_dropped_rules = |policy: Option<&Policy>| policy.map_or(0, Policy::count_dropped_rules) as u64;
-        let usage = self.usage.entry(tenant.to_owned()).or_default();
-        usage.policy_count = usage.policy_count + u64::from(new.is_some()) - u64::from(old.is_some());
-        usage.rule_count = usage.rule_count + count_rules(new) - count_rules(old);
-        usage.dropped_rule_count = usage.dropped_rule_count + count_dropped_rules(new) - count_dropped_rules(old);
+    /// `old` and `new` are the usage of `policy` alone, which is zero while it does not exist.
+    pub fn replace_usage(&mut self, policy: &Id, old: Usage, new: Usage) {
+        let Some(tenant) = get_policy_owner(policy) else { return };
+        let Some(usage) = self.usage.get_mut(tenant) else {
+            self.usage.insert(tenant.to_owned(), new);
+            return;
+        };
+        usage.policy_count = usage.policy_count + new.policy_count - old.policy_count;
+        usage.rule_count = usage.rule_count + new.rule_count - old.rule_count;
+        usage.dropped_rule_count = usage.dropped_rule_count + new.dropped_rule_count - old.dropped_rule_count;
         if usage.policy_count == 0 {
             self.usage.remove(tenant);
         }
     }
 
-    pub fn add_vm(&mut self, id: &Id, vm: &Vm) {
-        vm.get_placement().inspect(|grant| self.placed_vm_counts[grant.host as usize] += 1);
+    pub fn add_attachments(&mut self, vm: &Vm) {
         for policy in vm.spec.list_policies() {
             let attachments = self.attachments.entry(policy.clone()).or_default();
             attachments.vm_count += 1;
             vm.grants.iter().for_each(|grant| attachments.add_grant(grant.host));
         }
+    }
+
+    pub fn add_grants(&mut self, id: &Id, vm: &Vm) {
+        vm.get_placement().inspect(|grant| self.placed_vm_counts[grant.host as usize] += 1);
         for grant in &vm.grants {
             self.host_vms[grant.host as usize].insert(id.clone());
             let epoch_bound = &mut self.epoch_bounds[grant.host as usize];
@@ -121,7 +170,7 @@ impl Indexes {
     pub fn remove_vm(&mut self, id: &Id, vm: &Vm) {
         vm.get_placement().inspect(|grant| self.placed_vm_counts[grant.host as usize] -= 1);
         for policy in vm.spec.list_policies() {
-            let attachments = self.attachments.get_mut(policy).expect("add_vm indexed every attached policy");
+            let attachments = self.attachments.get_mut(policy).expect("add_attachments indexed every policy");
             attachments.vm_count -= 1;
             vm.grants.iter().for_each(|grant| attachments.remove_grant(grant.host));
             if attachments.vm_count == 0 {
@@ -223,11 +272,8 @@ impl State {
 
     /// Returns the hosts that hold a grant on a VM that the policy is attached to.
     pub fn list_policy_hosts(&self, policy: &str) -> impl Iterator<Item = HostIndex> + use<'_> {
-        self.indexes
-            .attachments
-            .get(policy)
-            .into_iter()
-            .flat_map(|entry| entry.grant_counts.iter().map(|&(host, _)| host))
+        let grant_counts = self.indexes.attachments.get(policy).map_or(&[][..], |entry| &entry.grant_counts);
+        grant_counts.iter().map(|&(host, _)| host)
     }
 
     /// Returns the VMs on which each host holds a revoked grant.

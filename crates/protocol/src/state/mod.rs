@@ -3,6 +3,7 @@
 mod access;
 mod changes;
 mod indexes;
+mod key_map;
 mod placement;
 mod policies;
 mod records;

@@ -10,22 +10,61 @@ use serde::{Deserialize, Serialize};
 use crate::command::{Author, HandoffResult};
 use crate::{Epoch, HostIndex, Revision, SessionId};
 
+/// The number of versions that a policy's history retains.
+const HISTORY_LIMIT: usize = 32;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "(RuleSet, Vec<Arc<PolicyVersion>>)")]
 pub struct Policy {
     pub rules: RuleSet,
     /// The retained versions, oldest first. The last one is the current version.
     pub history: Vec<Arc<PolicyVersion>>,
+    #[serde(skip)]
+    summary: HistorySummary,
+}
+
+/// Derived from a policy's history. Reading the history instead costs two cache misses for each version.
+#[derive(Clone, Debug, Default)]
+struct HistorySummary {
+    version: Revision,
+    edit_bytes: usize,
+    dropped_rule_count: usize,
+}
+
+impl HistorySummary {
+    fn add_version(&mut self, entry: &PolicyVersion) {
+        let count_dropped_rules = |delta: &RuleDelta| delta.removed.len().saturating_sub(delta.added.len());
+        self.version = entry.version;
+        self.edit_bytes += entry.get_size_bytes();
+        self.dropped_rule_count = entry.edit.as_ref().map_or(0, |edit| count_dropped_rules(&edit.delta));
+    }
+}
+
+impl From<(RuleSet, Vec<Arc<PolicyVersion>>)> for Policy {
+    fn from((rules, history): (RuleSet, Vec<Arc<PolicyVersion>>)) -> Self {
+        let mut summary = HistorySummary::default();
+        history.iter().for_each(|entry| summary.add_version(entry));
+        Self { rules, history, summary }
+    }
 }
 
 impl Policy {
     pub fn get_version(&self) -> Revision {
-        self.history.last().map_or(0, |entry| entry.version)
+        self.summary.version
     }
 
-    /// Returns by how many rules the last edit shrank the policy. Its history keeps them in memory until the next edit.
-    pub fn count_dropped_rules(&self) -> usize {
-        let edit = self.history.last().and_then(|entry| entry.edit.as_ref());
-        edit.map_or(0, |edit| edit.delta.removed.len().saturating_sub(edit.delta.added.len()))
+    pub(super) fn get_usage(&self) -> Usage {
+        let (rule_count, dropped_rule_count) = (self.rules.len() as u64, self.summary.dropped_rule_count as u64);
+        Usage { policy_count: 1, rule_count, dropped_rule_count }
+    }
+
+    /// Appends `entry`, after dropping the oldest versions that exceed [`HISTORY_LIMIT`] or `budget_bytes`.
+    pub(super) fn add_version(&mut self, entry: PolicyVersion, budget_bytes: usize) {
+        while self.history.len() >= HISTORY_LIMIT || self.summary.edit_bytes > budget_bytes {
+            self.summary.edit_bytes -= self.history.remove(0).get_size_bytes();
+        }
+        self.summary.add_version(&entry);
+        self.history.push(Arc::new(entry));
     }
 
     /// Returns the edits that lead from `version` to the current version, if they are all retained.
@@ -45,6 +84,12 @@ pub struct PolicyVersion {
     pub author: Option<Author>,
     /// `None` for the version that created the policy.
     pub edit: Option<Arc<PolicyEdit>>,
+}
+
+impl PolicyVersion {
+    fn get_size_bytes(&self) -> usize {
+        self.edit.as_ref().map_or(0, |edit| edit.get_size_bytes())
+    }
 }
 
 /// The difference between two consecutive versions of a policy.
@@ -246,6 +291,6 @@ impl Default for Quota {
 pub struct Usage {
     pub policy_count: u64,
     pub rule_count: u64,
-    /// The sum of [`Policy::count_dropped_rules`].
+    /// By how many rules the last edit shrank each policy. Its history keeps them in memory until the next edit.
     pub dropped_rule_count: u64,
 }

@@ -4,10 +4,13 @@
 //! so an evicted outcome is *retained* until it is [`RETENTION_MS`] old. Only the leader reads retained outcomes, before
 //! it proposes a request, so replicas whose snapshots did not record them still apply every entry alike.
 
-use imbl::{OrdMap, OrdSet};
+use std::collections::{BTreeSet, HashMap};
+
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::State;
+use super::key_map::KeyMap;
+use super::{State, Tables};
 use crate::command::{Author, Idempotency, Outcome, Refusal, Request};
 use crate::{Term, compute_digest};
 
@@ -32,62 +35,86 @@ impl AcceptedRequest {
         let (owner, unix_time_ms) = author.map_or((0, 0), |author| (compute_owner(author), author.unix_time_ms));
         Self { idempotency, outcome, owner, unix_time_ms }
     }
+
+    pub fn get_timed_key(&self) -> TimedKey {
+        (self.unix_time_ms, self.idempotency.key)
+    }
 }
 
-/// Times and keys, oldest first.
-type KeysByAge = OrdSet<(u64, u128)>;
+/// A request's time and key.
+type TimedKey = (u64, u128);
+/// Oldest first, so that additions and removals touch only its two ends, which stay in the CPU's cache.
+pub(super) type RetainedRequests = OrdMap<TimedKey, AcceptedRequest>;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct RetainedRequests {
-    pub by_key: OrdMap<u128, AcceptedRequest>,
-    by_age: KeysByAge,
-    by_owner: OrdMap<u64, KeysByAge>,
-    /// Each owner's number of keys, and the owner.
-    owners_by_count: OrdSet<(usize, u64)>,
+pub(super) struct RequestIndex {
+    /// The fingerprint and outcome of each recent request.
+    outcomes: KeyMap<(u64, Outcome)>,
+    retained_times: KeyMap<u64>,
+    retained_by_owner: HashMap<u64, BTreeSet<TimedKey>>,
+    /// Each owner's number of retained keys, and the owner.
+    owners_by_count: BTreeSet<(usize, u64)>,
 }
 
-impl RetainedRequests {
-    pub fn insert(&mut self, request: AcceptedRequest) {
-        let key = request.idempotency.key;
-        self.remove(key);
-        self.by_key.insert(key, request);
-        self.by_age.insert((request.unix_time_ms, key));
-        self.update_owner(request.owner, |keys| keys.insert((request.unix_time_ms, key)));
+impl RequestIndex {
+    pub fn build(tables: &Tables) -> Self {
+        let mut index = Self::default();
+        tables.recent_requests.iter().for_each(|request| index.add_recent(request));
+        tables.retained_requests.values().for_each(|request| index.add_retained(request));
+        index
     }
 
-    fn remove(&mut self, key: u128) {
-        let Some(request) = self.by_key.remove(&key) else { return };
-        self.by_age.remove(&(request.unix_time_ms, key));
-        self.update_owner(request.owner, |keys| keys.remove(&(request.unix_time_ms, key)));
+    fn add_recent(&mut self, AcceptedRequest { idempotency, outcome, .. }: &AcceptedRequest) {
+        self.outcomes.insert(idempotency.key, (idempotency.fingerprint, *outcome));
     }
 
-    fn update_owner<T>(&mut self, owner: u64, update: impl FnOnce(&mut KeysByAge) -> T) {
-        let mut keys = self.by_owner.remove(&owner).unwrap_or_default();
+    fn add_retained(&mut self, request: &AcceptedRequest) {
+        self.retained_times.insert(request.idempotency.key, request.unix_time_ms);
+        self.update_owner(request.owner, |keys| keys.insert(request.get_timed_key()));
+    }
+
+    fn remove_retained(&mut self, retained: &mut RetainedRequests, key: u128) {
+        let Some(unix_time_ms) = self.retained_times.remove(key) else { return };
+        let request = retained.remove(&(unix_time_ms, key)).expect("retained_times indexes only retained requests");
+        self.update_owner(request.owner, |keys| keys.remove(&(unix_time_ms, key)));
+    }
+
+    fn update_owner(&mut self, owner: u64, update: impl FnOnce(&mut BTreeSet<TimedKey>) -> bool) {
+        let keys = self.retained_by_owner.entry(owner).or_default();
         self.owners_by_count.remove(&(keys.len(), owner));
-        update(&mut keys);
-        if !keys.is_empty() {
+        update(keys);
+        if keys.is_empty() {
+            self.retained_by_owner.remove(&owner);
+        } else {
             self.owners_by_count.insert((keys.len(), owner));
-            self.by_owner.insert(owner, keys);
         }
     }
 
-    /// Adds `request` unless it has expired. Beyond `limit`, the owner with the most keys loses its oldest.
-    fn retain(&mut self, request: AcceptedRequest, now_unix_time_ms: u64, limit: usize) {
+    /// Adds `request` to `retained` unless it has expired. Beyond `limit`, the owner with the most keys loses its oldest.
+    fn retain(
+        &mut self,
+        retained: &mut RetainedRequests,
+        request: AcceptedRequest,
+        now_unix_time_ms: u64,
+        limit: usize,
+    ) {
         let is_expired = |unix_time_ms| now_unix_time_ms.saturating_sub(unix_time_ms) > RETENTION_MS;
         // Two for each addition empty the table without ever stalling the apply path.
         for _ in 0..2 {
-            if let Some(&(_, key)) = self.by_age.get_min().filter(|(unix_time_ms, _)| is_expired(*unix_time_ms)) {
-                self.remove(key);
+            if let Some(&((_, key), _)) = retained.get_min().filter(|(_, oldest)| is_expired(oldest.unix_time_ms)) {
+                self.remove_retained(retained, key);
             }
         }
         if !is_expired(request.unix_time_ms) {
-            self.insert(request);
+            self.remove_retained(retained, request.idempotency.key);
+            self.add_retained(&request);
+            retained.insert(request.get_timed_key(), request);
         }
-        if self.by_key.len() > limit
-            && let Some((_, owner)) = self.owners_by_count.get_max()
-            && let Some(&(_, key)) = self.by_owner[owner].get_min()
+        if retained.len() > limit
+            && let Some((_, owner)) = self.owners_by_count.last()
+            && let Some(&(_, key)) = self.retained_by_owner[owner].first()
         {
-            self.remove(key);
+            self.remove_retained(retained, key);
         }
     }
 }
@@ -103,31 +130,32 @@ impl State {
     }
 
     fn find_outcome(&self, key: u128) -> Option<(u64, Outcome)> {
-        let find_retained = || self.retained_requests.by_key.get(&key);
-        let recent = self.indexes.outcomes.get(&key).copied();
+        let find_retained = || self.retained_requests.get(&(*self.indexes.requests.retained_times.get(key)?, key));
+        let recent = self.indexes.requests.outcomes.get(key).copied();
         recent.or_else(|| find_retained().map(|request| (request.idempotency.fingerprint, request.outcome)))
     }
 
     pub(super) fn apply_once(&mut self, term: Term, request: Request) -> Result<Outcome, Refusal> {
         if let Some(idempotency) = request.idempotency
-            && let Some(&accepted) = self.indexes.outcomes.get(&idempotency.key)
+            && let Some(&accepted) = self.indexes.requests.outcomes.get(idempotency.key)
         {
             return check_fingerprint(accepted, idempotency);
         }
-        if request.predecessor.is_some_and(|key| !self.indexes.outcomes.contains_key(&key)) {
+        if request.predecessor.is_some_and(|key| self.indexes.requests.outcomes.get(key).is_none()) {
             return Err(Refusal::PredecessorMissing);
         }
         let Some(idempotency) = request.idempotency else { return self.execute(term, request) };
         let author = request.author.clone();
         let outcome = self.execute(term, request)?;
         let accepted = AcceptedRequest::new(idempotency, outcome, author.as_ref());
-        self.indexes.outcomes.insert(idempotency.key, (idempotency.fingerprint, outcome));
+        self.indexes.requests.add_recent(&accepted);
         self.tables.recent_requests.push_back(accepted);
         if self.tables.recent_requests.len() > IDEMPOTENCY_KEY_LIMIT
             && let Some(oldest) = self.tables.recent_requests.pop_front()
         {
-            self.indexes.outcomes.remove(&oldest.idempotency.key);
-            self.tables.retained_requests.retain(oldest, accepted.unix_time_ms, IDEMPOTENCY_KEY_LIMIT);
+            self.indexes.requests.outcomes.remove(oldest.idempotency.key);
+            let retained = &mut self.tables.retained_requests;
+            self.indexes.requests.retain(retained, oldest, accepted.unix_time_ms, IDEMPOTENCY_KEY_LIMIT);
         }
         Ok(outcome)
     }
@@ -143,32 +171,46 @@ mod tests {
 
     const LIMIT: usize = 10;
 
-    fn retain_keys(retained: &mut RetainedRequests, owner: u64, keys: std::ops::Range<u128>, unix_time_ms: u64) {
-        for key in keys {
-            let (idempotency, outcome) = (Idempotency { key, fingerprint: 0 }, Outcome { revision: 1, epoch: None });
-            retained.retain(AcceptedRequest { idempotency, outcome, owner, unix_time_ms }, unix_time_ms, LIMIT);
-        }
+    #[derive(Default)]
+    struct Fixture {
+        index: RequestIndex,
+        retained: RetainedRequests,
     }
 
-    fn list_keys(retained: &RetainedRequests) -> Vec<u128> {
-        retained.by_key.keys().copied().collect()
+    impl Fixture {
+        fn retain_keys(&mut self, owner: u64, keys: std::ops::Range<u128>, unix_time_ms: u64) {
+            for key in keys {
+                let (idempotency, outcome) =
+                    (Idempotency { key, fingerprint: 0 }, Outcome { revision: 1, epoch: None });
+                let request = AcceptedRequest { idempotency, outcome, owner, unix_time_ms };
+                self.index.retain(&mut self.retained, request, unix_time_ms, LIMIT);
+            }
+        }
+
+        /// Lists the keys that the index finds, after checking that the table holds no others.
+        fn list_keys(&self) -> Vec<u128> {
+            let keys: Vec<_> = (0..200).filter(|&key| self.index.retained_times.get(key).is_some()).collect();
+            assert_eq!(BTreeSet::from_iter(&keys), self.retained.keys().map(|(_, key)| key).collect());
+            assert_eq!(keys.len(), self.retained.len());
+            keys
+        }
     }
 
     #[test]
     fn a_full_table_evicts_the_oldest_key_of_the_largest_owner() {
-        let mut retained = RetainedRequests::default();
-        retain_keys(&mut retained, 1, 0..3, 1);
-        retain_keys(&mut retained, 2, 100..200, 2);
-        retain_keys(&mut retained, 1, 3..4, 3);
-        assert_eq!(list_keys(&retained), [0, 1, 2, 3, 194, 195, 196, 197, 198, 199]);
+        let mut fixture = Fixture::default();
+        fixture.retain_keys(1, 0..3, 1);
+        fixture.retain_keys(2, 100..200, 2);
+        fixture.retain_keys(1, 2..4, 3);
+        assert_eq!(fixture.list_keys(), [0, 1, 2, 3, 194, 195, 196, 197, 198, 199]);
     }
 
     #[test]
     fn expired_keys_are_removed_first_and_leave_no_owner_behind() {
-        let mut retained = RetainedRequests::default();
-        (0..LIMIT as u64).for_each(|owner| retain_keys(&mut retained, owner, owner.into()..u128::from(owner) + 1, 1));
-        retain_keys(&mut retained, 20, 100..105, RETENTION_MS + 2);
-        assert_eq!(list_keys(&retained), [100, 101, 102, 103, 104]);
-        assert_eq!((retained.by_age.len(), retained.by_owner.len(), retained.owners_by_count.len()), (5, 1, 1));
+        let mut fixture = Fixture::default();
+        (0..LIMIT as u64).for_each(|owner| fixture.retain_keys(owner, owner.into()..u128::from(owner) + 1, 1));
+        fixture.retain_keys(20, 100..105, RETENTION_MS + 2);
+        assert_eq!(fixture.list_keys(), [100, 101, 102, 103, 104]);
+        assert_eq!((fixture.index.retained_by_owner.len(), fixture.index.owners_by_count.len()), (1, 1));
     }
 }

@@ -3,8 +3,10 @@
 //! Layout: the magic bytes, a little-endian `u32` format version, then records. Each record is a `u32` length, a `u32`
 //! CRC-32 and a postcard-encoded [`Record`]. The last record is `End`, so truncation is detected.
 
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
+use std::thread::{self, ScopedJoinHandle};
 
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
@@ -15,6 +17,12 @@ use crate::command::{Idempotency, Outcome};
 
 const MAGIC: &[u8; 16] = b"epochwall-state\n";
 const FORMAT_VERSION: u32 = 2;
+/// The encoding of [`Record::End`].
+const END_RECORD: &[u8] = &[4];
+/// A thread decodes records of this size in total. A smaller snapshot starts no thread.
+const BATCH_BYTES: usize = 2 << 20;
+/// Decoding, which validates every rule, takes this many threads to keep up with a 10 Gbit/s link.
+const DECODER_THREAD_COUNT: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -50,7 +58,7 @@ impl Tables {
             .chain(self.policies.iter().map(|(id, policy)| Record::Policy(id.clone(), policy.clone())))
             .chain(self.vms.iter().map(|(id, vm)| Record::Vm(id.clone(), vm.clone())))
             .chain(self.recent_requests.iter().copied().map(Record::RecentRequest))
-            .chain(self.retained_requests.by_key.values().copied().map(Record::RetainedRequest))
+            .chain(self.retained_requests.values().copied().map(Record::RetainedRequest))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -72,38 +80,85 @@ impl Tables {
             1..=FORMAT_VERSION => {}
             version => return Err(SnapshotError::UnsupportedVersion(version)),
         }
-        let mut buffer = Vec::new();
-        let Record::Header(mut tables) = read_record(&mut reader, &mut buffer, 0)? else {
+        let mut header = Batch::default();
+        header.read_record(&mut reader)?;
+        let Some(Record::Header(mut tables)) = header.decode_records()?.pop() else {
             return Err(SnapshotError::Damaged(0));
         };
-        let mut record_index = 0;
-        loop {
-            record_index += 1;
-            match read_record(&mut reader, &mut buffer, record_index)? {
-                Record::Header(_) => return Err(SnapshotError::Damaged(record_index)),
-                Record::Policy(id, policy) => drop(tables.policies.insert(id, policy)),
-                Record::Vm(id, vm) => drop(tables.vms.insert(id, vm)),
-                Record::RequestWithoutAuthor(idempotency, outcome) => {
-                    tables.recent_requests.push_back(AcceptedRequest::new(idempotency, outcome, None))
+        thread::scope(|scope| {
+            let mut decoders = VecDeque::new();
+            let join_decoder = |decoder: ScopedJoinHandle<_>| decoder.join().expect("decoding does not panic");
+            let mut batch = Batch { first_index: 1, ..Batch::default() };
+            while batch.read_record(&mut reader)? != END_RECORD {
+                if batch.bytes.len() >= BATCH_BYTES {
+                    let oldest = (decoders.len() == DECODER_THREAD_COUNT).then(|| decoders.pop_front()).flatten();
+                    let decoded = oldest.map(join_decoder);
+                    let next = Batch { first_index: batch.get_next_index(), ..Batch::default() };
+                    let full = std::mem::replace(&mut batch, next);
+                    decoders.push_back(thread::Builder::new().spawn_scoped(scope, move || full.decode_records())?);
+                    decoded.into_iter().try_for_each(|records| tables.insert_records(records))?;
                 }
-                Record::RecentRequest(request) => tables.recent_requests.push_back(request),
-                Record::RetainedRequest(request) => tables.retained_requests.insert(request),
-                Record::End => return Ok(*tables),
+            }
+            let last = batch.decode_records();
+            decoders.into_iter().map(join_decoder).chain([last]).try_for_each(|records| tables.insert_records(records))
+        })?;
+        Ok(*tables)
+    }
+
+    fn insert_records(&mut self, records: Result<Vec<Record>, SnapshotError>) -> Result<(), SnapshotError> {
+        for record in records? {
+            match record {
+                Record::Policy(id, policy) => drop(self.policies.insert(id, policy)),
+                Record::Vm(id, vm) => drop(self.vms.insert(id, vm)),
+                Record::RequestWithoutAuthor(idempotency, outcome) => {
+                    self.recent_requests.push_back(AcceptedRequest::new(idempotency, outcome, None))
+                }
+                Record::RecentRequest(request) => self.recent_requests.push_back(request),
+                Record::RetainedRequest(request) => _ = self.retained_requests.insert(request.get_timed_key(), request),
+                Record::Header(_) | Record::End => {}
             }
         }
+        Ok(())
     }
 }
 
-fn read_record(reader: &mut impl Read, buffer: &mut Vec<u8>, record_index: u64) -> Result<Record, SnapshotError> {
-    let length = u64::from(u32::from_le_bytes(read_array(reader)?));
-    let checksum = u32::from_le_bytes(read_array(reader)?);
-    buffer.clear();
-    // The buffer grows only as bytes arrive, so a damaged length cannot exhaust memory.
-    if reader.take(length).read_to_end(buffer)? as u64 != length {
-        return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+/// Consecutive records whose checksums are verified.
+#[derive(Default)]
+struct Batch {
+    first_index: u64,
+    bytes: Vec<u8>,
+    ranges: Vec<std::ops::Range<usize>>,
+}
+
+impl Batch {
+    fn get_next_index(&self) -> u64 {
+        self.first_index + self.ranges.len() as u64
     }
-    let is_intact = crc32fast::hash(buffer) == checksum;
-    is_intact.then(|| postcard::from_bytes(buffer).ok()).flatten().ok_or(SnapshotError::Damaged(record_index))
+
+    /// Appends the next record, and returns its bytes.
+    fn read_record(&mut self, reader: &mut impl Read) -> Result<&[u8], SnapshotError> {
+        let length = u64::from(u32::from_le_bytes(read_array(reader)?));
+        let checksum = u32::from_le_bytes(read_array(reader)?);
+        let start = self.bytes.len();
+        // The buffer grows only as bytes arrive, so a damaged length cannot exhaust memory.
+        if reader.take(length).read_to_end(&mut self.bytes)? as u64 != length {
+            return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+        }
+        if crc32fast::hash(&self.bytes[start..]) != checksum {
+            return Err(SnapshotError::Damaged(self.get_next_index()));
+        }
+        self.ranges.push(start..self.bytes.len());
+        Ok(&self.bytes[start..])
+    }
+
+    fn decode_records(self) -> Result<Vec<Record>, SnapshotError> {
+        let decode_record = |(index, range)| {
+            let record = postcard::from_bytes(&self.bytes[range]).ok();
+            let is_expected = |record: &Record| matches!(record, Record::Header(_)) == (index == 0);
+            record.filter(is_expected).ok_or(SnapshotError::Damaged(index))
+        };
+        (self.first_index..).zip(self.ranges.iter().cloned()).map(decode_record).collect()
+    }
 }
 
 fn read_array<const N: usize>(reader: &mut impl Read) -> io::Result<[u8; N]> {

@@ -116,6 +116,8 @@ impl State {
         let mut hosts: BTreeSet<_> = vm.grants.iter().map(|grant| grant.host).collect();
         let old = self.tables.vms.get(&id);
         self.indexes.update_vm_lists(&id, old.map(Arc::as_ref), &vm);
+        // Adding before removing keeps an unchanged host in its policies' sorted lists, which can hold the whole fleet.
+        self.indexes.add_attachments(&vm);
         if let Some(old) = old {
             self.indexes.remove_vm(&id, old);
             hosts.extend(old.grants.iter().map(|grant| grant.host));
@@ -127,7 +129,7 @@ impl State {
         if vm.is_deleted && vm.grants.is_empty() {
             self.tables.vms.remove(&id);
         } else {
-            self.indexes.add_vm(&id, &vm);
+            self.indexes.add_grants(&id, &vm);
             self.tables.vms.insert(id, Arc::new(vm));
         }
     }

@@ -1,8 +1,12 @@
 //! Validation, conditions, idempotency, history, quotas and tokens.
 
+use std::collections::BTreeSet;
+
 use epochwall_policy::{Id, MAX_POLICIES_PER_VM, RulePatch};
 use epochwall_protocol::command::{Author, BulkVm, Command, Idempotency, Refusal, Request};
-use epochwall_protocol::state::{Quota, State, Tables, Token, TokenRole};
+use epochwall_protocol::state::{Quota, SnapshotError, State, Tables, Token, TokenRole};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::fixture::*;
 
@@ -126,6 +130,75 @@ fn rollback_restores_a_retained_version_as_a_new_one() {
     assert!(matches!(fixture.refuse(roll_back(versions[0])), Refusal::UnknownVersion { .. }));
     assert_eq!(fixture.accept(roll_back(versions[30])).revision, fixture.state.revision);
     assert_eq!(fixture.state.policies["acme.web"].rules, build_rules([40, 41]));
+}
+
+/// The history's limits and the quota decide later results, so a patch and a put must agree on them.
+#[test]
+fn a_patch_has_the_same_result_as_a_put_of_its_rules() {
+    let (mut patched, mut replaced) = (Fixture::new(), Fixture::new());
+    let quota = Some(Quota { max_rules: 4_000, ..Quota::default() });
+    let (id, mut random) = (parse_id("acme.web"), StdRng::seed_from_u64(1));
+    let author = Some(Author { name: parse_id("token"), is_tenant: true, unix_time_ms: 0 });
+    for fixture in [&mut patched, &mut replaced] {
+        fixture.accept(Command::SetQuota { tenant: parse_id("acme"), quota });
+    }
+    let (mut numbers, mut history_lengths, mut refusal_count) = (0..0, BTreeSet::new(), 0);
+    for step in 0..300 {
+        let (old, stride) = (patched.state.policies[&id].rules.clone(), if step % 100 < 60 { 2 } else { 3_000 });
+        let start = numbers.start + random.random_range(0..stride);
+        numbers = start..start.max(numbers.end + random.random_range(0..stride));
+        let rules = build_rules(numbers.clone());
+        let delta = old.compute_delta(&rules);
+        let patch = RulePatch { add: delta.added, remove: delta.removed.iter().map(|rule| rule.id).collect() };
+        let apply = |fixture: &mut Fixture, command: Command| {
+            let (result, _) = fixture.state.apply(TERM, Some(Request { author: author.clone(), ..command.into() }));
+            let (policy, usage) = (&fixture.state.policies[&id], fixture.state.get_usage("acme"));
+            let edits =
+                policy.history.iter().map(|entry| (entry.version, entry.edit.as_ref().map(|edit| edit.delta.clone())));
+            (result, usage, policy.rules.clone(), edits.collect::<Vec<_>>())
+        };
+        let expected = apply(&mut replaced, Command::PutPolicy { id: id.clone(), rules });
+        assert_eq!(apply(&mut patched, Command::PatchPolicy { id: id.clone(), patch }), expected, "step {step}");
+        refusal_count += usize::from(expected.0.is_err());
+        history_lengths.extend((step > 40).then_some(expected.3.len()));
+    }
+    assert!(refusal_count > 0 && history_lengths.first() < Some(&16), "{refusal_count} {history_lengths:?}");
+    assert_eq!(history_lengths.last(), Some(&32));
+}
+
+#[test]
+fn a_patch_that_is_invalid_and_exceeds_the_quota_is_refused_as_invalid() {
+    let mut fixture = Fixture::new();
+    let quota = Some(Quota { max_rules: 1, ..Quota::default() });
+    fixture.accept(Command::SetQuota { tenant: parse_id("acme"), quota });
+    let author = Some(Author { name: parse_id("token"), is_tenant: true, unix_time_ms: 0 });
+    let patch = RulePatch { add: build_rules(10..20), remove: vec![parse_id("unknown")] };
+    let request = Request { author, ..Command::PatchPolicy { id: parse_id("acme.web"), patch }.into() };
+    assert!(matches!(fixture.refuse(request), Refusal::InvalidRules(_)));
+}
+
+#[test]
+fn a_snapshot_of_many_batches_restores_the_same_tables_and_indexes() {
+    let mut fixture = Fixture::new();
+    let rules = build_rules(0..20_000);
+    let policies: Vec<_> = (0..40).map(|index| (parse_id(&format!("acme.p{index}")), rules.clone())).collect();
+    let build_vm = |index: usize| BulkVm {
+        id: parse_id(&format!("vm-{index}")),
+        spec: build_spec(&["acme.db", policies[index % 40].0.as_str()]),
+        host: Some(parse_id(HOSTS[index % 2])),
+    };
+    fixture.accept(Command::BulkLoad { vms: (0..10_000).map(build_vm).collect(), policies: policies.clone() });
+    let snapshot = encode_snapshot(&fixture.state);
+    assert!(snapshot.len() > 12 << 20, "{} bytes fill too few batches", snapshot.len());
+    let restored = State::from(Tables::read_snapshot(&mut &snapshot[..]).unwrap());
+    assert!(encode_snapshot(&restored) == snapshot);
+    let describe = |state: &State| {
+        let policy_hosts: Vec<_> = state.list_policy_hosts("acme.p1").collect();
+        let vms = (state.get_host_vms(1).clone(), state.get_tenant_vms(&parse_id("acme")));
+        (policy_hosts, state.count_policy_vms("acme.db"), state.get_usage("acme"), vms)
+    };
+    assert!(describe(&restored) == describe(&fixture.state));
+    assert!(matches!(Tables::read_snapshot(&mut &snapshot[..snapshot.len() - 9]), Err(SnapshotError::Unreadable(_))));
 }
 
 #[test]
