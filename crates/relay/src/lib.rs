@@ -19,7 +19,6 @@ use tokio::runtime::Handle;
 use tokio::time::MissedTickBehavior;
 
 pub use self::links::KEEPALIVE_INTERVAL;
-pub use self::snapshot::{SnapshotScope, receive_snapshot_scope, send_snapshot};
 
 /// Reads the clock of relays and store nodes. It stops during a suspend, which only lengthens their waits.
 pub fn read_clock() -> Time {
@@ -37,6 +36,8 @@ pub struct RelayNode {
     work_available: Condvar,
     writer_count: usize,
     store_addresses: Mutex<HashSet<String>>,
+    /// Held while another relay is sent a snapshot.
+    snapshot_lock: tokio::sync::Mutex<()>,
 }
 
 impl RelayNode {
@@ -52,6 +53,7 @@ impl RelayNode {
             work_available: Condvar::new(),
             writer_count: runtime.metrics().num_workers(),
             store_addresses: Mutex::default(),
+            snapshot_lock: Default::default(),
             runtime,
         });
         for _ in 0..node.writer_count {
@@ -70,10 +72,12 @@ impl RelayNode {
         }
     }
 
-    /// Takes a link of the [agent](services::AGENT) or [witness](services::WITNESS) service.
+    /// Takes a link of the [agent](services::AGENT), [snapshot](services::SNAPSHOT) or [witness](services::WITNESS) service.
     pub fn accept_link(self: &Arc<Self>, link: Link) {
         if link.service == services::AGENT.name {
             tokio::spawn(self.clone().serve_agent(link));
+        } else if link.service == services::SNAPSHOT.name {
+            tokio::spawn(self.clone().serve_snapshot(link, |node| node.read(Relay::copy_tables)));
         } else {
             tokio::spawn(self.clone().serve_witness_requests(link));
         }

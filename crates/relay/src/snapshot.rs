@@ -1,13 +1,13 @@
-//! Copies the state from a store node to a relay. Neither side holds the encoded form in memory.
+//! Copies the state to a relay, from a store node or another relay. Neither side holds the encoded form in memory.
 
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use bytes::Bytes;
+use epochwall_policy::Id;
 use epochwall_protocol::state::{State, Tables};
-use epochwall_transport::{Backoff, Link, Receiver, Sender, services};
+use epochwall_transport::{Backoff, ExpectedPeer, Link, Receiver, Sender, services};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -28,22 +28,9 @@ const SNAPSHOT_DELAY_PER_HOST: Duration = Duration::from_micros(100);
 
 /// The first message on a link of the [snapshot](services::SNAPSHOT) service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SnapshotScope {
+enum SnapshotScope {
     Hosts,
     Everything,
-}
-
-pub async fn receive_snapshot_scope(link: &mut Link) -> anyhow::Result<SnapshotScope> {
-    Ok(timeout(CHUNK_TIMEOUT, link.receiver.receive()).await??)
-}
-
-/// Answers a link of the [snapshot](services::SNAPSHOT) service.
-pub async fn send_snapshot(mut link: Link, tables: Tables) -> anyhow::Result<()> {
-    let mut writer = ChunkWriter { sender: link.sender, runtime: Handle::current() };
-    spawn_blocking(move || tables.write_snapshot(&mut writer)).await??;
-    // The relay closes the link once it has read everything.
-    let _ = timeout(CHUNK_TIMEOUT, link.receiver.receive_encoded()).await;
-    Ok(())
 }
 
 struct ChunkWriter {
@@ -66,41 +53,71 @@ impl Write for ChunkWriter {
 }
 
 impl RelayNode {
+    /// Answers a link of the [snapshot](services::SNAPSHOT) service. It sends one whole snapshot at a time: sharing the
+    /// network among several would delay the first relay that can pass its replica on.
+    pub async fn serve_snapshot(self: Arc<Self>, mut link: Link, copy_tables: impl FnOnce(&Self) -> Option<Tables>) {
+        let Ok(Ok(scope)) = timeout(CHUNK_TIMEOUT, link.receiver.receive::<SnapshotScope>()).await else { return };
+        let guard = (scope == SnapshotScope::Everything).then(|| self.snapshot_lock.try_lock());
+        let Ok(_guard) = guard.transpose() else { return };
+        let Some(tables) = copy_tables(&self) else { return };
+        let tables = if scope == SnapshotScope::Hosts { tables.copy_hosts() } else { tables };
+        let mut writer = ChunkWriter { sender: link.sender, runtime: Handle::current() };
+        let result = spawn_blocking(move || tables.write_snapshot(&mut writer)).await;
+        match result.unwrap_or_else(|error| Err(error.into())) {
+            // The relay closes the link once it has read everything.
+            Ok(()) => drop(timeout(CHUNK_TIMEOUT, link.receiver.receive_encoded()).await),
+            Err(error) => tracing::warn!(relay = %link.peer.id, %error, "cannot send a snapshot"),
+        }
+    }
+
     pub(crate) async fn load_snapshot(self: Arc<Self>) {
         let started_at = Instant::now();
-        let hosts = self.load_state(SnapshotScope::Hosts).await;
+        let (hosts, _) = self.load_state(SnapshotScope::Hosts).await;
         let delay = SNAPSHOT_DELAY_PER_HOST * hosts.hosts.len() as u32;
         self.update(|relay, _| relay.handle_host_table(hosts));
         tracing::info!(duration = ?started_at.elapsed(), "loaded the host table");
         tokio::time::sleep(delay).await;
-        let state = self.load_state(SnapshotScope::Everything).await;
-        tracing::info!(revision = state.revision, duration = ?started_at.elapsed(), "loaded a snapshot");
+        let (state, source) = self.load_state(SnapshotScope::Everything).await;
+        tracing::info!(revision = state.revision, %source, duration = ?started_at.elapsed(), "loaded a snapshot");
         self.update(|relay, _| relay.handle_snapshot(state));
     }
 
-    /// A store node closes the link at once if it has no state yet or is busy with other relays.
-    async fn load_state(&self, scope: SnapshotScope) -> State {
+    /// Returns the state and the node that sent it. A node closes the link at once if it has no state yet or is busy, and
+    /// a relay of an older release refuses the service.
+    async fn load_state(&self, scope: SnapshotScope) -> (State, Id) {
         let mut backoff = Backoff::new(RETRY_DELAY_RANGE.0, RETRY_DELAY_RANGE.1);
         loop {
-            match self.fetch_state(scope).await {
-                Ok(state) => return state,
-                Err(error) => tracing::debug!(?scope, "cannot load a snapshot; retrying: {error:#}"),
+            let store = self.store_addresses.lock().iter().choose(&mut rand::rng()).cloned();
+            let relay = self.read(|relay| relay.list_other_relays().choose(&mut rand::rng()).map(str::to_owned));
+            let relay = relay.filter(|_| scope == SnapshotScope::Everything);
+            for (address, peer) in [(store, ANY_STORE), (relay, services::ANY_RELAY)] {
+                let Some(address) = address else { continue };
+                match self.fetch_state(&address, peer, scope).await {
+                    Ok(loaded) => return loaded,
+                    Err(error) => tracing::debug!(address, ?scope, "cannot load a snapshot; retrying: {error:#}"),
+                }
             }
             backoff.wait().await;
         }
     }
 
-    async fn fetch_state(&self, scope: SnapshotScope) -> anyhow::Result<State> {
-        let address =
-            self.store_addresses.lock().iter().choose(&mut rand::rng()).cloned().context("no store address")?;
-        let link = timeout(CONNECT_TIMEOUT, self.endpoint.connect(&address, services::SNAPSHOT, ANY_STORE)).await??;
-        link.sender.send(&scope);
+    async fn fetch_state(
+        &self,
+        address: &str,
+        peer: ExpectedPeer,
+        scope: SnapshotScope,
+    ) -> anyhow::Result<(State, Id)> {
+        let Link { peer, sender, receiver, .. } =
+            timeout(CONNECT_TIMEOUT, self.endpoint.connect(address, services::SNAPSHOT, peer)).await??;
+        sender.send(&scope);
         let read_chunk = async |mut receiver: Receiver| {
             let chunk = timeout(CHUNK_TIMEOUT, receiver.receive_encoded()).await?.map_err(io::Error::other)?;
             io::Result::Ok(Some((chunk, receiver)))
         };
-        let chunks = Box::pin(futures_util::stream::try_unfold(link.receiver, read_chunk));
+        let chunks = Box::pin(futures_util::stream::try_unfold(receiver, read_chunk));
         let mut reader = SyncIoBridge::new(StreamReader::new(chunks));
-        Ok(spawn_blocking(move || Tables::read_snapshot(&mut reader).map(State::from)).await??)
+        // This closes the link, so the sender serves the next relay while this one builds its indexes.
+        let tables = spawn_blocking(move || Tables::read_snapshot(&mut reader)).await??;
+        Ok((spawn_blocking(|| State::from(tables)).await?, peer.id))
     }
 }

@@ -2,8 +2,9 @@
 //!
 //! `cargo run --release -p epochwall-store --example measure_state -- --hosts 30000 --duration 40 --changes-per-second 3000`
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::hint::black_box;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
@@ -24,6 +25,9 @@ struct Options {
     /// Read this many bytes before each entry, as a node's other work evicts the state from the CPU's caches.
     #[arg(long, default_value_t = 0)]
     eviction_bytes: usize,
+    /// Save the final snapshot, which `epochwall store init --from-backup` accepts.
+    #[arg(long)]
+    snapshot_file: Option<PathBuf>,
 }
 
 struct Benchmark {
@@ -68,6 +72,8 @@ impl Benchmark {
     }
 
     fn apply_events(&mut self, workload: &Workload) -> anyhow::Result<()> {
+        let large_policies = workload.policies.iter().filter(|policy| policy.rules.len() >= LARGE_POLICY_RULE_COUNT);
+        let large_policies: HashSet<_> = large_policies.map(|policy| &policy.id).collect();
         let mut acknowledged_at_ms = 0;
         for event in &workload.events {
             if event.time_ms >= acknowledged_at_ms + ACKNOWLEDGEMENT_INTERVAL_MS {
@@ -90,7 +96,7 @@ impl Benchmark {
             };
             let label = match event.label.as_str() {
                 "wide" => "wide patch",
-                _ if self.state.policies[&id].rules.len() >= LARGE_POLICY_RULE_COUNT => "patch, 10,000+ rules",
+                _ if large_policies.contains(&id) => "patch, 10,000+ rules",
                 _ => "patch",
             };
             self.apply_command(label, Command::PatchPolicy { id, patch })?;
@@ -137,6 +143,7 @@ fn main() -> anyhow::Result<()> {
     let mut snapshot = Vec::new();
     benchmark.state.write_snapshot(&mut snapshot)?;
     println!("snapshot of {} bytes, SHA-256 {}", snapshot.len(), Digest(compute_digest(&snapshot)));
+    options.snapshot_file.iter().try_for_each(|path| std::fs::write(path, &snapshot))?;
     time_step("write", || benchmark.state.write_snapshot(&mut std::io::sink()))?;
     let tables = time_step("read", || Tables::read_snapshot(&mut snapshot.as_slice()))?;
     let state = time_step("index", || State::from(tables));

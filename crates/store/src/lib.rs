@@ -12,18 +12,14 @@ use epochwall_consensus::{Consensus, ConsensusConfig};
 use epochwall_policy::Id;
 use epochwall_protocol::Location;
 use epochwall_protocol::leader::LeaderConfig;
-use epochwall_relay::{RelayNode, SnapshotScope, receive_snapshot_scope, send_snapshot};
+use epochwall_relay::RelayNode;
 use epochwall_transport::{Endpoint, Link, Service, services};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tokio::sync::Semaphore;
 
 pub use self::history::{create_tables, read_stopped_node, restore_tables};
 pub use self::machine::Machine;
 pub use self::requests::StoreError;
-
-/// The number of snapshots that a follower sends to relays at once. The leader sends one.
-const SNAPSHOT_LIMIT: u32 = 3;
 
 pub struct StoreConfig {
     pub consensus: ConsensusConfig,
@@ -42,7 +38,6 @@ struct Shared {
     consensus: Consensus<Machine>,
     registry: Mutex<Registry>,
     admission: requests::Admission,
-    snapshot_permits: Semaphore,
 }
 
 impl Store {
@@ -70,7 +65,6 @@ impl Store {
             consensus,
             registry: Mutex::new(registry),
             admission: requests::Admission::default(),
-            snapshot_permits: Semaphore::new(SNAPSHOT_LIMIT as usize),
         })))
     }
 
@@ -80,7 +74,10 @@ impl Store {
             name if name == services::LEADER.name || name == services::LEADER_V1.name => {
                 drop(tokio::spawn(self.0.machine.clone().serve_relay(link)))
             }
-            name if name == services::SNAPSHOT.name => drop(tokio::spawn(self.clone().serve_snapshot(link))),
+            name if name == services::SNAPSHOT.name => {
+                let store = self.clone();
+                tokio::spawn(self.get_relay().clone().serve_snapshot(link, move |_| store.get_tables()));
+            }
             _ => self.0.consensus.accept_link(link),
         }
     }
@@ -105,19 +102,5 @@ impl Store {
 
     pub fn get_registry(&self) -> &Mutex<Registry> {
         &self.0.registry
-    }
-
-    async fn serve_snapshot(self, mut link: Link) {
-        let (Ok(scope), Some(tables)) = (receive_snapshot_scope(&mut link).await, self.get_tables()) else { return };
-        let (tables, permit_count) = match scope {
-            SnapshotScope::Hosts => (tables.copy_hosts(), 0),
-            SnapshotScope::Everything if self.read_leader(|_, _, _| ()).is_ok() => (tables, SNAPSHOT_LIMIT),
-            SnapshotScope::Everything => (tables, 1),
-        };
-        let Ok(_permits) = self.0.snapshot_permits.try_acquire_many(permit_count) else { return };
-        let relay = link.peer.id.clone();
-        if let Err(error) = send_snapshot(link, tables).await {
-            tracing::warn!(%relay, "cannot send a snapshot: {error:#}");
-        }
     }
 }

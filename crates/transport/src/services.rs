@@ -36,7 +36,7 @@ pub const LEADER: Service = Service {
 /// The same messages, but the peer cannot read a log entry that has a predecessor.
 pub const LEADER_V1: Service = Service { name: "epochwall/leader/1", ..LEADER };
 
-/// From a relay to a store node, which streams its state in chunks.
+/// From a relay to a store node or another relay, which streams its state in chunks.
 pub const SNAPSHOT: Service = Service {
     name: "epochwall/snapshot/1",
     client_roles: &[Role::Relay],

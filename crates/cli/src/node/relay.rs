@@ -24,7 +24,7 @@ pub fn run_relay(RelayArgs { server, common }: RelayArgs) -> Result<()> {
     let result = runtime.block_on(async {
         let stop_signal = watch_stop_signals()?;
         let Node { endpoint, mut listener, location } =
-            common.start_node(Role::Relay, &[services::AGENT, services::WITNESS]).await?;
+            common.start_node(Role::Relay, &[services::AGENT, services::WITNESS, services::SNAPSHOT]).await?;
         let relay = RelayNode::start(endpoint, location, false);
         server.stores.iter().for_each(|address| relay.add_store(address));
         let (measured, checked) = (relay.clone(), relay.clone());

@@ -174,6 +174,7 @@ impl Relay {
         let required = (subscription.session.history, subscription.revision.max(subscription.session.id));
         if self.get_position() < Some(required) {
             self.waiting_subscriptions.insert(link, subscription);
+            self.next_retry_position = Some(self.next_retry_position.map_or(required, |other| other.min(required)));
         } else if let Some(host) = self.check_session(link, subscription.session) {
             self.fanout.add_subscriber(host, Subscriber::new(link, subscription));
         }

@@ -16,9 +16,9 @@ use epochwall_policy::Id;
 
 use crate::command::Request;
 use crate::messages::{Directory, RelayToAgent, RelayToLeader, WitnessReply, WitnessRequest};
-use crate::state::{State, Witness};
+use crate::state::{State, Tables, Witness};
 use crate::witness::WitnessRole;
-use crate::{LinkId, Revision, Term, Time};
+use crate::{HistoryId, LinkId, Revision, Term, Time};
 
 /// The interval at which the runtime calls [`Relay::tick`]. It bounds the time for which a report is held back.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(5);
@@ -46,7 +46,7 @@ pub enum RelayAction {
     SendToLeader(LinkId, RelayToLeader),
     /// Pass the answer, if any, to [`Relay::handle_witness_reply`].
     AskWitness(Witness, WitnessRequest),
-    /// Fetch the state from any store node, retrying until it can be passed to [`Relay::handle_snapshot`]. Its hosts may
+    /// Fetch the state from any store node or relay, retrying until it can be passed to [`Relay::handle_snapshot`]. Its hosts may
     /// be passed to [`Relay::handle_host_table`] first.
     LoadSnapshot,
     SetRevokedSerials(Vec<String>),
@@ -64,6 +64,8 @@ pub struct Relay {
     links_by_host: BTreeMap<Id, Vec<LinkId>>,
     /// Subscriptions from agents that are ahead of the replica.
     waiting_subscriptions: BTreeMap<LinkId, crate::messages::Subscription>,
+    /// None of them can start before the replica has this history and revision.
+    next_retry_position: Option<(HistoryId, Revision)>,
     fanout: fanout::Fanout,
     leases: leases::LeaseBatches,
     witness: WitnessRole,
@@ -84,6 +86,7 @@ impl Relay {
             agents: BTreeMap::new(),
             links_by_host: BTreeMap::new(),
             waiting_subscriptions: BTreeMap::new(),
+            next_retry_position: None,
             fanout: fanout::Fanout::default(),
             leases: leases::LeaseBatches::new(now),
             actions: is_loading.then_some(RelayAction::LoadSnapshot).into_iter().collect(),
@@ -115,6 +118,20 @@ impl Relay {
     /// Returns `None` without a replica.
     pub fn get_revision(&self) -> Option<Revision> {
         self.state.as_ref().filter(|_| !self.is_loading).map(|state| state.revision)
+    }
+
+    /// Returns a whole replica for another relay, in constant time. A relay that has no leader, or lacks that leader's
+    /// directory, may be far behind or unaware of a revoked certificate, and returns `None`.
+    pub fn copy_tables(&self) -> Option<Tables> {
+        let (history, term, _) = self.directory.stamp;
+        let is_current = self.uplink.link.is_some() && (history, term) == (self.uplink.history, self.uplink.term);
+        self.state.as_deref().filter(|_| is_current && !self.is_loading).cloned()
+    }
+
+    /// Lists the addresses of the other preferred relays in the directory.
+    pub fn list_other_relays(&self) -> impl Iterator<Item = &str> {
+        let addresses = self.directory.relays.iter().filter(|relay| relay.is_preferred).map(|relay| &*relay.address);
+        addresses.filter(|address| *address != self.config.address)
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -150,6 +167,10 @@ impl Relay {
     }
 
     fn retry_subscriptions(&mut self) {
+        let position = self.get_position();
+        if self.next_retry_position.take_if(|required| position >= Some(*required)).is_none() {
+            return;
+        }
         for (link, subscription) in std::mem::take(&mut self.waiting_subscriptions) {
             self.subscribe(link, subscription);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use epochwall_protocol::command::Command;
 use epochwall_protocol::messages::{
-    AgentToRelay, LeaderToRelay, RelayToAgent, RelayToLeader, Report, SessionKey, Subscription, Update,
+    AgentToRelay, Directory, LeaderToRelay, RelayToAgent, RelayToLeader, Report, SessionKey, Subscription, Update,
 };
 use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig, TICK_INTERVAL};
 use epochwall_protocol::state::State;
@@ -157,4 +157,45 @@ fn leader_of_a_later_history_makes_the_relay_close_its_links_and_load_a_snapshot
     let closed_count = actions.iter().filter(|action| matches!(action, RelayAction::CloseAgentLink(_))).count();
     assert_eq!(closed_count, HOSTS.len());
     assert!(actions.iter().any(|action| matches!(action, RelayAction::LoadSnapshot)), "{actions:?}");
+}
+
+#[test]
+fn relay_offers_only_a_whole_replica_and_only_with_its_leaders_directory() {
+    let RelayFixture { mut relay, state, now, .. } = RelayFixture::new();
+    let history = state.history;
+    let send_directory = |relay: &mut Relay, term| {
+        let directory = Directory { stamp: (history, term, 1), ..Directory::default() };
+        relay.handle_leader_message(LEADER_LINK, LeaderToRelay::Directory(directory.into()), now);
+    };
+    assert!(relay.copy_tables().is_none());
+    send_directory(&mut relay, TERM);
+    assert_eq!(relay.copy_tables().unwrap().vms.len(), state.vms.len());
+    relay.handle_store_link_closed(LEADER_LINK);
+    assert!(relay.copy_tables().is_none());
+    relay.handle_leader_message(LEADER_LINK, LeaderToRelay::Leading { history, term: TERM + 1 }, now);
+    assert!(relay.copy_tables().is_none());
+    send_directory(&mut relay, TERM + 1);
+    assert!(relay.copy_tables().is_some());
+
+    relay.handle_leader_message(LEADER_LINK, LeaderToRelay::SnapshotRequired { history, revision: u64::MAX }, now);
+    relay.handle_host_table(state.copy_hosts().into());
+    assert!(relay.copy_tables().is_none());
+    relay.handle_snapshot(state);
+    assert!(relay.copy_tables().is_some());
+}
+
+#[test]
+fn each_waiting_subscription_starts_at_the_revision_that_it_needs() {
+    let mut fixture = RelayFixture::new();
+    let (history, base_revision) = (fixture.state.history, fixture.state.revision);
+    for (link, lead) in [(0, 4), (1, 2), (2, 3)] {
+        let session = SessionKey { history, id: fixture.state.get_session_id(link as HostIndex).unwrap() };
+        let (revision, vms, policies) = (base_revision + lead, Vec::new(), Vec::new());
+        let subscription = Subscription { session, number: 2, revision, vms, policies };
+        fixture.relay.handle_agent_message(link, AgentToRelay::Subscribe(subscription), fixture.now);
+    }
+    for expected_links in [&[][..], &[1], &[1, 2], &[0, 1, 2]] {
+        fixture.apply(Command::Acknowledge { through: 0, except: Vec::new() });
+        assert!(fixture.updates.keys().eq(expected_links), "{:?}", fixture.updates.keys());
+    }
 }

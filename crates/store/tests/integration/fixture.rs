@@ -1,5 +1,7 @@
 //! A cluster of one store node.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicIsize, Ordering};
 use std::time::Duration;
 
 use epochwall_consensus::{ConsensusConfig, create_cluster};
@@ -7,6 +9,7 @@ use epochwall_policy::{Id, VmIdentity};
 use epochwall_protocol::Location;
 use epochwall_protocol::leader::LeaderConfig;
 use epochwall_protocol::state::VmSpec;
+use epochwall_relay::RelayNode;
 use epochwall_store::{Store, StoreConfig, create_tables};
 use epochwall_transport::certificates::{Authority, CertificateRequest};
 use epochwall_transport::{Endpoint, Link, Role, Service, services};
@@ -34,6 +37,9 @@ pub async fn wait_until(condition: impl Fn() -> bool) {
 
 pub struct Fixture {
     pub store: Store,
+    /// The node closes further links of the snapshot service once this is used up.
+    pub snapshot_link_limit: Arc<AtomicIsize>,
+    runtime: &'static tokio::runtime::Runtime,
     address: String,
     authority: Authority,
     directory: TempDir,
@@ -51,8 +57,10 @@ impl Fixture {
         };
         // The node's threads outlive the test, and need its runtime. The mock peers run on the test's own runtime.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-        let (store, address) = Box::leak(Box::new(runtime)).spawn(start_store(endpoint, consensus)).await.unwrap();
-        let fixture = Self { store, address, authority, directory };
+        let (runtime, snapshot_link_limit) = (Box::leak(Box::new(runtime)), Arc::new(AtomicIsize::new(isize::MAX)));
+        let start = start_store(endpoint, consensus, snapshot_link_limit.clone());
+        let (store, address) = runtime.spawn(start).await.unwrap();
+        let fixture = Self { store, snapshot_link_limit, runtime, address, authority, directory };
         wait_until(|| fixture.is_relay_healthy("store-0")).await;
         fixture
     }
@@ -60,6 +68,26 @@ impl Fixture {
     pub async fn connect(&self, role: Role, id: &str, service: Service) -> Link {
         let endpoint = create_endpoint(&self.authority, &self.directory, role, id);
         endpoint.connect(&self.address, service, services::ANY_RELAY).await.unwrap()
+    }
+
+    /// Starts a dedicated relay that accepts `services`.
+    pub async fn start_relay(&self, id: &str, services: &'static [Service]) -> Arc<RelayNode> {
+        let endpoint = create_endpoint(&self.authority, &self.directory, Role::Relay, id);
+        let (store_address, failure_domain) = (self.address.clone(), id.to_owned());
+        let start = async move {
+            let mut listener = endpoint.listen("127.0.0.1:0".parse().unwrap(), services).await.unwrap();
+            let location = Location { address: listener.get_local_address().to_string(), failure_domain, zone: None };
+            let relay = RelayNode::start(endpoint, location, false);
+            relay.add_store(&store_address);
+            let accepting_relay = relay.clone();
+            tokio::spawn(async move {
+                loop {
+                    accepting_relay.accept_link(listener.accept().await);
+                }
+            });
+            relay
+        };
+        self.runtime.spawn(start).await.unwrap()
     }
 
     pub fn is_relay_healthy(&self, id: &str) -> bool {
@@ -78,7 +106,11 @@ fn create_endpoint(authority: &Authority, directory: &TempDir, role: Role, id: &
     Endpoint::new(&authority.issue_files(&request, &output_directory).unwrap()).unwrap()
 }
 
-async fn start_store(endpoint: Endpoint, consensus: ConsensusConfig) -> (Store, String) {
+async fn start_store(
+    endpoint: Endpoint,
+    consensus: ConsensusConfig,
+    snapshot_link_limit: Arc<AtomicIsize>,
+) -> (Store, String) {
     let mut listener = endpoint.listen("127.0.0.1:0".parse().unwrap(), &Store::list_services()).await.unwrap();
     let (address, id) = (listener.get_local_address().to_string(), endpoint.get_identity().id);
     let (tables, voters) = (create_tables(Duration::from_secs(5)), [(id.clone(), address.clone())]);
@@ -95,7 +127,10 @@ async fn start_store(endpoint: Endpoint, consensus: ConsensusConfig) -> (Store, 
     let accepting_store = store.clone();
     tokio::spawn(async move {
         loop {
-            accepting_store.accept_link(listener.accept().await);
+            let link = listener.accept().await;
+            if link.service != services::SNAPSHOT.name || snapshot_link_limit.fetch_sub(1, Ordering::Relaxed) > 0 {
+                accepting_store.accept_link(link);
+            }
         }
     });
     (store, address)

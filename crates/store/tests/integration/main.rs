@@ -3,4 +3,5 @@
 mod bulk_loads;
 mod fixture;
 mod floods;
+mod snapshots;
 mod upgrades;
