@@ -23,7 +23,7 @@ impl AgentNode {
         }
         let deadline = core.agent.get_next_deadline();
         if std::mem::replace(&mut core.deadline, deadline) != deadline {
-            self.deadline_changed.notify_one();
+            self.timer.set_deadline(deadline);
         }
         before.log_changes(&core.agent, now);
         self.state_changed.notify_waiters();

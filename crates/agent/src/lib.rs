@@ -11,6 +11,7 @@ mod logging;
 mod relay_links;
 mod saved_tables;
 mod takeover;
+mod timer;
 mod transfer_source;
 mod transfer_target;
 
@@ -80,7 +81,7 @@ pub struct AgentNode {
     launcher: takeover::SuccessorLauncher,
     fixed_settings: String,
     core: Mutex<Core>,
-    deadline_changed: Notify,
+    timer: timer::Timer,
     state_changed: Notify,
 }
 
@@ -93,6 +94,7 @@ struct Core {
     /// The migrations that are staged on other hosts, or were recently handed off.
     transfers: BTreeMap<Id, transfer_source::Transfer>,
     saved_tables: SavedTables,
+    /// The deadline that the timer is armed with.
     deadline: Option<Time>,
 }
 
@@ -150,7 +152,7 @@ impl AgentNode {
                 saved_tables,
                 deadline: None,
             }),
-            deadline_changed: Notify::new(),
+            timer: timer::Timer::new().context("cannot create a timer")?,
             state_changed: Notify::new(),
         }))
     }
@@ -201,12 +203,11 @@ impl AgentNode {
     }
 
     async fn run_timer(self: Arc<Self>) {
-        loop {
-            let deadline = self.core.lock().deadline;
-            let delay = deadline.map_or(Duration::MAX, |deadline| deadline.saturating_sub(read_clock()));
-            if tokio::time::timeout(delay, self.deadline_changed.notified()).await.is_err() {
-                self.update(Agent::handle_timeout);
-            }
+        while self.timer.wait_for_expiry().await.is_ok() {
+            // Lets waiting messages go first, so that a link whose answer has arrived does not time out.
+            tokio::task::yield_now().await;
+            self.core.lock().deadline = None;
+            self.update(Agent::handle_timeout);
         }
     }
 }
