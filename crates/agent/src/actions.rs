@@ -5,7 +5,7 @@ use std::sync::Arc;
 use epochwall_datapath::read_clock;
 use epochwall_policy::Id;
 use epochwall_protocol::Time;
-use epochwall_protocol::agent::{Agent, AgentAction, Gate};
+use epochwall_protocol::agent::{Agent, AgentAction, Gate, IndexReplacement};
 
 use crate::logging::LoggedState;
 use crate::relay_links::RelayLink;
@@ -55,6 +55,9 @@ impl AgentNode {
                     |(vm, gate): (Id, Option<_>)| (vm.clone(), gate.map(|gate| core.convert_gate(vm, gate)));
                 self.datapath.update_gates(lease_deadline, gates.into_iter().map(convert_change));
             }
+            AgentAction::ReplaceIndexes(replacements) => {
+                self.datapath.replace_indexes(&replacements.into_iter().map(convert_replacement).collect::<Vec<_>>());
+            }
             AgentAction::ExtendLease(deadline) => self.datapath.extend_lease(deadline),
             AgentAction::StartTransfer { vm, epoch, peer } => {
                 let history = core.agent.get_session_key().map_or(0, |session| session.history);
@@ -80,6 +83,11 @@ impl AgentNode {
             AgentAction::ConfirmHandoff(link) => core.source_links.get(&link).into_iter().for_each(|to| to.send(&())),
         }
     }
+}
+
+fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapath::IndexReplacement {
+    let IndexReplacement { vm, version, position, index } = replacement;
+    epochwall_datapath::IndexReplacement { vm, version, position, index: index.0.clone() }
 }
 
 impl Core {

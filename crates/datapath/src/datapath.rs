@@ -21,7 +21,7 @@ use crate::ports::vm_port::VmPort;
 use crate::publication::Publisher;
 use crate::statistics::VerdictCounters;
 use crate::worker::{Registration, Worker};
-use crate::{ConnectionTable, DatapathConfig, DropReason, Gate, PacketCounters, PortCounters, PortDevices, read_clock};
+use crate::{ConnectionTable, DatapathConfig, DropReason, Gate, IndexReplacement, PacketCounters, PortCounters, PortDevices, read_clock};
 
 const PROBE_BUFFER_SIZE: usize = 4 << 20;
 
@@ -81,19 +81,31 @@ impl Datapath {
     ///
     /// `lease_deadline` is a time of [`read_clock`].
     pub fn publish(&self, lease_deadline: Duration, gates: Vec<Gate>) {
-        self.change_gates(lease_deadline, |current| *current = Gates::new(gates));
+        self.change_gates(lease_deadline, |current| *current = Gates::new(&gates));
     }
 
     /// Like [`Self::publish`], but only opens, replaces or (with `None`) closes the listed gates.
     pub fn update_gates(&self, lease_deadline: Duration, changes: impl IntoIterator<Item = (Id, Option<Gate>)>) {
-        self.change_gates(lease_deadline, |gates| changes.into_iter().for_each(|(vm, gate)| gates.set_gate(vm, gate)));
+        let changes: Vec<_> = changes.into_iter().collect();
+        self.change_gates(lease_deadline, |gates| changes.iter().for_each(|(vm, gate)| gates.set_gate(vm, gate.clone())));
     }
 
-    fn change_gates(&self, lease_deadline: Duration, change: impl FnOnce(&mut Gates)) {
+    /// Changes policies of open gates, all at once, and keeps the lease. Returns when every worker has left older
+    /// snapshots.
+    ///
+    /// # Panics
+    /// If an open gate has no policy at the `position` of its replacement.
+    pub fn replace_indexes(&self, replacements: &[IndexReplacement]) {
+        let mut publisher = self.publisher.lock();
+        let lease_deadline = publisher.inspect(|deadline, _| deadline);
+        let change = |gates: &mut Gates| replacements.iter().for_each(|replacement| gates.replace_index(replacement));
+        publisher.publish(lease_deadline, change, |_, _, _| ());
+    }
+
+    fn change_gates(&self, lease_deadline: Duration, change: impl Fn(&mut Gates)) {
         let (mut publisher, mut ports) = (self.publisher.lock(), self.ports.lock());
-        publisher.publish(lease_deadline, |current_deadline, current, gates| {
-            change(gates);
-            ports.lock_opening_ports((current_deadline, current), (lease_deadline, gates))
+        publisher.publish(lease_deadline, change, |current_deadline, current, next| {
+            ports.lock_opening_ports((current_deadline, current), (lease_deadline, next))
         });
         publisher.inspect(|_, gates| self.update_synthetic_ports(&mut ports, gates));
     }

@@ -19,49 +19,56 @@ pub struct Gate {
     pub connections: Arc<ConnectionTable>,
 }
 
-/// The open gates, sorted by VM id.
-#[derive(Default)]
-pub(crate) struct Gates(Vec<(Id, Arc<Gate>)>);
-
-impl Clone for Gates {
-    fn clone(&self) -> Self {
-        Self(self.0.clone())
-    }
-
-    /// Leaves unchanged gates untouched: each of their reference counts would be a cache miss.
-    fn clone_from(&mut self, source: &Self) {
-        self.0.truncate(source.0.len());
-        let (common, appended) = source.0.split_at(self.0.len());
-        for (own, other) in self.0.iter_mut().zip(common).filter(|(own, other)| !Arc::ptr_eq(&own.1, &other.1)) {
-            own.clone_from(other);
-        }
-        self.0.extend_from_slice(appended);
-    }
+/// A change of one policy in an open gate.
+pub struct IndexReplacement {
+    pub vm: Id,
+    /// The gate's new version.
+    pub version: u64,
+    /// An index of [`Gate::policies`].
+    pub position: usize,
+    pub index: Arc<PolicyIndex>,
 }
 
+/// The open gates, sorted by VM id.
+#[derive(Default)]
+pub(crate) struct Gates(Vec<Gate>);
+
 impl Gates {
-    pub fn new(list: Vec<Gate>) -> Self {
+    pub fn new(list: &[Gate]) -> Self {
         let mut gates = Self::default();
-        list.into_iter().for_each(|gate| gates.set_gate(gate.vm.clone(), Some(gate)));
+        list.iter().for_each(|gate| gates.set_gate(&gate.vm, Some(gate.clone())));
         gates
     }
 
     /// Opens, replaces or (with `None`) closes the gate of `vm`.
-    pub fn set_gate(&mut self, vm: Id, gate: Option<Gate>) {
-        match (self.0.binary_search_by(|(other, _)| other.cmp(&vm)), gate) {
-            (Ok(index), Some(gate)) => self.0[index].1 = Arc::new(gate),
+    pub fn set_gate(&mut self, vm: &Id, gate: Option<Gate>) {
+        match (self.find_position(vm.as_str()), gate) {
+            (Ok(index), Some(gate)) => self.0[index] = gate,
             (Ok(index), None) => drop(self.0.remove(index)),
-            (Err(index), Some(gate)) => self.0.insert(index, (vm, Arc::new(gate))),
+            (Err(index), Some(gate)) => self.0.insert(index, gate),
             (Err(_), None) => {}
         }
     }
 
+    /// A closed gate stays closed.
+    pub fn replace_index(&mut self, replacement: &IndexReplacement) {
+        let Ok(index) = self.find_position(replacement.vm.as_str()) else { return };
+        let gate = &mut self.0[index];
+        gate.version = replacement.version;
+        gate.policies[replacement.position].1 = replacement.index.clone();
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Gate> {
-        self.0.iter().map(|(_, gate)| &**gate)
+        self.0.iter()
     }
 
     #[inline]
     pub fn find(&self, vm: &str) -> Option<&Gate> {
-        self.0.binary_search_by(|(other, _)| other.as_str().cmp(vm)).ok().map(|index| &*self.0[index].1)
+        self.find_position(vm).ok().map(|index| &self.0[index])
+    }
+
+    #[inline]
+    fn find_position(&self, vm: &str) -> Result<usize, usize> {
+        self.0.binary_search_by(|gate| gate.vm.as_str().cmp(vm))
     }
 }

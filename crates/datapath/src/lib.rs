@@ -30,7 +30,7 @@ pub use clock::read_clock;
 pub use config::{ConnectionConfig, DatapathConfig};
 pub use connections::{ConnectionTable, ImportError};
 pub use datapath::{Datapath, Descriptors};
-pub use gate::Gate;
+pub use gate::{Gate, IndexReplacement};
 pub use ports::device::{DeviceKind, PortDevice};
 pub use ports::replay::{CaptureError, read_capture};
 pub use ports::vm_port::{PortCounters, PortDevices};

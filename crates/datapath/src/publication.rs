@@ -1,7 +1,7 @@
 //! Passes snapshots from the agent to the workers. Workers never wait; the publisher waits for them.
 //!
 //! There are two snapshots. Workers read the active one, and the publisher changes the other, activates it, waits for
-//! the workers to leave the first, and makes that one equal. A change therefore allocates nothing here.
+//! the workers to leave the first, and changes that one in the same way. A change therefore allocates nothing here.
 #![allow(unsafe_code)]
 
 use std::sync::Arc;
@@ -50,7 +50,7 @@ impl<G> Snapshot<G> {
     }
 }
 
-impl<G: Clone + Default> Publisher<G> {
+impl<G: Default> Publisher<G> {
     /// Starts with the default gates and no lease.
     pub fn new(worker_count: usize) -> (Self, Vec<Reader<G>>) {
         let publication = Arc::new(Publication {
@@ -79,22 +79,31 @@ impl<G: Clone + Default> Publisher<G> {
         self.get_active().set_deadline(lease_deadline);
     }
 
-    /// Publishes the gates that `change` derives from the current ones. Returns when no worker uses older gates.
+    /// Applies `change` to the gates and publishes them. Returns when no worker uses older gates. `change` runs once
+    /// for each snapshot, and must have the same effect on both.
     ///
-    /// The result of `change` is dropped as soon as the new gates are active. Its destructor must not panic.
-    pub fn publish<T>(&mut self, lease_deadline: Duration, change: impl FnOnce(Duration, &G, &mut G) -> T) {
+    /// `prepare` gets the current deadline, the current gates and the new ones. Its result is dropped as soon as the
+    /// new gates are active. Its destructor must not panic.
+    pub fn publish<T>(
+        &mut self,
+        lease_deadline: Duration,
+        change: impl Fn(&mut G),
+        prepare: impl FnOnce(Duration, &G, &G) -> T,
+    ) {
         let next_index = 1 - self.0.active.load(Ordering::Relaxed);
         let (previous, next) = (self.get_active(), &self.0.snapshots[next_index]);
-        // SAFETY: no worker uses the inactive snapshot.
-        let change_next =
-            |gates: *mut G| self.inspect(|deadline, current| change(deadline, current, unsafe { &mut *gates }));
-        let guard = next.gates.with_mut(change_next);
+        let guard = next.gates.with_mut(|gates| {
+            // SAFETY: no worker uses the inactive snapshot.
+            let gates = unsafe { &mut *gates };
+            change(gates);
+            self.inspect(|deadline, current| prepare(deadline, current, gates))
+        });
         next.set_deadline(lease_deadline);
         self.0.active.store(next_index, Ordering::Release);
         drop(guard);
         self.drain();
         // SAFETY: `drain` has returned, so every worker has left `previous` and can enter only `next`.
-        previous.gates.with_mut(|gates| self.inspect(|_, current| unsafe { &mut *gates }.clone_from(current)));
+        previous.gates.with_mut(|gates| change(unsafe { &mut *gates }));
     }
 
     /// Returns when no worker uses a snapshot that became inactive before the call.

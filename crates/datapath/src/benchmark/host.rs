@@ -15,7 +15,7 @@ use crate::pipeline::Pipeline;
 use crate::ports::synthetic::{SyntheticPort, Trace};
 use crate::ports::{FrameBuffers, NextTurn, Port};
 use crate::worker::Registration;
-use crate::{Datapath, DatapathConfig, Gate, read_clock};
+use crate::{Datapath, DatapathConfig, Gate, IndexReplacement, read_clock};
 
 /// Measures the turns of a port independently of the scheduler's accounting.
 struct TimedPort {
@@ -103,12 +103,13 @@ impl<'a> Host<'a> {
     /// Publishes `index` as the policy at `position` of the workload, and waits until every worker uses it.
     pub fn replace_index(&mut self, position: usize, index: PolicyIndex) {
         let (id, index) = (&self.workload.policies[position].id, Arc::new(index));
-        let changes = self.gates.iter_mut().filter_map(|gate| {
-            gate.policies.iter_mut().find(|policy| policy.0 == *id)?.1 = index.clone();
+        let replace_index = |gate: &mut Gate| {
+            let position = gate.policies.iter().position(|policy| policy.0 == *id)?;
+            gate.policies[position].1 = index.clone();
             gate.version += 1;
-            Some((gate.vm.clone(), Some(gate.clone())))
-        });
-        self.datapath.update_gates(Duration::MAX, changes);
+            Some(IndexReplacement { vm: gate.vm.clone(), version: gate.version, position, index: index.clone() })
+        };
+        self.datapath.replace_indexes(&self.gates.iter_mut().filter_map(replace_index).collect::<Vec<_>>());
     }
 
     pub fn get_index(&self, position: usize) -> &PolicyIndex {

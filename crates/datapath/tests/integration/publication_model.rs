@@ -61,7 +61,7 @@ fn check_model(batch_counts: &'static [usize], fault: Fault, run_agent: fn(&mut 
     model.preemption_bound = (batch_counts.len() > 1).then_some(2);
     model.check(move || {
         let (mut publisher, readers) = Publisher::new(batch_counts.len());
-        publisher.publish(OLD_DEADLINE, |_, _, version| *version = 1);
+        publisher.publish(OLD_DEADLINE, |version| *version = 1, |_, _, _| ());
         let world = Arc::new(Mutex::new(World::default()));
         let spawn_worker = |(mut reader, &batch_count)| {
             let world = world.clone();
@@ -76,23 +76,21 @@ fn check_model(batch_counts: &'static [usize], fault: Fault, run_agent: fn(&mut 
 /// The agent renews its lease without waiting, applies version 2 and reports it.
 fn apply_change(publisher: &mut Publisher<u64>, world: &Mutex<World>, fault: Fault) {
     publisher.extend_lease(NEW_DEADLINE);
-    publisher.publish(NEW_DEADLINE, |_, _, version| {
-        *version += 1;
-        (fault == Fault::NoDrain).then(|| Acknowledgement(world))
-    });
+    let acknowledge_early = |_, _: &_, _: &_| (fault == Fault::NoDrain).then(|| Acknowledgement(world));
+    publisher.publish(NEW_DEADLINE, |version| *version += 1, acknowledge_early);
     drop(Acknowledgement(world));
 }
 
 /// The lease runs out, so version 2 is acknowledged without this host. A new session then brings a new lease.
 fn expire_session(publisher: &mut Publisher<u64>, world: &Mutex<World>, _: Fault) {
     *world.lock().unwrap() = World { now: OLD_DEADLINE, acknowledged_version: 2, newest_deadline: NEW_DEADLINE };
-    publisher.publish(NEW_DEADLINE, |_, _, version| *version += 1);
+    publisher.publish(NEW_DEADLINE, |version| *version += 1, |_, _, _| ());
 }
 
 /// The second change reuses the snapshot of version 1.
 fn apply_two_changes(publisher: &mut Publisher<u64>, world: &Mutex<World>, _: Fault) {
     for acknowledged_version in [2, 3] {
-        publisher.publish(NEW_DEADLINE, |_, _, version| *version += 1);
+        publisher.publish(NEW_DEADLINE, |version| *version += 1, |_, _, _| ());
         world.lock().unwrap().acknowledged_version = acknowledged_version;
     }
 }

@@ -17,8 +17,11 @@ pub(super) struct Resident {
 
 impl<I: RuleIndex> Agent<I> {
     pub(super) fn update_gates(&mut self, now: Time) {
-        let (rule_timeout, has_lease) = (self.get_lease_duration() / 2, self.has_lease(now));
         self.vm_deadline = None;
+        if self.vms.list_unsettled().next().is_none() && self.gate_changes.is_empty() && self.deferred_actions.is_empty() {
+            return;
+        }
+        let (rule_timeout, has_lease) = (self.get_lease_duration() / 2, self.has_lease(now));
         let mut closed_count = 0;
         self.vms.settle(|id, vm| {
             let permitted_epoch = vm.grants.permitted_epoch;

@@ -19,7 +19,7 @@ pub(super) struct HostedVm<I> {
     pub open_epoch: Option<Epoch>,
 }
 
-/// Reads go through the map. Every mutable access marks its VM as unsettled.
+/// Reads go through the map. Every mutable access but [`Self::visit_settled_users`] marks its VM as unsettled.
 #[derive(Clone, Debug)]
 pub(super) struct HostedVms<I> {
     vms: BTreeMap<Id, Box<HostedVm<I>>>,
@@ -83,6 +83,13 @@ impl<I> HostedVms<I> {
 
     pub fn mark_users(&mut self, policy: &Id) {
         self.unsettled_ids.extend(self.users.get(policy).into_iter().flatten().cloned());
+    }
+
+    /// `visit` must leave each VM settled.
+    pub fn visit_settled_users(&mut self, policy: &Id, mut visit: impl FnMut(&Id, &mut HostedVm<I>)) {
+        for id in self.users.get(policy).into_iter().flatten().filter(|id| !self.unsettled_ids.contains(*id)) {
+            visit(id, self.vms.get_mut(id).expect("a user of a policy is hosted"));
+        }
     }
 
     pub fn list_unsettled(&self) -> impl Iterator<Item = (&Id, &HostedVm<I>)> {

@@ -61,6 +61,17 @@ impl<I> Clone for Gate<I> {
     }
 }
 
+/// A change of one policy in an open gate.
+#[derive(Clone, Debug)]
+pub struct IndexReplacement<I> {
+    pub vm: Id,
+    /// The gate's new version.
+    pub version: Revision,
+    /// An index of [`Gate::policies`].
+    pub position: usize,
+    pub index: Arc<I>,
+}
+
 /// Each action must be complete before the next one begins.
 #[derive(Clone, Debug)]
 pub enum AgentAction<I> {
@@ -87,6 +98,8 @@ pub enum AgentAction<I> {
         lease_deadline: Time,
         gates: Vec<(Id, Option<Gate<I>>)>,
     },
+    /// Makes all the changes at once. Complete once every worker has left the older state.
+    ReplaceIndexes(Vec<IndexReplacement<I>>),
     ExtendLease(Time),
     /// Start copying the VM's connection table to the holder of `epoch`, in place of any earlier transfer of this VM.
     /// Call [`Agent::handle_peer_contacted`] after the first attempt to connect, whether or not it succeeds.

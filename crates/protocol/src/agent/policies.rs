@@ -101,7 +101,8 @@ impl<I: RuleIndex> PolicyCache<I> {
         self.fetches.clear();
     }
 
-    pub fn announce(&mut self, update: PolicyUpdate) {
+    /// Returns whether the announced version is indexed.
+    pub fn announce(&mut self, update: &PolicyUpdate) -> bool {
         let policy = self.policies.entry(update.id.clone()).or_insert_with(|| CachedPolicy {
             announced: 0,
             rules: None,
@@ -117,11 +118,12 @@ impl<I: RuleIndex> PolicyCache<I> {
         }
         update.edits.iter().for_each(|edit| policy.patch_index(edit.base, edit.version, &edit.delta));
         if policy.edits.is_empty() {
-            self.deferred_ids.push(update.id);
+            self.deferred_ids.push(update.id.clone());
         }
-        policy.edits.extend(update.edits);
+        policy.edits.extend(update.edits.iter().cloned());
         policy.is_contended &= !policy.is_current();
         self.has_work |= !policy.is_current() || policy.needs_rebuild;
+        policy.is_current()
     }
 
     /// Brings the rules up to date with the indexes. Call this before a fetch or a build is decided.

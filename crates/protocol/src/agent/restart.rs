@@ -62,7 +62,7 @@ impl<I: RuleIndex> Agent<I> {
         if let Some(key) = agent.get_session_key() {
             agent.policies.enter_history(key.history);
             for (id, version) in saved.announced_versions {
-                agent.policies.announce(PolicyUpdate { id, version, edits: Vec::new() });
+                agent.policies.announce(&PolicyUpdate { id, version, edits: Vec::new() });
             }
             for (id, version, rules) in saved.rules {
                 agent.policies.handle_fetched(key.history, &id, version, rules);

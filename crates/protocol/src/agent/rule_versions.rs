@@ -62,6 +62,15 @@ impl<I: RuleIndex> RuleVersions<I> {
         self.skip_to_newest_complete();
     }
 
+    /// Changes the only version in place. Returns its new number and the position of `policy`, which it must use.
+    pub fn replace_index(&mut self, policy: &Id, policy_version: Revision, index: &Arc<I>) -> (Revision, usize) {
+        let [only] = self.versions.make_contiguous() else { panic!("a settled VM has one rule version") };
+        let position = only.policies.iter().position(|(id, ..)| id == policy).expect("the VM uses the policy");
+        only.policies[position] = (policy.clone(), policy_version, Some(index.clone()));
+        only.version = only.version.max(policy_version);
+        (only.version, position)
+    }
+
     pub fn supply_index(&mut self, policy: &Id, policy_version: Revision, index: &Arc<I>) {
         for (position, version) in self.versions.iter_mut().enumerate() {
             let is_match = |(id, version, _): &&mut (Id, Revision, _)| id == policy && *version == policy_version;

@@ -1,8 +1,8 @@
 //! Applies the relay's ordered stream to the agent's view.
 
-use super::{Agent, AgentAction, RuleIndex};
+use super::{Agent, AgentAction, IndexReplacement, RuleIndex};
 use crate::Time;
-use crate::messages::{AgentToRelay, Cursor, Subscription, Update};
+use crate::messages::{AgentToRelay, Cursor, PolicyUpdate, Subscription, Update};
 
 impl<I: RuleIndex> Agent<I> {
     /// Starts a new stream on the primary link. Updates of earlier streams are ignored from now on.
@@ -53,15 +53,34 @@ impl<I: RuleIndex> Agent<I> {
             self.policies.retain_policies(&self.vms.index_policies());
             self.update_residents();
         }
-        for policy in update.policies {
-            self.vms.mark_users(&policy.id);
-            self.policies.announce(policy);
+        for policy in &update.policies {
+            if !self.policies.announce(policy) {
+                self.vms.mark_users(&policy.id);
+            }
         }
+        self.replace_indexes(&update.policies);
         self.vms.settle(|_, vm| {
             vm.versions.add_version(&vm.view, &self.policies, previous_revision, now);
             false
         });
         changed_vms.iter().for_each(|id| self.follow_grants(id, now));
+    }
+
+    /// Changes the gates of settled VMs in place, without visiting their other policies. Call this once the users of
+    /// every policy that lacks its index are unsettled: a gate must get all of an update's policies or none.
+    fn replace_indexes(&mut self, updates: &[PolicyUpdate]) {
+        let mut replacements = Vec::new();
+        for PolicyUpdate { id: policy, .. } in updates {
+            let (policy_version, Some(index)) = self.policies.get_current(policy) else { continue };
+            self.vms.visit_settled_users(policy, |id, vm| {
+                let (version, position) = vm.versions.replace_index(policy, policy_version, &index);
+                vm.grants.version_floor = version;
+                replacements.push(IndexReplacement { vm: id.clone(), version, position, index: index.clone() });
+            });
+        }
+        if !replacements.is_empty() {
+            self.actions.push_back(AgentAction::ReplaceIndexes(replacements));
+        }
     }
 
     /// Fetches and indexes what is missing, for open gates first.

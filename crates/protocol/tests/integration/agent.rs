@@ -172,6 +172,10 @@ impl AgentFixture {
                     let gate = gates.pop().and_then(|(_, gate)| gate);
                     self.gate = gate.map(|gate| (gate.version, gate.policies[0].1.priorities.clone()));
                 }
+                AgentAction::ReplaceIndexes(replacements) => {
+                    let replacement = replacements.last().expect("an action has a replacement");
+                    self.gate = Some((replacement.version, replacement.index.priorities.clone()));
+                }
                 _ => {}
             }
         }

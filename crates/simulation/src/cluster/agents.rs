@@ -220,6 +220,10 @@ impl Cluster {
             AgentAction::SetGates { lease_deadline, gates } => {
                 self.oracle.record_gates(node, session, clock.find_time(lease_deadline), gates, self.now);
             }
+            AgentAction::ReplaceIndexes(replacements) => {
+                self.count("index replacements");
+                self.oracle.record_replacements(node, session, replacements, self.now);
+            }
             AgentAction::ExtendLease(deadline) => {
                 self.oracle.record_gates(node, session, clock.find_time(deadline), Vec::new(), self.now);
             }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 use epochwall_policy::Id;
-use epochwall_protocol::agent::Gate;
+use epochwall_protocol::agent::{Gate, IndexReplacement};
 use epochwall_protocol::command::{Outcome, Request};
 use epochwall_protocol::messages::{AgentToRelay, Handoff, SessionKey};
 use epochwall_protocol::state::Tables;
@@ -136,6 +136,24 @@ impl Oracle {
         }
         self.datapaths.entry(process).and_modify(|datapath| datapath.lease_deadline = lease_deadline);
         self.check_gates(now);
+    }
+
+    pub fn record_replacements(
+        &mut self,
+        process: ProcessId,
+        session: Option<SessionKey>,
+        replacements: Vec<IndexReplacement<LinearIndex>>,
+        now: Time,
+    ) {
+        let Datapath { gates, lease_deadline, .. } = &self.datapaths[&process];
+        let mut changed_gates = BTreeMap::new();
+        for IndexReplacement { vm, version, position, index } in replacements {
+            let published = gates.get(&vm).expect("an index is replaced only in an open gate");
+            let gate = changed_gates.entry(vm).or_insert_with(|| published.gate.clone());
+            (gate.version, gate.policies[position].1) = (version, index);
+        }
+        let gates = changed_gates.into_iter().map(|(vm, gate)| (vm, Some(gate))).collect();
+        self.record_gates(process, session, *lease_deadline, gates, now);
     }
 
     pub fn record_message(&mut self, process: ProcessId, message: &AgentToRelay) {
