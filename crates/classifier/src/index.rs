@@ -166,8 +166,7 @@ fn patch_parts<const W: usize>(
         patched[direction] = match &parts[direction] {
             part if removed.is_empty() && added.is_empty() => part.clone(),
             Some(part) => {
-                let mut part = Part::clone(part);
-                part.patch(removed, added)?;
+                let part = part.patch(removed, added)?;
                 (part.rule_count > 0).then(|| Arc::new(part))
             }
             None if removed.is_empty() => build_part(added.clone()).map(Arc::new),

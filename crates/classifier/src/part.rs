@@ -16,7 +16,6 @@ use crate::tables::{Directory, MAX_TABLES};
 /// A chain is a run of consecutive blocks that lists its slot's rules in order of precedence. Its last block may
 /// also hold rules of other slots **of the same table**. No packet that reaches this slot can match those, so a patch
 /// may redirect one slot to new blocks and leave the old ones unchanged.
-#[derive(Clone)]
 #[repr(C)]
 pub(crate) struct Part<const W: usize> {
     pub slots: Vec<u32>,

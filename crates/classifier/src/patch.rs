@@ -29,15 +29,30 @@ struct Chain<const W: usize> {
 }
 
 impl<const W: usize> Part<W> {
-    /// Returns `None`, leaving `self` unusable, if a removed rule is absent or an added rule finds no room.
-    pub fn patch(&mut self, removed: &[Entry<W>], added: &[Entry<W>]) -> Option<()> {
-        removed.iter().try_for_each(|entry| self.remove_entry(entry))?;
-        added.iter().try_for_each(|entry| self.add_entry(entry))?;
-        self.rule_count = self.rule_count + added.len() - removed.len();
-        self.lookup_cost = self.estimate_lookup_cost();
-        self.needs_rebuild |= self.patched_blocks.len() > MIN_REBUILD_THRESHOLD + self.built_blocks.len() / 8
-            || self.rule_count + MIN_REBUILD_THRESHOLD < self.built_rule_count * 3 / 4;
-        Some(())
+    /// Returns `None` if a removed rule is absent or an added rule finds no room.
+    pub fn patch(&self, removed: &[Entry<W>], added: &[Entry<W>]) -> Option<Self> {
+        let mut part = self.copy_with_spare_block();
+        removed.iter().try_for_each(|entry| part.remove_entry(entry))?;
+        added.iter().try_for_each(|entry| part.add_entry(entry))?;
+        part.rule_count = part.rule_count + added.len() - removed.len();
+        part.lookup_cost = part.estimate_lookup_cost();
+        part.needs_rebuild |= part.patched_blocks.len() > MIN_REBUILD_THRESHOLD + part.built_blocks.len() / 8
+            || part.rule_count + MIN_REBUILD_THRESHOLD < part.built_rule_count * 3 / 4;
+        Some(part)
+    }
+
+    /// Most patches append one block, which would otherwise copy the patched blocks a second time.
+    fn copy_with_spare_block(&self) -> Self {
+        let mut patched_blocks = Vec::with_capacity(self.patched_blocks.len() + 1);
+        patched_blocks.extend_from_slice(&self.patched_blocks);
+        Self {
+            slots: self.slots.clone(),
+            built_blocks: self.built_blocks.clone(),
+            patched_blocks,
+            remainders: self.remainders.clone(),
+            directory: self.directory.clone(),
+            ..*self
+        }
     }
 
     fn remove_entry(&mut self, entry: &Entry<W>) -> Option<()> {
