@@ -15,6 +15,9 @@ const FETCH_LIMIT: usize = 8;
 const BUILD_LIMIT: usize = 1;
 /// Beyond this many edits that lack their base, the policy is fetched again instead.
 const BUFFERED_EDIT_LIMIT: usize = 1024;
+/// A rebuild waits for the agent's timer until the deferred edits have this many rules. Every host that has a policy
+/// needs its rebuild after the same edit, and the timers spread that work over a renewal interval.
+const REBUILD_DEFERRAL_RULE_LIMIT: usize = 16;
 
 #[derive(Clone, Debug)]
 struct CachedPolicy<I> {
@@ -122,7 +125,7 @@ impl<I: RuleIndex> PolicyCache<I> {
         }
         policy.edits.extend(update.edits.iter().cloned());
         policy.is_contended &= !policy.is_current();
-        self.has_work |= !policy.is_current() || policy.needs_rebuild;
+        self.has_work |= !policy.is_current() || policy.is_rebuild_urgent();
         policy.is_current()
     }
 
@@ -131,7 +134,7 @@ impl<I: RuleIndex> PolicyCache<I> {
         for id in self.deferred_ids.drain(..) {
             let Some(policy) = self.policies.get_mut(&id) else { continue };
             policy.apply_edits();
-            self.has_work |= policy.rules.is_none();
+            self.has_work |= policy.rules.is_none() || policy.needs_rebuild;
         }
     }
 
@@ -215,6 +218,11 @@ impl<I: RuleIndex> CachedPolicy<I> {
 
     fn is_current(&self) -> bool {
         self.get_index_version() == self.announced
+    }
+
+    fn is_rebuild_urgent(&self) -> bool {
+        let rule_counts = self.edits.iter().map(|edit| edit.delta.removed.len() + edit.delta.added.len());
+        self.needs_rebuild && rule_counts.sum::<usize>() >= REBUILD_DEFERRAL_RULE_LIMIT
     }
 
     /// Returns the newest rules that the edits lead to.

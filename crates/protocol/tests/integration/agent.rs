@@ -216,6 +216,8 @@ fn build_starts_from_the_deferred_edits_without_a_fetch() {
 fn rebuilt_index_catches_up_with_edits_that_were_deferred_during_the_rebuild() {
     let mut fixture = AgentFixture::open_gate();
     fixture.edit_policy(&[], &[2, 3, 4, 5]);
+    assert!(fixture.builds.is_empty(), "the rebuild waits for the timer");
+    fixture.run_timer();
     fixture.edit_policy(&[], &[6]);
     fixture.finish_build(&[1, 2, 3, 4, 5]);
     assert_eq!(fixture.gate, Some((12, vec![1, 2, 3, 4, 5, 6])));
