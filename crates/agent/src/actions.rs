@@ -87,13 +87,13 @@ impl AgentNode {
 
 fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapath::IndexReplacement {
     let IndexReplacement { vm, version, position, index } = replacement;
-    epochwall_datapath::IndexReplacement { vm, version, position, index: index.0.clone() }
+    epochwall_datapath::IndexReplacement { vm, version, position, index: index.0 }
 }
 
 impl Core {
     fn convert_gate(&self, vm: Id, gate: Gate<Index>) -> epochwall_datapath::Gate {
         let Gate { epoch, version, identity, policies } = gate;
-        let policies = policies.into_iter().map(|(id, index)| (id, index.0.clone())).collect();
+        let policies = policies.into_iter().map(|(id, index)| (id, index.0)).collect();
         self.saved_tables.wait_for_restore(&vm);
         epochwall_datapath::Gate { connections: self.tables[&vm].clone(), vm, epoch, version, identity, policies }
     }

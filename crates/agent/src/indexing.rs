@@ -12,6 +12,7 @@ use crate::AgentNode;
 /// A larger policy is indexed on a thread of its own, so that the links never wait more than a fraction of a millisecond.
 const INLINE_BUILD_RULE_LIMIT: usize = 512;
 
+#[derive(Clone)]
 pub struct Index(pub Arc<PolicyIndex>);
 
 impl RuleIndex for Index {

@@ -21,7 +21,10 @@ use crate::ports::vm_port::VmPort;
 use crate::publication::Publisher;
 use crate::statistics::VerdictCounters;
 use crate::worker::{Registration, Worker};
-use crate::{ConnectionTable, DatapathConfig, DropReason, Gate, IndexReplacement, PacketCounters, PortCounters, PortDevices, read_clock};
+use crate::{
+    ConnectionTable, DatapathConfig, DropReason, Gate, IndexReplacement, PacketCounters, PortCounters, PortDevices,
+    read_clock,
+};
 
 const PROBE_BUFFER_SIZE: usize = 4 << 20;
 
@@ -87,7 +90,9 @@ impl Datapath {
     /// Like [`Self::publish`], but only opens, replaces or (with `None`) closes the listed gates.
     pub fn update_gates(&self, lease_deadline: Duration, changes: impl IntoIterator<Item = (Id, Option<Gate>)>) {
         let changes: Vec<_> = changes.into_iter().collect();
-        self.change_gates(lease_deadline, |gates| changes.iter().for_each(|(vm, gate)| gates.set_gate(vm, gate.clone())));
+        self.change_gates(lease_deadline, |gates| {
+            changes.iter().for_each(|(vm, gate)| gates.set_gate(vm, gate.clone()))
+        });
     }
 
     /// Changes policies of open gates, all at once, and keeps the lease. Returns when every worker has left older

@@ -86,7 +86,11 @@ impl TestVm {
 
     pub fn publish_gate(&mut self) {
         self.gate.version += 1;
-        self.publisher.publish(Duration::MAX, |gates| *gates = Gates::new(std::slice::from_ref(&self.gate)), |_, _, _| ());
+        self.publisher.publish(
+            Duration::MAX,
+            |gates| *gates = Gates::new(std::slice::from_ref(&self.gate)),
+            |_, _, _| (),
+        );
     }
 
     pub fn advance_seconds(&mut self, seconds: u64) {

@@ -119,7 +119,9 @@ impl Visitor<'_> for &mut Decoder {
         if self.rule_count > MAX_RULES_PER_POLICY {
             return Err(E::custom(RuleError::too_many_rules()));
         }
-        self.last_id = previous_id.to_vec();
+        if !self.has_final_chunk {
+            self.last_id = previous_id.to_vec();
+        }
         self.builder.push_chunk(&chunk.into());
         Ok(())
     }

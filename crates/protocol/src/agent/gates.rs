@@ -18,7 +18,10 @@ pub(super) struct Resident {
 impl<I: RuleIndex> Agent<I> {
     pub(super) fn update_gates(&mut self, now: Time) {
         self.vm_deadline = None;
-        if self.vms.list_unsettled().next().is_none() && self.gate_changes.is_empty() && self.deferred_actions.is_empty() {
+        if self.vms.list_unsettled().next().is_none()
+            && self.gate_changes.is_empty()
+            && self.deferred_actions.is_empty()
+        {
             return;
         }
         let (rule_timeout, has_lease) = (self.get_lease_duration() / 2, self.has_lease(now));

@@ -25,8 +25,8 @@ use crate::command::SessionSecret;
 use crate::messages::{AgentToRelay, Handoff, Peer, RelayToAgent};
 use crate::{Epoch, LinkId, Revision, Time};
 
-/// The searchable form of one version of a policy.
-pub trait RuleIndex: Sized {
+/// The searchable form of one version of a policy. Cloning must be O(1).
+pub trait RuleIndex: Clone {
     /// Returns `None` if the result needs a full build.
     fn apply_delta(&self, delta: &RuleDelta) -> Option<Self>;
     /// Whether a full build would search faster. The index is correct either way.
@@ -46,19 +46,13 @@ pub struct AgentConfig {
     pub random_seed: [u8; 32],
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Gate<I> {
     pub epoch: Epoch,
     pub version: Revision,
     pub identity: Arc<VmIdentity>,
     /// In evaluation order.
-    pub policies: Vec<(Id, Arc<I>)>,
-}
-
-impl<I> Clone for Gate<I> {
-    fn clone(&self) -> Self {
-        Self { identity: self.identity.clone(), policies: self.policies.clone(), ..*self }
-    }
+    pub policies: Vec<(Id, I)>,
 }
 
 /// A change of one policy in an open gate.
@@ -69,7 +63,7 @@ pub struct IndexReplacement<I> {
     pub version: Revision,
     /// An index of [`Gate::policies`].
     pub position: usize,
-    pub index: Arc<I>,
+    pub index: I,
 }
 
 /// Each action must be complete before the next one begins.

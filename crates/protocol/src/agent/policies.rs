@@ -26,7 +26,7 @@ struct CachedPolicy<I> {
     rules: Option<(Revision, RuleSet)>,
     /// Announced edits that are not in `rules`: they wait for their base version, or only the index needed them so far.
     edits: VecDeque<Arc<PolicyEdit>>,
-    index: Option<(Revision, Arc<I>)>,
+    index: Option<(Revision, I)>,
     /// Edits have degraded the index since it was built.
     needs_rebuild: bool,
     /// The policy is replaced faster than it can be fetched and indexed.
@@ -79,7 +79,7 @@ impl<I: RuleIndex> PolicyCache<I> {
     }
 
     /// Returns the announced version, and its index if that exists.
-    pub fn get_current(&self, id: &Id) -> (Revision, Option<Arc<I>>) {
+    pub fn get_current(&self, id: &Id) -> (Revision, Option<I>) {
         let Some(policy) = self.policies.get(id) else { return (0, None) };
         let index = policy.index.as_ref().filter(|(version, _)| *version == policy.announced);
         (policy.announced, index.map(|(_, index)| index.clone()))
@@ -150,7 +150,7 @@ impl<I: RuleIndex> PolicyCache<I> {
     }
 
     /// Returns each version whose index has become available.
-    pub fn handle_built(&mut self, build: u64, index: I) -> Vec<(Id, Revision, Arc<I>)> {
+    pub fn handle_built(&mut self, build: u64, index: I) -> Vec<(Id, Revision, I)> {
         self.apply_deferred_edits();
         self.has_work = true;
         let Some((history, id, version, built_rules)) = self.builds.remove(&build) else { return Vec::new() };
@@ -160,7 +160,7 @@ impl<I: RuleIndex> PolicyCache<I> {
         if policy.get_rules_version() < version {
             return Vec::new();
         }
-        let built = (version, Arc::new(index));
+        let built = (version, index);
         let previous = policy.index.replace(built.clone());
         policy.needs_rebuild = false;
         if let Some((newer_version, rules)) = policy.rules.as_ref().filter(|(newer, _)| *newer > version) {
@@ -250,7 +250,7 @@ impl<I: RuleIndex> CachedPolicy<I> {
         let index = self.index.as_ref().filter(|(indexed, _)| *indexed == base);
         if let Some(patched) = index.and_then(|(_, index)| index.apply_delta(delta)) {
             self.needs_rebuild = patched.needs_rebuild();
-            self.index = Some((version, Arc::new(patched)));
+            self.index = Some((version, patched));
         }
     }
 }

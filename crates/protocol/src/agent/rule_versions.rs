@@ -15,7 +15,7 @@ struct RuleVersion<I> {
     version: Revision,
     identity: Arc<VmIdentity>,
     /// In evaluation order, each with its version and, once it exists, that version's index.
-    policies: Vec<(Id, Revision, Option<Arc<I>>)>,
+    policies: Vec<(Id, Revision, Option<I>)>,
     /// The last revision at which this version is known to be current, and when the agent learned of a newer one.
     superseded: Option<(Revision, Time)>,
 }
@@ -63,7 +63,7 @@ impl<I: RuleIndex> RuleVersions<I> {
     }
 
     /// Changes the only version in place. Returns its new number and the position of `policy`, which it must use.
-    pub fn replace_index(&mut self, policy: &Id, policy_version: Revision, index: &Arc<I>) -> (Revision, usize) {
+    pub fn replace_index(&mut self, policy: &Id, policy_version: Revision, index: &I) -> (Revision, usize) {
         let [only] = self.versions.make_contiguous() else { panic!("a settled VM has one rule version") };
         let position = only.policies.iter().position(|(id, ..)| id == policy).expect("the VM uses the policy");
         only.policies[position] = (policy.clone(), policy_version, Some(index.clone()));
@@ -71,7 +71,7 @@ impl<I: RuleIndex> RuleVersions<I> {
         (only.version, position)
     }
 
-    pub fn supply_index(&mut self, policy: &Id, policy_version: Revision, index: &Arc<I>) {
+    pub fn supply_index(&mut self, policy: &Id, policy_version: Revision, index: &I) {
         for (position, version) in self.versions.iter_mut().enumerate() {
             let is_match = |(id, version, _): &&mut (Id, Revision, _)| id == policy && *version == policy_version;
             if let Some((_, _, slot)) = version.policies.iter_mut().find(is_match) {

@@ -20,7 +20,7 @@ const POLICY: &str = "acme.web";
 const DEGRADED_RULE_COUNT: usize = 5;
 
 /// Holds the sorted priorities. Like the real index, it knows no rule ids, and so accepts a rule twice.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct PriorityIndex {
     priorities: Vec<u32>,
     is_patched: bool,

@@ -150,6 +150,7 @@ fn witness_service_matches_the_golden_file() {
     assert_golden("witness-v1.bin", &[encode_message(&request), encode_message(&reply)].concat());
 }
 
+#[derive(Clone)]
 struct EmptyIndex;
 
 impl RuleIndex for EmptyIndex {

@@ -141,7 +141,9 @@ impl Host {
             AgentAction::SetGates { lease_deadline, gates } => {
                 oracle.record_gates(self.index, session, convert_deadline(lease_deadline), gates, NOW);
             }
-            AgentAction::ReplaceIndexes(replacements) => oracle.record_replacements(self.index, session, replacements, NOW),
+            AgentAction::ReplaceIndexes(replacements) => {
+                oracle.record_replacements(self.index, session, replacements, NOW)
+            }
             AgentAction::ExtendLease(deadline) => {
                 oracle.record_gates(self.index, session, convert_deadline(deadline), Vec::new(), NOW);
             }
