@@ -1,8 +1,9 @@
 //! The two snapshots take turns, so a change that reached only one would be undone by the next.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use epochwall_datapath::{Datapath, DatapathConfig, Gate};
+use epochwall_datapath::{Datapath, DatapathConfig, Gate, IndexReplacement};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -29,10 +30,30 @@ fn the_published_gates_are_the_result_of_every_change_in_order() {
 }
 
 #[test]
+fn a_replacement_changes_one_index_of_an_open_gate_and_releases_the_old_one() {
+    let datapath = Datapath::start(&DatapathConfig::default()).unwrap();
+    let mut gate = create_gate(&datapath, "a", 1, 53);
+    gate.policies.extend(create_gate(&datapath, "a", 1, 54).policies);
+    let mut expected_indexes = [0, 1].map(|position| Arc::downgrade(&gate.policies[position].1));
+    datapath.publish(VALID_LEASE, vec![gate]);
+    for (version, position) in (2..).zip([0, 1, 1, 0]) {
+        let index = create_gate(&datapath, "a", version, 55).policies.remove(0).1;
+        let old_index = std::mem::replace(&mut expected_indexes[position], Arc::downgrade(&index));
+        let create_replacement = |vm| IndexReplacement { vm: create_id(vm), version, position, index: index.clone() };
+        datapath.replace_indexes(&["closed", "a"].map(create_replacement));
+        let gate = datapath.get_gate("a").unwrap();
+        assert_eq!(gate.version, version);
+        let actual_indexes = gate.policies.iter().map(|(_, index)| Arc::as_ptr(index));
+        assert!(actual_indexes.eq(expected_indexes.iter().map(|index| index.as_ptr())), "version {version}");
+        assert!(old_index.upgrade().is_none() && datapath.get_gate("closed").is_none());
+    }
+}
+
+#[test]
 fn closing_a_gate_releases_its_connection_table() {
     let datapath = Datapath::start(&DatapathConfig::default()).unwrap();
     let gate = create_gate(&datapath, "a", 1, 53);
-    let connections = std::sync::Arc::downgrade(&gate.connections);
+    let connections = Arc::downgrade(&gate.connections);
     datapath.publish(VALID_LEASE, vec![gate]);
     assert!(connections.upgrade().is_some());
     datapath.update_gates(VALID_LEASE, [(create_id("a"), None)]);

@@ -16,8 +16,8 @@ use crate::fixture::*;
 const SESSION: SessionKey = SessionKey { history: 1, id: 1 };
 const LINK: LinkId = 0;
 const POLICY: &str = "acme.web";
-/// An index of this many rules asks for a rebuild once it is patched.
-const DEGRADED_RULE_COUNT: usize = 5;
+/// An index with one of these rule counts asks for a rebuild once it is patched.
+const DEGRADED_RULE_COUNTS: [usize; 2] = [5, 2_000];
 
 /// Holds the sorted priorities. Like the real index, it knows no rule ids, and so accepts a rule twice.
 #[derive(Clone, Debug)]
@@ -40,7 +40,7 @@ impl RuleIndex for PriorityIndex {
     }
 
     fn needs_rebuild(&self) -> bool {
-        self.is_patched && self.priorities.len() == DEGRADED_RULE_COUNT
+        self.is_patched && DEGRADED_RULE_COUNTS.contains(&self.priorities.len())
     }
 }
 
@@ -222,6 +222,15 @@ fn rebuilt_index_catches_up_with_edits_that_were_deferred_during_the_rebuild() {
     fixture.finish_build(&[1, 2, 3, 4, 5]);
     assert_eq!(fixture.gate, Some((12, vec![1, 2, 3, 4, 5, 6])));
     assert!(fixture.fetch_count == 0 && fixture.builds.is_empty());
+}
+
+#[test]
+fn rebuild_does_not_wait_for_the_timer_after_many_changed_rules() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.edit_policy(&[], &Vec::from_iter(2..2_000));
+    assert!(fixture.builds.is_empty());
+    fixture.edit_policy(&[], &[2_000]);
+    fixture.finish_build(&Vec::from_iter(1..=2_000));
 }
 
 #[test]

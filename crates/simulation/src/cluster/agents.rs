@@ -221,7 +221,6 @@ impl Cluster {
                 self.oracle.record_gates(node, session, clock.find_time(lease_deadline), gates, self.now);
             }
             AgentAction::ReplaceIndexes(replacements) => {
-                self.count("index replacements");
                 self.oracle.record_replacements(node, session, replacements, self.now);
             }
             AgentAction::ExtendLease(deadline) => {
