@@ -56,7 +56,7 @@ impl AgentNode {
                 self.datapath.update_gates(lease_deadline, gates.into_iter().map(convert_change));
             }
             AgentAction::ReplaceIndexes(replacements) => {
-                self.datapath.replace_indexes(&replacements.into_iter().map(convert_replacement).collect::<Vec<_>>());
+                self.datapath.replace_indexes(replacements.into_iter().map(convert_replacement).collect());
             }
             AgentAction::ExtendLease(deadline) => self.datapath.extend_lease(deadline),
             AgentAction::StartTransfer { vm, epoch, peer } => {

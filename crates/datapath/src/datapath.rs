@@ -84,34 +84,36 @@ impl Datapath {
     ///
     /// `lease_deadline` is a time of [`read_clock`].
     pub fn publish(&self, lease_deadline: Duration, gates: Vec<Gate>) {
-        self.change_gates(lease_deadline, |current| *current = Gates::new(&gates));
+        self.change_gates(lease_deadline, move |current| *current = Gates::new(&gates));
     }
 
     /// Like [`Self::publish`], but only opens, replaces or (with `None`) closes the listed gates.
     pub fn update_gates(&self, lease_deadline: Duration, changes: impl IntoIterator<Item = (Id, Option<Gate>)>) {
         let changes: Vec<_> = changes.into_iter().collect();
-        self.change_gates(lease_deadline, |gates| {
+        self.change_gates(lease_deadline, move |gates| {
             changes.iter().for_each(|(vm, gate)| gates.set_gate(vm, gate.clone()))
         });
     }
 
     /// Changes policies of open gates, all at once, and keeps the lease. Returns when every worker has left older
-    /// snapshots.
+    /// snapshots. The old indexes are released by the next change of the gates or the lease.
     ///
     /// # Panics
     /// If an open gate has no policy at the `position` of its replacement.
-    pub fn replace_indexes(&self, replacements: &[IndexReplacement]) {
+    pub fn replace_indexes(&self, replacements: Vec<IndexReplacement>) {
         let mut publisher = self.publisher.lock();
         let lease_deadline = publisher.inspect(|deadline, _| deadline);
-        let change = |gates: &mut Gates| replacements.iter().for_each(|replacement| gates.replace_index(replacement));
+        let change =
+            move |gates: &mut Gates| replacements.iter().for_each(|replacement| gates.replace_index(replacement));
         publisher.publish(lease_deadline, change, |_, _, _| ());
     }
 
-    fn change_gates(&self, lease_deadline: Duration, change: impl Fn(&mut Gates)) {
+    fn change_gates(&self, lease_deadline: Duration, change: impl Fn(&mut Gates) + Send + 'static) {
         let (mut publisher, mut ports) = (self.publisher.lock(), self.ports.lock());
         publisher.publish(lease_deadline, change, |current_deadline, current, next| {
             ports.lock_opening_ports((current_deadline, current), (lease_deadline, next))
         });
+        publisher.apply_pending_change();
         publisher.inspect(|_, gates| self.update_synthetic_ports(&mut ports, gates));
     }
 
@@ -119,9 +121,11 @@ impl Datapath {
     /// a lease.
     pub fn extend_lease(&self, lease_deadline: Duration) {
         let (mut publisher, ports) = (self.publisher.lock(), self.ports.lock());
-        let _opening_ports =
+        let opening_ports =
             publisher.inspect(|deadline, gates| ports.lock_opening_ports((deadline, gates), (lease_deadline, gates)));
         publisher.extend_lease(lease_deadline);
+        drop(opening_ports);
+        publisher.apply_pending_change();
     }
 
     /// Creates an empty table for one epoch of one VM. It uses no memory until its first packet or import.

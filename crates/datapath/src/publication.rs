@@ -1,7 +1,7 @@
 //! Passes snapshots from the agent to the workers. Workers never wait; the publisher waits for them.
 //!
-//! There are two snapshots. Workers read the active one, and the publisher changes the other, activates it, waits for
-//! the workers to leave the first, and changes that one in the same way. A change therefore allocates nothing here.
+//! There are two snapshots. Workers read the active one, and the publisher changes the other, activates it and waits
+//! for the workers to leave the first. It changes that one in the same way later, when nothing waits for it.
 #![allow(unsafe_code)]
 
 use std::sync::Arc;
@@ -32,7 +32,13 @@ struct Publication<G> {
 unsafe impl<G: Send + Sync> Sync for Publication<G> {}
 
 /// The only writer of a publication.
-pub(crate) struct Publisher<G>(Arc<Publication<G>>);
+pub(crate) struct Publisher<G> {
+    publication: Arc<Publication<G>>,
+    /// The last change, until it is applied to the inactive snapshot too.
+    pending_change: Option<Change<G>>,
+}
+
+type Change<G> = Box<dyn Fn(&mut G) + Send>;
 
 /// One worker's access to a publication.
 pub(crate) struct Reader<G> {
@@ -59,11 +65,11 @@ impl<G: Default> Publisher<G> {
             sequences: (0..worker_count).map(|_| BatchSequence(AtomicU64::new(0))).collect(),
         });
         let readers = (0..worker_count).map(|worker_index| Reader { publication: publication.clone(), worker_index });
-        (Self(publication.clone()), readers.collect())
+        (Self { publication: publication.clone(), pending_change: None }, readers.collect())
     }
 
     fn get_active(&self) -> &Snapshot<G> {
-        &self.0.snapshots[self.0.active.load(Ordering::Relaxed)]
+        &self.publication.snapshots[self.publication.active.load(Ordering::Relaxed)]
     }
 
     /// Calls `inspect` with the published lease deadline and gates.
@@ -79,19 +85,20 @@ impl<G: Default> Publisher<G> {
         self.get_active().set_deadline(lease_deadline);
     }
 
-    /// Applies `change` to the gates and publishes them. Returns when no worker uses older gates. `change` runs once
-    /// for each snapshot, and must have the same effect on both.
+    /// Applies `change` to the gates and publishes them. Returns when no worker uses older gates. `change` runs again in
+    /// [`Self::apply_pending_change`], and must have the same effect there.
     ///
     /// `prepare` gets the current deadline, the current gates and the new ones. Its result is dropped as soon as the
     /// new gates are active. Its destructor must not panic.
     pub fn publish<T>(
         &mut self,
         lease_deadline: Duration,
-        change: impl Fn(&mut G),
+        change: impl Fn(&mut G) + Send + 'static,
         prepare: impl FnOnce(Duration, &G, &G) -> T,
     ) {
-        let next_index = 1 - self.0.active.load(Ordering::Relaxed);
-        let (previous, next) = (self.get_active(), &self.0.snapshots[next_index]);
+        self.apply_pending_change();
+        let next_index = 1 - self.publication.active.load(Ordering::Relaxed);
+        let next = &self.publication.snapshots[next_index];
         let guard = next.gates.with_mut(|gates| {
             // SAFETY: no worker uses the inactive snapshot.
             let gates = unsafe { &mut *gates };
@@ -99,18 +106,25 @@ impl<G: Default> Publisher<G> {
             self.inspect(|deadline, current| prepare(deadline, current, gates))
         });
         next.set_deadline(lease_deadline);
-        self.0.active.store(next_index, Ordering::Release);
+        self.publication.active.store(next_index, Ordering::Release);
         drop(guard);
         self.drain();
-        // SAFETY: `drain` has returned, so every worker has left `previous` and can enter only `next`.
-        previous.gates.with_mut(|gates| change(unsafe { &mut *gates }));
+        self.pending_change = Some(Box::new(change));
+    }
+
+    /// Makes the inactive snapshot equal to the active one, which releases what the last change replaced.
+    pub fn apply_pending_change(&mut self) {
+        let Some(change) = self.pending_change.take() else { return };
+        let inactive = &self.publication.snapshots[1 - self.publication.active.load(Ordering::Relaxed)];
+        // SAFETY: `publish` has drained the workers, so each has left this snapshot and can enter only the other.
+        inactive.gates.with_mut(|gates| change(unsafe { &mut *gates }));
     }
 
     /// Returns when no worker uses a snapshot that became inactive before the call.
     fn drain(&self) {
         // Pairs with the fence in `enter`: either the worker loads the new index, or its odd sequence is seen here.
         fence(Ordering::SeqCst);
-        for sequences in self.0.sequences.chunks(16) {
+        for sequences in self.publication.sequences.chunks(16) {
             // The sequences are read first, so that the waits overlap.
             let mut observed = [0; 16];
             observed

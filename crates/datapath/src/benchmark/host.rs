@@ -109,7 +109,7 @@ impl<'a> Host<'a> {
             gate.version += 1;
             Some(IndexReplacement { vm: gate.vm.clone(), version: gate.version, position, index: index.clone() })
         };
-        self.datapath.replace_indexes(&self.gates.iter_mut().filter_map(replace_index).collect::<Vec<_>>());
+        self.datapath.replace_indexes(self.gates.iter_mut().filter_map(replace_index).collect());
     }
 
     pub fn get_index(&self, position: usize) -> &PolicyIndex {

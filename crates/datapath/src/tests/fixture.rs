@@ -86,11 +86,9 @@ impl TestVm {
 
     pub fn publish_gate(&mut self) {
         self.gate.version += 1;
-        self.publisher.publish(
-            Duration::MAX,
-            |gates| *gates = Gates::new(std::slice::from_ref(&self.gate)),
-            |_, _, _| (),
-        );
+        let gate = self.gate.clone();
+        let replace_gates = move |gates: &mut Gates| *gates = Gates::new(std::slice::from_ref(&gate));
+        self.publisher.publish(Duration::MAX, replace_gates, |_, _, _| ());
     }
 
     pub fn advance_seconds(&mut self, seconds: u64) {

@@ -36,16 +36,21 @@ fn a_replacement_changes_one_index_of_an_open_gate_and_releases_the_old_one() {
     gate.policies.extend(create_gate(&datapath, "a", 1, 54).policies);
     let mut expected_indexes = [0, 1].map(|position| Arc::downgrade(&gate.policies[position].1));
     datapath.publish(VALID_LEASE, vec![gate]);
-    for (version, position) in (2..).zip([0, 1, 1, 0]) {
+    for (version, position) in (2..).zip([0, 1, 1, 0, 1, 0]) {
         let index = create_gate(&datapath, "a", version, 55).policies.remove(0).1;
         let old_index = std::mem::replace(&mut expected_indexes[position], Arc::downgrade(&index));
         let create_replacement = |vm| IndexReplacement { vm: create_id(vm), version, position, index: index.clone() };
-        datapath.replace_indexes(&["closed", "a"].map(create_replacement));
+        datapath.replace_indexes(["closed", "a"].map(create_replacement).into());
+        // A pending change must reach the other snapshot with or without a renewal.
+        if version % 2 == 1 {
+            datapath.extend_lease(VALID_LEASE);
+            assert!(old_index.upgrade().is_none());
+        }
         let gate = datapath.get_gate("a").unwrap();
         assert_eq!(gate.version, version);
         let actual_indexes = gate.policies.iter().map(|(_, index)| Arc::as_ptr(index));
         assert!(actual_indexes.eq(expected_indexes.iter().map(|index| index.as_ptr())), "version {version}");
-        assert!(old_index.upgrade().is_none() && datapath.get_gate("closed").is_none());
+        assert!(datapath.get_gate("closed").is_none());
     }
 }
 
