@@ -42,8 +42,10 @@ pub fn load_tls_config(ca_file: &Path) -> Result<rustls::ClientConfig, ClientErr
             return Err("it holds no PEM certificate".into());
         }
         #[allow(deprecated, reason = "the provider lacks only post-quantum key exchange, and builds without CMake")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let builder = rustls::ClientConfig::builder_with_provider(provider);
+        let mut provider = rustls::crypto::ring::default_provider();
+        // The first group gets the key share. Any other than the server's choice costs a round trip.
+        provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+        let builder = rustls::ClientConfig::builder_with_provider(Arc::new(provider));
         Ok(builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth())
     };
     load().map_err(|error| ClientError::Configuration(format!("cannot load CA file {}: {error}", ca_file.display())))

@@ -26,7 +26,8 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         cipher_suite::TLS13_AES_256_GCM_SHA384,
         cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    // A rustls server selects P-384 whenever both sides list it, whatever their order; see journal/recovery-time.md.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     #[allow(deprecated, reason = "deprecated for lacking post-quantum key exchange; see docs/security.md")]
     let defaults = rustls::crypto::ring::default_provider();
     Arc::new(CryptoProvider { cipher_suites, kx_groups, ..defaults })

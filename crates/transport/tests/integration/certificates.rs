@@ -123,3 +123,31 @@ async fn only_a_store_certificate_is_valid_for_https_and_it_is_reloaded() {
     issue_store(&["store.example"]);
     assert!(is_accepted(&store, "store.example").await);
 }
+
+#[tokio::test]
+async fn the_key_exchange_is_x25519_whichever_group_the_client_lists_first() {
+    use rustls::HandshakeKind::{Full, FullWithHelloRetryRequest};
+    use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
+
+    let fixture = Fixture::new();
+    let request = CertificateRequest::new(Role::Store, "store-0".parse().unwrap()).with_names(["localhost"]);
+    let config = fixture.authority.issue_files(&request, fixture.directory.path()).unwrap();
+    let server = Endpoint::new(&config).unwrap().create_https_server_config();
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(&config.ca_file).unwrap()).unwrap();
+    // The second list is that of 0.1.0.
+    for (kx_groups, expected_kind) in
+        [(vec![X25519, SECP256R1, SECP384R1], Full), (vec![SECP384R1, X25519, SECP256R1], FullWithHelloRetryRequest)]
+    {
+        let provider = rustls::crypto::CryptoProvider { kx_groups, ..server.crypto_provider().as_ref().clone() };
+        let client = rustls::ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
+        let client = client.unwrap().with_root_certificates(roots.clone()).with_no_client_auth();
+        let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
+        let connect =
+            TlsConnector::from(std::sync::Arc::new(client)).connect("localhost".try_into().unwrap(), client_stream);
+        let stream = tokio::join!(connect, TlsAcceptor::from(server.clone()).accept(server_stream)).0.unwrap();
+        let (_, connection) = stream.get_ref();
+        let group = connection.negotiated_key_exchange_group().map(|group| group.name());
+        assert_eq!((group, connection.handshake_kind()), (Some(X25519.name()), Some(expected_kind)));
+    }
+}
