@@ -98,3 +98,9 @@ host that is down or awaited: status was slowest during an outage or a wide chan
 no VMs. A host without a report now takes its count from an index of placed VMs, and a host that has received its newest grant looks up only the VMs
 that its report lists. That gave 96 and 113 ms, and cut the store's CPU time from 420 to 35 ms. Padding and escaping the table without temporary strings saved about 15 of
 the command's own 85 ms.
+
+With 30,000 live hosts on 40 machines it still took 210 ms, against a goal of 200. A third of the command's own CPU time was page faults and a sixth was in
+the C library, because the table kept 210,000 strings alive until its column widths were known. It now appends the cells to one buffer, and the client
+validates a response as UTF-8 once, not string by string. Against a mock that serves the three pages, the medians of nine alternating calls in three
+rounds on a busy machine went from 68, 66 and 70 ms of CPU time to 47, 46 and 62, with identical output. The two changes were measured only together, and not
+on the fleet. Not built: requesting the next page while this one is parsed, because `next` is the last field of a page.

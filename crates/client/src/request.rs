@@ -304,7 +304,10 @@ async fn decode_json<T: DeserializeOwned>(response: Response<Incoming>) -> Resul
     while let Some(chunk) = read_chunk(&mut body).await? {
         bytes.extend_from_slice(&chunk);
     }
-    serde_json::from_slice(&bytes).map_err(|error| ClientError::InvalidResponse(format!("HTTP {status}: {error}")))
+    let describe_error = |error: &dyn Error| ClientError::InvalidResponse(format!("HTTP {status}: {error}"));
+    // Validating the whole body as UTF-8 is faster than validating each of its strings, as `from_slice` does.
+    let text = str::from_utf8(&bytes).map_err(|error| describe_error(&error))?;
+    serde_json::from_str(text).map_err(|error| describe_error(&error))
 }
 
 /// Returns the next part of a response body, or `None` at its end.

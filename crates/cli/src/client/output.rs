@@ -55,16 +55,31 @@ pub fn format_fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) ->
 }
 
 fn align_columns<const N: usize>(rows: impl Iterator<Item = [String; N]>) -> String {
-    let escape_cell =
-        |cell: String| if cell.contains(char::is_control) { escape_control_characters(&cell) } else { cell };
-    let rows: Vec<_> = rows.map(|row| row.map(escape_cell)).collect();
-    let widths: [usize; N] =
-        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
+    // All cells share one buffer: a string for each would dominate the time of a list of 30,000 rows.
+    let mut cells = String::new();
+    // For each cell, its end offset in `cells` and its width in characters.
+    let mut row_layouts = Vec::new();
+    let mut widths = [0; N];
+    for row in rows {
+        row_layouts.push(std::array::from_fn::<_, N, _>(|column| {
+            let start = cells.len();
+            match row[column].contains(char::is_control) {
+                true => cells.push_str(&escape_control_characters(&row[column])),
+                false => cells.push_str(&row[column]),
+            }
+            let width = cells[start..].chars().count();
+            widths[column] = widths[column].max(width);
+            (cells.len(), width)
+        }));
+    }
+    let padding = " ".repeat(widths.iter().max().map_or(0, |width| width + 2));
     let mut text = String::new();
-    for row in &rows {
-        for (cell, width) in row.iter().zip(widths) {
-            text.push_str(cell);
-            text.extend(std::iter::repeat_n(' ', width + 2 - cell.chars().count()));
+    let mut start = 0;
+    for row in row_layouts {
+        for ((end, width), column_width) in row.into_iter().zip(widths) {
+            text.push_str(&cells[start..end]);
+            text.push_str(&padding[..column_width + 2 - width]);
+            start = end;
         }
         text.truncate(text.trim_end_matches(' ').len());
         text.push('\n');
@@ -105,5 +120,11 @@ mod tests {
     fn table_aligns_columns_and_escapes_control_characters() {
         let rows = [["host-10".to_owned(), "a\x1b[2J\n".to_owned()], ["h".to_owned(), String::new()]];
         assert_eq!(format_table(["ID", "RACK"], rows), "ID       RACK\nhost-10  a\\u{1b}[2J\\n\nh");
+    }
+
+    #[test]
+    fn table_measures_cells_in_characters() {
+        let rows = [["zürich".to_owned(), "1".to_owned()], [String::new(), "é".to_owned()]];
+        assert_eq!(format_table(["RACK", "VMS"], rows), "RACK    VMS\nzürich  1\n        é");
     }
 }
