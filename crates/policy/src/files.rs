@@ -24,6 +24,9 @@ const EMPTY_POLICY_HINT: &str = "for a policy without rules, use a JSON or YAML 
 /// The keys beside `rules` that `policy get --json` prints. They do not affect the rules.
 const METADATA_KEYS: [&str; 4] = ["id", "version", "vm_count", "host_count"];
 
+/// What can precede the first key of a JSON document.
+const JSON_OPENING_CHARACTERS: [char; 6] = ['[', '{', ' ', '\t', '\r', '\n'];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
     Yaml,
@@ -38,7 +41,8 @@ impl Format {
             Some("yaml" | "yml") => Self::Yaml,
             Some("json") => Self::Json,
             Some("csv" | "tsv") => Self::Csv,
-            _ if is_json(text) => Self::Json,
+            // YAML's flow style also starts with a bracket, but has no quote before its first key.
+            _ if is_json(text) && text.trim_start_matches(JSON_OPENING_CHARACTERS).starts_with('"') => Self::Json,
             _ if spreadsheet::open_table(text).is_ok() => Self::Csv,
             _ => Self::Yaml,
         }

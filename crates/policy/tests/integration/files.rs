@@ -42,6 +42,17 @@ fn encodings_line_ends_and_file_names_do_not_change_the_policy() {
 }
 
 #[test]
+fn yaml_in_flow_style_is_recognized_without_an_extension() {
+    for text in ["[{id: a, priority: 1, direction: ingress, action: deny}]", "{rules: []}", "[]"] {
+        assert_eq!(read_file("rules", text).unwrap(), read_file("rules.yaml", text).unwrap());
+    }
+    for text in ["{}", "[", "[{}]"] {
+        assert!(read_file("rules", text).is_err(), "{text}");
+    }
+    assert_contains(&read_file("rules", r#"[ {"id": "a",}]"#).unwrap_err(), &["invalid JSON"]);
+}
+
+#[test]
 fn spreadsheet_layouts_do_not_change_the_policy() {
     for text in [
         CSV.replace(',', ";"),
