@@ -125,10 +125,12 @@ def check_mutation(
 
 
 def main() -> int:
+    # With more workers than CPUs, the control's seeds would exceed CHECK_TIMEOUT_SECONDS.
+    worker_count = min(8, len(os.sched_getaffinity(0)))
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rule", default="", help="check only the rules that match this regular expression")
     parser.add_argument("--seeds", type=int, default=10_000, help="number of random seeds for each mutation")
-    parser.add_argument("--workers", type=int, default=8, help="number of mutations to check at once")
+    parser.add_argument("--workers", type=int, default=worker_count, help="number of mutations to check at once")
     parser.add_argument("--threads", type=int, default=1, help="number of threads for each worker")
     parser.add_argument("--grant-model", action="store_true", help="use the exhaustive search, not the simulation")
     arguments = parser.parse_args()
@@ -144,7 +146,7 @@ def main() -> int:
     failure_count = 0
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(arguments.workers) as executor:
         workspaces: Queue[Path] = Queue()
-        for index in range(arguments.workers):
+        for index in range(min(arguments.workers, len(mutations))):
             workspace = Path(directory) / str(index)
             shutil.copytree(REPOSITORY, workspace, ignore=shutil.ignore_patterns("target", ".git"))
             workspaces.put(workspace)
