@@ -82,7 +82,10 @@ async fn save_backup(context: &Context, path: &Path) -> Result<u64> {
     let mut file = tokio::fs::File::from_std(temporary.reopen()?);
     let size_bytes = context.client.download_backup(&mut file).await?;
     file.sync_all().await?;
-    temporary.persist(path).with_context(|| format!("cannot write {}", path.display()))?;
+    temporary
+        .persist(path)
+        .map_err(std::io::Error::from)
+        .with_context(|| format!("cannot write {}", path.display()))?;
     std::fs::File::open(directory)?.sync_all()?;
     Ok(size_bytes)
 }

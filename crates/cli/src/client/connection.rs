@@ -1,8 +1,8 @@
 //! Finds the cluster and the credentials from flags, the environment or a `dev up` directory.
 
-use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
+use std::{env, fs};
 
 use anyhow::{Context as _, Result};
 use clap::Args;
@@ -23,11 +23,11 @@ pub struct ContextArgs {
     /// The cluster's CA certificate
     #[arg(long, global = true, env = "EPOCHWALL_CA_FILE", value_name = "FILE")]
     ca_file: Option<PathBuf>,
-    /// The bearer token; other users can read it from the command line, so prefer the variable or --token-file
-    #[arg(long, global = true, env = "EPOCHWALL_TOKEN", hide_env_values = true)]
+    /// The bearer token; other users can read it from the command line, so prefer EPOCHWALL_TOKEN or --token-file
+    #[arg(long, global = true)]
     token: Option<String>,
-    /// A file that holds the bearer token; --token takes precedence
-    #[arg(long, global = true, env = "EPOCHWALL_TOKEN_FILE", value_name = "FILE")]
+    /// A file that holds the bearer token. The order is --token, --token-file, EPOCHWALL_TOKEN, EPOCHWALL_TOKEN_FILE
+    #[arg(long, global = true, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// A directory from `dev up` or `dev plan`, which supplies whatever the options above do not
     #[arg(long, global = true, env = "EPOCHWALL_DIR")]
@@ -72,16 +72,24 @@ impl ContextArgs {
         let urls = urls.ok_or_else(|| require("the API address", "--api or EPOCHWALL_API"))?;
         let ca_file = self.ca_file.as_ref().or(cluster.map(|cluster| &cluster.ca_file));
         let ca_file = ca_file.ok_or_else(|| require("the CA certificate", "--ca-file or EPOCHWALL_CA_FILE"))?;
-        let token = match (&self.token, &self.token_file, cluster) {
-            (Some(token), _, _) | (None, None, Some(ClusterFile { token, .. })) => token.clone(),
-            (None, Some(path), _) => {
-                fs::read_to_string(path).with_context(|| format!("cannot read token file {}", path.display()))?
-            }
-            (None, None, None) => return Err(require("the token", "--token-file or EPOCHWALL_TOKEN").into()),
-        };
+        let token = self.read_token()?.or(cluster.map(|cluster| cluster.token.clone()));
+        let token = token.ok_or_else(|| require("the token", "--token-file or EPOCHWALL_TOKEN"))?;
         let timeout = Duration::from_millis(self.timeout_ms);
         let client = Client::new(urls, ca_file, &token)?.with_timeout(timeout).with_connect_timeout(CONNECT_TIMEOUT);
         Ok(Context { client, timeout, is_json: self.json })
+    }
+
+    /// Either flag overrides both variables, so that `--token-file` never acts with an exported operator's token.
+    fn read_token(&self) -> Result<Option<String>> {
+        let (token, token_file) = match (&self.token, &self.token_file) {
+            (None, None) => (
+                env::var_os("EPOCHWALL_TOKEN").map(|token| token.to_string_lossy().into_owned()),
+                env::var_os("EPOCHWALL_TOKEN_FILE").map(PathBuf::from),
+            ),
+            (token, token_file) => (token.clone(), token_file.clone()),
+        };
+        let (None, Some(path)) = (&token, token_file) else { return Ok(token) };
+        fs::read_to_string(&path).map(Some).with_context(|| format!("cannot read token file {}", path.display()))
     }
 
     fn read_cluster_file(&self) -> Result<Option<ClusterFile>> {

@@ -151,8 +151,8 @@ pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) 
     struct Document {
         policies: Vec<BulkPolicy>,
     }
-    let document: Document =
-        serde_json::from_str(&files::read_text(file)?).with_context(|| file.display().to_string())?;
+    let document: Document = serde_json::from_str(&files::read_text(file)?)
+        .with_context(|| format!("{} is not valid output of `policy convert`", file.display()))?;
     let mut ids = BTreeSet::new();
     if let Some(policy) = document.policies.iter().find(|policy| !ids.insert(&policy.id)) {
         bail!("{}: policy {} appears more than once", file.display(), policy.id);

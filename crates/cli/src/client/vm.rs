@@ -145,11 +145,15 @@ impl VmCommand {
                 }
                 let spec = fields.apply_to(VmSpec::new(tenant, Vec::new()));
                 let result = client.put_vm(&vm, &spec, &WriteOptions { if_match: Some(0), ..Default::default() }).await;
-                let change =
-                    result.map_err(anyhow::Error::from).map_err(|error| match is_version_mismatch(&error) {
-                        true => error.context(format!("VM {vm} already exists; `vm update` changes it")),
-                        false => error,
-                    })?;
+                let change = result.map_err(|error| {
+                    // The API hides from a tenant whether a VM that is not its own exists.
+                    let hint = match error.get_status() {
+                        Some(404) => "only an operator token can create a VM".to_owned(),
+                        Some(412) => format!("VM {vm} already exists; `vm update` changes it"),
+                        _ => return anyhow::Error::from(error),
+                    };
+                    anyhow::Error::from(error).context(hint)
+                })?;
                 match host {
                     Some(host) => place_vm(context, &vm, Placement { host, expected_epoch: None }).await,
                     None => context.print(&change, |_| format!("{vm}: created")),

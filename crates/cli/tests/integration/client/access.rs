@@ -24,6 +24,22 @@ fn list_requests(user: &User) -> Vec<String> {
 }
 
 #[test]
+fn token_flags_override_the_token_variable() {
+    let (operator, tenant) = (SHARED.get_operator(), SHARED.create_tenant("flag"));
+    let token_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&token_file, &tenant.token).unwrap();
+    // `run` puts the operator's token in EPOCHWALL_TOKEN.
+    operator.run("host list").expect(0, "host-0");
+    operator.run(&format!("host list --token {}", tenant.token)).expect(5, "operator or orchestrator");
+    operator.run(&format!("host list --token-file {}", token_file.path().display())).expect(5, "operator or");
+}
+
+#[test]
+fn tenant_is_told_that_it_cannot_create_a_vm() {
+    SHARED.create_tenant("maker").run("vm create maker-vm --tenant maker").expect(3, "only an operator token");
+}
+
+#[test]
 fn each_operation_refuses_the_roles_that_it_is_not_for() {
     SHARED.create_vm("owner", "host-0");
     let (operator, owner, tenant) =
