@@ -64,6 +64,21 @@ whole operations guide. Two failed.
 The libvirt recipe worked unchanged: one TCP connection survived four migrations, with a longest round trip of 0.9 s at a load
 average above 100, and a denied port stayed closed.
 
+That pass had adapted about ten commands and omitted the cloud exports. The next one extracted every code block and every command in the
+text, and changed the environment instead of the commands: a network namespace with the example's name and address for each machine, systemd 252
+as PID 1 on eleven of them, and the real `aws` and `openstack` clients against moto and a Neutron mock. No cloud account was used.
+
+| Finding | Fix |
+|---|---|
+| With `EPOCHWALL_TOKEN` exported, `--token-file alice.token` was ignored, so the command ran as the operator. clap gives a flag and its variable the same rank, and the token ranked above the file | Either flag overrides both variables |
+| `[{id: a, …}]` on standard input was refused as invalid JSON, although the same text in a `.yaml` file is valid | Text is JSON only if its first key is quoted |
+| `check_mutations.py --rule` with words that match no rule ran only the control, and succeeded | It fails |
+| The same script started eight workers on any machine. At a quarter of a CPU each, the control's seeds approach the 900 s timeout | At most one worker per CPU |
+| Examples pinned CPUs 2 to 16, or needed 49 machines | The CPUs are parameters, and the guide's plan has 200 hosts on ten machines |
+| The second import example omitted `--tenant`, so it would have created new policies instead of changing the first import's | Added |
+| The installation guide omitted `metrics-listen`, whose example address does not exist on a real machine, and used the token on a machine that it was never copied to | Added |
+| The local API refuses a body without `Content-Type`, unlike the cluster's API | Documented |
+
 ## Left
 
 - An agent with a valid certificate can open sessions, one log entry each, and send 4 MiB reports, as fast as it likes.
