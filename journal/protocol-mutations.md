@@ -12,7 +12,8 @@ failure. An unmodified copy runs as a control. It failed twice during developmen
 
 Of 165 mutations, a random seed catches 97, a scripted test catches 67, and 1 is redundant. The table is from commit ace2852. The machine was
 overloaded, so rules that were new or known to need a scripted test ran those tests before any seed, and the control ran only the tests. The
-redundant row is from commit 3eea7df.
+redundant row is from commit 3eea7df. A later run of the unchanged script at commit 48be42e, with the full control, also left no survivor
+and the same one redundant rule. It took 44 minutes and 145 CPU-minutes.
 
 That earlier run had 148 mutations, and one survived: a relay that keeps the replica of an earlier history. Seed 627 used to catch it. It now has
 a test, as do two rules that only seeds above 7,000 caught.
