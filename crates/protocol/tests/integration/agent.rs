@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochwall_policy::{RuleDelta, RuleSet};
 use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, RuleIndex};
 use epochwall_protocol::messages::{
-    AgentToRelay, Cursor, GrantView, PolicyUpdate, RelayToAgent, SessionKey, Update, VmView,
+    AgentToRelay, Cursor, GrantView, Peer, PolicyUpdate, RelayToAgent, SessionKey, Update, VmView,
 };
 use epochwall_protocol::state::{GrantState, PolicyEdit};
 use epochwall_protocol::{LinkId, Revision, Time};
@@ -192,6 +192,27 @@ fn rules_include_every_edit_before_and_after_the_timer() {
     fixture.run_timer();
     assert_eq!(fixture.get_priorities(), Some(vec![1, 2, 3]));
     assert!(fixture.fetch_count == 0 && fixture.builds.is_empty());
+}
+
+#[test]
+fn handoff_carries_the_version_of_the_last_edit() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.edit_policy(&[], &[2]);
+    fixture.version = 12;
+    let target = Peer { host: parse_id(HOSTS[1]), handoff_address: "target:7400".to_owned() };
+    let grants = vec![
+        GrantView { epoch: 10, state: GrantState::Active, peer: None },
+        GrantView { epoch: 12, state: GrantState::Staged, peer: Some(target) },
+    ];
+    let (vm, policies, identity) = (parse_id("vm"), vec![parse_id(POLICY)], Default::default());
+    let view = VmView { modified: 12, spec_version: 2, policies, identity, grants };
+    fixture.send_update(|update| update.vms.push((vm.clone(), view)));
+    fixture.agent.release_for_cutover(&vm, 12, Time::ZERO).unwrap();
+    let version = std::iter::from_fn(|| fixture.agent.poll_action()).find_map(|action| match action {
+        AgentAction::SendHandoff { handoff, .. } => Some(handoff.version),
+        _ => None,
+    });
+    assert_eq!(version, Some(11));
 }
 
 #[test]
