@@ -89,6 +89,9 @@ which is within the spread between groups with one binary.
 At 150 updates per second to one policy on each host, the total per update went from 101 to 95 and from 98 to 91, rebuilds included.
 On shared cores the caches are as cold at that rate as at one update per second.
 
+The packet rate is unchanged. Separate runs of `bench pipeline --scenario steady` ranged from 13 to 22 million packets per second with either
+binary, so both ran at once with their workers on one core. In six such pairs the new one had 98% to 106% of the old one's rate.
+
 ## Code layout
 
 The sensitivity to the number of binaries showed that instruction misses matter. About 190 functions of the 22 MB of code run for an
