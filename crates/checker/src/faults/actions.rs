@@ -165,7 +165,7 @@ impl Injector<'_> {
     async fn transfer_leadership(&self, plan: &mut FaultPlan) -> Result<()> {
         plan.reached_step = None;
         // One attempt may fail, and must be harmless then too.
-        let transfer = async || Ok(self.load.client.transfer_leadership(&plan.nodes[0]).await?);
+        let transfer = async || Ok(self.load.injector_client.transfer_leadership(&plan.nodes[0]).await?);
         retry_until_recovered(self.load, transfer).await?;
         self.wait_for_end(plan).await;
         Ok(())
@@ -185,7 +185,7 @@ impl Injector<'_> {
 
     /// Checks the members after each call, because one that timed out may have taken effect.
     async fn set_voter(&self, id: &Id, is_voter: bool) -> Result<()> {
-        let client = &self.load.client;
+        let client = &self.load.injector_client;
         retry_until_recovered(self.load, async || {
             let result = if is_voter { client.add_voter(id).await } else { client.remove_voter(id).await };
             let members = get_cluster_status(self.load).await?.members;

@@ -125,7 +125,7 @@ impl Injector<'_> {
             if kind.scope.has_only_hosts() {
                 nodes = vec![host.clone()];
             } else if kind.scope == Scope::Relay
-                && let Some(relay) = load.client.get_host(host).await.ok().and_then(|host| host.relay)
+                && let Some(relay) = load.injector_client.get_host(host).await.ok().and_then(|host| host.relay)
             {
                 nodes = vec![relay];
             }

@@ -77,7 +77,7 @@ impl Majorities {
 
 /// Fails unless the stores have a leader.
 pub async fn get_cluster_status(load: &Load) -> Result<Cluster> {
-    let status = load.client.get_cluster().await?;
+    let status = load.injector_client.get_cluster().await?;
     ensure!(status.leader.is_some(), "the stores have no leader");
     Ok(status)
 }
@@ -91,7 +91,7 @@ pub async fn check_lease(load: &Load, host: &Id) -> Result<()> {
 /// Fails unless each of `nodes` serves again.
 pub async fn check_rejoined(load: &Load, manifest: &Manifest, nodes: &[Id]) -> Result<()> {
     let status = get_cluster_status(load).await?;
-    let hosts = load.client.list_all_hosts(&Default::default()).await?;
+    let hosts = load.injector_client.list_all_hosts(&Default::default()).await?;
     for id in nodes {
         let role = manifest.find_node(id.as_str())?.role;
         if role == Role::Agent {

@@ -50,7 +50,9 @@ pub struct LoadSettings {
 
 pub struct Load {
     pub recorder: Recorder,
-    pub client: Client,
+    client: Client,
+    /// Has connections of its own, so that a recovery is not timed behind the writes that the fault has delayed.
+    pub injector_client: Client,
     /// Each of these clients reaches only one store.
     stores: Vec<(Id, Client)>,
     pub settings: LoadSettings,
@@ -126,6 +128,7 @@ impl Load {
         Ok(Arc::new(Self {
             recorder,
             client: manifest.create_client()?.with_timeout(CALL_TIMEOUT),
+            injector_client: manifest.create_client()?.with_timeout(CALL_TIMEOUT),
             stores,
             steps: StepWatchers::default(),
             faulty_nodes: Mutex::default(),
