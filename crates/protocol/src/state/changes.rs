@@ -30,12 +30,10 @@ impl State {
     }
 
     pub(super) fn acknowledge_changes(&mut self, through: Revision, except: &[Revision]) -> Result<Outcome, Refusal> {
-        // Nearly every change is removed, so inserting the others into a new map costs less than removing each.
-        for (&revision, change) in &std::mem::take(&mut self.tables.unacknowledged) {
-            if revision <= through && except.binary_search(&revision).is_err() {
+        for (&revision, change) in self.tables.unacknowledged.clone().range(..=through) {
+            if except.binary_search(&revision).is_err() {
                 self.indexes.remove_detachments(revision, &change.detached_policies);
-            } else {
-                self.tables.unacknowledged.insert(revision, change.clone());
+                self.tables.unacknowledged.remove(&revision);
             }
         }
         self.accept()
