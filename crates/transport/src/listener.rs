@@ -22,8 +22,9 @@ use crate::socket::bind_listener;
 use crate::{Endpoint, Link, Service, TransportError};
 
 const MAX_PENDING_HANDSHAKES: usize = 512;
-/// Beyond this many connections that wait to start their handshake, the oldest is closed.
-const MAX_WAITING_CONNECTIONS: usize = 512;
+/// Beyond this many connections that wait to start their handshake, the oldest is closed. All of a relay's
+/// hosts fit, so that none has to retry after a restart.
+const MAX_WAITING_CONNECTIONS: usize = 2048;
 /// When every slot is taken, a handshake of this age is aborted, so stalled clients cannot hold all the slots.
 const EVICTION_AGE: Duration = Duration::from_secs(1);
 const ACCEPT_QUEUE_LENGTH: usize = 128;

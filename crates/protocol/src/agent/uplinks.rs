@@ -15,6 +15,8 @@ const LINK_COUNT: usize = 2;
 const SEARCH_LINK_LIMIT: usize = 8;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 const BACKOFF_DOUBLING_LIMIT: u32 = 4;
+/// The limit for the best relay while no link is ready.
+const URGENT_BACKOFF_DOUBLING_LIMIT: u32 = 2;
 /// The link timeout doubles after each round of unanswered links, so that an outage causes no reconnection storm.
 const TIMEOUT_DOUBLING_LIMIT: u32 = 3;
 
@@ -93,7 +95,7 @@ impl Uplinks {
     /// Returns the revoked serial numbers if they have changed.
     pub fn handle_directory(&mut self, link: LinkId, directory: Arc<Directory>) -> Option<Vec<String>> {
         if let Some(link) = self.links.iter_mut().find(|other| other.id == link && !other.is_ready) {
-            (link.is_ready, link.answer_deadline, self.is_searching) = (true, None, false);
+            (link.is_ready, link.answer_deadline, self.is_searching, self.connect_at) = (true, None, false, None);
         }
         self.deadline = Some(Time::ZERO);
         self.adopt_directory(directory)
@@ -110,6 +112,10 @@ impl Uplinks {
 
     pub fn can_send_requests(&self) -> bool {
         self.primary.is_some() || !self.overdue_links.is_empty()
+    }
+
+    fn has_ready_link(&self) -> bool {
+        self.links.iter().any(|link| link.is_ready)
     }
 
     pub fn handle_answer(&mut self, link: LinkId) {
@@ -145,8 +151,10 @@ impl Uplinks {
         let Some(position) = self.links.iter().position(|other| other.id == link) else { return };
         let address = self.links.remove(position).address;
         let backoff = self.add_jitter(INITIAL_BACKOFF, now);
+        let is_urgent = !self.has_ready_link() && self.ranking.first() == Some(&address);
+        let doubling_limit = if is_urgent { URGENT_BACKOFF_DOUBLING_LIMIT } else { BACKOFF_DOUBLING_LIMIT };
         let (count, retry_at) = self.failures.entry(address).or_default();
-        *retry_at = now + backoff * (1 << (*count).min(BACKOFF_DOUBLING_LIMIT));
+        *retry_at = now + backoff * (1 << (*count).min(doubling_limit));
         *count = count.saturating_add(1);
         self.deadline = Some(Time::ZERO);
     }
@@ -157,7 +165,7 @@ impl Uplinks {
         if self.deadline.is_some_and(|deadline| now >= deadline) {
             while let Some(link) = self.links.iter().find(|link| link.answer_deadline.is_some_and(|time| now >= time)) {
                 // An attempt that times out beside a working link says nothing about that link.
-                let is_alarming = link.is_ready || self.links.iter().all(|other| !other.is_ready);
+                let is_alarming = link.is_ready || !self.has_ready_link();
                 let link = link.clone();
                 self.fail_link(link.id, now);
                 match link.is_ready {
@@ -178,23 +186,29 @@ impl Uplinks {
         self.primary != old_primary
     }
 
-    /// A failure makes many agents reconnect at once, so each waits a random time, which is short only without a link.
+    /// A failure makes many agents reconnect at once. So each opens one link first, and the others after a random time
+    /// that leaves the relays to the agents without any.
     fn connect_to_best_relays<I>(&mut self, lease: Duration, now: Time, actions: &mut VecDeque<AgentAction<I>>) {
         let addresses = self.choose_new_addresses(now);
         let planned_at = self.connect_at.take();
         if addresses.is_empty() {
             return;
         }
-        let connect_at = match self.links.iter().any(|link| link.is_ready) && self.timeout_count == 0 {
-            true => planned_at.unwrap_or_else(|| now + self.add_jitter(lease / 5, now) - lease / 10),
-            false => self.next_round_at,
+        let connect_at = if self.timeout_count > 0 || self.links.is_empty() {
+            self.next_round_at
+        } else if self.has_ready_link() {
+            let earliest = now.max(self.next_round_at + lease / 5);
+            planned_at.unwrap_or_else(|| earliest + self.add_jitter(lease / 5, now) - lease / 10)
+        } else {
+            // A lost packet stalls an attempt for a second, so the next one does not wait for its timeout.
+            self.next_round_at + lease / 12
         };
         if now < connect_at {
             self.connect_at = Some(connect_at);
             return;
         }
-        self.next_round_at = now + self.add_jitter(lease / 25, now);
-        self.connect_at = self.is_searching.then_some(self.next_round_at);
+        self.next_round_at = now + self.add_jitter(lease / 50, now) * addresses.len() as u32;
+        self.connect_at = (self.is_searching || !self.has_ready_link()).then_some(self.next_round_at);
         for address in addresses {
             let (id, answer_deadline) = (self.next_link, Some(now + self.get_timeout(lease)));
             self.next_link += 1;
@@ -208,12 +222,17 @@ impl Uplinks {
         let mut candidates: Vec<_> = self.ranking.iter().filter(is_available).collect();
         // Without a working link, a few unreachable relays must not take turns, so those that have failed least come first.
         // The best one keeps its rank until it has failed to answer, because a relay that refuses is usually restarting.
-        if self.links.iter().all(|link| !link.is_ready) || self.timeout_count > 0 {
-            let fixed_count = usize::from(self.timeout_count == 0).min(candidates.len());
+        if !self.has_ready_link() || self.timeout_count > 0 {
+            let fixed_count = usize::from(
+                self.timeout_count == 0 && candidates.first().is_some_and(|&first| *first == self.ranking[0]),
+            );
             candidates[fixed_count..].sort_by_key(|address| self.failures.get(*address).map_or(0, |&(count, _)| count));
         }
         let is_new = |address: &&String| self.links.iter().all(|link| link.address != **address);
         let connecting_count = self.links.iter().filter(|link| !link.is_ready).count();
+        if !self.is_searching && !self.has_ready_link() {
+            return candidates.into_iter().find(is_new).into_iter().cloned().collect();
+        }
         if !self.is_searching {
             let new_addresses = candidates.into_iter().take(LINK_COUNT).filter(is_new);
             return new_addresses.take(LINK_COUNT.saturating_sub(connecting_count)).cloned().collect();
@@ -226,7 +245,11 @@ impl Uplinks {
         if let Some(position) = candidates.iter().position(is_store) {
             candidates[..=position].rotate_right(1);
         }
-        candidates.into_iter().take(LINK_COUNT.min(SEARCH_LINK_LIMIT - connecting_count)).cloned().collect()
+        candidates
+            .into_iter()
+            .take(LINK_COUNT.min(SEARCH_LINK_LIMIT.saturating_sub(connecting_count)))
+            .cloned()
+            .collect()
     }
 
     /// Sorts the links, and keeps the two best that are ready.

@@ -21,7 +21,7 @@ const DEGRADED_RULE_COUNTS: [usize; 2] = [5, 2_000];
 
 /// Holds the sorted priorities. Like the real index, it knows no rule ids, and so accepts a rule twice.
 #[derive(Clone, Debug)]
-struct PriorityIndex {
+pub struct PriorityIndex {
     priorities: Vec<u32>,
     is_patched: bool,
 }
@@ -44,7 +44,7 @@ impl RuleIndex for PriorityIndex {
     }
 }
 
-fn create_config() -> AgentConfig {
+pub fn create_config() -> AgentConfig {
     let (failure_domain, zone, handoff_address, random_seed) = Default::default();
     let seed_addresses = vec!["relay-0:7400".to_owned()];
     AgentConfig { host: parse_id(HOSTS[0]), failure_domain, zone, handoff_address, seed_addresses, random_seed }

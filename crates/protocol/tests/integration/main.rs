@@ -9,4 +9,5 @@ mod placement;
 mod properties;
 mod relay;
 mod requests;
+mod uplinks;
 mod wire_formats;

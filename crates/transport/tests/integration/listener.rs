@@ -35,7 +35,7 @@ async fn the_newest_waiting_connection_starts_first_and_the_oldest_is_closed() {
     let (_, listener) = fixture.start_store(&[SERVICE]).await;
     // The first 512 take every slot, and the others fill the queue.
     let mut stalled_streams = Vec::new();
-    for _ in 0..1024 {
+    for _ in 0..512 + 2048 {
         stalled_streams.push(TcpStream::connect(listener.get_local_address()).await.unwrap());
     }
     let free_one_slot = async {
