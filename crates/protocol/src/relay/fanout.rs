@@ -16,6 +16,8 @@ type Class = usize;
 const FIRST_PACED_CLASS: Class = 4;
 const SUBSCRIPTION_CLASS: Class = 6;
 const CLASS_COUNT: usize = SUBSCRIPTION_CLASS + 1;
+/// While the pacing window has room, one update in this many is a paced one, so that narrower changes cannot starve them.
+const PACED_UPDATE_PERIOD: u64 = 4;
 /// This many reports are sent without waiting, so that the leader works while the rest arrive.
 const REPORT_BATCH_LIMIT: usize = 128;
 /// Allows all relays together 20,000 messages of reports per second. Beyond that, reports wait for a later one or the tick.
@@ -55,6 +57,8 @@ pub(super) struct Fanout {
     /// The number of hosts in each group that have not reported.
     group_sizes: BTreeMap<GroupId, usize>,
     next_group: GroupId,
+    /// The number of updates that were taken.
+    update_count: u64,
     pacer: Pacer,
     reports: Vec<(HostIndex, Report)>,
     report_budget: MessageBudget,
@@ -159,7 +163,9 @@ impl Fanout {
 
     pub fn take_update(&mut self, state: &State, now: Time) -> Option<(LinkId, Vec<RelayToAgent>)> {
         let sampled_at = self.pacer.is_idle().then_some(now);
-        for class in 0..if self.pacer.get_capacity() > 0 { CLASS_COUNT } else { FIRST_PACED_CLASS } {
+        let class_count = if self.pacer.get_capacity() > 0 { CLASS_COUNT } else { FIRST_PACED_CLASS };
+        let first_class = if self.update_count.is_multiple_of(PACED_UPDATE_PERIOD) { FIRST_PACED_CLASS } else { 0 };
+        for class in (first_class..class_count).chain(0..first_class) {
             while let Some(host) = self.queues[class].pop_front() {
                 let is_due =
                     |slot: &&mut Slot| slot.due.is_some_and(|due| due.class == class) && slot.in_flight.is_none();
@@ -169,6 +175,7 @@ impl Fanout {
                 if class >= FIRST_PACED_CLASS {
                     self.pacer.add_update(host, now);
                 }
+                self.update_count += 1;
                 return Some(messages);
             }
         }

@@ -49,11 +49,15 @@ impl RelayFixture {
     }
 
     fn subscribe(&mut self, link: LinkId, number: u64) {
+        self.send_subscription(link, number);
+        self.poll();
+    }
+
+    fn send_subscription(&mut self, link: LinkId, number: u64) {
         let id = self.state.get_session_id(link as HostIndex).unwrap();
         let session = SessionKey { history: self.state.history, id };
         let subscription = Subscription { session, number, revision: 0, vms: Vec::new(), policies: Vec::new() };
         self.relay.handle_agent_message(link, AgentToRelay::Subscribe(subscription), self.now);
-        self.poll();
     }
 
     fn apply(&mut self, command: Command) {
@@ -62,11 +66,23 @@ impl RelayFixture {
     }
 
     fn report(&mut self, link: LinkId) -> Vec<Vec<HostIndex>> {
+        self.send_report(link);
+        self.poll()
+    }
+
+    fn send_report(&mut self, link: LinkId) {
         let Update { session, cursor, revision, .. } = self.updates.remove(&link).expect("the host has an update");
         let (received, applied, statuses) = (revision, revision, Vec::new());
         let report = Report { session, sequence: revision, received, applied, statuses, dropped_vm_ms: 0 };
         self.relay.handle_agent_message(link, AgentToRelay::Report { cursor, report }, self.now);
-        self.poll()
+    }
+
+    /// Returns the link of the update.
+    fn take_update(&mut self) -> Option<LinkId> {
+        let (link, mut messages) = self.relay.poll_update(self.now)?;
+        let RelayToAgent::Update(update) = messages.remove(0) else { panic!("an update comes first") };
+        self.updates.insert(link, update);
+        Some(link)
     }
 
     fn tick(&mut self) -> Vec<Vec<HostIndex>> {
@@ -77,10 +93,7 @@ impl RelayFixture {
 
     /// Returns the hosts in each message of reports to the leader.
     fn poll(&mut self) -> Vec<Vec<HostIndex>> {
-        while let Some((link, mut messages)) = self.relay.poll_update(self.now) {
-            let RelayToAgent::Update(update) = messages.remove(0) else { panic!("an update comes first") };
-            self.updates.insert(link, update);
-        }
+        while self.take_update().is_some() {}
         let list_hosts = |action| match action {
             RelayAction::SendToLeader(_, RelayToLeader::Reports(reports)) => {
                 Some(reports.into_iter().map(|(host, _)| host).collect())
@@ -198,4 +211,17 @@ fn each_waiting_subscription_starts_at_the_revision_that_it_needs() {
         fixture.apply(Command::Acknowledge { through: 0, except: Vec::new() });
         assert!(fixture.updates.keys().eq(expected_links), "{:?}", fixture.updates.keys());
     }
+}
+
+#[test]
+fn paced_update_is_sent_although_a_narrower_one_is_always_due() {
+    let mut fixture = RelayFixture::new();
+    fixture.send_subscription(0, 2);
+    let is_sent = (10..14).any(|priority| {
+        fixture.relay.apply_entry(TERM, Some(put_policy("acme.db", [priority]).into()));
+        let link = fixture.take_update().unwrap();
+        fixture.send_report(link);
+        link == 0
+    });
+    assert!(is_sent);
 }
