@@ -11,10 +11,15 @@ use crate::command::Command;
 use crate::state::{Change, GrantState, State};
 use crate::{Epoch, HostIndex, Revision, Time};
 
+/// This many acknowledgements are logged at the next tick. Relays free them under their lock, at 1 µs each.
+const UNLOGGED_LIMIT: usize = 128;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Acknowledgements {
     pub pending: BTreeMap<Revision, PendingChange>,
     logged_at: Option<Time>,
+    /// The number of changes that were acknowledged since `logged_at`.
+    unlogged_count: usize,
     /// When the retirement of each revoked grant was last proposed.
     retirements: BTreeMap<(Id, Epoch), Option<Time>>,
 }
@@ -76,6 +81,7 @@ impl Leader {
         }
         let dependents = std::mem::take(&mut pending.dependents);
         self.acknowledgements.pending.remove(&revision);
+        self.acknowledgements.unlogged_count += 1;
         self.resolve_change_watches(revision);
         dependents
     }
@@ -88,9 +94,11 @@ impl Leader {
     /// Lets every voter forget the holders of the changes that are acknowledged.
     pub(super) fn log_acknowledgements(&mut self, state: &State, now: Time) {
         let acknowledgements = &mut self.acknowledgements;
+        acknowledgements.logged_at.take_if(|_| acknowledgements.unlogged_count >= UNLOGGED_LIMIT);
         if state.unacknowledged.len() > acknowledgements.pending.len()
             && claim_proposal(&mut acknowledgements.logged_at, now)
         {
+            acknowledgements.unlogged_count = 0;
             let except = acknowledgements.pending.keys().copied().collect();
             self.propose(Command::Acknowledge { through: state.revision, except });
         }
