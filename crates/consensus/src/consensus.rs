@@ -120,7 +120,7 @@ impl<M: StateMachine> Consensus<M> {
         std::thread::Builder::new().name("raft".to_owned()).spawn(run_thread)?;
         let runtime = runtime_receiver.await??;
         // Otherwise a busy worker of the listener's runtime would delay heartbeats.
-        listening_endpoint.set_service_runtime(RAFT_SERVICE, runtime.clone());
+        listening_endpoint.set_service_runtimes(RAFT_SERVICE, vec![runtime.clone()]);
         Ok(Self { node, runtime, detached_proposals, read_index_requests, should_stop, machine: PhantomData })
     }
 

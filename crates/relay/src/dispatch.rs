@@ -1,26 +1,22 @@
 //! Carries out the state machine's actions. A socket write takes far longer than deciding on it, so writes happen
-//! outside the lock: a few on the calling thread, which saves a wake-up, and the rest on the writer threads in parallel.
+//! outside the lock: a few on the calling thread, which saves a wake-up, and the rest on the workers in parallel.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use epochwall_policy::Id;
-use epochwall_protocol::messages::{AgentToRelay, RelayToAgent, RelayToLeader};
+use epochwall_protocol::messages::{RelayToAgent, RelayToLeader};
 use epochwall_protocol::relay::{Relay, RelayAction};
 use epochwall_protocol::{LinkId, Time};
 use epochwall_transport::Sender;
-use parking_lot::MutexGuard;
 
 use crate::throttle::Throttle;
 use crate::witness_client::WitnessClients;
+use crate::workers::IdleWorkers;
 use crate::{RelayNode, read_clock};
 
 /// The number of updates, and of other messages, that a thread takes for each acquisition of the lock.
-const WRITE_BATCH_SIZE: usize = 4;
-/// One writer thread is woken for this many waiting messages.
-const MESSAGES_PER_WRITER: usize = 8;
-/// Beyond this, every reader waits for the lock.
-const QUEUED_REPORT_LIMIT: usize = 1024;
+const WRITE_BATCH_SIZE: usize = 8;
 
 type AgentMessages = Vec<(Sender, RelayToAgent)>;
 
@@ -34,16 +30,29 @@ pub(crate) struct Core {
     /// Messages for agents, apart from updates, which stay in the state machine until a thread is ready to write them.
     outbox: VecDeque<(Sender, RelayToAgent)>,
     witness_clients: WitnessClients,
+    idle_workers: IdleWorkers,
 }
 
 impl Core {
-    pub fn new(relay: Relay) -> Self {
+    pub fn new(relay: Relay, worker_count: usize) -> Self {
         let (senders, throttles, throttles_by_link, outbox, witness_clients) = Default::default();
-        Self { relay, senders, throttles, throttles_by_link, next_link: 0, outbox, witness_clients }
+        Self {
+            relay,
+            senders,
+            throttles,
+            throttles_by_link,
+            next_link: 0,
+            outbox,
+            witness_clients,
+            idle_workers: IdleWorkers::new(worker_count),
+        }
     }
 
-    fn take_updates(&mut self, messages: &mut AgentMessages) {
-        let now = read_clock();
+    fn count_waiting_messages(&self) -> usize {
+        self.outbox.len() + self.relay.count_queued_updates()
+    }
+
+    fn take_updates(&mut self, messages: &mut AgentMessages, now: Time) {
         for (link, batch) in std::iter::from_fn(|| self.relay.poll_update(now)).take(WRITE_BATCH_SIZE) {
             let Some(sender) = self.senders.get(&link) else { continue };
             messages.extend(batch.into_iter().map(|message| (sender.clone(), message)));
@@ -58,42 +67,35 @@ impl Core {
 impl RelayNode {
     /// Passes an event to the state machine, and carries out what it decides.
     pub fn update<T>(self: &Arc<Self>, handle_event: impl FnOnce(&mut Relay, Time) -> T) -> T {
+        self.update_as_worker(None, handle_event).0
+    }
+
+    /// Like [`Self::update`]. Also returns whether messages still wait, in which case `worker` must call again.
+    pub(crate) fn update_as_worker<T>(
+        self: &Arc<Self>,
+        worker: Option<usize>,
+        handle_event: impl FnOnce(&mut Relay, Time) -> T,
+    ) -> (T, bool) {
         let mut core = self.core.lock();
-        let (outbox_length, update_count) = (core.outbox.len(), core.relay.count_queued_updates());
-        let (reports, now) = (std::mem::take(&mut *self.queued_reports.lock()), read_clock());
-        reports.into_iter().for_each(|(link, report)| core.relay.handle_agent_message(link, report, now));
+        let (waiting_count, now) = (core.count_waiting_messages(), read_clock());
         let result = handle_event(&mut core.relay, now);
         let (mut messages, mut leader_messages) = (Vec::new(), Vec::new());
         while let Some(action) = core.relay.poll_action() {
             self.start_action(&mut core, action, &mut messages, &mut leader_messages);
         }
-        // Work that was already waiting has its writers. Only an event that adds to it helps, or wakes more.
-        if core.outbox.len() > outbox_length || core.relay.count_queued_updates() > update_count {
-            core.take_updates(&mut messages);
-            if core.outbox.len() <= 2 {
-                core.take_outbox(&mut messages);
-            }
-            let waiting_count = core.outbox.len() + core.relay.count_queued_updates();
-            for _ in 0..waiting_count.div_ceil(MESSAGES_PER_WRITER).min(self.writer_count) {
-                self.work_available.notify_one();
-            }
+        // Work that was already waiting has its workers. Another thread helps only with what its event has added.
+        if worker.is_some() || core.count_waiting_messages() > waiting_count {
+            core.take_updates(&mut messages, now);
+            core.take_outbox(&mut messages);
         }
+        let waiting_count = core.count_waiting_messages();
+        worker.into_iter().for_each(|index| core.idle_workers.set_idle(index, waiting_count == 0));
+        let needed_workers = core.idle_workers.take_needed(waiting_count);
         drop(core);
+        needed_workers.into_iter().for_each(|index| self.workers[index].wake());
         leader_messages.into_iter().for_each(|(sender, message)| sender.send(&message));
         write_messages(&mut messages);
-        result
-    }
-
-    /// Passes a report to the state machine before any later event. Only the thread that finds the queue empty waits for
-    /// the lock, because readers that all sleep on it spend most of their time waking each other.
-    pub(crate) fn queue_report(self: &Arc<Self>, link: LinkId, report: AgentToRelay) {
-        let mut reports = self.queued_reports.lock();
-        reports.push((link, report));
-        let report_count = reports.len();
-        drop(reports);
-        if report_count == 1 || report_count >= QUEUED_REPORT_LIMIT {
-            self.update(|_, _| ());
-        }
+        (result, waiting_count > 0)
     }
 
     fn start_action(
@@ -104,7 +106,7 @@ impl RelayNode {
         leader_messages: &mut Vec<(Sender, RelayToLeader)>,
     ) {
         match action {
-            // The link that asked encodes the reply, so a flood of fetches slows that link and cannot fill the outbox.
+            // The worker that read the fetch encodes the reply before it reads on, so fetches cannot fill the outbox.
             RelayAction::SendToAgent(link, RelayToAgent::Policy { history, id, version, rules }) => {
                 core.throttles_by_link.get(&link).inspect(|throttle| throttle.charge_policy(rules.get_encoded_size()));
                 let policy = RelayToAgent::Policy { history, id, version, rules };
@@ -124,21 +126,6 @@ impl RelayNode {
             RelayAction::AskWitness(witness, request) => core.witness_clients.send_request(self, witness, request),
             RelayAction::LoadSnapshot => drop(self.runtime.spawn(self.clone().load_snapshot())),
             RelayAction::SetRevokedSerials(serials) => self.endpoint.set_revoked_serials(serials.into_iter().collect()),
-        }
-    }
-
-    pub(crate) fn run_writer(&self) {
-        let _context = self.runtime.enter();
-        let mut messages = Vec::new();
-        let mut core = self.core.lock();
-        loop {
-            core.take_updates(&mut messages);
-            core.take_outbox(&mut messages);
-            if !messages.is_empty() {
-                MutexGuard::unlocked(&mut core, || write_messages(&mut messages));
-            } else if core.relay.count_queued_updates() == 0 {
-                self.work_available.wait(&mut core);
-            }
         }
     }
 

@@ -5,20 +5,21 @@ mod links;
 mod snapshot;
 mod throttle;
 mod witness_client;
+mod workers;
 
 use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
-use epochwall_protocol::messages::AgentToRelay;
 use epochwall_protocol::relay::{Relay, RelayConfig, TICK_INTERVAL};
-use epochwall_protocol::{LinkId, Location, Time};
+use epochwall_protocol::{Location, Time};
 use epochwall_transport::{Endpoint, Link, services};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::MissedTickBehavior;
 
 pub use self::links::KEEPALIVE_INTERVAL;
+use self::workers::{WORKERS_PER_READER, Worker};
 
 /// Reads the clock of relays and store nodes. It stops during a suspend, which only lengthens their waits.
 pub fn read_clock() -> Time {
@@ -30,36 +31,28 @@ pub struct RelayNode {
     endpoint: Endpoint,
     runtime: Handle,
     core: Mutex<dispatch::Core>,
-    /// Reports that the next thread to lock `core` passes to the state machine.
-    queued_reports: Mutex<Vec<(LinkId, AgentToRelay)>>,
-    /// Wakes the threads that write to agents.
-    work_available: Condvar,
-    writer_count: usize,
+    workers: Vec<Worker>,
     store_addresses: Mutex<HashSet<String>>,
     /// Held while another relay is sent a snapshot.
     snapshot_lock: tokio::sync::Mutex<()>,
 }
 
 impl RelayNode {
-    /// Starts as many writer threads as the current runtime has workers.
+    /// Starts as many workers as the current runtime has.
     pub fn start(endpoint: Endpoint, location: Location, is_embedded: bool) -> Arc<Self> {
         let Location { address, failure_domain, zone } = location;
         let config = RelayConfig { nonce: rand::random(), address, failure_domain, zone, is_embedded };
         let runtime = Handle::current();
-        let node = Arc::new(Self {
-            endpoint,
-            core: Mutex::new(dispatch::Core::new(Relay::new(config, read_clock()))),
-            queued_reports: Mutex::default(),
-            work_available: Condvar::new(),
-            writer_count: runtime.metrics().num_workers(),
-            store_addresses: Mutex::default(),
-            snapshot_lock: Default::default(),
-            runtime,
-        });
-        for _ in 0..node.writer_count {
-            let node = node.clone();
-            let thread = std::thread::Builder::new().name("relay-writer".into());
-            thread.spawn(move || node.run_writer()).expect("cannot start a relay writer thread");
+        let worker_count = runtime.metrics().num_workers();
+        let (workers, worker_runtimes): (Vec<_>, Vec<_>) = (0..worker_count).map(|_| Worker::new()).unzip();
+        let readers =
+            workers.iter().take(worker_count.div_ceil(WORKERS_PER_READER)).map(|worker| worker.runtime.clone());
+        endpoint.set_service_runtimes(services::AGENT, readers.collect());
+        let core = Mutex::new(dispatch::Core::new(Relay::new(config, read_clock()), worker_count));
+        let (store_addresses, snapshot_lock) = Default::default();
+        let node = Arc::new(Self { endpoint, runtime, core, workers, store_addresses, snapshot_lock });
+        for (index, runtime) in worker_runtimes.into_iter().enumerate() {
+            node.clone().start_worker(index, runtime);
         }
         tokio::spawn(node.clone().run_ticks());
         node
@@ -75,7 +68,7 @@ impl RelayNode {
     /// Takes a link of the [agent](services::AGENT), [snapshot](services::SNAPSHOT) or [witness](services::WITNESS) service.
     pub fn accept_link(self: &Arc<Self>, link: Link) {
         if link.service == services::AGENT.name {
-            tokio::spawn(self.clone().serve_agent(link));
+            self.workers[link.runtime_index].runtime.spawn(self.clone().serve_agent(link));
         } else if link.service == services::SNAPSHOT.name {
             tokio::spawn(self.clone().serve_snapshot(link, |node| node.read(Relay::copy_tables)));
         } else {

@@ -6,45 +6,32 @@ use std::time::Duration;
 use epochwall_protocol::LinkId;
 use epochwall_protocol::messages::{AgentToRelay, LeaderToRelay, WitnessRequest};
 use epochwall_protocol::relay::STORE_LINK_TIMEOUT;
-use epochwall_transport::{Backoff, ExpectedPeer, Link, Role, TransportError, decode, services};
+use epochwall_transport::{Backoff, ExpectedPeer, Link, Receiver, Role, TransportError, decode, services};
+use futures_util::FutureExt;
 use tokio::time::timeout;
 
 use crate::RelayNode;
 use crate::throttle::Throttle;
+use crate::workers::{LinkEvent, Worker};
 
 /// The interval at which a store node sends `None` on each link of the [leader](services::LEADER) service.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
+/// Beyond this, a link lets its worker run after each message.
+const QUEUED_EVENT_LIMIT: usize = 128;
+/// About a hundred small entries, which bounds the time for which they hold the lock.
+const LEADER_BATCH_BYTES: usize = 16 << 10;
 const RECONNECT_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(300));
 pub(crate) const ANY_STORE: ExpectedPeer = ExpectedPeer::with_roles(&[Role::Store]);
 
 impl RelayNode {
     pub(crate) async fn serve_agent(self: Arc<Self>, mut link: Link) {
         let (id, host) = (self.register_link(link.sender.clone()), link.peer.id.clone());
-        let throttle = self.register_throttle(id, host.clone());
+        let (throttle, worker) = (self.register_throttle(id, host.clone()), &self.workers[link.runtime_index]);
         self.update(|relay, _| relay.handle_agent_link_opened(id, host.clone()));
-        let error = self.read_agent_link(id, &mut link, &throttle).await.err();
+        let error = read_agent_link(id, &mut link, &throttle, worker).await.err();
         tracing::debug!(%host, ?error, "agent link closed");
-        self.update(|relay, _| relay.handle_agent_link_closed(id));
+        worker.queue_event(id, LinkEvent::Closed);
         self.unregister_link(id);
-    }
-
-    async fn read_agent_link(self: &Arc<Self>, id: LinkId, link: &mut Link, throttle: &Throttle) -> anyhow::Result<()> {
-        while throttle.wait_until_readable(&link.sender).await {
-            let encoded = link.receiver.receive_encoded().await?;
-            let message = decode(&encoded)?;
-            throttle.charge_request(&message, encoded.len());
-            if matches!(message, AgentToRelay::Report { .. }) {
-                self.queue_report(id, message);
-                continue;
-            }
-            let is_fetch = matches!(message, AgentToRelay::Fetch { .. });
-            self.update(|relay, now| relay.handle_agent_message(id, message, now));
-            // One read can hold thousands of fetches, and each encodes a whole policy.
-            if is_fetch {
-                tokio::task::yield_now().await;
-            }
-        }
-        Ok(())
     }
 
     pub(crate) async fn serve_witness_requests(self: Arc<Self>, mut link: Link) {
@@ -85,20 +72,49 @@ impl RelayNode {
     async fn read_store_link(self: &Arc<Self>, Link { peer, sender, mut receiver, .. }: Link) -> anyhow::Error {
         let link = self.register_link(sender);
         let error = loop {
-            match timeout(STORE_LINK_TIMEOUT, receiver.receive::<Option<LeaderToRelay>>()).await {
-                Ok(Ok(Some(message))) => {
-                    if let LeaderToRelay::Leading { term, .. } = message {
-                        tracing::info!(leader = %peer.id, term, "store node announced its leadership");
-                    }
-                    self.update(|relay, now| relay.handle_leader_message(link, message, now));
+            let messages = match receive_leader_messages(&mut receiver).await {
+                Ok(messages) => messages,
+                Err(error) => break error,
+            };
+            for message in &messages {
+                if let LeaderToRelay::Leading { term, .. } = message {
+                    tracing::info!(leader = %peer.id, term, "store node announced its leadership");
                 }
-                Ok(Ok(None)) => {}
-                Ok(Err(error)) => break error.into(),
-                Err(elapsed) => break elapsed.into(),
             }
+            self.update(|relay, now| {
+                messages.into_iter().for_each(|message| relay.handle_leader_message(link, message, now));
+            });
         };
         self.update(|relay, _| relay.handle_store_link_closed(link));
         self.unregister_link(link);
         error
     }
+}
+
+async fn read_agent_link(id: LinkId, link: &mut Link, throttle: &Throttle, worker: &Worker) -> anyhow::Result<()> {
+    while throttle.wait_until_readable(&link.sender).await {
+        let encoded = link.receiver.receive_encoded().await?;
+        let message = decode(&encoded)?;
+        throttle.charge_request(&message, encoded.len());
+        let is_fetch = matches!(message, AgentToRelay::Fetch { .. });
+        // One read can hold thousands of messages, and each fetch encodes a whole policy.
+        if worker.queue_event(id, LinkEvent::Received(message)) >= QUEUED_EVENT_LIMIT || is_fetch {
+            tokio::task::yield_now().await;
+        }
+    }
+    Ok(())
+}
+
+/// Waits for a message, and adds those that have already arrived. A relay that took its lock for each one would fall
+/// ever further behind once it is contended.
+async fn receive_leader_messages(receiver: &mut Receiver) -> anyhow::Result<Vec<LeaderToRelay>> {
+    let (mut messages, mut size_bytes) = (Vec::new(), 0);
+    let mut next = Some(timeout(STORE_LINK_TIMEOUT, receiver.receive_encoded()).await??);
+    while let Some(encoded) = next {
+        messages.extend(decode::<Option<LeaderToRelay>>(&encoded)?);
+        size_bytes += encoded.len();
+        // The next call gets the same error.
+        next = (size_bytes < LEADER_BATCH_BYTES).then(|| receiver.receive_encoded().now_or_never()?.ok()).flatten();
+    }
+    Ok(messages)
 }

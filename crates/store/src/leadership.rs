@@ -115,7 +115,7 @@ impl Machine {
         }
     }
 
-    pub(crate) async fn serve_relay(self: Arc<Self>, Link { peer, service, sender, mut receiver }: Link) {
+    pub(crate) async fn serve_relay(self: Arc<Self>, Link { peer, service, sender, mut receiver, .. }: Link) {
         let link = {
             let mut guard = self.core.lock();
             let core = &mut *guard;

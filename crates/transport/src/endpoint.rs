@@ -64,7 +64,7 @@ pub struct Endpoint {
     pub(crate) credentials: Arc<CredentialStore>,
     pub(crate) registry: LinkRegistry,
     /// Keyed by service name.
-    pub(crate) service_runtimes: Arc<Mutex<HashMap<&'static str, Handle>>>,
+    pub(crate) service_runtimes: Arc<Mutex<HashMap<&'static str, Vec<Handle>>>>,
     source_address: Option<IpAddr>,
 }
 
@@ -103,10 +103,10 @@ impl Endpoint {
         Listener::bind(self.clone(), address, services)
     }
 
-    /// Registers later links of `service` with `runtime`, so that their I/O does not depend on the runtime that
-    /// accepted or opened them. It applies to every clone of this endpoint.
-    pub fn set_service_runtime(&self, service: Service, runtime: Handle) {
-        self.service_runtimes.lock().insert(service.name, runtime);
+    /// Registers later links of `service` with a random one of `runtimes`, so that their I/O does not depend on the
+    /// runtime that accepted or opened them. It applies to every clone of this endpoint.
+    pub fn set_service_runtimes(&self, service: Service, runtimes: Vec<Handle>) {
+        self.service_runtimes.lock().insert(service.name, runtimes);
     }
 
     /// Replaces the set of revoked hexadecimal serial numbers, closes their links and refuses their handshakes.

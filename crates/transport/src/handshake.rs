@@ -5,12 +5,12 @@
 
 use std::sync::Arc;
 
+use rand::seq::IteratorRandom;
 use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::ServerName;
 use rustls::server::UnbufferedServerConnection;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
-use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::connection::{Connection, read_stream};
@@ -151,12 +151,22 @@ impl Handshake {
         outgoing_message_limit: usize,
     ) -> Result<Link, TransportError> {
         inbox.push_bytes(&self.plaintext)?;
-        let runtime = endpoint.service_runtimes.lock().get(service).cloned();
-        let runtime_guard = runtime.as_ref().map(Handle::enter);
+        let runtime = endpoint
+            .service_runtimes
+            .lock()
+            .get(service)
+            .and_then(|runtimes| runtimes.iter().cloned().enumerate().choose(&mut rand::rng()));
+        let runtime_guard = runtime.as_ref().map(|(_, runtime)| runtime.enter());
         let stream = if runtime_guard.is_some() { TcpStream::from_std(self.stream.into_std()?)? } else { self.stream };
         let connection = Arc::new(Connection::new(stream, self.session, outgoing_message_limit));
         let registration = endpoint.registry.register_link(&peer, &connection)?;
         let receiver = Receiver::new(Arc::clone(&connection), inbox, registration);
-        Ok(Link { peer, service, sender: Sender(connection), receiver })
+        Ok(Link {
+            peer,
+            service,
+            runtime_index: runtime.as_ref().map_or(0, |(index, _)| *index),
+            sender: Sender(connection),
+            receiver,
+        })
     }
 }

@@ -18,6 +18,8 @@ pub struct Link {
     pub peer: Identity,
     /// The name of the negotiated [`Service`](crate::Service).
     pub service: &'static str,
+    /// Which of the [service's runtimes](crate::Endpoint::set_service_runtimes) polls the socket.
+    pub runtime_index: usize,
     pub sender: Sender,
     pub receiver: Receiver,
 }

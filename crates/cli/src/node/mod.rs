@@ -85,7 +85,7 @@ struct ServerArgs {
     #[arg(long, env = "EPOCHWALL_STORES", required = true, value_delimiter = ',', value_name = "HOST:PORT")]
     #[arg(value_parser = parse_address)]
     stores: Vec<String>,
-    /// Number of threads that read links, and of those that write to agents [default: one per core, up to 8]
+    /// Number of threads that serve agents, and of those for other work [default: one per core, up to 8]
     #[arg(long, env = "EPOCHWALL_THREADS")]
     threads: Option<NonZero<usize>>,
 }

@@ -140,7 +140,7 @@ fn a_link_with_a_service_runtime_outlives_the_accepting_runtime() {
         [(); 2].map(|()| tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());
     let fixture = Fixture::new();
     let (store, mut listener) = accepting.block_on(fixture.start_store(&[SERVICE]));
-    store.set_service_runtime(SERVICE, serving.handle().clone());
+    store.set_service_runtimes(SERVICE, vec![serving.handle().clone()]);
     let client =
         serving.block_on(connect_to_store(&fixture.create_endpoint(Role::Agent, "host-0"), &listener)).unwrap();
     let mut server = accepting.block_on(listener.accept());
