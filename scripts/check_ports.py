@@ -2,6 +2,7 @@
 """Checks that an agent is the only path to a VM, and that ports survive restarts and refuse misuse. Needs root."""
 
 import argparse
+import os
 import socket
 
 from testbed.cluster import Cluster, Host, add_binary_option, create_rule
@@ -20,9 +21,11 @@ def is_delivered(sender: Namespace, receiver: Namespace, address: str) -> bool:
     ):
         server.bind((address, UDP_PORT))
         server.settimeout(0.3)
-        client.sendto(b"datagram", (address, UDP_PORT))
+        # A datagram of an earlier call can still arrive, if it waited for address resolution while the agent was down.
+        payload = os.urandom(16)
+        client.sendto(payload, (address, UDP_PORT))
         try:
-            return server.recv(100) == b"datagram"
+            return payload in iter(lambda: server.recv(100), None)
         except TimeoutError:
             return False
 
