@@ -85,3 +85,20 @@ too, so that the index build starts before the fetch, which could gain at most 1
 - The package was installed in a QEMU guest with systemd 252. `store init`, run as root, had created `/var/lib/epochwall` with mode 0700,
   which locked both services out; the package now creates it. After that, a reload, an upgrade and a reload with a broken configuration
   lost none of 1,000 pings, and systemd followed the main process id.
+
+## A restart after a reload lost the connections
+
+Running the manual's commands in order under systemd 252 passed twice, and then lost a TCP connection at `systemctl restart`. A loop of takeover and
+restart lost it in its first round. The journal showed SIGKILL in the same millisecond as SIGTERM. The successor is still the old agent's child when it is named
+as the main process, and systemd does not wait for a main process that is not its own child. The agent kept its table only if it won that race.
+
+| Option | Verdict |
+|---|---|
+| An `ExecStop` that sends SIGTERM and polls until the process has exited | Chosen. It also covers a successor that an older release started. 25 of 25 rounds kept the connection, with no SIGKILL. The shell adds about 11 ms before SIGTERM, while the agent still forwards, and the 2 ms poll adds a little to the gap |
+| Fork twice, so that systemd has adopted the successor before it is named | Not built: it would not help the first upgrade, whose successor the old release starts |
+
+`benchmark_restart.py` emulates the supervisor, so it could not show this, and no automated test runs systemd.
+
+The same run failed `check_ports.py` with "a restarted agent left the host's stack connected". The check was wrong: a datagram of its previous step had waited for
+ARP while the agent was down, and arrived during the next step. With a delay of 0.1, 0.2 or 0.3 s before the agent's start, it failed each time. Each datagram now has
+its own payload, and six delays from 0.1 to 0.6 s pass.
