@@ -33,8 +33,7 @@ pub struct RelayNode {
     core: Mutex<dispatch::Core>,
     workers: Vec<Worker>,
     store_addresses: Mutex<HashSet<String>>,
-    /// Held while another relay is sent a snapshot.
-    snapshot_lock: tokio::sync::Mutex<()>,
+    snapshot_permits: tokio::sync::Semaphore,
 }
 
 impl RelayNode {
@@ -49,8 +48,9 @@ impl RelayNode {
             workers.iter().take(worker_count.div_ceil(WORKERS_PER_READER)).map(|worker| worker.runtime.clone());
         endpoint.set_service_runtimes(services::AGENT, readers.collect());
         let core = Mutex::new(dispatch::Core::new(Relay::new(config, read_clock()), worker_count));
-        let (store_addresses, snapshot_lock) = Default::default();
-        let node = Arc::new(Self { endpoint, runtime, core, workers, store_addresses, snapshot_lock });
+        let store_addresses = Mutex::default();
+        let snapshot_permits = tokio::sync::Semaphore::new(snapshot::SNAPSHOT_LIMIT as usize);
+        let node = Arc::new(Self { endpoint, runtime, core, workers, store_addresses, snapshot_permits });
         for (index, runtime) in worker_runtimes.into_iter().enumerate() {
             node.clone().start_worker(index, runtime);
         }
@@ -70,7 +70,7 @@ impl RelayNode {
         if link.service == services::AGENT.name {
             self.workers[link.runtime_index].runtime.spawn(self.clone().serve_agent(link));
         } else if link.service == services::SNAPSHOT.name {
-            tokio::spawn(self.clone().serve_snapshot(link, |node| node.read(Relay::copy_tables)));
+            tokio::spawn(self.clone().serve_snapshot(link, false, |node| node.read(Relay::copy_tables)));
         } else {
             tokio::spawn(self.clone().serve_witness_requests(link));
         }

@@ -18,6 +18,8 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 use crate::RelayNode;
 use crate::links::ANY_STORE;
 
+/// The number of whole snapshots that a node sends at once. One stream may not fill its link; see journal/recovery-time.md.
+pub(crate) const SNAPSHOT_LIMIT: u32 = 3;
 const CHUNK_BYTES: usize = 256 << 10;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Short, so that one silent store node does not use up the lease of this relay's hosts.
@@ -53,12 +55,21 @@ impl Write for ChunkWriter {
 }
 
 impl RelayNode {
-    /// Answers a link of the [snapshot](services::SNAPSHOT) service. It sends one whole snapshot at a time: sharing the
-    /// network among several would delay the first relay that can pass its replica on.
-    pub async fn serve_snapshot(self: Arc<Self>, mut link: Link, copy_tables: impl FnOnce(&Self) -> Option<Tables>) {
-        let Ok(Ok(scope)) = timeout(CHUNK_TIMEOUT, link.receiver.receive::<SnapshotScope>()).await else { return };
-        let guard = (scope == SnapshotScope::Everything).then(|| self.snapshot_lock.try_lock());
-        let Ok(_guard) = guard.transpose() else { return };
+    /// Answers a link of the [snapshot](services::SNAPSHOT) service. With `is_leader` it sends one whole snapshot at a
+    /// time, because every lease and change passes through this node's link.
+    pub async fn serve_snapshot(
+        self: Arc<Self>,
+        mut link: Link,
+        is_leader: bool,
+        copy_tables: impl FnOnce(&Self) -> Option<Tables>,
+    ) {
+        let Ok(Ok(scope)) = timeout(CHUNK_TIMEOUT, link.receiver.receive()).await else { return };
+        let permit_count = match scope {
+            SnapshotScope::Hosts => 0,
+            SnapshotScope::Everything if is_leader => SNAPSHOT_LIMIT,
+            SnapshotScope::Everything => 1,
+        };
+        let Ok(_permits) = self.snapshot_permits.try_acquire_many(permit_count) else { return };
         let Some(tables) = copy_tables(&self) else { return };
         let tables = if scope == SnapshotScope::Hosts { tables.copy_hosts() } else { tables };
         let mut writer = ChunkWriter { sender: link.sender, runtime: Handle::current() };

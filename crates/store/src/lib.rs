@@ -75,8 +75,8 @@ impl Store {
                 drop(tokio::spawn(self.0.machine.clone().serve_relay(link)))
             }
             name if name == services::SNAPSHOT.name => {
-                let store = self.clone();
-                tokio::spawn(self.get_relay().clone().serve_snapshot(link, move |_| store.get_tables()));
+                let (store, is_leader) = (self.clone(), self.0.consensus.watch_status().borrow().is_leader);
+                tokio::spawn(self.get_relay().clone().serve_snapshot(link, is_leader, move |_| store.get_tables()));
             }
             _ => self.0.consensus.accept_link(link),
         }
