@@ -44,8 +44,8 @@ rules, so 4 KiB stays.
 A two-level chunk tree would remove the per-chunk cost, about 15 µs at 100,000 rules. It was not built: that is under 1% of the 2 ms
 goal for a change, at a size that few policies reach.
 
-These figures are for a policy that is in the CPU's cache. A change to a policy that is not also pays a cache miss per chunk; that
-was not measured.
+These figures are for a policy that is in the CPU's cache. A change to a policy that is not also pays a cache miss per chunk, so
+replicas now patch in place; [recovery-time.md](recovery-time.md) has the figures.
 
 ## What the format costs
 
