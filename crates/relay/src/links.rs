@@ -25,6 +25,8 @@ pub(crate) const ANY_STORE: ExpectedPeer = ExpectedPeer::with_roles(&[Role::Stor
 
 impl RelayNode {
     pub(crate) async fn serve_agent(self: Arc<Self>, mut link: Link) {
+        // One worker may read every link. If it also wrote every large policy, hosts would close their gates waiting for it.
+        link.sender.set_flush_runtime(self.runtime.clone());
         let (id, host) = (self.register_link(link.sender.clone()), link.peer.id.clone());
         let (throttle, worker) = (self.register_throttle(id, host.clone()), &self.workers[link.runtime_index]);
         self.update(|relay, _| relay.handle_agent_link_opened(id, host.clone()));

@@ -32,8 +32,6 @@ thread_local! {
 
 pub(crate) struct Connection {
     stream: TcpStream,
-    /// Runs the flush task, which `send_message` may start from a thread outside the runtime.
-    runtime: Handle,
     outgoing_message_limit: usize,
     state: Mutex<State>,
     /// The first reason for closing.
@@ -50,6 +48,8 @@ struct State {
     queue_limit: usize,
     /// Whether the flush task exists. While it does, only it writes; on an open link it exists if `outbox` has data.
     is_flushing: bool,
+    /// Runs the flush task, which `send_message` may start from a thread outside the runtime.
+    flush_runtime: Handle,
 }
 
 impl State {
@@ -66,10 +66,10 @@ impl Connection {
             unsent_ciphertext: Vec::new(),
             queue_limit: outgoing_message_limit.saturating_mul(2).saturating_add(BASE_QUEUE_LIMIT_BYTES),
             is_flushing: false,
+            flush_runtime: Handle::current(),
         };
         Self {
             stream,
-            runtime: Handle::current(),
             outgoing_message_limit,
             state: Mutex::new(state),
             close_reason: OnceLock::new(),
@@ -87,6 +87,10 @@ impl Connection {
 
     pub(crate) fn set_queue_limit(&self, limit_bytes: usize) {
         self.state.lock().queue_limit = limit_bytes;
+    }
+
+    pub(crate) fn set_flush_runtime(&self, runtime: Handle) {
+        self.state.lock().flush_runtime = runtime;
     }
 
     /// Discards queued output and wakes every task that waits on the link. Returns the first reason for closing.
@@ -128,8 +132,9 @@ impl Connection {
             self.write_batch(&mut state)?;
             if state.get_queued_bytes() > 0 {
                 state.is_flushing = true;
+                let runtime = state.flush_runtime.clone();
                 drop(state);
-                self.runtime.spawn(Arc::clone(self).flush_queue());
+                runtime.spawn(Arc::clone(self).flush_queue());
             }
         }
         Ok(())

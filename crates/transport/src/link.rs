@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
 
 use crate::connection::Connection;
 use crate::framing::{Inbox, Lane};
@@ -77,6 +78,11 @@ impl Sender {
     /// Replaces the queue limit. The default is 64 MiB plus twice the service's limit for this side's messages.
     pub fn set_queue_limit(&self, limit_bytes: usize) {
         self.0.set_queue_limit(limit_bytes);
+    }
+
+    /// Makes `runtime` encrypt and write what the sending thread leaves queued. The default is the one that polls the socket.
+    pub fn set_flush_runtime(&self, runtime: Handle) {
+        self.0.set_flush_runtime(runtime);
     }
 
     /// Waits until the kernel has accepted every queued message. Fails if the link is closed.

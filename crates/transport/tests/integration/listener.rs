@@ -9,7 +9,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::fixture::{ANY_STORE, Fixture, SERVICE, connect_to_store, run_with_timeout};
+use crate::fixture::{ANY_STORE, Fixture, SERVICE, connect_to_store, create_link_pair, run_with_timeout};
 
 async fn wait_until_closed(stream: &mut TcpStream) {
     // A reset is as good as an orderly close.
@@ -147,4 +147,19 @@ fn a_link_with_a_service_runtime_outlives_the_accepting_runtime() {
     drop(accepting);
     client.sender.send(&5u8);
     assert_eq!(serving.block_on(server.receiver.receive::<u8>()).unwrap(), 5);
+}
+
+#[tokio::test]
+async fn a_large_message_is_written_by_the_flush_runtime() {
+    let (client, mut server) = create_link_pair(SERVICE).await;
+    let flushing = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    client.sender.set_flush_runtime(flushing.handle().clone());
+    let message = vec![7u8; 1 << 20];
+    client.sender.send_bulk(&message);
+    let early = tokio::time::timeout(Duration::from_millis(100), server.receiver.receive::<Vec<u8>>()).await;
+    let sender = client.sender.clone();
+    let thread = std::thread::spawn(move || flushing.block_on(sender.wait_until_drained()));
+    assert!(early.is_err(), "the message arrived before the flush runtime ran");
+    assert_eq!(run_with_timeout(server.receiver.receive::<Vec<u8>>()).await.unwrap(), message);
+    thread.join().unwrap().unwrap();
 }
