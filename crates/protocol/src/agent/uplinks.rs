@@ -11,8 +11,8 @@ use crate::messages::{AgentToRelay, Directory, DirectoryEntry};
 use crate::{LinkId, Time, compute_digest};
 
 const LINK_COUNT: usize = 2;
-/// The most concurrent attempts to connect while the agent searches.
-const SEARCH_LINK_LIMIT: usize = 8;
+/// The most concurrent attempts to connect.
+const ATTEMPT_LIMIT: usize = 8;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 const BACKOFF_DOUBLING_LIMIT: u32 = 4;
 /// The limit for the best relay while no link is ready.
@@ -230,6 +230,9 @@ impl Uplinks {
         }
         let is_new = |address: &&String| self.links.iter().all(|link| link.address != **address);
         let connecting_count = self.links.iter().filter(|link| !link.is_ready).count();
+        if connecting_count >= ATTEMPT_LIMIT {
+            return Vec::new();
+        }
         if !self.is_searching && !self.has_ready_link() {
             return candidates.into_iter().find(is_new).into_iter().cloned().collect();
         }
@@ -245,11 +248,7 @@ impl Uplinks {
         if let Some(position) = candidates.iter().position(is_store) {
             candidates[..=position].rotate_right(1);
         }
-        candidates
-            .into_iter()
-            .take(LINK_COUNT.min(SEARCH_LINK_LIMIT.saturating_sub(connecting_count)))
-            .cloned()
-            .collect()
+        candidates.into_iter().take(LINK_COUNT.min(ATTEMPT_LIMIT - connecting_count)).cloned().collect()
     }
 
     /// Sorts the links, and keeps the two best that are ready.

@@ -11,6 +11,7 @@ use crate::agent::{PriorityIndex, create_config};
 
 enum Answer {
     Accept,
+    AcceptAndClose,
     Refuse,
     Ignore,
 }
@@ -28,6 +29,10 @@ fn list_attempts(end: Time, answer_attempt: impl Fn(LinkId) -> Answer) -> Vec<(T
             attempts.push((now, address));
             match answer_attempt(link) {
                 Answer::Accept => agent.handle_relay_message(link, RelayToAgent::Directory(Arc::default()), now),
+                Answer::AcceptAndClose => {
+                    agent.handle_relay_message(link, RelayToAgent::Directory(Arc::default()), now);
+                    agent.handle_link_closed(link, now);
+                }
                 Answer::Refuse => agent.handle_link_closed(link, now),
                 Answer::Ignore => {}
             }
@@ -51,6 +56,18 @@ fn stalled_attempt_is_followed_by_another_before_its_timeout() {
         list_attempts(Time::from_millis(700), |link| if link == 0 { Answer::Ignore } else { Answer::Accept });
     assert_eq!(attempts.len(), 2);
     assert!(attempts[1].0 > Time::from_millis(400), "{attempts:?}");
+}
+
+#[test]
+fn attempts_stay_limited_after_a_search_ends_with_a_link_that_closes() {
+    // The first attempts time out, which starts the search. Every attempt that is ignored lasts at least 1.5 s.
+    for closing_link in 4..12 {
+        let answer_attempt = |link| if link == closing_link { Answer::AcceptAndClose } else { Answer::Ignore };
+        let mut attempts = list_attempts(Time::from_secs(30), answer_attempt);
+        attempts.remove(closing_link as usize);
+        let is_burst = |window: &&[(Time, String)]| window[8].0 - window[0].0 < Duration::from_millis(1_500);
+        assert_eq!(attempts.windows(9).find(is_burst), None, "closing_link {closing_link}");
+    }
 }
 
 #[test]
