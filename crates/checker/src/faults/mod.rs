@@ -18,7 +18,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::sync::RwLock;
 use tokio::task::block_in_place;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::actions::FaultPlan;
 use self::catalog::{Action, Scope};
@@ -150,7 +150,7 @@ impl Injector<'_> {
         let result = self.run_action(&mut plan).await;
         let effect = result.as_ref().copied().unwrap_or_default();
         let (FaultPlan { name, nodes, .. }, mut result) = (plan, result.map(drop));
-        let end = load.recorder.read_clock();
+        let (end, recovery_deadline) = (load.recorder.read_clock(), Instant::now() + load.settings.recovery_timeout);
         if result.is_ok() {
             result = retry_until_recovered(load, async || nodes::check_rejoined(load, manifest, &nodes).await).await;
         }
@@ -163,6 +163,12 @@ impl Injector<'_> {
         eprintln!("{}: {name} ({names}{ellipsis}) for {duration_ms} ms, recovery {recovery_ms} ms", format_time(start));
         let suspends_leases = !majorities.can_renew_leases();
         load.recorder.append(Record::Fault(Fault { name, nodes, start, end, recovered, suspends_leases, effect }));
+        if result.is_ok() {
+            // The load's client must work off its backlog within the same timeout, although that is not timed.
+            let answer = retry_until_recovered(load, async || Ok(load.client.get_cluster().await.map(drop)?));
+            let timeout_error = |_| Err(anyhow!("the load's client got no answer within the recovery timeout"));
+            result = timeout_at(recovery_deadline, answer).await.unwrap_or_else(timeout_error);
+        }
         self.cluster.check_running().and(result)
     }
 

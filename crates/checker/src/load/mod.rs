@@ -50,7 +50,7 @@ pub struct LoadSettings {
 
 pub struct Load {
     pub recorder: Recorder,
-    client: Client,
+    pub client: Client,
     /// Has connections of its own, so that a recovery is not timed behind the writes that the fault has delayed.
     pub injector_client: Client,
     /// Each of these clients reaches only one store.
