@@ -72,6 +72,16 @@ impl Fixture {
 
     /// Starts a dedicated relay that accepts `services`.
     pub async fn start_relay(&self, id: &str, services: &'static [Service]) -> Arc<RelayNode> {
+        self.start_relay_with_acceptor(id, services, RelayNode::accept_link).await
+    }
+
+    /// Like [`Self::start_relay`], but passes each link to `accept_link`.
+    pub async fn start_relay_with_acceptor(
+        &self,
+        id: &str,
+        services: &'static [Service],
+        mut accept_link: impl FnMut(&Arc<RelayNode>, Link) + Send + 'static,
+    ) -> Arc<RelayNode> {
         let endpoint = create_endpoint(&self.authority, &self.directory, Role::Relay, id);
         let (store_address, failure_domain) = (self.address.clone(), id.to_owned());
         let start = async move {
@@ -82,7 +92,7 @@ impl Fixture {
             let accepting_relay = relay.clone();
             tokio::spawn(async move {
                 loop {
-                    accepting_relay.accept_link(listener.accept().await);
+                    accept_link(&accepting_relay, listener.accept().await);
                 }
             });
             relay
