@@ -129,3 +129,44 @@ this, for as long as an upgrade lasts.
 
 - The version gate above. Every later addition to the log's format will need it.
 - Nothing in `cargo test` compares the mutations' patterns with the source, so an edit breaks one unnoticed until the script runs.
+
+## The changes for latency and recovery
+
+The review read the product code that changed between commits `48be42e` and `e37bc36`. It found no wrong verdict, stale rule or diverging replica.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| A link's flush task ran on the runtime that polls its socket. With the [relay's workers](relay-threads.md), one thread of a four-core relay therefore encrypted every fetched policy, while a host closes its gates after 2.5 s without it | Measured, below | The main runtime runs the flush task |
+| An agent whose search ended with a link that then closed made attempts without the limit of eight | `attempts_stay_limited_after_a_search_ends_with_a_link_that_closes` failed | The limit applies in every state |
+| With a client of its own, the fault injector no longer noticed a load client that stayed stalled after a fault. Only the next fault that requires progress, or the end of the run, would | From reading | The load's client must also answer within the same timeout. The reported recovery time excludes that wait |
+| The manual's remedy for an exposed relay key was to restart some relays, which can then copy a forged replica from the others | From reading | Stop all before starting any |
+| No test covered a relay that fails while it sends its replica | The history check's state is too small to keep a store node busy | Added; it passed unchanged |
+
+### Large policies on one thread
+
+120 hosts shared one policy, and each `PUT` replaced its 20,000 rules. The relay had `--threads 4`. The build had the development profile, and all nodes shared eight
+cores. The figures are CPU time per host, over three rounds of three replacements.
+
+| Flush task on | The reading worker | Each thread of the main runtime |
+|---|---|---|
+| The reading worker | 1.14 to 1.22 ms | Up to 0.07 ms |
+| The main runtime | 0.35 to 0.38 ms | 0.09 to 0.15 ms |
+
+Extrapolated to 1,000 hosts and the limit of 100,000 rules, that is 6 s against 1.8 s. The reader still encodes each reply and writes its first 64 KiB. Moving that too
+would let a link be read ahead of its replies, which the limit of 32 MiB unsent relies on not happening. A cold start, whose policies are mostly smaller, therefore stays on the readers.
+
+### Mixed releases
+
+A cluster of three store nodes, four relays and twelve hosts was started with a build from before `48be42e`. Six agents were upgraded. Under `check --cluster --expect-no-drops`, two relays and one
+store node followed, an older relay restarted, and the leadership moved to the upgraded node and back. Meanwhile 600 random patches went to one policy, including empty
+and invalid ones. 49,657 probes showed no violation, and the three store nodes' backups were identical byte for byte.
+
+### Suspicions that were wrong
+
+| Suspicion | Why not |
+|---|---|
+| An in-place replacement misses the second occurrence of a policy in a VM | The state refuses a repeated policy, across both lists |
+| `store_vm` counts the attachments of a VM that it then removes | A deleted VM has no policies |
+| Releases cut chunks differently, and so retain different histories | Sizes count record bytes, not chunks |
+| A replica from a relay is older than the host table, so a cached host index is out of range | `get_session_id` checks the range, and a subscription waits for its revision |
+| Replacing an expired deadline loses the timer's edge | The new deadline has an edge of its own, and an unchanged one is not set again |
