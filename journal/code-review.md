@@ -161,6 +161,11 @@ A cluster of three store nodes, four relays and twelve hosts was started with a 
 store node followed, an older relay restarted, and the leadership moved to the upgraded node and back. Meanwhile 600 random patches went to one policy, including empty
 and invalid ones. 49,657 probes showed no violation, and the three store nodes' backups were identical byte for byte.
 
+### Changed checks
+
+`check_ports.py` now gives each datagram its own payload. It is as strict as before: each call still waits at least 0.3 s for its datagram, and a late one from an
+earlier call can no longer satisfy a step that expects delivery.
+
 ### Suspicions that were wrong
 
 | Suspicion | Why not |

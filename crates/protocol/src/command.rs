@@ -232,7 +232,7 @@ pub enum Refusal {
     UnknownVersion { policy: Id, version: Revision },
     #[error("expected version {expected}, but the current version is {actual} (0 means that it does not exist)")]
     VersionMismatch { expected: Revision, actual: Revision },
-    #[error("policy {policy} is attached to {vm_count} VMs; detach it first")]
+    #[error("policy {policy} is attached to {vm_count} VM{}; detach it first", if *vm_count == 1 { "" } else { "s" })]
     PolicyAttached { policy: Id, vm_count: usize },
     #[error("a deleted VM with id {0} is not yet fenced on its host; retry shortly")]
     VmBeingDeleted(Id),
