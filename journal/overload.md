@@ -49,7 +49,8 @@ nothing had told the loader that hosts were behind.
 In the stuck clusters, 3,100 connections per second were opened and none completed. Each listener had 1,000 in its backlog and 512 in progress.
 
 1. **The key exchange was P-384.** It was 50% of all CPU time. rustls 0.23.49 lists it first for ring; X25519 had been
-   assumed, and the "1 ms per handshake" was never broken down. The order is now explicit.
+   assumed, and the "1 ms per handshake" was never broken down. Listing X25519 first gained nothing, as a later profile showed: the server
+   ranks the groups itself. P-384 is no longer offered, and the table below predates that.
 2. **The listener served the oldest connection first.** With a backlog, every client that gets a turn is about to time out, or is evicted
    after 1 s while it waits for the server's own threads. Skipping closed clients, the earlier fix, only trims the queue to that point.
    It now starts the newest first, and only while no started handshake waits for a thread.
@@ -65,26 +66,26 @@ In the stuck clusters, 3,100 connections per second were opened and none complet
 The steps within a row were not measured apart. In the run with 142, a relay was dropped after the tolerance had ended, while hosts were still
 fetching; the tolerance now lasts until they are done.
 
-## Open
+## Restarting every relay
 
-**Restarting every relay at 30,000 hosts dropped 8.9 VM-seconds.** The relays were down for about 1.3 s. Half of the agents had a relay again 0.9 s after
-the median relay had started, 99% after 2.5 s, and the last after 3 s; nine were 10 to 113 ms too late for their lease. Every listener logged that it had
-closed waiting connections, so the new limit of 512 made agents retry. Each agent also opens two links at once, mostly to other machines. Not yet tried:
-one link first and the standby later; a longer waiting queue; a new attempt before a hung one's 1.5 s timeout. One earlier run, with the old listener and
-a shorter outage, dropped nothing.
+At 30,000 hosts, with the relays down for about 1.3 s, nine hosts reconnected 10 to 113 ms too late for their lease and dropped 8.9 VM-seconds.
+Every listener had closed waiting connections. There were four causes:
 
-**3,000 changes/s on one machine got slower.** Narrow p50 / p99 in ms at 1,000 hosts, three alternating rounds of 6 s, with both relays near 200% CPU:
+- An agent opened two links at once, so half of the handshakes were for standby links. It now opens one, and the other at least a second later.
+- An attempt whose first packet was lost held one of two slots for 1.5 s. The next attempt now starts after about 0.5 s.
+- The best relay's backoff had reached 0.8 to 1.6 s when it returned. Without a link, it now stops at 0.4 s.
+- The listener kept 512 waiting connections, fewer than a relay's hosts. It now keeps 2,048.
 
-| Build | Rounds |
-|---|---|
-| `d25110f`, whose driver sends one change per policy at a time | 75 / 151, 98 / 158, 36 / 97 |
-| `4a6a1f7`, whose driver pipelines them | 231 / 559, 44 / 211, 123 / 302 |
-| The same, pacing only changes on 256 hosts of a relay or more | 162 / 341, 13 / 88, 63 / 171 |
+A first version made one attempt per 200 ms round. With half of the relays refusing, that leaves nine attempts in a lease, and by arithmetic 15 of 30,000 hosts without
+a relay, so the rate of attempts stayed as it was. A unit test then showed an agent trying only 8 of 36 relays in 4 s: the rule that keeps the best relay first had applied to
+whichever relay was available.
 
-An idle machine of another type had given 7–16 / 31–70 for a build like the last. The relays are saturated, so small differences in cost move the
-queue a long way. Which change is responsible was not isolated: candidates are the report groups and the throttle, which add work per update, and the pacing class. In one
-round a wide change took 1.5 s, since paced updates have no share of their own while narrow ones keep the relay busy. A profile of such a relay, with the machine
-28% idle, has 37% of its time in kernel wake-ups and context switches, and no function of ours above 4%. That points at the relay's one lock.
+Seconds from the kill until an agent had a relay, as the range over 36 machines. The relays started at 1.1 to 1.3 s, and a lease has 4 to 5 s left.
 
-**A restart of every store node took 15 s and 35 s** in two history checks with 500 hosts. Replaying up to 131,000 entries since the last snapshot is the
-likely cause; it was not profiled.
+| Build | A machine's median | Its slowest | Dropped VM-seconds |
+|---|---|---|---|
+| Before, on other machines | About 2.2 | About 4.3 at most | 8.9 |
+| These four changes | 1.3–2.0 | 2.5–3.5 | 0 |
+| Without P-384 too | 1.1–1.7 | 2.1–3.5 | 0 |
+
+The load of 3,000 changes/s is in [relay-threads.md](relay-threads.md), and the time until changes resume in [recovery-time.md](recovery-time.md).
