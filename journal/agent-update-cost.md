@@ -95,7 +95,7 @@ binary, so both ran at once with their workers on one core. In six such pairs th
 ## Code layout
 
 The sensitivity to the number of binaries showed that instruction misses matter. About 190 functions of the 22 MB of code run for an
-update. Each row is a run of its own, on the final code, and none changed the default build:
+update. Each row is a run of its own, on the final code, and only the first became the default:
 
 | Build | Wake-up | Idle | Cost |
 |---|---|---|---|
@@ -103,6 +103,9 @@ update. Each row is a run of its own, on the final code, and none changed the de
 | Fat LTO and one codegen unit in the last step, agent-only binary | 102.7 → 94.3 | 200 → 192 | The last step runs on one core |
 | lld's `--symbol-ordering-file`, with the functions that `perf` sampled | 111.2 → 102.4 | 185 → 168 | Names carry hashes, so every build needs a new profile |
 | A linker script with those names as patterns without the hashes | 111.2 → 107.7 | 185 → 173 | A list to maintain. Patterns match every instance of a generic function: 430 KB |
+
+In the storm at 10,000 hosts on an idle machine, one codegen unit gave a wide p50 of 55 and 57 ms against 65 and 62, and a narrow p50 of 3.0 and 2.8
+against 3.4 and 3.3. The build takes 3.5 minutes on 32 cores instead of 1.1. With 16 units in the last crate only, it is a minute shorter, and gave 59 and 3.4.
 
 ## Not built
 

@@ -89,3 +89,9 @@ Seconds from the kill until an agent had a relay, as the range over 36 machines.
 | Without P-384 too | 1.1–1.7 | 2.1–3.5 | 0 |
 
 The load of 3,000 changes/s is in [relay-threads.md](relay-threads.md), and the time until changes resume in [recovery-time.md](recovery-time.md).
+
+## Starved machines
+
+A 200-host storm on a machine with a run queue of 60 once reported one violation, whose kind was not kept. To find it, 88 storms ran with all nodes on one core
+beside up to 30 busy loops, half of them on `48be42e`. Six reported violations, two of them on the newer code, and all were `closed_gate`: hosts without CPU time
+lost their lease. None had a wrong verdict, a stale version or a lost change. The original is probably of that kind, but that is not proven.

@@ -30,6 +30,19 @@ preemptions; the benchmark's own timer was 17 ms late at p99. The agents used 3.
 Per update, a relay spends about 50 µs when its hosts share its machine. 55% is `sendto`, which on loopback also runs the receiver's half
 of TCP and wakes a core. No function of ours exceeds 2%.
 
+The idle 32-core machine, where threads are rarely preempted, showed more. 1,000 hosts, two alternating rounds, narrow p50 / p99; the later rows also have
+the other changes of this entry and cheaper agents:
+
+| Variant | 300 changes/s | Relay CPU | 3,000 changes/s |
+|---|---|---|---|
+| Work stealing and writers | 2.6 / 5.2, 2.6 / 5.3 | 47 | 23 / 128, 15 / 56 |
+| **8 workers, 2 with links, 8 updates per lock** | 2.5 / 4.9, 2.3 / 4.6 | 34 | 6.4 / 15, 7.1 / 17 |
+| The same, built with one codegen unit like the rows below | 2.4 / 6.5, 2.3 / 4.7 | 34 | 12 / 27, 7.7 / 21 |
+| 4 with links, 4 updates | 2.3 / 4.5, 2.9 / 5.9 | 43 | 12 / 34, 15 / 41 |
+| 16 updates, and one wake-up at a time | 2.5 / 5.5, 3.2 / 7.2 | 35 | 8.2 / 23, 22 / 52 |
+
+At 10,000 hosts, two workers gave a wide p50 of 77 ms against 65 with eight.
+
 ## What did limit 30,000 hosts
 
 A trace of every relay showed 35 that applied each entry within 53 ms of the fastest, and one that was 430 ms behind. Its machine lost 40% of
