@@ -90,6 +90,17 @@ Seconds from the kill until an agent had a relay, as the range over 36 machines.
 
 The load of 3,000 changes/s is in [relay-threads.md](relay-threads.md), and the time until changes resume in [recovery-time.md](recovery-time.md).
 
+## Relays that are all behind
+
+The sixth cold start at 30,000 hosts dropped 17 VM-seconds, after five that dropped none. Its leader lost 30% of its CPU time to other tenants, and its feed fell over a
+second behind for every relay. Two rules then worked against each other:
+
+- Large writes waited only for the *healthy* relays. With none left, nothing held them back, and the lag grew to over five seconds.
+- The leader refuses the lease of a host that leaves a change unapplied for a whole lease. It excused hosts while most relays were *loading*, but not while they were behind.
+
+The first clue was false: all three hosts that logged an outage had tried the same standby relay first. Other hosts' logs showed that four relays in turn gave no answer, which
+only the leader can cause. While the directory is degraded, large writes now wait for every responsive relay, and hosts are excused until those have caught up.
+
 ## Starved machines
 
 A 200-host storm on a machine with a run queue of 60 once reported one violation, whose kind was not kept. To find it, 88 storms ran with all nodes on one core

@@ -42,10 +42,10 @@ pub(super) struct DirectoryTracker {
     /// The dedicated relays that are responsive or expected back, each with the time at which it was last responsive.
     expected_relays: BTreeMap<Id, (DirectoryEntry, Time)>,
     /// So many relays have failed that their hosts would overwhelm the rest, so the directory keeps them all.
-    is_degraded: bool,
-    /// The last time at which the directory was degraded while a relay loaded its replica. Until then, hosts were not
-    /// to blame for their silence or lag.
-    pub reloading_at: Time,
+    pub is_degraded: bool,
+    /// The last time at which the directory was degraded while a relay was behind or loaded its replica. Until then,
+    /// hosts were not to blame for their silence or lag.
+    pub relays_behind_at: Time,
 }
 
 impl DirectoryTracker {
@@ -59,7 +59,7 @@ impl DirectoryTracker {
             silence_cutoff: Time::ZERO,
             expected_relays: BTreeMap::new(),
             is_degraded: false,
-            reloading_at: now,
+            relays_behind_at: now,
         }
     }
 
@@ -121,13 +121,13 @@ impl Leader {
     }
 
     fn select_relays(&mut self, state: &State, now: Time) -> Vec<DirectoryEntry> {
-        let (mut healthy, mut stores, mut is_any_loading) = (BTreeMap::new(), BTreeMap::new(), false);
+        let (mut healthy, mut stores, mut is_any_behind) = (BTreeMap::new(), BTreeMap::new(), false);
         for relay in self.relays.values() {
             let Some(entry) = relay.create_entry().filter(|_| self.directory.is_responsive(relay, now)) else {
                 continue;
             };
             if !relay.is_store {
-                is_any_loading |= relay.revision.is_none();
+                is_any_behind |= !self.is_relay_healthy(relay, now);
                 self.directory.expected_relays.insert(relay.id.clone(), (entry.clone(), now));
             }
             if self.is_relay_healthy(relay, now) {
@@ -144,8 +144,8 @@ impl Leader {
                 2 * healthy.len() < expected_count && healthy.len() * FAILOVER_HOST_LIMIT < host_count
             };
         if tracker.is_degraded {
-            if is_any_loading {
-                tracker.reloading_at = now;
+            if is_any_behind {
+                tracker.relays_behind_at = now;
             }
             return tracker.expected_relays.values().map(|(entry, _)| entry.clone()).collect();
         }

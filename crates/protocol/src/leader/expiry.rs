@@ -36,7 +36,7 @@ impl Leader {
         let has_witnesses = state.witness_sets.iter().any(|set| !set.members.is_empty());
         let have_relays_rejoined = |start: &Time| !has_witnesses || now >= *start + REJOIN_TIMEOUT;
         if let Some(contact_start) = self.rounds.get_contact_start(now).filter(have_relays_rejoined) {
-            let contact_start = contact_start.max(self.directory.reloading_at);
+            let contact_start = contact_start.max(self.directory.relays_behind_at);
             let steady_relays = self.list_steady_relays(now);
             // Every session has the cluster's lease duration. Barring early would be safe in any case.
             let wait = add_drift_margin(state.lease);

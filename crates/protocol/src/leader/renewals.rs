@@ -107,7 +107,7 @@ impl Leader {
     fn has_overdue_change(&self, state: &State, host: HostIndex, now: Time) -> bool {
         let Some(revision) = self.hosts[host as usize].awaited_revisions.first() else { return false };
         let since = self.acknowledgements.pending[revision].tracked_at.max(self.rounds.in_contact_since);
-        let since = since.max(self.directory.reloading_at);
+        let since = since.max(self.directory.relays_behind_at);
         state.get_host(host).session.as_ref().is_some_and(|session| now >= since + session.lease)
     }
 

@@ -97,9 +97,13 @@ impl Leader {
         statuses.collect()
     }
 
-    /// Returns the revision that every healthy relay has confirmed.
+    /// Returns the revision that every healthy relay has confirmed. While the directory is degraded, hosts also depend
+    /// on the relays that are behind, so those count too.
     pub fn get_relayed_revision(&self, state: &State, now: Time) -> Revision {
-        let relays = self.relays.values().filter(|relay| self.is_relay_healthy(relay, now));
+        let relays = self.relays.values().filter(|relay| match self.directory.is_degraded {
+            true => self.directory.is_responsive(relay, now),
+            false => self.is_relay_healthy(relay, now),
+        });
         relays.filter_map(|relay| relay.revision).fold(state.revision, Revision::min)
     }
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use epochwall_protocol::command::{BulkVm, Command, Request};
 use epochwall_protocol::leader::{BULK_ITEM_COUNT, Leader, LeaderAction, LeaderConfig, TICK_INTERVAL};
-use epochwall_protocol::messages::{Entry, Hello, LeaderToRelay, RelayToLeader, Report, SessionKey, VmStatus};
+use epochwall_protocol::messages::{Entry, Hello, LeaderToRelay, RelayToLeader, Renewal, Report, SessionKey, VmStatus};
 use epochwall_protocol::replica::{BACKLOG_LIMIT_BYTES, Replica};
-use epochwall_protocol::{LinkId, Time};
+use epochwall_protocol::{LinkId, Revision, Time};
 
 use crate::fixture::*;
 
@@ -19,6 +19,10 @@ struct LeaderFixture {
     replica: Replica,
     now: Time,
     is_relay_listed: bool,
+    /// The relay has applied no later entry.
+    relay_revision_limit: Revision,
+    /// Whether the leader refused a renewal in its last answer.
+    is_renewal_refused: bool,
 }
 
 impl LeaderFixture {
@@ -29,7 +33,14 @@ impl LeaderFixture {
         let (nonce, address, failure_domain, zone, stream_after) = Default::default();
         let hello = Hello { history: replica.state.history, nonce, address, failure_domain, zone, stream_after };
         leader.handle_message(&replica, RELAY_LINK, RelayToLeader::Hello(hello), now);
-        let mut fixture = Self { leader, replica, now, is_relay_listed: false };
+        let mut fixture = Self {
+            leader,
+            replica,
+            now,
+            is_relay_listed: false,
+            relay_revision_limit: Revision::MAX,
+            is_renewal_refused: false,
+        };
         fixture.run_with_heartbeats(1_000);
         assert!(fixture.is_relay_listed);
         fixture
@@ -42,7 +53,18 @@ impl LeaderFixture {
             spec: spec.clone(),
             host: host.map(parse_id),
         };
-        let request = Request::from(Command::BulkLoad { policies: vec![], vms: (0..vm_count).map(build_vm).collect() });
+        self.apply(Command::BulkLoad { policies: vec![], vms: (0..vm_count).map(build_vm).collect() });
+    }
+
+    fn add_hosts(&mut self, host_count: usize) {
+        let Command::OpenSession { request, .. } = open_session(0, 0, &[]) else { unreachable!() };
+        for index in 0..host_count {
+            self.apply(Command::OpenSession { host: parse_id(&format!("extra-{index}")), request: request.clone() });
+        }
+    }
+
+    fn apply(&mut self, command: Command) {
+        let request = Request::from(command);
         let (result, effects) = self.replica.apply(Entry { term: TERM, data: Some(request.encode()) }, Some(request));
         result.unwrap();
         self.leader.handle_applied(&self.replica, &effects, self.now);
@@ -59,16 +81,22 @@ impl LeaderFixture {
                 LeaderAction::Send(_, LeaderToRelay::Directory(directory)) => {
                     self.is_relay_listed = !directory.relays.is_empty();
                 }
+                LeaderAction::Send(_, LeaderToRelay::Renewed { refused, barred, .. }) => {
+                    self.is_renewal_refused = !refused.is_empty() || !barred.is_empty();
+                }
                 _ => {}
             }
         }
     }
 
+    /// Each heartbeat renews host 0's lease.
     fn run_with_heartbeats(&mut self, duration_ms: u64) {
         let deadline = self.now + Duration::from_millis(duration_ms);
         while self.now < deadline {
             self.tick();
-            let (revision, renewals) = (Some(self.replica.state.revision), Arc::default());
+            let revision = Some(self.replica.state.revision.min(self.relay_revision_limit));
+            let session = self.replica.state.get_session_id(0).unwrap();
+            let renewals = Arc::new(vec![Renewal { host: 0, session, generation: 0 }]);
             let heartbeat = RelayToLeader::Heartbeat { batch: 0, revision, subscriber_count: 0, renewals };
             self.leader.handle_message(&self.replica, RELAY_LINK, heartbeat, self.now);
         }
@@ -193,4 +221,24 @@ fn relay_may_be_silent_for_half_a_second_while_the_hosts_of_a_bulk_load_fetch_th
     fixture.report(false);
     fixture.run_with_heartbeats(2_000);
     assert!(fixture.run_silently(500) && !fixture.run_silently(550));
+}
+
+/// A small fleet's hosts can move to the store nodes. A large fleet's have nowhere to go.
+#[test]
+fn relay_that_is_behind_stops_bulk_loads_and_costs_no_lease_in_a_large_fleet() {
+    for (host_count, is_large) in [(300, false), (3_001, true)] {
+        let mut fixture = LeaderFixture::new();
+        fixture.add_hosts(host_count);
+        fixture.relay_revision_limit = fixture.replica.state.revision;
+        fixture.load_vms(BULK_ITEM_COUNT, Some(HOSTS[0]));
+        fixture.run_with_heartbeats(8_000);
+        assert_eq!((fixture.is_renewal_refused, fixture.is_ready_for_bulk_entry()), (!is_large, !is_large));
+        if is_large {
+            fixture.relay_revision_limit = Revision::MAX;
+            fixture.run_with_heartbeats(4_900);
+            assert!(!fixture.is_renewal_refused);
+            fixture.run_with_heartbeats(200);
+            assert!(fixture.is_renewal_refused, "the host has had a lease to apply the change");
+        }
+    }
 }
