@@ -101,6 +101,9 @@ second behind for every relay. Two rules then worked against each other:
 The first clue was false: all three hosts that logged an outage had tried the same standby relay first. Other hosts' logs showed that four relays in turn gave no answer, which
 only the leader can cause. While the directory is degraded, large writes now wait for every responsive relay, and hosts are excused until those have caught up.
 
+A unit test covers both. The one cold start since then dropped nothing, but its leader was not starved. A run with the stores' links capped, which was meant to
+repeat the condition, never started its cluster.
+
 ## Starved machines
 
 A 200-host storm on a machine with a run queue of 60 once reported one violation, whose kind was not kept. To find it, 88 storms ran with all nodes on one core

@@ -86,3 +86,13 @@ The same 40 machines, of which nine lost 20% to 47% of their CPU time to other t
 
 The narrow median doubled with the same binary, so only neighbouring rows compare. The narrow p99 is about a quarter lower. The wide change
 gained nothing here, and its median is about 10% higher, which may be the price of the smaller window.
+
+## One slow machine decides
+
+With cheaper agents and relays, a trace of 25 wide changes gave each machine's time from its first update to its last report. The medians were 18 to 29 ms on 26 machines,
+34 to 47 on nine, and 60 on the slowest, which had lost a quarter of its time to other tenants. A third of those changes ran beside spinners
+([relay-threads.md](relay-threads.md)); without them the best machines took 13 to 20 ms. On another cluster, replacing one machine that lost 54% took the wide p50 from
+174 and 195 ms to 78 and 75, and the narrow p99 from 91 and 125 to 37 and 32.
+
+So the same code gains more on one quiet machine: at 10,000 hosts, the narrow p99 went from 22 ms to 9–13 and the wide p99 from 76 to 56–60. Figures of different hours do not compare:
+the release that gave 22 and 76 had given 32–40 and 107–136 earlier that day.
