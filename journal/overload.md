@@ -92,7 +92,7 @@ The load of 3,000 changes/s is in [relay-threads.md](relay-threads.md), and the 
 
 ## Relays that are all behind
 
-The sixth cold start at 30,000 hosts dropped 17 VM-seconds, after five that dropped none. Its leader lost 30% of its CPU time to other tenants, and its feed fell over a
+A cold start at 30,000 hosts dropped 17 VM-seconds, after several that dropped none. Its leader lost 30% of its CPU time to other tenants, and its feed fell over a
 second behind for every relay. Two rules then worked against each other:
 
 - Large writes waited only for the *healthy* relays. With none left, nothing held them back, and the lag grew to over five seconds.

@@ -87,7 +87,7 @@ reproduces this with a tenth of the state and of the bandwidth:
 | Compression | Not built: `lz4 -1` saves 21% and `zstd -1` 32% | |
 | Relays also send, one at a time | 21 s | |
 | Every node sends one at a time | 16, 18, 21 s | 42 s |
-| **Every node but the leader sends three at once** | 21, 21, 22 s | Not yet measured |
+| **Every node but the leader sends three at once** | 21, 21, 22 s | 31 and 28 s |
 
 One at a time is best if one stream fills a link, since the first relays can pass their replicas on soonest. On 40 machines it apparently did not: the first three relays finished after 9.5 to 15 s, about as
 late as with three at once. The sources then double in four rounds, where three streams need two or three. With only what each relay receives limited, to 100 Mbit/s,

@@ -59,7 +59,7 @@ The task now applies every message that has arrived, up to 16 KiB, in one acquis
 The three changes were not measured apart. An `Acknowledge` entry freed 1,500 changes under every relay's lock twice a second, for about
 2 ms; the leader now logs one after 128 acknowledgements.
 
-That was one stall of several. On a third set of machines, which lost more time to other tenants, the final code gave 59 / 609 and 70 / 388, with a median of 57 to 204 ms in
+That was one stall of several. On a third set of machines, which lost more time to other tenants, `18c46e5` and `7ed6017` gave 59 / 609 and 70 / 388, with a median of 57 to 204 ms in
 every second. Those runs had no trace, so their bottleneck is not known.
 
 ## Paced updates starved

@@ -89,8 +89,8 @@ gained nothing here, and its median is about 10% higher, which may be the price 
 
 ## One slow machine decides
 
-With cheaper agents and relays, a trace of 25 wide changes gave each machine's time from its first update to its last report. The medians were 18 to 29 ms on 26 machines,
-34 to 47 on nine, and 60 on the slowest, which had lost a quarter of its time to other tenants. A third of those changes ran beside spinners
+With cheaper agents and relays, a trace of 25 wide changes gave each machine's time from its first update to its last report. The medians were 18 to 29 ms on 25 machines,
+34 to 47 on ten, and 60 on the slowest, which had lost a quarter of its time to other tenants. A third of those changes ran beside spinners
 ([relay-threads.md](relay-threads.md)); without them the best machines took 13 to 20 ms. On another cluster, replacing one machine that lost 54% took the wide p50 from
 174 and 195 ms to 78 and 75, and the narrow p99 from 91 and 125 to 37 and 32.
 
