@@ -18,6 +18,11 @@ impl MessageBudget {
         self.get_delay(BURST, now).is_none()
     }
 
+    /// Returns the earliest time at which [`Self::is_available`] is true.
+    pub fn get_available_time(&self) -> Time {
+        (self.spent_until + Duration::from_nanos(1)).saturating_sub(BURST)
+    }
+
     /// Returns the time until spending is less than `burst` ahead of the clock, or `None` if it already is.
     pub fn get_delay(&self, burst: Duration, now: Time) -> Option<Duration> {
         self.spent_until.checked_sub(now + burst)

@@ -1,52 +1,58 @@
-//! Tracks which hosts each change still waits for, and retires the grants whose revocation is applied.
+//! Tracks which hosts each change still waits for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use epochwall_policy::Id;
 use smallvec::SmallVec;
 
-use super::{Leader, claim_proposal};
+use super::proposals::ProposalTimer;
 use crate::command::Command;
-use crate::state::{Change, GrantState, State};
-use crate::{Epoch, HostIndex, Revision, Time};
+use crate::state::{Change, State};
+use crate::{HostIndex, Revision, Time};
 
-/// This many acknowledgements are logged at the next tick. Relays free them under their lock, at 1 µs each.
-const UNLOGGED_LIMIT: usize = 128;
+/// This many acknowledgements are logged at the next tick, so that applying that entry stays short.
+const UNLOGGED_LIMIT: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Acknowledgements {
-    pub pending: BTreeMap<Revision, PendingChange>,
-    logged_at: Option<Time>,
-    /// The number of changes that were acknowledged since `logged_at`.
+    pending: BTreeMap<Revision, PendingChange>,
+    /// The changes that wait for each host, oldest first.
+    awaited: Vec<SmallVec<[Revision; 2]>>,
+    /// The changes that were acknowledged since the last call of `take_completed`, each with its time of tracking.
+    completed: Vec<(Revision, Time)>,
+    log_timer: ProposalTimer,
+    /// The number of changes that were acknowledged since the last proposal to log that.
     unlogged_count: usize,
-    /// When the retirement of each revoked grant was last proposed.
-    retirements: BTreeMap<(Id, Epoch), Option<Time>>,
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct PendingChange {
-    pub change: Arc<Change>,
-    pub tracked_at: Time,
+struct PendingChange {
+    change: Arc<Change>,
+    tracked_at: Time,
     /// The holders and prerequisites that are still outstanding.
     outstanding_count: usize,
     /// The later changes that have this one as a prerequisite.
     dependents: Vec<Revision>,
 }
 
-impl Leader {
-    pub(super) fn track_change(&mut self, state: &State, revision: Revision, change: &Arc<Change>, now: Time) {
+impl Acknowledgements {
+    pub fn grow_hosts(&mut self, host_count: usize) {
+        self.awaited.resize_with(host_count, SmallVec::new);
+    }
+
+    /// Call this in revision order, and before any host can have confirmed `revision` to this leader.
+    pub fn track_change(&mut self, state: &State, revision: Revision, change: &Arc<Change>, now: Time) {
         let mut outstanding_count = 0;
         for &host in &change.holders {
             // A session that opened after the change replaced the holder, and started from a later state.
-            let is_holder_live = state.get_session_id(host).is_some_and(|session| session < revision);
-            if is_holder_live && self.get_report(state, host).is_none_or(|report| report.applied < revision) {
-                self.hosts[host as usize].awaited_revisions.push(revision);
+            if state.get_session_id(host).is_some_and(|session| session < revision) {
+                self.awaited[host as usize].push(revision);
                 outstanding_count += 1;
             }
         }
         for prerequisite in &change.prerequisites {
-            if let Some(earlier) = self.acknowledgements.pending.get_mut(prerequisite) {
+            if let Some(earlier) = self.pending.get_mut(prerequisite) {
                 earlier.dependents.push(revision);
                 outstanding_count += 1;
             }
@@ -54,82 +60,99 @@ impl Leader {
         if outstanding_count > 0 {
             let change = change.clone();
             let pending = PendingChange { change, tracked_at: now, outstanding_count, dependents: Vec::new() };
-            self.acknowledgements.pending.insert(revision, pending);
+            self.pending.insert(revision, pending);
         }
     }
 
-    /// Stops waiting for `host` in every change up to `applied`.
-    pub(super) fn confirm_changes(&mut self, host: HostIndex, applied: Revision) {
-        let awaited = &mut self.hosts[host as usize].awaited_revisions;
-        let confirmed: SmallVec<[Revision; 2]> =
-            awaited.drain(..awaited.partition_point(|&other| other <= applied)).collect();
-        awaited.shrink_to_fit();
-        for revision in confirmed {
-            let mut dependents = self.count_down(revision);
-            while let Some(dependent) = dependents.pop() {
-                dependents.extend(self.count_down(dependent));
+    /// Stops waiting for `host` in every change up to `through` that is in no range of `lagging`.
+    pub fn confirm_changes(&mut self, host: HostIndex, through: Revision, lagging: &[RangeInclusive<Revision>]) {
+        let mut awaited = std::mem::take(&mut self.awaited[host as usize]);
+        awaited.retain(|revision| {
+            let is_confirmed = *revision <= through && !lagging.iter().any(|range| range.contains(revision));
+            if is_confirmed {
+                self.count_down(*revision);
             }
-        }
-    }
-
-    /// Removes one outstanding item from a change. If it was the last, returns the changes that depend on this one.
-    fn count_down(&mut self, revision: Revision) -> Vec<Revision> {
-        let pending = self.acknowledgements.pending.get_mut(&revision).expect("an awaited change is pending");
-        pending.outstanding_count -= 1;
-        if pending.outstanding_count > 0 {
-            return Vec::new();
-        }
-        let dependents = std::mem::take(&mut pending.dependents);
-        self.acknowledgements.pending.remove(&revision);
-        self.acknowledgements.unlogged_count += 1;
-        self.resolve_change_watches(revision);
-        dependents
-    }
-
-    /// Returns whether `revision` is applied and nothing that it changed is still awaited.
-    pub fn is_acknowledged(&self, state: &State, revision: Revision) -> bool {
-        revision <= state.revision && !self.acknowledgements.pending.contains_key(&revision)
-    }
-
-    /// Lets every voter forget the holders of the changes that are acknowledged.
-    pub(super) fn log_acknowledgements(&mut self, state: &State, now: Time) {
-        let acknowledgements = &mut self.acknowledgements;
-        acknowledgements.logged_at.take_if(|_| acknowledgements.unlogged_count >= UNLOGGED_LIMIT);
-        if state.unacknowledged.len() > acknowledgements.pending.len()
-            && claim_proposal(&mut acknowledgements.logged_at, now)
-        {
-            acknowledgements.unlogged_count = 0;
-            let except = acknowledgements.pending.keys().copied().collect();
-            self.propose(Command::Acknowledge { through: state.revision, except });
-        }
-    }
-
-    pub(super) fn retire_grants(&mut self, state: &State, host: HostIndex, now: Time) {
-        let Some(vms) = state.get_revoked_grants().get(&host) else { return };
-        let Some(report) = self.get_report(state, host) else { return };
-        let mut retirements = Vec::new();
-        for id in vms {
-            let status = report.statuses.iter().find(|status| status.vm == *id);
-            if status.is_some_and(|status| status.is_handing_off) {
-                continue;
-            }
-            for grant in &state.vms[id].grants {
-                if grant.host == host && grant.state == GrantState::Revoked && grant.since <= report.received {
-                    retirements.push((id.clone(), grant.epoch, status.and_then(|status| status.handoff)));
-                }
-            }
-        }
-        for (vm, epoch, handoff) in retirements {
-            if claim_proposal(self.acknowledgements.retirements.entry((vm.clone(), epoch)).or_default(), now) {
-                self.propose(Command::RetireGrant { vm, epoch, handoff });
-            }
-        }
-    }
-
-    pub(super) fn retry_retirements(&mut self, state: &State, now: Time) {
-        self.acknowledgements.retirements.retain(|(id, epoch), _| {
-            state.vms.get(id).is_some_and(|vm| vm.grants.iter().any(|grant| grant.epoch == *epoch))
+            !is_confirmed
         });
-        state.get_revoked_grants().keys().for_each(|&host| self.retire_grants(state, host, now));
+        if !awaited.is_empty() {
+            self.awaited[host as usize] = awaited;
+        }
+    }
+
+    /// Removes one outstanding item from a change, and from each change that this completes a prerequisite of.
+    fn count_down(&mut self, revision: Revision) {
+        let mut revisions: SmallVec<[Revision; 4]> = SmallVec::from_elem(revision, 1);
+        while let Some(revision) = revisions.pop() {
+            let pending = self.pending.get_mut(&revision).expect("an awaited change is pending");
+            pending.outstanding_count -= 1;
+            if pending.outstanding_count == 0 {
+                revisions.extend(pending.dependents.drain(..));
+                self.completed.push((revision, pending.tracked_at));
+                self.pending.remove(&revision);
+                self.unlogged_count += 1;
+            }
+        }
+    }
+
+    pub fn has_completed(&self) -> bool {
+        !self.completed.is_empty()
+    }
+
+    pub fn take_completed(&mut self) -> Vec<(Revision, Time)> {
+        std::mem::take(&mut self.completed)
+    }
+
+    pub fn is_pending(&self, revision: Revision) -> bool {
+        self.pending.contains_key(&revision)
+    }
+
+    /// Returns the revisions that are not yet acknowledged, oldest first.
+    pub fn list_pending_revisions(&self) -> impl ExactSizeIterator<Item = Revision> {
+        self.pending.keys().copied()
+    }
+
+    /// Returns when the pending change at `revision` began to wait.
+    pub fn get_start_time(&self, revision: Revision) -> Option<Time> {
+        self.pending.get(&revision).map(|pending| pending.tracked_at)
+    }
+
+    /// Returns the changes that wait for `host`, oldest first.
+    pub fn get_awaited_revisions(&self, host: HostIndex) -> &[Revision] {
+        &self.awaited[host as usize]
+    }
+
+    /// Returns the hosts that a change has waited for since `cutoff` or longer.
+    pub fn list_late_hosts(&self, cutoff: Time) -> Vec<HostIndex> {
+        let old_changes = self.pending.iter().take_while(|(_, pending)| pending.tracked_at <= cutoff);
+        let Some((&newest, _)) = old_changes.last() else { return Vec::new() };
+        let is_late = |awaited: &SmallVec<_>| awaited.first().is_some_and(|&oldest| oldest <= newest);
+        (0..).zip(&self.awaited).filter(|(_, awaited)| is_late(awaited)).map(|(host, _)| host).collect()
+    }
+
+    /// Returns the number of a pending change's holders, and the hosts that it or its prerequisites wait for.
+    pub fn list_awaited_hosts(&self, revision: Revision) -> Option<(usize, BTreeSet<HostIndex>)> {
+        let holder_count = self.pending.get(&revision)?.change.holders.len();
+        let mut hosts = BTreeSet::new();
+        let mut visited = BTreeSet::new();
+        let mut revisions = vec![revision];
+        while let Some(revision) = revisions.pop() {
+            let Some(pending) = self.pending.get(&revision) else { continue };
+            let is_awaited = |host: &&HostIndex| self.awaited[**host as usize].binary_search(&revision).is_ok();
+            hosts.extend(pending.change.holders.iter().filter(is_awaited));
+            revisions.extend(pending.change.prerequisites.iter().filter(|&&earlier| visited.insert(earlier)));
+        }
+        Some((holder_count.max(hosts.len()), hosts))
+    }
+
+    /// Returns the entry, if one is due, that lets every voter forget the holders of the acknowledged changes.
+    pub fn plan_log_entry(&mut self, state: &State, now: Time) -> Option<Command> {
+        if self.unlogged_count >= UNLOGGED_LIMIT {
+            self.log_timer = ProposalTimer::default();
+        }
+        if state.unacknowledged.len() <= self.pending.len() || !self.log_timer.claim_proposal(now) {
+            return None;
+        }
+        self.unlogged_count = 0;
+        Some(Command::Acknowledge { through: state.revision, except: self.list_pending_revisions().collect() })
     }
 }

@@ -1,161 +1,92 @@
-//! Judges which relays are healthy, and publishes them so that agents leave a failed relay quickly.
+//! Publishes the relays that agents choose from, and decides whether they suffice to reach every host.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use epochwall_policy::Id;
 
-use super::{Leader, RelayTracker};
 use crate::messages::{Directory, DirectoryEntry, Hello};
 use crate::state::State;
-use crate::{Revision, Time};
-
-/// A relay that has missed five heartbeats is silent.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
-/// Replaces [`SILENCE_TIMEOUT`] for this long after a bulk entry. Moving a busy relay's hosts would only add load.
-const BULK_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A relay that lacks an entry this old is behind.
-const LAG_TIMEOUT: Duration = Duration::from_secs(1);
-/// After an election or an interruption, relays get this long to reconnect before they are judged.
-const RECONNECT_GRACE: Duration = Duration::from_millis(500);
-/// Store nodes share the load when the dedicated relays would each serve more hosts than this.
-const HOSTS_PER_RELAY_LIMIT: usize = 4_000;
-/// The most hosts that can connect to the store nodes, or to one relay, within a lease without overwhelming them.
-const FAILOVER_HOST_LIMIT: usize = 3_000;
-/// A relay that has been silent for this long is no longer expected back.
-const RETURN_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::store::RelayLinks;
+use crate::timing::{RECONNECT_GRACE, RELAY_REMOVAL_TIMEOUT};
+use crate::{LinkId, Location, Term, Time};
 
 #[derive(Clone, Debug)]
-pub(super) struct DirectoryTracker {
-    pub current: Option<Arc<Directory>>,
-    /// The state's revision at each recent tick, oldest first.
-    revisions: VecDeque<(Time, Revision)>,
-    /// A healthy relay has reached this revision.
-    required_revision: Revision,
-    /// Since this time, the leader has run without a pause.
-    running_since: Time,
-    /// Until this time, relays may be busy with a bulk entry.
-    busy_until: Time,
-    /// A relay last heard before this time was silent at a tick. A bulk entry does not bring it back.
-    silence_cutoff: Time,
-    /// The dedicated relays that are responsive or expected back, each with the time at which it was last responsive.
-    expected_relays: BTreeMap<Id, (DirectoryEntry, Time)>,
-    /// So many relays have failed that their hosts would overwhelm the rest, so the directory keeps them all.
-    pub is_degraded: bool,
-    /// The last time at which the directory was degraded while a relay was behind or loaded its replica. Until then,
-    /// hosts were not to blame for their silence or lag.
-    pub relays_behind_at: Time,
+pub(super) struct ListedRelay {
+    pub link: LinkId,
+    pub location: Location,
+    pub is_embedded: bool,
+    capacity: usize,
+    /// The last tick at which it was responsive.
+    pub responsive_at: Time,
 }
 
-impl DirectoryTracker {
+#[derive(Clone, Debug)]
+pub(super) struct DirectoryPublisher {
+    /// A relay stays for a while after it fails, so that a restart moves no host.
+    relays: BTreeMap<Id, ListedRelay>,
+    current: Option<Arc<Directory>>,
+    /// Until this time, relays may not have reached this leader yet.
+    publish_at: Time,
+    /// Since this time, the responsive relays have had room for every host.
+    sufficient_since: Option<Time>,
+}
+
+impl DirectoryPublisher {
     pub fn new(now: Time) -> Self {
-        Self {
-            current: None,
-            revisions: VecDeque::new(),
-            required_revision: 0,
-            running_since: now,
-            busy_until: now,
-            silence_cutoff: Time::ZERO,
-            expected_relays: BTreeMap::new(),
-            is_degraded: false,
-            relays_behind_at: now,
+        Self { relays: BTreeMap::new(), current: None, publish_at: now + RECONNECT_GRACE / 4, sufficient_since: None }
+    }
+
+    pub fn add_relay(&mut self, link: LinkId, id: Id, is_embedded: bool, hello: Hello, now: Time) {
+        let (location, capacity) = (hello.location, hello.capacity as usize);
+        self.relays.insert(id, ListedRelay { link, location, is_embedded, capacity, responsive_at: now });
+    }
+
+    pub fn get_relays(&self) -> &BTreeMap<Id, ListedRelay> {
+        &self.relays
+    }
+
+    pub fn get_directory(&self) -> Option<&Arc<Directory>> {
+        self.current.as_ref()
+    }
+
+    /// Returns whether every healthy host has had the means and the time to reach this leader.
+    pub fn can_blame_hosts(&self, now: Time) -> bool {
+        self.sufficient_since.is_some_and(|since| now >= since + RECONNECT_GRACE)
+    }
+
+    /// Call this after a pause of the leader's own, during which hosts could not reach it.
+    pub fn restart_grace(&mut self, now: Time) {
+        self.sufficient_since = None;
+        self.relays.values_mut().for_each(|relay| relay.responsive_at = now);
+    }
+
+    /// Returns the directory if it has changed.
+    pub fn update_directory(&mut self, state: &State, links: &RelayLinks, term: Term, now: Time) -> Option<Arc<Directory>> {
+        for relay in self.relays.values_mut().filter(|relay| links.is_connected(relay.link, now)) {
+            relay.responsive_at = now;
         }
-    }
+        self.relays.retain(|_, relay| now < relay.responsive_at + RELAY_REMOVAL_TIMEOUT);
+        let host_count = state.count_sessions();
+        let has_dedicated_relay = self.relays.values().any(|relay| !relay.is_embedded);
+        // Hosts that outnumber the store nodes' capacity would overwhelm them with handshakes.
+        let embedded_capacity: usize = self.relays.values().filter(|relay| relay.is_embedded).map(|relay| relay.capacity).sum();
+        let listed = self.relays.values().filter(|relay| !relay.is_embedded || embedded_capacity >= host_count);
+        let capacity: usize = listed.clone().filter(|relay| relay.responsive_at == now).map(|relay| relay.capacity).sum();
+        self.sufficient_since = (capacity >= host_count).then(|| self.sufficient_since.unwrap_or(now));
 
-    pub fn tolerate_busy_relays(&mut self, now: Time) {
-        self.busy_until = now + BULK_SILENCE_TIMEOUT;
-    }
-
-    pub fn is_responsive(&self, relay: &RelayTracker, now: Time) -> bool {
-        relay.heard_at >= self.get_silence_cutoff(now)
-    }
-
-    fn get_silence_cutoff(&self, now: Time) -> Time {
-        let timeout = if now < self.busy_until { BULK_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
-        self.silence_cutoff.max(now.saturating_sub(timeout))
-    }
-}
-
-impl RelayTracker {
-    fn create_entry(&self) -> Option<DirectoryEntry> {
-        let Hello { address, failure_domain, zone, .. } = self.hello.clone()?;
-        Some(DirectoryEntry { address, failure_domain, zone, is_preferred: !self.is_store })
-    }
-}
-
-impl Leader {
-    /// A relay's silence means nothing if the leader was paused or cut off itself.
-    pub(super) fn can_judge_relays(&self, now: Time) -> bool {
-        let contact_start = self.rounds.get_contact_start(now);
-        contact_start.is_some_and(|start| now >= start.max(self.directory.running_since) + RECONNECT_GRACE)
-    }
-
-    pub(super) fn is_relay_healthy(&self, relay: &RelayTracker, now: Time) -> bool {
-        self.directory.is_responsive(relay, now) && relay.revision >= Some(self.directory.required_revision)
-    }
-
-    pub(super) fn update_directory(&mut self, state: &State, now: Time) {
-        let tracker = &mut self.directory;
-        if tracker.revisions.back().is_some_and(|&(time, _)| now > time + SILENCE_TIMEOUT / 2) {
-            tracker.running_since = now;
+        let create_entry = |relay: &ListedRelay| {
+            let Location { address, failure_domain, zone } = relay.location.clone();
+            DirectoryEntry { address, failure_domain, zone, is_preferred: !relay.is_embedded || !has_dedicated_relay }
+        };
+        let relays: Vec<_> = listed.map(create_entry).collect();
+        let current = self.current.as_deref();
+        let is_unchanged = |old: &Directory| old.relays == relays && old.revoked_serials.len() == state.revoked_serials.len();
+        if now < self.publish_at || current.is_some_and(is_unchanged) {
+            return None;
         }
-        tracker.silence_cutoff = tracker.get_silence_cutoff(now);
-        tracker.revisions.push_back((now, state.revision));
-        while let Some((_, revision)) = tracker.revisions.pop_front_if(|(time, _)| now >= *time + LAG_TIMEOUT) {
-            tracker.required_revision = revision;
-        }
-        if !self.can_judge_relays(now) {
-            return;
-        }
-        let relays = self.select_relays(state, now);
-        let current = self.directory.current.as_deref();
-        if current.is_some_and(|old| old.relays == relays && old.revoked_serials.len() == state.revoked_serials.len()) {
-            return;
-        }
-        let stamp = (state.history, self.term, current.map_or(0, |old| old.stamp.2) + 1);
+        let stamp = (state.history, term, current.map_or(0, |old| old.stamp.2) + 1);
         let revoked_serials = state.revoked_serials.iter().cloned().collect();
-        let directory = Arc::new(Directory { stamp, relays, revoked_serials });
-        self.broadcast_directory(&directory);
-        self.directory.current = Some(directory);
-    }
-
-    fn select_relays(&mut self, state: &State, now: Time) -> Vec<DirectoryEntry> {
-        let (mut healthy, mut stores, mut is_any_behind) = (BTreeMap::new(), BTreeMap::new(), false);
-        for relay in self.relays.values() {
-            let Some(entry) = relay.create_entry().filter(|_| self.directory.is_responsive(relay, now)) else {
-                continue;
-            };
-            if !relay.is_store {
-                is_any_behind |= !self.is_relay_healthy(relay, now);
-                self.directory.expected_relays.insert(relay.id.clone(), (entry.clone(), now));
-            }
-            if self.is_relay_healthy(relay, now) {
-                if relay.is_store { &mut stores } else { &mut healthy }.insert(&relay.id, entry);
-            }
-        }
-        let tracker = &mut self.directory;
-        tracker.expected_relays.retain(|_, (_, responsive_at)| now < *responsive_at + RETURN_TIMEOUT);
-        let (host_count, expected_count) = (state.hosts.len(), tracker.expected_relays.len());
-        tracker.is_degraded = host_count > FAILOVER_HOST_LIMIT
-            && if tracker.is_degraded {
-                4 * healthy.len() < 3 * expected_count
-            } else {
-                2 * healthy.len() < expected_count && healthy.len() * FAILOVER_HOST_LIMIT < host_count
-            };
-        if tracker.is_degraded {
-            if is_any_behind {
-                tracker.relays_behind_at = now;
-            }
-            return tracker.expected_relays.values().map(|(entry, _)| entry.clone()).collect();
-        }
-        // A large fleet that fell back to the store nodes would take them down too, unless it depends on them anyway.
-        let needs_stores = expected_count * HOSTS_PER_RELAY_LIMIT < host_count;
-        if host_count > FAILOVER_HOST_LIMIT && !needs_stores {
-            stores.clear();
-        }
-        let is_preferred = needs_stores || healthy.is_empty();
-        let stores = stores.into_values().map(|entry| DirectoryEntry { is_preferred, ..entry });
-        healthy.into_values().chain(stores).collect()
+        Some(self.current.insert(Arc::new(Directory { stamp, relays, revoked_serials })).clone())
     }
 }

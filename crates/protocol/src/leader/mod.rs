@@ -1,142 +1,105 @@
-//! What the Raft leader does besides replication: it feeds the relays, renews and expires leases, retires grants and
-//! decides when a change is acknowledged. All of its state is soft, and lasts for one term.
+//! What the Raft leader does besides replication: it delivers effects, decides when a change is acknowledged, retires
+//! grants and fences late hosts. All of its state is soft, and lasts for one term.
+//!
+//! Each submodule is a component with its own state. This one passes events between them.
 
 mod acknowledgements;
-mod bulk;
+mod delivery;
 mod directory;
-mod expiry;
-mod feed;
-mod renewals;
+mod fencing;
+mod hedging;
+mod preparations;
+mod proposals;
+mod reports;
+mod routes;
 mod status;
 mod watches;
-mod witnesses;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochwall_policy::Id;
-use smallvec::SmallVec;
 
-pub use self::bulk::BULK_ITEM_COUNT;
-pub use self::status::{AwaitedHost, ChangeStatus, HostStatus, RelayStatus};
-pub use self::watches::{Condition, WatchId};
-use crate::budget::MessageBudget;
-use crate::command::Command;
-use crate::messages::{Directory, Hello, LeaderToRelay, RelayToLeader, Report};
-use crate::replica::Replica;
+use self::acknowledgements::Acknowledgements;
+use self::delivery::Deliveries;
+use self::directory::DirectoryPublisher;
+use self::fencing::{Fencing, Progress};
+use self::preparations::Preparations;
+use self::proposals::{ProposalTimer, ProposalTimers};
+use self::reports::Reports;
+use self::routes::{RelayIndex, Route, Routes};
+pub use self::status::{AwaitedHost, ChangeStatus, DeliveryStatistics, HostStatus, RelayStatus};
+use self::watches::Watches;
+pub use self::watches::{ChangeTrace, Condition, LastHop, Resolution, WatchId};
+use crate::command::{Command, SessionRequest};
+use crate::lease::{ClusterSecret, FencerAction, FencerConfig, LeaseCommand, SetKind, WitnessToStore};
+use crate::messages::{Hello, HostBatch, HostEvent, Report, StoreToRelay};
 use crate::state::{Effects, State};
-use crate::{HostIndex, LinkId, Revision, Term, Time};
+use crate::store::{RelayLinks, Replica, StoreAction};
+use crate::timing::{HANDOVER_DELAY, LEADER_TICK_INTERVAL, RELAY_STALL_TIMEOUT};
+use crate::{Epoch, HostIndex, LinkId, Revision, Term, Time};
 
-/// The interval at which the runtime calls [`Leader::tick`].
-pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
-/// A proposal that has had no effect after this long is made again.
-const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// A follower's relay can report a host before the leader has applied its first session, but not this many.
-const UNKNOWN_HOST_LIMIT: usize = 1 << 16;
-
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct LeaderConfig {
-    /// The largest witness set. With 0, only the leader renews leases.
-    pub witness_limit: usize,
+    pub fencer: FencerConfig,
+    /// Random. It becomes the cluster's secret if the state has none.
+    pub secret: ClusterSecret,
 }
 
-#[derive(Clone, Debug)]
-pub enum LeaderAction {
-    Send(LinkId, LeaderToRelay),
-    /// Append this to the log. The result is not needed.
-    Propose(Command),
-    /// Start a quorum round now, and call [`Leader::handle_quorum_round`] if it confirms this leader's term.
-    StartQuorumRound(u64),
-    /// The watched condition holds, or never will.
-    Resolve {
-        watch: WatchId,
-        is_met: bool,
-    },
+impl std::fmt::Debug for LeaderConfig {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("LeaderConfig").field("fencer", &self.fencer).finish_non_exhaustive()
+    }
 }
 
 #[derive(Clone, Debug)]
 pub struct Leader {
     config: LeaderConfig,
     term: Term,
-    hosts: Vec<HostTracker>,
-    relays: BTreeMap<LinkId, RelayTracker>,
-    acknowledgements: acknowledgements::Acknowledgements,
-    rounds: renewals::QuorumRounds,
-    feed_budget: MessageBudget,
-    expiries: BTreeMap<HostIndex, expiry::Expiry>,
-    /// The hosts whose lease can run out before the given time, when the list is rebuilt.
-    silent_hosts: (Vec<HostIndex>, Time),
-    /// When fences are next sent.
-    fence_at: Time,
-    /// When each recent session nonce was proposed.
-    proposed_opens: BTreeMap<[u8; 32], Option<Time>>,
-    watches: watches::Watches,
-    directory: directory::DirectoryTracker,
-    witnesses: witnesses::WitnessTracker,
-    last_bulk: Option<bulk::BulkEntry>,
-    actions: VecDeque<LeaderAction>,
-}
-
-/// A wide change visits most trackers twice, so what a report needs comes first and is stored inline.
-#[derive(Clone, Debug, Default)]
-#[repr(C, align(64))]
-struct HostTracker {
-    /// The newest report. It counts only while its session is live.
-    report: Option<Report>,
-    /// The link on which that report arrived.
-    relay: Option<LinkId>,
-    /// The changes that wait for this host, oldest first.
-    awaited_revisions: SmallVec<[Revision; 2]>,
-    /// The watched VMs on which this host holds a grant.
-    watched_vms: Vec<Id>,
-    /// The last renewal in this term, or the opening of the session.
-    renewed_at: Time,
-    /// The witness generation that the live session last reported.
-    generation: Revision,
-    /// When a new agent last asked for a session while another one was live.
-    open_requested_at: Option<Time>,
-}
-
-#[derive(Clone, Debug)]
-struct RelayTracker {
-    id: Id,
-    is_store: bool,
-    hello: Option<Hello>,
-    heard_at: Time,
-    /// Since this time, no gap between its heartbeats has reached half a lease.
-    heard_since: Time,
-    /// The revision of its replica, as of its last heartbeat.
-    revision: Option<Revision>,
-    subscriber_count: u32,
-    feed: Option<feed::Feed>,
-    /// The witness generation of the last floor table that was requested for it.
-    floors_generation: Option<Revision>,
+    routes: Routes,
+    deliveries: Deliveries,
+    reports: Reports,
+    acknowledgements: Acknowledgements,
+    preparations: Preparations,
+    watches: Watches,
+    directory: DirectoryPublisher,
+    fencing: Fencing,
+    secret_timer: ProposalTimer,
+    /// Keyed by the session's nonce.
+    open_timers: ProposalTimers<[u8; 32]>,
+    retirement_timers: ProposalTimers<(Id, Epoch)>,
+    tick_at: Time,
+    ticked_at: Time,
+    /// When the leader hands over, while another voter reaches far more relays.
+    handover_at: Option<Time>,
+    actions: VecDeque<StoreAction>,
 }
 
 impl Leader {
     /// `state` must include the first entry of `term`. Every entry after it must be passed to [`Self::handle_applied`].
-    pub fn new(config: LeaderConfig, term: Term, state: &State, now: Time) -> Self {
+    pub(crate) fn new(config: LeaderConfig, term: Term, state: &State, now: Time) -> Self {
         let mut leader = Self {
             config,
             term,
-            hosts: vec![HostTracker { renewed_at: now, ..HostTracker::default() }; state.hosts.len()],
-            relays: BTreeMap::new(),
-            acknowledgements: acknowledgements::Acknowledgements::default(),
-            rounds: renewals::QuorumRounds::new(now),
-            feed_budget: MessageBudget::default(),
-            expiries: BTreeMap::new(),
-            silent_hosts: (Vec::new(), now),
-            fence_at: now,
-            proposed_opens: BTreeMap::new(),
-            watches: watches::Watches::default(),
-            directory: directory::DirectoryTracker::new(now),
-            witnesses: witnesses::WitnessTracker::default(),
-            last_bulk: None,
+            routes: Routes::default(),
+            deliveries: Deliveries::default(),
+            reports: Reports::default(),
+            acknowledgements: Acknowledgements::default(),
+            preparations: Preparations::default(),
+            watches: Watches::default(),
+            directory: DirectoryPublisher::new(now),
+            fencing: Fencing::new(config.fencer, now),
+            secret_timer: ProposalTimer::default(),
+            open_timers: ProposalTimers::default(),
+            retirement_timers: ProposalTimers::default(),
+            tick_at: now,
+            ticked_at: now,
+            handover_at: None,
             actions: VecDeque::new(),
         };
+        leader.grow_hosts(state);
         for (&revision, change) in &state.unacknowledged {
-            leader.track_change(state, revision, change, now);
+            leader.acknowledgements.track_change(state, revision, change, now);
         }
         leader
     }
@@ -145,162 +108,306 @@ impl Leader {
         self.term
     }
 
-    pub fn poll_action(&mut self) -> Option<LeaderAction> {
-        self.actions.pop_front()
-    }
-
-    /// Also call this for each link that was open before the election.
-    pub fn handle_link_opened(&mut self, state: &State, link: LinkId, id: Id, is_store: bool, now: Time) {
-        let relay = RelayTracker {
-            id,
-            is_store,
-            hello: None,
-            heard_at: now,
-            heard_since: now,
-            revision: None,
-            subscriber_count: 0,
-            feed: None,
-            floors_generation: None,
+    /// Emits [`StoreAction::Resolve`] once `condition` is decided, which may be at once.
+    pub fn watch(&mut self, state: &State, watch: WatchId, condition: Condition) {
+        let is_met = match &condition {
+            Condition::Acknowledged(revision) if *revision > state.revision => false,
+            Condition::Acknowledged(revision) if self.is_acknowledged(state, *revision) => true,
+            Condition::Prepared(revision) if !self.preparations.is_pending(*revision) => true,
+            _ => return self.watches.add_watch(state, &self.reports, watch, condition),
         };
-        self.relays.insert(link, relay);
-        self.send(link, LeaderToRelay::Leading { history: state.history, term: self.term });
+        self.actions.push_back(StoreAction::Resolve(watch, Resolution::from(is_met)));
     }
 
-    pub fn handle_link_closed(&mut self, link: LinkId) {
-        self.relays.remove(&link);
+    pub fn unwatch(&mut self, watch: WatchId, condition: &Condition) {
+        self.watches.remove_watch(watch, condition);
     }
 
-    pub fn handle_message(&mut self, replica: &Replica, link: LinkId, message: RelayToLeader, now: Time) {
+    /// Returns whether `revision` is applied and nothing that it changed is still awaited.
+    pub fn is_acknowledged(&self, state: &State, revision: Revision) -> bool {
+        revision <= state.revision
+            && !self.acknowledgements.is_pending(revision)
+            && !state.leases.has_leases_of_other_history()
+    }
+
+    /// Expires `session` without the witnesses' confirmation.
+    ///
+    /// This is safe only if the host is stopped, or a majority of each witness set has been stopped for a lease.
+    pub fn force_expiry(&mut self, host: HostIndex, session: crate::SessionId) {
+        self.fencing.fencer.force_expiry(host, session);
+    }
+
+    pub(crate) fn poll_action(&mut self, now: Time) -> Option<StoreAction> {
+        if let Some((watch, resolution)) = self.watches.poll_resolution() {
+            return Some(StoreAction::Resolve(watch, resolution));
+        }
+        self.actions.pop_front().or_else(|| {
+            let (relay, batch) = self.deliveries.take_batch(now)?;
+            Some(StoreAction::SendToRelay(self.routes.get_link(relay), StoreToRelay::Deliver(batch)))
+        })
+    }
+
+    pub(crate) fn get_next_deadline(&self) -> Time {
+        self.deliveries.get_next_deadline().map_or(self.tick_at, |deadline| deadline.min(self.tick_at))
+    }
+
+    pub(crate) fn handle_timeout(&mut self, replica: &Replica, relays: &RelayLinks, voters: &[Id], now: Time) {
+        if now >= self.tick_at {
+            self.tick_at = now + LEADER_TICK_INTERVAL;
+            // After a pause of the leader's own, the relays' answers and the hosts' reports are still unread.
+            if now >= std::mem::replace(&mut self.ticked_at, now) + RELAY_STALL_TIMEOUT {
+                self.directory.restart_grace(now);
+            } else {
+                self.evaluate_relays(replica, relays, now);
+            }
+            self.make_proposals(&replica.state, now);
+            self.fence_late_hosts(replica, voters, now);
+            self.preparations.expire_waits(&self.deliveries, now);
+            self.resolve_watches(&replica.state, None, now);
+        }
+        self.deliveries.handle_timeout(replica, &mut self.routes, now);
+    }
+
+    pub(crate) fn announce_leadership(&mut self, state: &State, link: LinkId) {
+        let message = StoreToRelay::Leading { history: state.history, term: self.term };
+        self.actions.push_back(StoreAction::SendToRelay(link, message));
+    }
+
+    pub(crate) fn handle_hello(&mut self, replica: &Replica, link: LinkId, peer: (Id, bool), hello: Hello, now: Time) {
+        if (hello.history, hello.term) != (replica.state.history, self.term) {
+            return;
+        }
+        self.remove_relay(replica, link, now);
+        self.routes.add_relay(link, now);
+        let (id, is_embedded) = peer;
+        self.directory.add_relay(link, id, is_embedded, hello, now);
+        if let Some(directory) = self.directory.get_directory() {
+            self.actions.push_back(StoreAction::SendToRelay(link, StoreToRelay::Directory(directory.clone())));
+        }
+    }
+
+    pub(crate) fn handle_link_closed(&mut self, replica: &Replica, link: LinkId, now: Time) {
+        self.remove_relay(replica, link, now);
+        self.fencing.fencer.handle_link_closed(link);
+    }
+
+    pub(crate) fn handle_witness_message(
+        &mut self,
+        replica: &Replica,
+        link: LinkId,
+        (id, kind): (&Id, SetKind),
+        message: &WitnessToStore,
+        now: Time,
+    ) {
+        self.fencing.fencer.handle_message(&replica.state.leases, link, id, kind, message, now);
+        self.perform_fencer_actions(&replica.state, now);
+    }
+
+    pub(crate) fn handle_host_batch(&mut self, replica: &Replica, link: LinkId, batch: HostBatch, now: Time) {
+        let Some(relay) = self.routes.find_relay(link) else { return };
         let state = &replica.state;
-        let Some(relay) = self.relays.get_mut(&link) else { return };
-        match message {
-            RelayToLeader::Hello(hello) if hello.history == state.history => {
-                relay.feed = hello.stream_after.map(feed::Feed::new);
-                (relay.hello, relay.heard_at, relay.floors_generation) = (Some(hello), now, None);
-                if let Some(directory) = self.directory.current.clone() {
-                    self.send(link, LeaderToRelay::Directory(directory));
-                }
-                self.feed_relay(replica, link);
-            }
-            // The hello establishes that the relay speaks of this history.
-            RelayToLeader::Hello(_) => {}
-            _ if relay.hello.is_none() => {}
-            RelayToLeader::Heartbeat { batch, revision, subscriber_count, renewals } => {
-                if now >= relay.heard_at + state.lease / 2 {
-                    relay.heard_since = now;
-                }
-                (relay.heard_at, relay.revision, relay.subscriber_count) = (now, revision, subscriber_count);
-                self.rounds.enqueue(link, renewals::Question::Renewals { batch, renewals }, now);
-            }
-            RelayToLeader::Reports(reports) => {
-                // Reading every tracker first lets their cache misses overlap.
-                for &(host, _) in &reports {
-                    let fields = self
-                        .hosts
-                        .get(host as usize)
-                        .map(|t| (t.report.is_some(), t.awaited_revisions.len(), t.renewed_at));
-                    std::hint::black_box((fields, state.get_session_id(host)));
-                }
-                reports.into_iter().for_each(|(host, report)| self.handle_report(state, link, host, report, now));
-            }
-            RelayToLeader::Open { host, request } => self.handle_open(state, host, request, now),
-            RelayToLeader::End { host, session } => {
-                if session.history == state.history && state.get_session_id(host) == Some(session.id) {
-                    self.propose(Command::EndSession { host, session: session.id });
-                }
-            }
-            RelayToLeader::Fenced { term, sessions } if term == self.term => {
-                let witness = relay.id.clone();
-                self.handle_fenced(state, &witness, &sessions, now);
-            }
-            RelayToLeader::Fenced { .. } => {}
+        let describe_hop = |leader: &Self, host| LastHop::Report {
+            host,
+            relay: link,
+            timing: batch.timing,
+            is_retransmitted: leader.deliveries.is_retransmitting(host),
+        };
+        for (slot, event) in batch.events {
+            let route = Route { relay, slot };
+            let hop = self.routes.find_host(route).map(|host| describe_hop(self, host));
+            self.handle_host_event(replica, route, event, now);
+            self.resolve_watches(state, hop, now);
         }
+        for confirmation in batch.confirmations.iter().filter(|confirmation| confirmation.revision <= state.revision) {
+            for &slot in &confirmation.slots {
+                let Some(host) = self.routes.find_host(Route { relay, slot }) else { continue };
+                self.acknowledgements.confirm_changes(host, confirmation.revision, &[]);
+                self.preparations.confirm_host(host, confirmation.revision, &[]);
+                if self.acknowledgements.has_completed() {
+                    self.resolve_watches(state, Some(describe_hop(self, host)), now);
+                }
+                self.deliveries.record_received(&replica.effects, host, confirmation.revision, now);
+            }
+        }
+        self.resolve_watches(state, None, now);
     }
 
-    /// Call this after each entry, and [`Self::feed_urgent_relays`] after each batch of entries.
-    pub fn handle_applied(&mut self, replica: &Replica, effects: &Effects, now: Time) {
+    pub(crate) fn handle_applied(&mut self, replica: &Replica, changed: &Effects, now: Time) {
         let state = &replica.state;
-        for &host in &effects.sessions {
-            self.grow_hosts(host);
-            let tracker = &mut self.hosts[host as usize];
-            (tracker.renewed_at, tracker.generation, tracker.open_requested_at) = (now, 0, None);
-            self.expiries.remove(&host);
-            self.confirm_changes(host, Revision::MAX);
+        self.grow_hosts(state);
+        self.deliveries.send_entry(&replica.effects, &mut self.routes, state.revision, now);
+        for &host in &changed.sessions {
+            self.routes.register_host(state, host);
+            self.deliveries.queue_state(host);
+            self.fencing.handle_session_change(host);
+            self.acknowledgements.confirm_changes(host, Revision::MAX, &[]);
+            self.preparations.confirm_host(host, Revision::MAX, &[]);
+            self.resolve_watches(state, Some(LastHop::SessionEnd(host)), now);
         }
-        if let Some(change) = &effects.change {
-            self.track_change(state, state.revision, change, now);
+        if let Some(change) = &changed.change {
+            self.acknowledgements.track_change(state, state.revision, change, now);
         }
-        self.mark_urgent_relays(effects);
-        self.record_bulk_entry(state, effects, now);
-        for (host, vm) in &effects.vms {
-            self.check_vm_watches(state, vm);
+        if let Some(entry) = replica.effects.find_entry(state.revision).filter(|_| changed.preparation.is_some()) {
+            self.preparations.track_preparation(entry.revision, entry.list_hosts().collect(), now);
+        }
+        for (host, vm) in &changed.vms {
+            self.watches.check_vm(state, &self.reports, vm);
             self.retire_grants(state, *host, now);
         }
+        if state.leases.get_revision() == state.revision {
+            self.tick_at = now;
+            for revision in self.watches.list_watched_revisions() {
+                if self.is_acknowledged(state, revision) && !self.preparations.is_pending(revision) {
+                    self.watches.resolve_revision(revision, None);
+                }
+            }
+        }
     }
 
-    pub fn tick(&mut self, replica: &Replica, now: Time) {
+    fn handle_host_event(&mut self, replica: &Replica, route: Route, event: HostEvent, now: Time) {
         let state = &replica.state;
-        self.track_bulk_entry(state, now);
-        self.update_directory(state, now);
-        self.update_witnesses(state, now);
-        self.actions.extend(self.rounds.start(now));
-        self.proposed_opens.retain(|_, time| time.is_some_and(|time| now < time + PROPOSAL_RETRY_INTERVAL));
-        self.expire_sessions(state, now);
-        self.retry_retirements(state, now);
-        self.log_acknowledgements(state, now);
-        self.feed_all_relays(replica);
+        match (event, self.routes.find_host(route)) {
+            (HostEvent::Attached { host, is_primary }, _) => self.routes.attach_host(state, route, host, is_primary),
+            (HostEvent::Detached, _) => {
+                if let Some(host) = self.routes.detach_host(route) {
+                    self.deliveries.resume_host(replica, &mut self.routes, host, now);
+                }
+            }
+            (HostEvent::Open(request), _) => self.handle_open(state, route, request, now),
+            (HostEvent::End(session), Some(host)) => match state.is_session_live(host, session) {
+                true => self.propose(Command::EndSession { host, session: session.id }),
+                false => self.deliveries.queue_state(host),
+            },
+            (HostEvent::Report(report), Some(host)) => self.handle_report(replica, host, route, report, now),
+            // A restore has discarded the host, so only its own history's end can tell the agent to open a session.
+            (HostEvent::End(_) | HostEvent::Report(_), None) => self.deliveries.send_empty_state(state, route),
+        }
     }
 
-    fn handle_report(&mut self, state: &State, link: LinkId, host: HostIndex, report: Report, now: Time) {
-        if report.session.history != state.history || host as usize > state.hosts.len() + UNKNOWN_HOST_LIMIT {
+    fn handle_open(&mut self, state: &State, route: Route, request: SessionRequest, now: Time) {
+        let Some(id) = self.routes.find_host_id(state, route).cloned() else { return };
+        if let Some(host) = self.routes.find_host(route)
+            && let Some(live) = &state.get_host(host).session
+            && !live.is_abandoned_by(&request)
+        {
+            return match live.nonce == request.nonce {
+                true => self.deliveries.queue_state(host),
+                false => self.fencing.record_open_request(host, now),
+            };
+        }
+        if !state.leases.has_leases_of_other_history() && self.open_timers.claim_proposal(request.nonce, now) {
+            self.propose(Command::OpenSession { host: id, request });
+        }
+    }
+
+    fn handle_report(&mut self, replica: &Replica, host: HostIndex, route: Route, report: Report, now: Time) {
+        let state = &replica.state;
+        if report.session.history == state.history && report.received > state.revision {
             return;
         }
-        self.grow_hosts(host);
-        let tracker = &mut self.hosts[host as usize];
-        let get_order = |report: &Report| (report.session.id, report.sequence);
-        if tracker.report.as_ref().is_some_and(|old| get_order(old) > get_order(&report)) {
-            return;
+        if !state.is_session_live(host, report.session) {
+            return self.deliveries.queue_state(host);
         }
-        (tracker.report, tracker.relay) = (Some(report), Some(link));
-        if let Some(report) = self.get_report(state, host) {
-            self.confirm_changes(host, report.applied);
-            self.check_host_watches(state, host);
+        self.acknowledgements.confirm_changes(host, report.received, &report.lagging);
+        self.preparations.confirm_host(host, report.received, &report.preparing);
+        self.deliveries.record_received(&replica.effects, host, report.received, now);
+        if self.routes.record_session(host, route, report.session.id) {
+            self.deliveries.resume_host(replica, &mut self.routes, host, now);
+        }
+        if self.reports.record_report(host, report) {
+            self.watches.check_host(state, &self.reports, host);
             self.retire_grants(state, host, now);
         }
     }
 
-    /// Returns the newest report of the host's live session.
-    fn get_report(&self, state: &State, host: HostIndex) -> Option<&Report> {
-        let report = self.hosts.get(host as usize)?.report.as_ref()?;
-        (state.get_session_id(host) == Some(report.session.id)).then_some(report)
-    }
-
-    fn grow_hosts(&mut self, host: HostIndex) {
-        if self.hosts.len() <= host as usize {
-            self.hosts.resize_with(host as usize + 1, HostTracker::default);
+    fn remove_relay(&mut self, replica: &Replica, link: LinkId, now: Time) {
+        let Some(relay) = self.routes.find_relay(link) else { return };
+        self.deliveries.remove_relay(relay);
+        for host in self.routes.remove_relay(relay, now) {
+            self.deliveries.resume_host(replica, &mut self.routes, host, now);
         }
     }
 
-    fn send(&mut self, link: LinkId, message: LeaderToRelay) {
-        self.actions.push_back(LeaderAction::Send(link, message));
+    fn evaluate_relays(&mut self, replica: &Replica, relays: &RelayLinks, now: Time) {
+        let indexes: Vec<(LinkId, RelayIndex)> = self.routes.list_relays().collect();
+        for &(link, relay) in &indexes {
+            for host in self.routes.set_responsive(relay, relays.is_responsive(link, now), now) {
+                self.deliveries.resume_host(replica, &mut self.routes, host, now);
+            }
+        }
+        if let Some(directory) = self.directory.update_directory(&replica.state, relays, self.term, now) {
+            let create_action = |&(link, _)| StoreAction::SendToRelay(link, StoreToRelay::Directory(directory.clone()));
+            self.actions.extend(indexes.iter().map(create_action));
+        }
+        let better_store = relays.find_better_store(now);
+        self.handover_at = better_store.map(|_| self.handover_at.unwrap_or(now + HANDOVER_DELAY));
+        if let Some(store) = better_store.filter(|_| self.handover_at.take_if(|time| now >= *time).is_some()) {
+            self.actions.push_back(StoreAction::TransferLeadership(store.clone()));
+        }
     }
 
-    fn broadcast_directory(&mut self, directory: &Arc<Directory>) {
-        for (&link, _) in self.relays.iter().filter(|(_, relay)| relay.hello.is_some()) {
-            self.actions.push_back(LeaderAction::Send(link, LeaderToRelay::Directory(directory.clone())));
+    fn make_proposals(&mut self, state: &State, now: Time) {
+        self.open_timers.remove_expired(now);
+        self.retirement_timers.remove_expired(now);
+        if !state.leases.has_secret() && self.secret_timer.claim_proposal(now) {
+            self.propose(Command::Lease(LeaseCommand::InstallSecret(self.config.secret)));
         }
+        state.get_revoked_grants().keys().for_each(|&host| self.retire_grants(state, host, now));
+        self.actions.extend(self.acknowledgements.plan_log_entry(state, now).map(StoreAction::Propose));
+    }
+
+    fn retire_grants(&mut self, state: &State, host: HostIndex, now: Time) {
+        for (vm, epoch, handoff) in self.reports.list_released_grants(state, host) {
+            if self.retirement_timers.claim_proposal((vm.clone(), epoch), now) {
+                self.propose(Command::RetireGrant { vm, epoch, handoff });
+            }
+        }
+    }
+
+    fn fence_late_hosts(&mut self, replica: &Replica, voters: &[Id], now: Time) {
+        let Self { acknowledgements, deliveries, reports, routes, .. } = self;
+        let progress = Progress { acknowledgements, deliveries, reports, routes };
+        self.fencing.handle_tick(&replica.state, &progress, self.directory.can_blame_hosts(now), voters, now);
+        self.perform_fencer_actions(&replica.state, now);
+    }
+
+    fn perform_fencer_actions(&mut self, state: &State, now: Time) {
+        let mut sessions = Vec::new();
+        while let Some(action) = self.fencing.fencer.poll_action() {
+            match action {
+                FencerAction::Propose(command) => self.propose(Command::Lease(command)),
+                FencerAction::Send(link, message) => self.actions.push_back(StoreAction::SendToWitness(link, message)),
+                FencerAction::Enforced { host, session, revision } if state.get_session_id(host) == Some(session) => {
+                    self.acknowledgements.confirm_changes(host, revision, &[]);
+                    self.resolve_watches(state, Some(LastHop::Fence(host)), now);
+                }
+                FencerAction::Enforced { .. } => {}
+                FencerAction::Expire { host, session } => sessions.push((host, session)),
+            }
+        }
+        if !sessions.is_empty() {
+            self.propose(Command::ExpireSessions { term: self.term, sessions });
+        }
+    }
+
+    /// Resolves the watches of the changes and preparations that `last_hop` has completed.
+    fn resolve_watches(&mut self, state: &State, last_hop: Option<LastHop>, now: Time) {
+        for (revision, started_at) in self.acknowledgements.take_completed() {
+            let duration: Duration = now.saturating_sub(started_at);
+            if self.is_acknowledged(state, revision) {
+                self.watches.resolve_revision(revision, last_hop.map(|last_hop| ChangeTrace { duration, last_hop }));
+            }
+        }
+        self.preparations.take_completed().into_iter().for_each(|revision| self.watches.resolve_revision(revision, None));
+    }
+
+    fn grow_hosts(&mut self, state: &State) {
+        self.deliveries.grow_hosts(state.hosts.len());
+        self.reports.grow_hosts(state.hosts.len());
+        self.acknowledgements.grow_hosts(state.hosts.len());
     }
 
     fn propose(&mut self, command: Command) {
-        self.actions.push_back(LeaderAction::Propose(command));
+        self.actions.push_back(StoreAction::Propose(command));
     }
-}
-
-/// Returns whether a proposal that was last made at `proposed_at` is due, and if so records it as made.
-fn claim_proposal(proposed_at: &mut Option<Time>, now: Time) -> bool {
-    let is_due = proposed_at.is_none_or(|time| now >= time + PROPOSAL_RETRY_INTERVAL);
-    if is_due {
-        *proposed_at = Some(now);
-    }
-    is_due
 }

@@ -1,235 +1,255 @@
-//! Decides which host gets its update next, and when reports go to the leader.
+//! Queues effects for each agent's link, and decides which link gets its update next.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
+use smallvec::SmallVec;
+
+use super::batching::to_microseconds;
 use super::pacing::Pacer;
-use super::subscriber::Subscriber;
-use crate::budget::MessageBudget;
-use crate::messages::{Cursor, RelayToAgent, Report};
-use crate::state::{Effects, State};
-use crate::{HostIndex, LinkId, Time};
+use crate::messages::{ChainedEffect, Delivery, EffectKind, RelayTiming, Report, Slot};
+use crate::{LinkId, Revision, Time};
 
-/// Lower classes are served first: placement, then changes in order of their host count, then new subscriptions.
-type Class = usize;
-/// From this class on, which has 64 hosts or more, updates are paced.
-const FIRST_PACED_CLASS: Class = 4;
-const SUBSCRIPTION_CLASS: Class = 6;
-const CLASS_COUNT: usize = SUBSCRIPTION_CLASS + 1;
+/// An effect for this many of the relay's hosts is paced.
+const PACED_HOST_COUNT: usize = 64;
 /// While the pacing window has room, one update in this many is a paced one, so that narrower changes cannot starve them.
 const PACED_UPDATE_PERIOD: u64 = 4;
-/// This many reports are sent without waiting, so that the leader works while the rest arrive.
-const REPORT_BATCH_LIMIT: usize = 128;
-/// Allows all relays together 20,000 messages of reports per second. Beyond that, reports wait for a later one or the tick.
-const REPORT_MESSAGE_COST: Duration = Duration::from_micros(50);
+/// A link with this many unanswered updates gathers its effects, so that a slow host costs few writes.
+const IN_FLIGHT_LIMIT: usize = 2;
+/// Further effects for a link are dropped, so that a slow host costs bounded memory.
+const QUEUED_EFFECT_LIMIT: usize = 256;
 
-/// Numbers the hosts of one change on this relay. The leader needs all of their reports, so these travel together.
-type GroupId = u64;
-
-#[derive(Clone, Copy, Debug)]
-struct PendingUpdate {
-    class: Class,
-    /// Set if the update carries one policy change and nothing else.
-    group: Option<GroupId>,
+/// Also an index of [`Fanout::queues`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    Urgent,
+    Paced,
 }
 
-const PLACEMENT_UPDATE: PendingUpdate = PendingUpdate { class: 0, group: None };
+#[derive(Clone, Debug)]
+struct SentUpdate {
+    revisions: SmallVec<[Revision; 2]>,
+    queued_at: Time,
+    sent_at: Time,
+    priority: Priority,
+    /// No paced update was ahead of it.
+    is_round_trip_sample: bool,
+}
 
 #[derive(Clone, Debug)]
-struct Slot {
-    subscriber: Subscriber,
-    /// The update that the host needs. It is in its class's queue unless an update is in flight.
-    due: Option<PendingUpdate>,
-    /// The update that the agent has not acknowledged.
-    in_flight: Option<PendingUpdate>,
-    /// When that update was sent, if no paced update was ahead of it.
-    sampled_at: Option<Time>,
+struct AgentLink {
+    id: LinkId,
+    /// Whether the agent has made this its primary link. `None` until it subscribes.
+    is_primary: Option<bool>,
+    effects: Vec<ChainedEffect>,
+    /// The highest priority among `effects`, and when the first of them arrived.
+    waiting: Option<(Priority, Time)>,
+    in_flight: VecDeque<SentUpdate>,
+    answered_count: u64,
     report: Option<Report>,
+}
+
+impl AgentLink {
+    /// Returns the priority of the next update, if it may be sent.
+    fn get_due_priority(&self) -> Option<Priority> {
+        let (priority, _) = self.waiting?;
+        let limit = if priority == Priority::Urgent { IN_FLIGHT_LIMIT } else { 1 };
+        (self.in_flight.len() < limit).then_some(priority)
+    }
+}
+
+/// What an agent's report answered.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Answer {
+    /// `None` if it answered no update.
+    pub timing: Option<RelayTiming>,
+    /// Every link has now answered one of the effects.
+    pub has_completed_effect: bool,
+}
+
+/// The number of links that have yet to answer each effect.
+#[derive(Clone, Debug, Default)]
+struct OutstandingCounts(BTreeMap<Revision, usize>);
+
+impl OutstandingCounts {
+    /// Returns whether one of `revisions` has no link left.
+    fn count_down(&mut self, revisions: impl IntoIterator<Item = Revision>) -> bool {
+        let mut has_completed = false;
+        for revision in revisions {
+            let count = self.0.get_mut(&revision).expect("an effect is counted until its last link answers");
+            *count -= 1;
+            if *count == 0 {
+                self.0.remove(&revision);
+                has_completed = true;
+            }
+        }
+        has_completed
+    }
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Fanout {
-    /// Indexed by host.
-    slots: Vec<Option<Box<Slot>>>,
-    pub subscriber_count: usize,
-    /// A host whose class has changed leaves a stale entry behind.
-    queues: [VecDeque<HostIndex>; CLASS_COUNT],
-    /// The number of hosts in each group that have not reported.
-    group_sizes: BTreeMap<GroupId, usize>,
-    next_group: GroupId,
-    /// The number of updates that were taken.
+    /// The links of each slot, oldest first. There are several only while two processes claim the host.
+    slots: Vec<Vec<AgentLink>>,
+    /// A link whose priority has changed leaves a stale entry behind.
+    queues: [VecDeque<(Slot, LinkId)>; 2],
+    outstanding: OutstandingCounts,
+    /// The numbers of secondary and of primary links.
+    subscriber_counts: [usize; 2],
     update_count: u64,
     pacer: Pacer,
-    reports: Vec<(HostIndex, Report)>,
-    report_budget: MessageBudget,
-    /// The number of relays that share the leader.
-    pub relay_count: u32,
-    has_awaited_report: bool,
-    are_reports_due: bool,
 }
 
 impl Fanout {
-    /// Returns the host's subscriber if it is on `link`.
-    pub fn find_subscriber(&mut self, host: HostIndex, link: LinkId) -> Option<&mut Subscriber> {
-        self.get_slot(host).map(|slot| &mut slot.subscriber).filter(|subscriber| subscriber.link == link)
+    pub fn add_link(&mut self, slot: Slot, id: LinkId) {
+        self.slots.resize_with(self.slots.len().max(slot as usize + 1), Vec::new);
+        let links = &mut self.slots[slot as usize];
+        links.reserve_exact(1);
+        links.push(AgentLink {
+            id,
+            is_primary: None,
+            effects: Vec::new(),
+            waiting: None,
+            in_flight: VecDeque::new(),
+            answered_count: 0,
+            report: None,
+        });
     }
 
-    /// Returns the cursor of the host's last update, if nothing that the host needs has changed since.
-    pub fn get_current_cursor(&mut self, host: HostIndex, link: LinkId) -> Option<Cursor> {
-        let slot = self.get_slot(host).filter(|slot| slot.subscriber.link == link && slot.due.is_none())?;
-        Some(slot.subscriber.cursor)
-    }
-
-    pub fn add_subscriber(&mut self, host: HostIndex, subscriber: Subscriber) {
-        let get_order = |subscriber: &Subscriber| (subscriber.session.id, subscriber.cursor.subscription);
-        if self.get_slot(host).is_some_and(|slot| get_order(&slot.subscriber) >= get_order(&subscriber)) {
-            return;
+    pub fn remove_link(&mut self, slot: Slot, id: LinkId) {
+        for link in self.slots[slot as usize].extract_if(.., |link| link.id == id) {
+            if let Some(is_primary) = link.is_primary {
+                self.subscriber_counts[usize::from(is_primary)] -= 1;
+            }
+            self.pacer.remove_update(id);
+            self.outstanding.count_down(link.effects.iter().map(|chained| chained.effect.revision));
+            self.outstanding.count_down(link.in_flight.into_iter().flat_map(|update| update.revisions));
         }
-        self.remove_subscriber(host);
-        if self.slots.len() <= host as usize {
-            self.slots.resize_with(host as usize + 1, || None);
-        }
-        let slot = Slot { subscriber, due: None, in_flight: None, sampled_at: None, report: None };
-        self.slots[host as usize] = Some(Box::new(slot));
-        self.subscriber_count += 1;
-        self.schedule_update(host, PendingUpdate { class: SUBSCRIPTION_CLASS, group: None });
     }
 
-    pub fn remove_subscriber(&mut self, host: HostIndex) {
-        if let Some(slot) = self.slots.get_mut(host as usize).and_then(Option::take) {
-            self.subscriber_count -= 1;
-            self.pacer.remove_update(host);
-            for update in [slot.due, slot.in_flight].into_iter().flatten() {
-                self.leave_group(update);
+    /// Returns the slot's oldest link if it has more than `limit`.
+    pub fn find_surplus_link(&self, slot: Slot, limit: usize) -> Option<LinkId> {
+        let links = &self.slots[slot as usize];
+        (links.len() > limit).then(|| links[0].id)
+    }
+
+    pub fn set_role(&mut self, slot: Slot, id: LinkId, is_primary: bool) {
+        let Some(link) = find_link(&mut self.slots, slot, id) else { return };
+        if let Some(was_primary) = link.is_primary.replace(is_primary) {
+            self.subscriber_counts[usize::from(was_primary)] -= 1;
+        }
+        self.subscriber_counts[usize::from(is_primary)] += 1;
+    }
+
+    /// Returns whether this relay is the host's primary, or `None` if the host has not subscribed.
+    pub fn get_role(&self, slot: Slot) -> Option<bool> {
+        self.slots[slot as usize].iter().filter_map(|link| link.is_primary).max()
+    }
+
+    pub fn count_subscribers(&self, is_primary: bool) -> usize {
+        self.subscriber_counts[usize::from(is_primary)]
+    }
+
+    /// Returns the link's previous report.
+    pub fn replace_report(&mut self, slot: Slot, id: LinkId, report: Report) -> Option<Report> {
+        find_link(&mut self.slots, slot, id)?.report.replace(report)
+    }
+
+    pub fn list_reports(&self, slot: Slot) -> impl Iterator<Item = &Report> {
+        self.slots[slot as usize].iter().filter_map(|link| link.report.as_ref())
+    }
+
+    pub fn add_delivery(&mut self, Delivery { effect, targets }: Delivery, now: Time) {
+        let is_wide = targets.len() >= PACED_HOST_COUNT || matches!(effect.kind, EffectKind::Host(_));
+        for (slot, distance) in targets {
+            let links = self.slots.get_mut(slot as usize).into_iter().flatten();
+            for link in links.filter(|link| link.is_primary.is_some()) {
+                let chained = ChainedEffect { previous: effect.revision.saturating_sub(distance), effect: effect.clone() };
+                // A retransmission, or a whole state, replaces the queued effects that it covers.
+                let covered = link.effects.extract_if(.., |queued| queued.effect.revision > chained.previous);
+                self.outstanding.count_down(covered.map(|queued| queued.effect.revision));
+                if link.effects.len() >= QUEUED_EFFECT_LIMIT {
+                    continue;
+                }
+                link.effects.push(chained);
+                *self.outstanding.0.entry(effect.revision).or_default() += 1;
+                // A cutover waits for its target to have every change that its source has.
+                let has_migration = link.report.as_ref().is_some_and(|report| !report.statuses.is_empty());
+                let priority = if is_wide && !has_migration { Priority::Paced } else { Priority::Urgent };
+                let previous_priority = link.get_due_priority();
+                link.waiting = Some(link.waiting.map_or((priority, now), |(other, time)| (other.min(priority), time)));
+                if let Some(priority) = link.get_due_priority().filter(|&priority| Some(priority) != previous_priority) {
+                    self.queues[priority as usize].push_back((slot, link.id));
+                }
             }
         }
     }
 
-    pub fn mark_affected(&mut self, effects: &Effects) {
-        if self.subscriber_count == 0 {
-            return;
-        }
-        for (host, _) in &effects.vms {
-            self.get_slot(*host).into_iter().for_each(|slot| slot.subscriber.mark_changed(None));
-            self.schedule_update(*host, PLACEMENT_UPDATE);
-        }
-        let Some(change) = effects.change.as_ref().filter(|_| !effects.policies.is_empty()) else { return };
-        let hosts: Vec<_> = change.holders.iter().copied().filter(|&host| self.get_slot(host).is_some()).collect();
-        let class = (1 + hosts.len().max(1).ilog(4) as Class).min(SUBSCRIPTION_CLASS - 1);
-        let only_policy = effects.policies.first().filter(|_| effects.policies.len() == 1);
-        let update = PendingUpdate { class, group: Some(self.next_group) };
-        self.next_group += 1;
-        for host in hosts {
-            let subscriber = &mut self.get_slot(host).expect("hosts have slots").subscriber;
-            subscriber.mark_changed(only_policy);
-            // A cutover waits for its target to have every change that its source has.
-            let update = if subscriber.has_migration { PLACEMENT_UPDATE } else { update };
-            self.schedule_update(host, update);
-        }
-    }
-
-    fn schedule_update(&mut self, host: HostIndex, update: PendingUpdate) {
-        let Some(slot) = self.get_slot(host) else { return };
-        let earlier = slot.due;
-        let merge = |earlier: PendingUpdate| PendingUpdate { class: earlier.class.min(update.class), group: None };
-        slot.due = Some(earlier.map_or(update, merge));
-        if slot.in_flight.is_none() && earlier.is_none_or(|earlier| update.class < earlier.class) {
-            self.queues[update.class].push_back(host);
-        }
-        match (earlier, update.group) {
-            (Some(earlier), _) => _ = self.leave_group(earlier),
-            (None, Some(group)) => *self.group_sizes.entry(group).or_default() += 1,
-            (None, None) => {}
-        }
-    }
-
-    /// Returns whether other hosts of the update's group have yet to report.
-    fn leave_group(&mut self, update: PendingUpdate) -> bool {
-        let Some(group) = update.group else { return false };
-        let size = self.group_sizes.get_mut(&group).expect("a group lasts until its last host leaves");
-        *size -= 1;
-        let has_hosts = *size > 0;
-        if !has_hosts {
-            self.group_sizes.remove(&group);
-        }
-        has_hosts
-    }
-
     pub fn count_queued(&self) -> usize {
-        let count = |queues: &[VecDeque<_>]| queues.iter().map(VecDeque::len).sum::<usize>();
-        let (urgent, paced) = self.queues.split_at(FIRST_PACED_CLASS);
-        count(urgent) + count(paced).min(self.pacer.get_capacity())
+        let [urgent, paced] = &self.queues;
+        urgent.len() + paced.len().min(self.pacer.get_capacity())
     }
 
-    pub fn take_update(&mut self, state: &State, now: Time) -> Option<(LinkId, Vec<RelayToAgent>)> {
-        let sampled_at = self.pacer.is_idle().then_some(now);
-        let class_count = if self.pacer.get_capacity() > 0 { CLASS_COUNT } else { FIRST_PACED_CLASS };
-        let first_class = if self.update_count.is_multiple_of(PACED_UPDATE_PERIOD) { FIRST_PACED_CLASS } else { 0 };
-        for class in (first_class..class_count).chain(0..first_class) {
-            while let Some(host) = self.queues[class].pop_front() {
-                let is_due =
-                    |slot: &&mut Slot| slot.due.is_some_and(|due| due.class == class) && slot.in_flight.is_none();
-                let Some(slot) = self.get_slot(host).filter(is_due) else { continue };
-                (slot.in_flight, slot.sampled_at) = (slot.due.take(), sampled_at);
-                let messages = (slot.subscriber.link, slot.subscriber.build_messages(state, host));
-                if class >= FIRST_PACED_CLASS {
-                    self.pacer.add_update(host, now);
+    pub fn take_update(&mut self, now: Time) -> Option<(LinkId, Vec<ChainedEffect>)> {
+        let priorities: &[Priority] = match self.pacer.get_capacity() {
+            0 => &[Priority::Urgent],
+            _ if self.update_count.is_multiple_of(PACED_UPDATE_PERIOD) => &[Priority::Paced, Priority::Urgent],
+            _ => &[Priority::Urgent, Priority::Paced],
+        };
+        for &priority in priorities {
+            while let Some((slot, id)) = self.queues[priority as usize].pop_front() {
+                let link = find_link(&mut self.slots, slot, id).filter(|link| link.get_due_priority() == Some(priority));
+                let Some(link) = link else { continue };
+                link.in_flight.push_back(SentUpdate {
+                    revisions: link.effects.iter().map(|chained| chained.effect.revision).collect(),
+                    queued_at: link.waiting.take().map_or(now, |(_, time)| time),
+                    sent_at: now,
+                    priority,
+                    is_round_trip_sample: self.pacer.is_idle(),
+                });
+                if priority == Priority::Paced {
+                    self.pacer.add_update(id, now);
                 }
                 self.update_count += 1;
-                return Some(messages);
+                return Some((id, std::mem::take(&mut link.effects)));
             }
         }
         None
     }
 
-    /// `is_awaited` is false for the copy that accompanies a renewal, which can wait for the next heartbeat.
-    pub fn handle_report(&mut self, host: HostIndex, cursor: Cursor, report: Report, is_awaited: bool, now: Time) {
-        let Some(slot) = self.get_slot(host) else { return };
-        slot.report = Some(report.clone());
-        let acknowledged = slot.in_flight.take_if(|_| cursor == slot.subscriber.cursor);
-        let (due, sampled_at) = (slot.due, slot.sampled_at);
-        self.reports.push((host, report));
-        let mut is_batched = !is_awaited;
-        if let Some(update) = acknowledged {
-            is_batched = self.leave_group(update);
-            self.pacer.acknowledge_update(host, now);
-            sampled_at.into_iter().for_each(|time| self.pacer.record_idle_round_trip(now.saturating_sub(time)));
-            due.into_iter().for_each(|due| self.queues[due.class].push_back(host));
+    /// `update_count` is the number of updates that the agent has handled on the link.
+    pub fn acknowledge_updates(&mut self, slot: Slot, id: LinkId, update_count: u64, now: Time) -> Answer {
+        let mut answer = Answer::default();
+        let Some(link) = find_link(&mut self.slots, slot, id) else { return answer };
+        let previous_priority = link.get_due_priority();
+        while let Some(update) = link.in_flight.pop_front_if(|_| link.answered_count < update_count) {
+            link.answered_count += 1;
+            let round_trip = now.saturating_sub(update.sent_at);
+            if update.priority == Priority::Paced {
+                self.pacer.acknowledge_update(id, now);
+            }
+            if update.is_round_trip_sample {
+                self.pacer.record_idle_round_trip(round_trip);
+            }
+            let queue_us = to_microseconds(update.sent_at.saturating_sub(update.queued_at));
+            answer.timing = Some(RelayTiming { queue_us, host_us: to_microseconds(round_trip), batch_us: 0 });
+            answer.has_completed_effect |= self.outstanding.count_down(update.revisions);
         }
-        self.has_awaited_report |= is_awaited;
-        if !is_batched && !self.are_reports_due && self.report_budget.is_available(now) {
-            self.report_budget.spend(REPORT_MESSAGE_COST * self.relay_count, now);
-            self.are_reports_due = true;
+        if let Some(priority) = link.get_due_priority().filter(|_| previous_priority.is_none()) {
+            self.queues[priority as usize].push_back((slot, id));
         }
-        self.are_reports_due |= self.reports.len() >= REPORT_BATCH_LIMIT;
+        answer
     }
 
-    /// Stops holding back the reports that the leader may be waiting for, and the updates that wait for silent hosts.
-    pub fn tick(&mut self, now: Time) {
+    /// Returns when the paced updates stop waiting for a silent host.
+    pub fn get_next_deadline(&self) -> Option<Time> {
+        self.pacer.get_next_deadline().filter(|_| !self.queues[Priority::Paced as usize].is_empty())
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
         self.pacer.expire_updates(now);
-        self.are_reports_due |= self.has_awaited_report;
     }
+}
 
-    pub fn release_all_reports(&mut self) {
-        self.are_reports_due = true;
-    }
-
-    /// Queues each host's latest report for a new leader.
-    pub fn repeat_reports(&mut self) {
-        let reports = (0..).zip(&self.slots).filter_map(|(host, slot)| Some((host, slot.as_ref()?.report.clone()?)));
-        self.reports = reports.collect();
-        self.are_reports_due = true;
-    }
-
-    pub fn take_due_reports(&mut self) -> Option<Vec<(HostIndex, Report)>> {
-        if !std::mem::take(&mut self.are_reports_due) || self.reports.is_empty() {
-            return None;
-        }
-        self.has_awaited_report = false;
-        Some(std::mem::take(&mut self.reports))
-    }
-
-    fn get_slot(&mut self, host: HostIndex) -> Option<&mut Slot> {
-        self.slots.get_mut(host as usize)?.as_deref_mut()
-    }
+fn find_link(slots: &mut [Vec<AgentLink>], slot: Slot, id: LinkId) -> Option<&mut AgentLink> {
+    slots[slot as usize].iter_mut().find(|link| link.id == id)
 }

@@ -1,109 +1,105 @@
-//! A relay: it keeps a replica of the state, streams to each agent what its host needs, and batches the agents'
-//! reports and renewals for the leader. Apart from its [witness role](crate::witness), safety needs nothing that it holds.
+//! A relay: it multiplies the leader's effects over its hosts' links, gathers their reports, and caches rule bodies.
+//!
+//! It holds no replicated state and promises no delivery. The leader sends again whatever a host does not confirm, so a
+//! relay serves as soon as it has started, and may drop what it cannot keep.
 
-mod agents;
+mod batching;
+mod bodies;
 mod fanout;
-mod leases;
 mod pacing;
-mod subscriber;
-mod uplink;
+mod stores;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
+use bytes::Bytes;
 use epochwall_policy::Id;
 
-use crate::command::Request;
-use crate::messages::{Directory, RelayToAgent, RelayToLeader, WitnessReply, WitnessRequest};
-use crate::state::{State, Tables, Witness};
-use crate::witness::WitnessRole;
-use crate::{HistoryId, LinkId, Revision, Term, Time};
+use self::batching::ReportBatcher;
+use self::bodies::BodyCache;
+use self::fanout::Fanout;
+use self::stores::StoreLinks;
+use crate::command::SessionRequest;
+use crate::messages::{
+    AgentToRelay, Directory, Hello, HostEvent, RelayToAgent, RelayToStore, Report, Slot, StoreToRelay,
+};
+use crate::timing::{DIRECTORY_SPREAD, RELAY_PING_INTERVAL};
+use crate::{HistoryId, LinkId, Location, Term, Time};
 
-/// The interval at which the runtime calls [`Relay::tick`]. It bounds the time for which a report is held back.
-pub const TICK_INTERVAL: Duration = Duration::from_millis(5);
-/// The runtime replaces a link on which a store node has sent nothing for this long.
-pub const STORE_LINK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The default of [`RelayConfig::capacity`] for a dedicated relay.
+pub const DEDICATED_CAPACITY: u32 = 4_000;
+/// The same for the relay inside a store node, which must keep most of its CPU time for the store.
+pub const EMBEDDED_CAPACITY: u32 = 1_500;
+pub const BODY_CACHE_LIMIT_BYTES: usize = 128 << 20;
+/// A host's oldest link is closed when it has more than this many.
+const LINKS_PER_HOST_LIMIT: usize = 8;
+/// Bounds the size of the log entry that an agent can cause.
+const SESSION_REQUEST_LIMIT_BYTES: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub struct RelayConfig {
-    /// Random for each process.
-    pub nonce: u64,
-    /// Where agents and other relays reach this relay.
-    pub address: String,
-    pub failure_domain: String,
-    /// The agents of this zone prefer this relay.
-    pub zone: Option<String>,
-    /// The relay runs in a store node, which supplies its replica and its entries.
-    pub is_embedded: bool,
+    pub location: Location,
+    /// The number of hosts that may use this relay as their primary, and also as their secondary.
+    pub capacity: u32,
+    pub body_cache_limit_bytes: usize,
 }
 
-/// Only a `Hello` must be sent before the actions that follow it.
+/// The messages to each store node must be sent in order. Those to agents need not be.
 #[derive(Clone, Debug)]
 pub enum RelayAction {
     SendToAgent(LinkId, RelayToAgent),
+    /// Send this encoded [`RelayToAgent::Body`] at low priority.
+    SendBodyToAgent(LinkId, Bytes),
     CloseAgentLink(LinkId),
-    SendToLeader(LinkId, RelayToLeader),
-    /// Pass the answer, if any, to [`Relay::handle_witness_reply`].
-    AskWitness(Witness, WitnessRequest),
-    /// Fetch the state from any store node or relay, retrying until it can be passed to [`Relay::handle_snapshot`]. Its hosts may
-    /// be passed to [`Relay::handle_host_table`] first.
-    LoadSnapshot,
+    SendToStore(LinkId, RelayToStore),
     SetRevokedSerials(Vec<String>),
 }
 
 #[derive(Clone, Debug)]
 pub struct Relay {
     config: RelayConfig,
-    /// While `is_loading`, it holds at most the hosts, which is enough to renew their leases.
-    state: Option<State>,
-    is_loading: bool,
+    stores: StoreLinks,
+    /// The host of each slot.
+    hosts: Vec<Id>,
+    slots_by_host: BTreeMap<Id, Slot>,
+    /// A link speaks for the host in its certificate, whatever its messages say.
+    slots_by_link: BTreeMap<LinkId, Slot>,
+    fanout: Fanout,
+    batcher: ReportBatcher,
+    bodies: BodyCache,
     directory: Arc<Directory>,
-    uplink: uplink::Uplink,
-    agents: BTreeMap<LinkId, agents::AgentLink>,
-    links_by_host: BTreeMap<Id, Vec<LinkId>>,
-    /// Subscriptions from agents that are ahead of the replica.
-    waiting_subscriptions: BTreeMap<LinkId, crate::messages::Subscription>,
-    /// None of them can start before the replica has this history and revision.
-    next_retry_position: Option<(HistoryId, Revision)>,
-    fanout: fanout::Fanout,
-    leases: leases::LeaseBatches,
-    witness: WitnessRole,
+    /// The links that lack the current directory, and when the next of them get it.
+    stale_links: (Vec<LinkId>, Time),
     actions: VecDeque<RelayAction>,
 }
 
 impl Relay {
-    pub fn new(config: RelayConfig, now: Time) -> Self {
-        // The replica needs no leader, so loading it overlaps an election.
-        let is_loading = !config.is_embedded;
+    pub fn new(config: RelayConfig) -> Self {
         Self {
-            witness: WitnessRole::new(config.nonce, now),
+            bodies: BodyCache::new(config.body_cache_limit_bytes),
             config,
-            state: None,
-            is_loading,
+            stores: StoreLinks::default(),
+            hosts: Vec::new(),
+            slots_by_host: BTreeMap::new(),
+            slots_by_link: BTreeMap::new(),
+            fanout: Fanout::default(),
+            batcher: ReportBatcher::default(),
             directory: Arc::default(),
-            uplink: uplink::Uplink::default(),
-            agents: BTreeMap::new(),
-            links_by_host: BTreeMap::new(),
-            waiting_subscriptions: BTreeMap::new(),
-            next_retry_position: None,
-            fanout: fanout::Fanout::default(),
-            leases: leases::LeaseBatches::new(now),
-            actions: is_loading.then_some(RelayAction::LoadSnapshot).into_iter().collect(),
+            stale_links: (Vec::new(), Time::ZERO),
+            actions: VecDeque::new(),
         }
     }
 
-    pub fn poll_action(&mut self) -> Option<RelayAction> {
-        self.actions.pop_front().or_else(|| {
-            let reports = self.fanout.take_due_reports()?;
-            Some(RelayAction::SendToLeader(self.uplink.link?, RelayToLeader::Reports(reports)))
+    pub fn poll_action(&mut self, now: Time) -> Option<RelayAction> {
+        self.actions.pop_front().or_else(|| self.bodies.poll_action()).or_else(|| {
+            let batch = self.batcher.take_due_batch(self.directory.relays.len(), now)?;
+            Some(RelayAction::SendToStore(self.stores.get_leader_link()?, RelayToStore::Hosts(batch)))
         })
     }
 
-    /// Returns the most urgent update, followed by any policies that waited for it. An update is built only when it is
-    /// polled, and a link has one in flight, so several threads may poll and send in parallel.
-    pub fn poll_update(&mut self, now: Time) -> Option<(LinkId, Vec<RelayToAgent>)> {
-        self.fanout.take_update(self.state.as_ref()?, now)
+    /// Returns the most urgent update. Each link's updates must be sent in the order in which they are returned.
+    pub fn poll_update(&mut self, now: Time) -> Option<(LinkId, RelayToAgent)> {
+        self.fanout.take_update(now).map(|(link, effects)| (link, RelayToAgent::Update(effects)))
     }
 
     /// Returns an upper bound of the number of updates that [`Self::poll_update`] has ready.
@@ -111,99 +107,190 @@ impl Relay {
         self.fanout.count_queued()
     }
 
-    pub fn count_subscribers(&self) -> usize {
-        self.fanout.subscriber_count
+    /// Returns the numbers of hosts that use this relay as their primary and as their secondary.
+    pub fn count_hosts(&self) -> (usize, usize) {
+        (self.fanout.count_subscribers(true), self.fanout.count_subscribers(false))
     }
 
-    /// Returns `None` without a replica.
-    pub fn get_revision(&self) -> Option<Revision> {
-        self.state.as_ref().filter(|_| !self.is_loading).map(|state| state.revision)
+    pub fn get_cached_bytes(&self) -> usize {
+        self.bodies.get_size_bytes()
     }
 
-    /// Returns a whole replica for another relay, in constant time. A relay that has no leader, or lacks that leader's
-    /// directory, may be far behind or unaware of a revoked certificate, and returns `None`.
-    pub fn copy_tables(&self) -> Option<Tables> {
-        let (history, term, _) = self.directory.stamp;
-        let is_current = self.uplink.link.is_some() && (history, term) == (self.uplink.history, self.uplink.term);
-        self.state.as_deref().filter(|_| is_current && !self.is_loading).cloned()
+    pub fn has_leader(&self) -> bool {
+        self.stores.get_leader_link().is_some()
     }
 
-    /// Lists the addresses of the other preferred relays in the directory.
-    pub fn list_other_relays(&self) -> impl Iterator<Item = &str> {
-        let addresses = self.directory.relays.iter().filter(|relay| relay.is_preferred).map(|relay| &*relay.address);
-        addresses.filter(|address| *address != self.config.address)
+    /// Returns when [`Self::handle_timeout`] is next due. Any other call can change it.
+    pub fn get_next_deadline(&self) -> Option<Time> {
+        let (stale_links, directory_at) = &self.stale_links;
+        let directory_at = (!stale_links.is_empty()).then_some(*directory_at);
+        [self.batcher.get_next_deadline(), self.fanout.get_next_deadline(), self.bodies.get_next_deadline(), directory_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
-    pub fn tick(&mut self, now: Time) {
-        self.fanout.relay_count = self.directory.relays.iter().filter(|relay| relay.is_preferred).count() as u32;
-        self.fanout.tick(now);
-        self.send_heartbeat(now);
-        self.ask_witnesses(now);
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.fanout.handle_timeout(now);
+        self.bodies.handle_timeout(&self.stores, now);
+        self.spread_directory(now);
     }
 
-    /// Takes the result of [`Tables::copy_hosts`](crate::state::Tables::copy_hosts). A large state takes longer than a
-    /// lease to load, and when many relays restart at once their hosts have nowhere else to renew.
-    pub fn handle_host_table(&mut self, state: State) {
-        if self.is_loading && self.state.is_none() && state.history >= self.uplink.history {
-            self.state = Some(state);
-            self.serve_waiting_agents();
+    /// `id` is that in the store node's certificate.
+    pub fn handle_store_link_opened(&mut self, link: LinkId, id: Id, now: Time) {
+        self.stores.add_link(link, id, now);
+        self.bodies.handle_timeout(&self.stores, now);
+    }
+
+    pub fn handle_store_link_closed(&mut self, link: LinkId, now: Time) {
+        self.stores.remove_link(link);
+        self.bodies.handle_store_link_closed(&self.stores, link, now);
+    }
+
+    pub fn handle_store_message(&mut self, link: LinkId, message: StoreToRelay, now: Time) {
+        match message {
+            StoreToRelay::Ping { relay_count } => {
+                self.stores.record_ping(link, relay_count, now);
+                let best_store = self.stores.find_best_store(now);
+                self.actions.push_back(RelayAction::SendToStore(link, RelayToStore::Pong { best_store }));
+            }
+            StoreToRelay::Leading { history, term } => self.follow_leader(link, history, term, now),
+            // Effects are committed, whichever leader sent them.
+            StoreToRelay::Deliver(deliveries) => {
+                deliveries.into_iter().for_each(|delivery| self.fanout.add_delivery(delivery, now));
+            }
+            StoreToRelay::Directory(directory) if directory.stamp > self.directory.stamp => {
+                self.adopt_directory(directory, now);
+            }
+            StoreToRelay::Directory(_) => {}
+            StoreToRelay::Body { key, is_found, message } => {
+                self.bodies.handle_answer(&self.stores, link, key, (is_found, message), now);
+            }
         }
     }
 
-    /// Replaces the replica. Subscribers reconnect, because the new one may be of another revision or history.
-    pub fn handle_snapshot(&mut self, state: State) {
-        if self.state.as_ref().is_some_and(|old| !self.is_loading || old.history != state.history) {
-            self.discard_replica();
+    /// `host` is the id in the agent's certificate.
+    pub fn handle_agent_link_opened(&mut self, link: LinkId, host: Id, now: Time) {
+        let slot = *self.slots_by_host.entry(host).or_insert_with_key(|host| {
+            self.hosts.push(host.clone());
+            self.hosts.len() as Slot - 1
+        });
+        self.slots_by_link.insert(link, slot);
+        self.fanout.add_link(slot, link);
+        self.actions.push_back(RelayAction::SendToAgent(link, RelayToAgent::Directory(self.directory.clone())));
+        if let Some(oldest) = self.fanout.find_surplus_link(slot, LINKS_PER_HOST_LIMIT) {
+            self.close_agent_link(oldest, now);
         }
-        self.is_loading = false;
-        self.state = Some(state).filter(|state| self.config.is_embedded || state.history >= self.uplink.history);
-        self.greet_leader();
-        self.serve_waiting_agents();
     }
 
-    fn serve_waiting_agents(&mut self) {
-        self.agents.keys().copied().collect::<Vec<_>>().into_iter().for_each(|link| self.send_directory(link));
-        self.retry_subscriptions();
+    pub fn handle_agent_link_closed(&mut self, link: LinkId, now: Time) {
+        if let Some(slot) = self.slots_by_link.remove(&link) {
+            self.change_subscription(slot, now, |fanout| fanout.remove_link(slot, link));
+        }
     }
 
-    fn retry_subscriptions(&mut self) {
-        let position = self.get_position();
-        if self.next_retry_position.take_if(|required| position >= Some(*required)).is_none() {
+    pub fn handle_agent_message(&mut self, link: LinkId, message: AgentToRelay, now: Time) {
+        let Some(&slot) = self.slots_by_link.get(&link) else { return };
+        match message {
+            AgentToRelay::Subscribe { is_primary } => {
+                let is_full = self.fanout.count_subscribers(is_primary) >= self.config.capacity as usize;
+                match is_full && self.fanout.get_role(slot).is_none() {
+                    true => self.close_agent_link(link, now),
+                    false => self.change_subscription(slot, now, |fanout| fanout.set_role(slot, link, is_primary)),
+                }
+            }
+            AgentToRelay::Open(request) if count_request_bytes(&request) > SESSION_REQUEST_LIMIT_BYTES => {
+                self.close_agent_link(link, now);
+            }
+            AgentToRelay::Open(request) => self.batcher.add_event(slot, HostEvent::Open(request), true, now),
+            AgentToRelay::End(session) => self.batcher.add_event(slot, HostEvent::End(session), true, now),
+            AgentToRelay::Report { update_count, report } => self.handle_report(slot, link, update_count, report, now),
+            AgentToRelay::Fetch(key) => self.bodies.handle_fetch(&self.stores, link, key, now),
+            AgentToRelay::Ping => self.actions.push_back(RelayAction::SendToAgent(link, RelayToAgent::Pong)),
+        }
+    }
+
+    fn handle_report(&mut self, slot: Slot, link: LinkId, update_count: u64, report: Option<Report>, now: Time) {
+        let answer = self.fanout.acknowledge_updates(slot, link, update_count, now);
+        if let Some(timing) = answer.timing {
+            self.batcher.record_timing(timing, now);
+        }
+        // The leader needs every host of a change, so their reports travel together.
+        let is_urgent = answer.timing.is_none() || answer.has_completed_effect;
+        let Some(report) = report else { return };
+        let previous = self.fanout.replace_report(slot, link, report.clone());
+        let is_routine = report.session.history == self.stores.get_history()
+            && report.lagging.is_empty()
+            && report.preparing.is_empty()
+            && previous.is_some_and(|old| (old.session, old.sequence) == (report.session, report.sequence));
+        match is_routine {
+            true => self.batcher.add_confirmation(slot, report.received, is_urgent, now),
+            false => self.batcher.add_event(slot, HostEvent::Report(report), is_urgent, now),
+        }
+    }
+
+    /// Tells the leader if `change` alters whether or how the host uses this relay.
+    fn change_subscription(&mut self, slot: Slot, now: Time, change: impl FnOnce(&mut Fanout)) {
+        let previous = self.fanout.get_role(slot);
+        change(&mut self.fanout);
+        match self.fanout.get_role(slot) {
+            role if role == previous => {}
+            Some(is_primary) => self.attach_host(slot, is_primary, now),
+            None => self.batcher.add_event(slot, HostEvent::Detached, true, now),
+        }
+    }
+
+    fn attach_host(&mut self, slot: Slot, is_primary: bool, now: Time) {
+        let host = self.hosts[slot as usize].clone();
+        self.batcher.add_event(slot, HostEvent::Attached { host, is_primary }, true, now);
+    }
+
+    fn close_agent_link(&mut self, link: LinkId, now: Time) {
+        self.handle_agent_link_closed(link, now);
+        self.actions.push_back(RelayAction::CloseAgentLink(link));
+    }
+
+    /// Tells a new leader everything that it must know of this relay.
+    fn follow_leader(&mut self, link: LinkId, history: HistoryId, term: Term, now: Time) {
+        if !self.stores.follow_leader(link, history, term) {
             return;
         }
-        for (link, subscription) in std::mem::take(&mut self.waiting_subscriptions) {
-            self.subscribe(link, subscription);
+        let hello = Hello { history, term, location: self.config.location.clone(), capacity: self.config.capacity };
+        self.actions.push_back(RelayAction::SendToStore(link, RelayToStore::Hello(hello)));
+        self.batcher = ReportBatcher::default();
+        for slot in 0..self.hosts.len() as Slot {
+            let Some(is_primary) = self.fanout.get_role(slot) else { continue };
+            self.attach_host(slot, is_primary, now);
+            for report in self.fanout.list_reports(slot) {
+                self.batcher.add_event(slot, HostEvent::Report(report.clone()), true, now);
+            }
         }
     }
 
-    /// Applies the next committed entry.
-    pub fn apply_entry(&mut self, term: Term, request: Option<Request>) {
-        let Some(state) = &mut self.state else { return };
-        let (_, effects) = state.apply(term, request);
-        self.fanout.mark_affected(&effects);
-        effects.sessions.iter().for_each(|&host| self.announce_session(host));
-        self.retry_subscriptions();
-    }
-
-    /// Answers another relay, or this one, whose leader is unreachable.
-    pub fn handle_witness_request(&mut self, request: &WitnessRequest, now: Time) -> Option<WitnessReply> {
-        self.witness.handle_request(request, now)
-    }
-
-    fn discard_replica(&mut self) {
-        self.state = None;
-        for link in self.agents.keys().copied().collect::<Vec<_>>() {
-            self.close_agent_link(link);
+    fn adopt_directory(&mut self, directory: Arc<Directory>, now: Time) {
+        let previous = std::mem::replace(&mut self.directory, directory);
+        if previous.revoked_serials != self.directory.revoked_serials {
+            self.actions.push_back(RelayAction::SetRevokedSerials(self.directory.revoked_serials.clone()));
+        } else if previous.relays == self.directory.relays {
+            return;
         }
-        self.fanout = fanout::Fanout::default();
-        self.leases.clear();
+        self.stale_links = (self.slots_by_link.keys().copied().collect(), now);
+        self.spread_directory(now);
     }
 
-    fn send_to_agent(&mut self, link: LinkId, message: RelayToAgent) {
-        self.actions.push_back(RelayAction::SendToAgent(link, message));
+    /// Telling every agent at once would cost as much as several wide changes.
+    fn spread_directory(&mut self, now: Time) {
+        let (links, due_at) = &mut self.stale_links;
+        if now < *due_at {
+            return;
+        }
+        *due_at = now + RELAY_PING_INTERVAL;
+        let step_count = DIRECTORY_SPREAD.div_duration_f32(RELAY_PING_INTERVAL) as usize;
+        let due_links = links.drain(links.len().saturating_sub(self.slots_by_link.len().div_ceil(step_count).max(16))..);
+        self.actions.extend(due_links.map(|link| RelayAction::SendToAgent(link, RelayToAgent::Directory(self.directory.clone()))));
     }
+}
 
-    fn send_to_leader(&mut self, message: RelayToLeader) {
-        self.actions.extend(self.uplink.link.map(|link| RelayAction::SendToLeader(link, message)));
-    }
+fn count_request_bytes(request: &SessionRequest) -> usize {
+    request.failure_domain.len() + request.handoff_address.len() + size_of_val(&*request.abandoned_secrets)
 }

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::{HostIndex, Time};
+use crate::{LinkId, Time};
 
 /// The largest window sustains one update in this interval, if the hosts answer as fast as they do when idle.
 const UPDATE_INTERVAL: Duration = Duration::from_micros(10);
@@ -24,7 +24,7 @@ pub(super) struct Pacer {
     /// How far queueing has shrunk the window.
     reduction_steps: usize,
     /// Oldest first.
-    in_flight: VecDeque<(Time, HostIndex)>,
+    in_flight: VecDeque<(Time, LinkId)>,
 }
 
 impl Pacer {
@@ -49,20 +49,20 @@ impl Pacer {
         self.idle_round_trip = raised.min((self.idle_round_trip + round_trip) / 2);
     }
 
-    pub fn add_update(&mut self, host: HostIndex, now: Time) {
-        self.in_flight.push_back((now, host));
+    pub fn add_update(&mut self, link: LinkId, now: Time) {
+        self.in_flight.push_back((now, link));
     }
 
-    /// Returns when the host's update was sent, if it still counts.
-    pub fn remove_update(&mut self, host: HostIndex) -> Option<Time> {
-        let position = self.in_flight.iter().position(|&(_, other)| other == host)?;
+    /// Returns when the link's update was sent, if it still counts.
+    pub fn remove_update(&mut self, link: LinkId) -> Option<Time> {
+        let position = self.in_flight.iter().position(|&(_, other)| other == link)?;
         self.in_flight.remove(position).map(|(sent_at, _)| sent_at)
     }
 
     /// The window settles where half of the updates take twice the idle round trip: the path is busy, and its queues
     /// are no longer than the path itself.
-    pub fn acknowledge_update(&mut self, host: HostIndex, now: Time) {
-        let Some(sent_at) = self.remove_update(host) else { return };
+    pub fn acknowledge_update(&mut self, link: LinkId, now: Time) {
+        let Some(sent_at) = self.remove_update(link) else { return };
         self.reduction_steps = match now.saturating_sub(sent_at) > 2 * self.idle_round_trip {
             true => self.reduction_steps + 1,
             false => self.reduction_steps.saturating_sub(1),
@@ -71,8 +71,14 @@ impl Pacer {
     }
 
     pub fn expire_updates(&mut self, now: Time) {
-        let timeout = ANSWER_TIMEOUT + 2 * self.idle_round_trip;
-        while self.in_flight.pop_front_if(|(sent_at, _)| now >= *sent_at + timeout).is_some() {}
+        while self.get_next_deadline().is_some_and(|deadline| now >= deadline) {
+            self.in_flight.pop_front();
+        }
+    }
+
+    /// Returns when the oldest update stops counting.
+    pub fn get_next_deadline(&self) -> Option<Time> {
+        self.in_flight.front().map(|(sent_at, _)| *sent_at + ANSWER_TIMEOUT + 2 * self.idle_round_trip)
     }
 }
 
@@ -112,7 +118,7 @@ mod tests {
     #[test]
     fn silent_hosts_fill_the_window_only_until_the_timeout() {
         let mut pacer = Pacer::default();
-        (0..MIN_WINDOW as HostIndex).for_each(|host| pacer.add_update(host, Time::ZERO));
+        (0..MIN_WINDOW as LinkId).for_each(|link| pacer.add_update(link, Time::ZERO));
         pacer.remove_update(3);
         pacer.expire_updates(ANSWER_TIMEOUT / 2);
         assert_eq!(pacer.get_capacity(), 1);

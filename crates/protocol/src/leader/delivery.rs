@@ -1,0 +1,222 @@
+//! Gets each host's effects to it. Reliability is end to end: whatever loses or delays an effect, be it a relay, a link
+//! or an election, the leader sends it again until the host reports it received.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
+
+use super::hedging::HedgeDelays;
+use super::routes::{RelayIndex, Route, Routes};
+use crate::budget::MessageBudget;
+use crate::messages::{Delivery, Effect, EffectKind, HostState, RuleChanges};
+use crate::state::State;
+use crate::store::{EffectLog, Replica, build_host_state};
+use crate::timing::{LEADER_MESSAGE_COST, RETRANSMISSION_DELAY_LIMIT};
+use crate::{HostIndex, Revision, Time};
+
+/// The number of whole host states, of about 80 µs each, that are built between two other events.
+const STATE_BATCH_SIZE: usize = 8;
+/// A larger batch for one relay is split, so that it stays far below the link's message limit.
+const BATCH_DELIVERY_LIMIT: usize = 512;
+
+#[derive(Clone, Debug, Default)]
+struct Retransmission {
+    /// Set while the host is in [`Deliveries::retransmission_timers`] for this time.
+    due_at: Option<Time>,
+    attempt_count: u32,
+    is_state_queued: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Deliveries {
+    /// What each host's live session has reported in this term, or 0.
+    received: Vec<Revision>,
+    retransmissions: Vec<Retransmission>,
+    /// When to check that the hosts of each recent entry have received it.
+    hedge_timers: BinaryHeap<Reverse<(Time, Revision)>>,
+    retransmission_timers: BinaryHeap<Reverse<(Time, HostIndex)>>,
+    delays: HedgeDelays,
+    /// The hosts that need their whole state.
+    state_queue: VecDeque<HostIndex>,
+    /// What has gathered for each relay.
+    batches: Vec<Vec<Delivery>>,
+    /// The relays whose batch is not empty.
+    due_relays: VecDeque<RelayIndex>,
+    budget: MessageBudget,
+    pub retransmission_count: u64,
+    pub state_count: u64,
+}
+
+impl Deliveries {
+    pub fn grow_hosts(&mut self, host_count: usize) {
+        self.received.resize(host_count, 0);
+        self.retransmissions.resize_with(host_count, Retransmission::default);
+    }
+
+    pub fn get_received(&self, host: HostIndex) -> Revision {
+        self.received[host as usize]
+    }
+
+    /// Returns whether anything was sent to the host again since it was last current.
+    pub fn is_retransmitting(&self, host: HostIndex) -> bool {
+        self.retransmissions[host as usize].due_at.is_some()
+    }
+
+    /// Returns whether the host has ignored retransmissions on both of its routes.
+    pub fn is_silent(&self, host: HostIndex) -> bool {
+        self.is_retransmitting(host) && self.retransmissions[host as usize].attempt_count > 2
+    }
+
+    /// Sends the effects of the entry at `revision`, if it has any.
+    pub fn send_entry(&mut self, log: &EffectLog, routes: &mut Routes, revision: Revision, now: Time) {
+        let Some(entry) = log.find_entry(revision) else { return };
+        let mut host_count = 0;
+        for addressed in &entry.effects {
+            host_count += addressed.hosts.len();
+            for &(host, previous) in &addressed.hosts {
+                if let Some(route) = routes.choose_route(host, self.received[host as usize] < previous) {
+                    self.add_target(route, previous, &addressed.effect);
+                }
+            }
+        }
+        self.hedge_timers.push(Reverse((now + self.delays.get_delay(host_count), revision)));
+    }
+
+    pub fn record_received(&mut self, log: &EffectLog, host: HostIndex, revision: Revision, now: Time) {
+        if revision <= self.received[host as usize] {
+            return;
+        }
+        self.received[host as usize] = revision;
+        let retransmission = &mut self.retransmissions[host as usize];
+        // The hedge timers have skipped this host, so its own must run until it is current.
+        if retransmission.due_at.take().is_some() && revision < log.get_last_revision(host) {
+            retransmission.attempt_count = 0;
+            self.start_timer(host, now + self.delays.get_backoff(1));
+        }
+    }
+
+    /// Sends the host's whole state, on every route, because any of them may lead to the process that opened a session.
+    pub fn queue_state(&mut self, host: HostIndex) {
+        if !std::mem::replace(&mut self.retransmissions[host as usize].is_state_queued, true) {
+            self.state_queue.push_back(host);
+        }
+    }
+
+    /// Tells the agent of a host that the state does not know that it has no session.
+    pub fn send_empty_state(&mut self, state: &State, route: Route) {
+        let kind = EffectKind::Host(Box::new(HostState { session: None, rules: RuleChanges::default() }));
+        self.add_target(route, 0, &Arc::new(Effect { history: state.history, revision: state.revision, kind }));
+    }
+
+    /// Sends at once what the host lacks, because its route is new or has failed.
+    pub fn resume_host(&mut self, replica: &Replica, routes: &mut Routes, host: HostIndex, now: Time) {
+        self.retransmissions[host as usize].attempt_count = 0;
+        self.retransmit_effects(replica, routes, host, now);
+    }
+
+    pub fn handle_timeout(&mut self, replica: &Replica, routes: &mut Routes, now: Time) {
+        while let Some(revision) = pop_due(&mut self.hedge_timers, now).map(|(_, revision)| revision) {
+            let Some(entry) = replica.effects.find_entry(revision) else { continue };
+            let mut was_hedged = false;
+            for host in entry.list_hosts() {
+                // A host that is already late has its own timer, and says nothing about the usual delay.
+                if self.received[host as usize] < revision && !self.is_retransmitting(host) {
+                    self.resume_host(replica, routes, host, now);
+                    was_hedged |= self.is_retransmitting(host);
+                }
+            }
+            self.delays.record_result(entry.effects.iter().map(|addressed| addressed.hosts.len()).sum(), was_hedged);
+        }
+        while let Some((due_at, host)) = pop_due(&mut self.retransmission_timers, now) {
+            if self.retransmissions[host as usize].due_at == Some(due_at) {
+                self.retransmit_effects(replica, routes, host, now);
+            }
+        }
+        for _ in 0..STATE_BATCH_SIZE {
+            let Some(host) = self.state_queue.pop_front() else { break };
+            self.send_state(replica, routes, host, now);
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Time> {
+        let hedge_at = self.hedge_timers.peek().map(|Reverse((time, _))| *time);
+        let retransmit_at = self.retransmission_timers.peek().map(|Reverse((time, _))| *time);
+        let state_at = self.state_queue.front().map(|_| Time::ZERO);
+        let send_at = self.due_relays.front().map(|_| self.budget.get_available_time());
+        [hedge_at, retransmit_at, state_at, send_at].into_iter().flatten().min()
+    }
+
+    /// Returns the next relay's batch. Under overload, batches wait and grow instead of becoming more frequent.
+    pub fn take_batch(&mut self, now: Time) -> Option<(RelayIndex, Vec<Delivery>)> {
+        let relay = self.due_relays.pop_front_if(|_| self.budget.is_available(now))?;
+        self.budget.spend(LEADER_MESSAGE_COST, now);
+        let batch = &mut self.batches[relay as usize];
+        let rest = batch.split_off(batch.len().min(BATCH_DELIVERY_LIMIT));
+        if !rest.is_empty() {
+            self.due_relays.push_back(relay);
+        }
+        Some((relay, std::mem::replace(batch, rest)))
+    }
+
+    /// Discards what waits for a relay whose link has closed.
+    pub fn remove_relay(&mut self, relay: RelayIndex) {
+        self.due_relays.retain(|&other| other != relay);
+        if let Some(batch) = self.batches.get_mut(relay as usize) {
+            batch.clear();
+        }
+    }
+
+    fn retransmit_effects(&mut self, replica: &Replica, routes: &mut Routes, host: HostIndex, now: Time) {
+        let received = self.received[host as usize];
+        self.retransmissions[host as usize].due_at = None;
+        if received >= replica.effects.get_last_revision(host) || replica.state.get_session_id(host).is_none() {
+            return;
+        }
+        // A new route resumes the host.
+        let Some(route) = routes.switch_route(host) else { return };
+        let Some(chain) = replica.effects.list_effects_after(host, received) else { return self.queue_state(host) };
+        chain.iter().for_each(|link| self.add_target(route, link.previous, &link.effect));
+        self.retransmission_count += 1;
+        let attempt_count = &mut self.retransmissions[host as usize].attempt_count;
+        *attempt_count = attempt_count.saturating_add(1);
+        let backoff = self.delays.get_backoff(*attempt_count);
+        self.start_timer(host, now + backoff);
+    }
+
+    fn send_state(&mut self, replica: &Replica, routes: &Routes, host: HostIndex, now: Time) {
+        self.retransmissions[host as usize].is_state_queued = false;
+        let mut host_routes = routes.list_routes(host).peekable();
+        if host_routes.peek().is_none() {
+            return;
+        }
+        if let Some(effect) = build_host_state(&replica.state, host).map(Arc::new) {
+            host_routes.for_each(|route| self.add_target(route, 0, &effect));
+            self.state_count += 1;
+        }
+        self.start_timer(host, now + RETRANSMISSION_DELAY_LIMIT);
+    }
+
+    fn start_timer(&mut self, host: HostIndex, due_at: Time) {
+        self.retransmissions[host as usize].due_at = Some(due_at);
+        self.retransmission_timers.push(Reverse((due_at, host)));
+    }
+
+    fn add_target(&mut self, route: Route, previous: Revision, effect: &Arc<Effect>) {
+        let index = route.relay as usize;
+        if self.batches.len() <= index {
+            self.batches.resize_with(index + 1, Vec::new);
+        }
+        let target = (route.slot, effect.revision - previous);
+        match self.batches[index].last_mut() {
+            Some(last) if Arc::ptr_eq(&last.effect, effect) => return last.targets.push(target),
+            Some(_) => {}
+            None => self.due_relays.push_back(route.relay),
+        }
+        self.batches[index].push(Delivery { effect: effect.clone(), targets: vec![target] });
+    }
+}
+
+fn pop_due<T: Ord>(timers: &mut BinaryHeap<Reverse<(Time, T)>>, now: Time) -> Option<(Time, T)> {
+    timers.peek().filter(|Reverse((time, _))| *time <= now)?;
+    timers.pop().map(|Reverse(timer)| timer)
+}

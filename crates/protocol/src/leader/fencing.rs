@@ -1,0 +1,116 @@
+//! Tells the [`Fencer`] which hosts something waits on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochwall_policy::Id;
+
+use super::acknowledgements::Acknowledgements;
+use super::delivery::Deliveries;
+use super::reports::Reports;
+use super::routes::Routes;
+use crate::lease::{AwaitedChanges, Fencer, FencerConfig, FencerInput, LISTING_DELAY, LateHost, SetStatus};
+use crate::state::{GrantState, State};
+use crate::timing::SESSION_RETRY_INTERVAL;
+use crate::{HostIndex, Revision, Time};
+
+/// A request for a session counts until this many of its repeats are missing.
+const MISSED_OPEN_REQUEST_LIMIT: u32 = 10;
+
+/// What the leader knows of the hosts' progress.
+pub(super) struct Progress<'a> {
+    pub acknowledgements: &'a Acknowledgements,
+    pub deliveries: &'a Deliveries,
+    pub reports: &'a Reports,
+    pub routes: &'a Routes,
+}
+
+impl Progress<'_> {
+    /// Returns the revision through which the host itself has reported every change enforced.
+    pub fn get_enforced_revision(&self, state: &State, host: HostIndex) -> Revision {
+        match self.reports.find_live_report(state, host).filter(|report| !report.lagging.is_empty()) {
+            Some(report) => report.get_enforced_revision(),
+            None => self.deliveries.get_received(host),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Fencing {
+    pub fencer: Fencer,
+    /// When a new agent last asked for a session while another one was live.
+    open_requests: BTreeMap<HostIndex, Time>,
+    /// Each host's oldest revocation, with the time at which this leader first saw it.
+    revocations: BTreeMap<HostIndex, (Revision, Time)>,
+}
+
+impl Fencing {
+    pub fn new(config: FencerConfig, now: Time) -> Self {
+        Self { fencer: Fencer::new(config, now), open_requests: BTreeMap::new(), revocations: BTreeMap::new() }
+    }
+
+    pub fn record_open_request(&mut self, host: HostIndex, now: Time) {
+        self.open_requests.insert(host, now);
+    }
+
+    pub fn handle_session_change(&mut self, host: HostIndex) {
+        self.open_requests.remove(&host);
+        self.fencer.handle_session_end(host);
+    }
+
+    pub fn handle_tick(&mut self, state: &State, progress: &Progress, can_blame_hosts: bool, voters: &[Id], now: Time) {
+        self.open_requests.retain(|_, time| now < *time + SESSION_RETRY_INTERVAL * MISSED_OPEN_REQUEST_LIMIT);
+        self.update_revocations(state, now);
+        let mut hosts: BTreeSet<_> = self.fencer.list_watched_hosts(&state.leases);
+        hosts.extend(now.checked_sub(LISTING_DELAY).into_iter().flat_map(|cutoff| progress.acknowledgements.list_late_hosts(cutoff)));
+        hosts.extend(self.open_requests.keys().chain(self.revocations.keys()));
+        let late_hosts: Vec<_> = hosts.into_iter().filter_map(|host| self.describe_host(state, progress, host)).collect();
+        let pending_views = state.leases.list_sets().iter().filter_map(|set| match set.status {
+            SetStatus::Replaced { revision } if progress.acknowledgements.is_pending(revision) => Some(revision - 1),
+            _ => None,
+        });
+        let input = FencerInput {
+            late_hosts: &late_hosts,
+            can_blame_hosts,
+            session_count: state.count_sessions(),
+            voters,
+            acknowledged_view_revision: pending_views.fold(state.revision, Revision::min),
+        };
+        self.fencer.handle_tick(&state.leases, &input, now);
+    }
+
+    fn update_revocations(&mut self, state: &State, now: Time) {
+        let find_oldest = |(&host, vms): (&HostIndex, &BTreeSet<Id>)| {
+            let grants = vms.iter().flat_map(|id| &state.vms[id].grants);
+            let revoked = grants.filter(|grant| grant.host == host && grant.state == GrantState::Revoked);
+            let revision = revoked.map(|grant| grant.since).min()?;
+            let known = self.revocations.get(&host).copied().filter(|&(known, _)| known == revision);
+            Some((host, known.unwrap_or((revision, now))))
+        };
+        self.revocations = state.get_revoked_grants().iter().filter_map(find_oldest).collect();
+    }
+
+    /// Returns `None` if nothing waits on the host.
+    fn describe_host(&self, state: &State, progress: &Progress, host: HostIndex) -> Option<LateHost> {
+        let session = state.get_session_id(host)?;
+        let revisions = progress.acknowledgements.get_awaited_revisions(host);
+        let revocation = self.revocations.get(&host).copied();
+        let oldest_change =
+            revisions.first().and_then(|&revision| Some((revision, progress.acknowledgements.get_start_time(revision)?)));
+        let awaited = oldest_change.into_iter().chain(revocation).min().map(|(oldest, since)| AwaitedChanges {
+            oldest,
+            since,
+            newest: revisions.last().copied().max(revocation.map(|(revision, _)| revision)).unwrap_or(oldest),
+            has_received: progress.deliveries.get_received(host) >= oldest,
+        });
+        let needs_expiry = revocation.is_some() || self.open_requests.contains_key(&host);
+        (awaited.is_some() || needs_expiry).then(|| LateHost {
+            host,
+            session,
+            failure_domain: state.get_host(host).failure_domain.as_str().into(),
+            reported_revision: progress.get_enforced_revision(state, host),
+            is_path_healthy: awaited.as_ref().is_some_and(|awaited| progress.routes.was_reachable_since(host, awaited.since)),
+            awaited,
+            needs_expiry,
+        })
+    }
+}

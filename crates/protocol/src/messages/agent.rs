@@ -1,0 +1,120 @@
+//! The messages between an agent and a relay, and between two agents.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
+
+use super::{Body, BodyKey, ChainedEffect, SessionKey};
+use crate::command::{HandoffResult, SessionRequest};
+use crate::{Epoch, HistoryId, Revision, Term};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AgentToRelay {
+    /// Offers this link as a route to the host. The leader prefers the primary one.
+    Subscribe {
+        is_primary: bool,
+    },
+    Open(SessionRequest),
+    End(SessionKey),
+    /// Answers each update, and is also sent on every link when anything but `received` has changed.
+    Report {
+        /// The number of updates that the agent has handled on this link.
+        update_count: u64,
+        /// `None` without a session.
+        report: Option<Report>,
+    },
+    Fetch(BodyKey),
+    Ping,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RelayToAgent {
+    /// The first message on every link, and repeated after a change.
+    Directory(Arc<Directory>),
+    Update(Vec<ChainedEffect>),
+    Body(Body),
+    Pong,
+}
+
+/// An agent's status at one instant. What it says of revisions stays true for ever.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub session: SessionKey,
+    /// Grows whenever a VM's view, or a field other than `received`, changes.
+    pub sequence: u64,
+    /// The agent has applied its effects up to this revision, and released every grant that they revoke.
+    pub received: Revision,
+    /// Every change up to `received` is enforced, apart from those in these sorted ranges.
+    pub lagging: Vec<RangeInclusive<Revision>>,
+    /// The revisions of the [preparations](super::EffectKind::Prepare) that are not yet indexed.
+    pub preparing: Vec<Revision>,
+    /// Omits each VM whose only grant is active with an open gate.
+    pub statuses: Vec<VmStatus>,
+    /// The time for which VMs that had been forwarding were not, summed over VMs and over the life of the agent.
+    pub dropped_vm_ms: u64,
+}
+
+impl Report {
+    /// Returns the revision through which every change is enforced.
+    pub fn get_enforced_revision(&self) -> Revision {
+        self.lagging.first().map_or(self.received, |range| self.received.min(range.start().saturating_sub(1)))
+    }
+
+    /// `epoch` must be that of the host's newest grant on `vm`.
+    pub fn shows_open_gate(&self, vm: &Id, epoch: Epoch) -> bool {
+        match self.find_status(vm) {
+            Some(status) => status.epoch == epoch && status.is_open,
+            None => self.received >= epoch,
+        }
+    }
+
+    pub fn find_status(&self, vm: &Id) -> Option<&VmStatus> {
+        self.statuses.iter().find(|status| status.vm == *vm)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VmStatus {
+    pub vm: Id,
+    /// The host's newest grant.
+    pub epoch: Epoch,
+    /// The complete rule set is indexed.
+    pub is_ready: bool,
+    /// The gate is open at `epoch`, under a valid lease.
+    pub is_open: bool,
+    /// The staged epoch whose host this host has tried to connect to.
+    pub contacted_epoch: Option<Epoch>,
+    /// A handoff is neither confirmed nor timed out.
+    pub is_handing_off: bool,
+    pub handoff: Option<HandoffResult>,
+}
+
+/// Passes the right to forward from a source that has closed its gate to the holder of `epoch`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Handoff {
+    pub history: HistoryId,
+    pub vm: Id,
+    pub epoch: Epoch,
+    /// The target opens only at this version or later.
+    pub version: Revision,
+}
+
+/// The relays that agents choose from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directory {
+    /// A greater stamp replaces a lesser one.
+    pub stamp: (HistoryId, Term, u64),
+    pub relays: Vec<DirectoryEntry>,
+    pub revoked_serials: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryEntry {
+    pub address: String,
+    pub failure_domain: String,
+    pub zone: Option<String>,
+    /// False for a store node's relay while there is a dedicated one.
+    pub is_preferred: bool,
+}

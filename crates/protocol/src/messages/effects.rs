@@ -1,0 +1,127 @@
+//! What the log means to one host. A store node derives these, and a relay passes them on unchanged.
+
+use std::sync::Arc;
+
+use epochwall_policy::{Id, RuleSet, VmIdentity};
+use serde::{Deserialize, Serialize};
+
+use crate::lease::{SessionTerms, WitnessView};
+use crate::state::{GrantState, PolicyEdit};
+use crate::{Epoch, HistoryId, Revision, SessionId};
+
+/// Names a session across histories.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SessionKey {
+    pub history: HistoryId,
+    pub id: SessionId,
+}
+
+/// Everything that the entry at `revision` changes for a host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Effect {
+    pub history: HistoryId,
+    pub revision: Revision,
+    pub kind: EffectKind,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum EffectKind {
+    Rules(RuleChanges),
+    /// Replaces the host's whole view, so it needs no earlier effect.
+    Host(Box<HostState>),
+    Witnesses(WitnessView),
+    /// Asks the host to index these bodies, which a later entry will probably put in force. They decide no packet.
+    Prepare(Vec<BodyKey>),
+}
+
+/// An effect in one host's chain. The host applies it only if `previous <= received < effect.revision`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChainedEffect {
+    /// The revision of the host's preceding effect, or 0 for [`EffectKind::Host`].
+    pub previous: Revision,
+    pub effect: Arc<Effect>,
+}
+
+/// A policy is dropped implicitly with the last VM that names it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RuleChanges {
+    pub vms: Vec<(Id, VmView)>,
+    pub removed_vms: Vec<Id>,
+    /// Each changed policy that the host uses, and each policy of `vms`.
+    pub policies: Vec<PolicyUpdate>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostState {
+    /// `None` if the host has no live session. The other fields are then empty.
+    pub session: Option<SessionOffer>,
+    /// Every VM on which the host holds a grant.
+    pub rules: RuleChanges,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionOffer {
+    /// The nonce of the request that opened the session.
+    pub nonce: [u8; 32],
+    pub terms: SessionTerms,
+    pub witnesses: WitnessView,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VmView {
+    pub modified: Revision,
+    pub spec_version: Revision,
+    /// In evaluation order.
+    pub policies: Vec<Id>,
+    pub identity: VmIdentity,
+    /// In epoch order.
+    pub grants: Vec<GrantView>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrantView {
+    pub epoch: Epoch,
+    pub state: GrantState,
+    /// `None` for the receiving host's own grant.
+    pub peer: Option<Peer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Peer {
+    pub host: Id,
+    pub handoff_address: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PolicyUpdate {
+    /// Names the policy and its version.
+    pub body: BodyKey,
+    pub source: PolicySource,
+}
+
+/// The cheapest way for a host to obtain a version. Fetching its body always works too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PolicySource {
+    Body,
+    Edit(Arc<PolicyEdit>),
+    /// The version has the rules of the prepared body with this [`BodyKey::revision`].
+    Prepared(Revision),
+}
+
+/// Names the rules of one version of a policy, or of one upload for it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BodyKey {
+    pub policy: Id,
+    pub revision: Revision,
+    /// A keyed digest of the other fields and the history, so that a host can read only what was announced to it.
+    pub token: [u8; 16],
+}
+
+/// The answer to a fetch. It travels apart from the effects, so that a large policy delays no other change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Body {
+    pub key: BodyKey,
+    /// The rules and their revision, which is later than the key's if that version is no longer retained. `None` if
+    /// the store node has neither.
+    pub rules: Option<(Revision, RuleSet)>,
+}

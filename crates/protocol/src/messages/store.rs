@@ -1,0 +1,102 @@
+//! The messages between a relay and a store node.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
+
+use super::{BodyKey, Directory, Effect, Report, SessionKey};
+use crate::command::SessionRequest;
+use crate::{HistoryId, Location, Revision, Term};
+
+/// A relay's number for a host. The relay's process never gives it to another host.
+pub type Slot = u32;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StoreToRelay {
+    /// `relay_count` is the number of dedicated relays that answer the sender.
+    Ping {
+        relay_count: u32,
+    },
+    Leading {
+        history: HistoryId,
+        term: Term,
+    },
+    Deliver(Vec<Delivery>),
+    Directory(Arc<Directory>),
+    /// `message` is an encoded [`RelayToAgent::Body`](super::RelayToAgent::Body), which all of its readers share.
+    Body {
+        key: BodyKey,
+        is_found: bool,
+        message: Bytes,
+    },
+}
+
+/// One effect, for some of a relay's hosts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    pub effect: Arc<Effect>,
+    /// Each host, with the distance from the effect's revision back to that of its preceding effect.
+    pub targets: Vec<(Slot, u64)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RelayToStore {
+    /// `best_store` is the store node that reaches the most dedicated relays, with their number.
+    Pong {
+        best_store: Option<(Id, u32)>,
+    },
+    /// Answers `Leading`. The relay's next batch attaches all of its hosts.
+    Hello(Hello),
+    Hosts(HostBatch),
+    Fetch(BodyKey),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub history: HistoryId,
+    pub term: Term,
+    pub location: Location,
+    /// The number of hosts that the relay accepts as their primary.
+    pub capacity: u32,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HostBatch {
+    pub events: Vec<(Slot, HostEvent)>,
+    pub confirmations: Vec<Confirmation>,
+    /// Of the host that answered last.
+    pub timing: RelayTiming,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum HostEvent {
+    /// `host` is the id in the agent's certificate.
+    Attached {
+        host: Id,
+        is_primary: bool,
+    },
+    Detached,
+    Open(SessionRequest),
+    End(SessionKey),
+    Report(Report),
+}
+
+/// These hosts enforce every change through `revision`, and their reports say nothing else that is new.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Confirmation {
+    pub revision: Revision,
+    pub slots: Vec<Slot>,
+}
+
+/// Where an effect waited between reaching a relay and being confirmed to the leader, in microseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayTiming {
+    /// Until the relay wrote it to the host.
+    pub queue_us: u32,
+    /// Until the host's report was read.
+    pub host_us: u32,
+    /// Until the relay passed the report on.
+    pub batch_us: u32,
+}

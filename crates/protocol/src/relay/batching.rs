@@ -1,0 +1,63 @@
+//! Gathers what the hosts tell the leader into few messages.
+
+use std::time::Duration;
+
+use crate::budget::MessageBudget;
+use crate::messages::{Confirmation, HostBatch, HostEvent, RelayTiming, Slot};
+use crate::timing::{LEADER_MESSAGE_COST, REPORT_HOLD_LIMIT};
+use crate::{Revision, Time};
+
+/// A confirmation joins one of this many latest groups, or starts its own.
+const GROUP_SEARCH_LIMIT: usize = 8;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct ReportBatcher {
+    batch: HostBatch,
+    /// When the batch is sent if the budget allows, unless it is empty.
+    due_at: Option<Time>,
+    /// When the report that `batch.timing` describes was read.
+    answered_at: Option<Time>,
+    budget: MessageBudget,
+}
+
+impl ReportBatcher {
+    pub fn add_event(&mut self, slot: Slot, event: HostEvent, is_urgent: bool, now: Time) {
+        self.batch.events.push((slot, event));
+        self.schedule_batch(is_urgent, now);
+    }
+
+    pub fn add_confirmation(&mut self, slot: Slot, revision: Revision, is_urgent: bool, now: Time) {
+        let mut groups = self.batch.confirmations.iter_mut().rev().take(GROUP_SEARCH_LIMIT);
+        match groups.find(|group| group.revision == revision) {
+            Some(group) => group.slots.push(slot),
+            None => self.batch.confirmations.push(Confirmation { revision, slots: vec![slot] }),
+        }
+        self.schedule_batch(is_urgent, now);
+    }
+
+    pub fn record_timing(&mut self, timing: RelayTiming, now: Time) {
+        self.batch.timing = timing;
+        self.answered_at = Some(now);
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Time> {
+        self.due_at.map(|due_at| due_at.max(self.budget.get_available_time()))
+    }
+
+    /// `relay_count` relays share the leader. Under overload, their batches wait and grow.
+    pub fn take_due_batch(&mut self, relay_count: usize, now: Time) -> Option<HostBatch> {
+        self.due_at.take_if(|due_at| now >= *due_at && self.budget.is_available(now))?;
+        self.budget.spend(LEADER_MESSAGE_COST * relay_count as u32, now);
+        self.batch.timing.batch_us = self.answered_at.take().map_or(0, |time| to_microseconds(now.saturating_sub(time)));
+        Some(std::mem::take(&mut self.batch))
+    }
+
+    fn schedule_batch(&mut self, is_urgent: bool, now: Time) {
+        let due_at = if is_urgent { now } else { now + REPORT_HOLD_LIMIT };
+        self.due_at = Some(self.due_at.map_or(due_at, |earlier| earlier.min(due_at)));
+    }
+}
+
+pub(super) fn to_microseconds(duration: Duration) -> u32 {
+    u32::try_from(duration.as_micros()).unwrap_or(u32::MAX)
+}

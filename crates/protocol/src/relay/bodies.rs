@@ -1,0 +1,170 @@
+//! A bounded cache of rule bodies. Each miss is fetched once, from any store node, however many hosts wait for it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+
+use super::RelayAction;
+use super::stores::StoreLinks;
+use crate::messages::{BodyKey, RelayToStore};
+use crate::timing::STORE_FETCH_TIMEOUT;
+use crate::{LinkId, Time};
+
+/// The number of unanswered fetches on each store link. Of the largest policy, they fit in that link's queue.
+const FETCH_WINDOW: usize = 24;
+/// Further misses are dropped. Their agents ask again.
+const MISS_LIMIT: usize = 1 << 16;
+/// A miss is dropped after this many store nodes have failed to answer it.
+const ATTEMPT_LIMIT: usize = 3;
+
+#[derive(Clone, Debug, Default)]
+struct Miss {
+    agents: Vec<LinkId>,
+    /// The store links that were asked, in order.
+    asked: Vec<LinkId>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct BodyCache {
+    /// Each encoded message, with its key in `keys_by_use`.
+    bodies: BTreeMap<BodyKey, (Bytes, u64)>,
+    /// Least recently used first.
+    keys_by_use: BTreeMap<u64, BodyKey>,
+    use_count: u64,
+    size_bytes: usize,
+    limit_bytes: usize,
+    misses: BTreeMap<BodyKey, Miss>,
+    /// The misses that wait for room in a store link's window.
+    queue: VecDeque<BodyKey>,
+    /// The unanswered fetches, oldest first, each with its link and its deadline.
+    in_flight: VecDeque<(BodyKey, LinkId, Time)>,
+    /// Set while `queue` is not empty.
+    retry_at: Option<Time>,
+    actions: VecDeque<RelayAction>,
+}
+
+impl BodyCache {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self {
+            bodies: BTreeMap::new(),
+            keys_by_use: BTreeMap::new(),
+            use_count: 0,
+            size_bytes: 0,
+            limit_bytes,
+            misses: BTreeMap::new(),
+            queue: VecDeque::new(),
+            in_flight: VecDeque::new(),
+            retry_at: None,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<RelayAction> {
+        self.actions.pop_front()
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Time> {
+        self.in_flight.front().map(|&(_, _, deadline)| deadline).into_iter().chain(self.retry_at).min()
+    }
+
+    pub fn handle_fetch(&mut self, stores: &StoreLinks, agent: LinkId, key: BodyKey, now: Time) {
+        if let Some(message) = self.remove_body(&key) {
+            self.actions.push_back(RelayAction::SendBodyToAgent(agent, message.clone()));
+            return self.insert_body(key, message);
+        }
+        if !self.misses.contains_key(&key) {
+            if self.misses.len() >= MISS_LIMIT {
+                return;
+            }
+            self.queue.push_back(key.clone());
+        }
+        let agents = &mut self.misses.entry(key).or_default().agents;
+        if !agents.contains(&agent) {
+            agents.push(agent);
+        }
+        self.start_fetches(stores, now);
+    }
+
+    pub fn handle_answer(&mut self, stores: &StoreLinks, store: LinkId, key: BodyKey, answer: (bool, Bytes), now: Time) {
+        let (is_found, message) = answer;
+        let was_in_flight = self.in_flight.iter().any(|(other, link, _)| *other == key && *link == store);
+        self.in_flight.retain(|(other, link, _)| *other != key || *link != store);
+        // A follower may lack the secret or the history, so only the leader's refusal is final.
+        if is_found || stores.get_leader_link().is_none_or(|leader| leader == store) {
+            let agents = self.misses.remove(&key).into_iter().flat_map(|miss| miss.agents);
+            self.actions.extend(agents.map(|agent| RelayAction::SendBodyToAgent(agent, message.clone())));
+            if is_found {
+                self.insert_body(key, message);
+            }
+        } else if was_in_flight {
+            self.queue.push_front(key);
+        }
+        self.start_fetches(stores, now);
+    }
+
+    pub fn handle_store_link_closed(&mut self, stores: &StoreLinks, store: LinkId, now: Time) {
+        self.requeue_fetches(|link, _| link == store);
+        self.start_fetches(stores, now);
+    }
+
+    pub fn handle_timeout(&mut self, stores: &StoreLinks, now: Time) {
+        self.requeue_fetches(|_, deadline| now >= deadline);
+        self.start_fetches(stores, now);
+    }
+
+    fn requeue_fetches(&mut self, has_failed: impl Fn(LinkId, Time) -> bool) {
+        self.in_flight.retain(|(key, link, deadline)| {
+            let has_failed = has_failed(*link, *deadline);
+            if has_failed {
+                self.queue.push_front(key.clone());
+            }
+            !has_failed
+        });
+    }
+
+    fn start_fetches(&mut self, stores: &StoreLinks, now: Time) {
+        while let Some(key) = self.queue.front() {
+            let Some(miss) = self.misses.get_mut(key).filter(|miss| miss.asked.len() < ATTEMPT_LIMIT) else {
+                self.misses.remove(key);
+                self.queue.pop_front();
+                continue;
+            };
+            // The first attempt spares the leader. A later one prefers it, because it has every entry.
+            let get_rank = |link: LinkId| {
+                let is_leader = stores.get_leader_link() == Some(link);
+                let fetch_count = self.in_flight.iter().filter(|(_, other, _)| *other == link).count();
+                (miss.asked.contains(&link), is_leader == miss.asked.is_empty(), fetch_count, link)
+            };
+            let best = stores.list_connected_links(now).map(get_rank).min();
+            let Some((.., link)) = best.filter(|&(_, _, fetch_count, _)| fetch_count < FETCH_WINDOW) else { break };
+            miss.asked.push(link);
+            self.actions.push_back(RelayAction::SendToStore(link, RelayToStore::Fetch(key.clone())));
+            self.in_flight.extend(self.queue.pop_front().map(|key| (key, link, now + STORE_FETCH_TIMEOUT)));
+        }
+        self.retry_at = (!self.queue.is_empty()).then_some(now + STORE_FETCH_TIMEOUT / 10);
+    }
+
+    fn insert_body(&mut self, key: BodyKey, message: Bytes) {
+        self.remove_body(&key);
+        self.use_count += 1;
+        self.size_bytes += message.len();
+        self.keys_by_use.insert(self.use_count, key.clone());
+        self.bodies.insert(key, (message, self.use_count));
+        while self.size_bytes > self.limit_bytes
+            && let Some((_, oldest)) = self.keys_by_use.first_key_value()
+        {
+            self.remove_body(&oldest.clone());
+        }
+    }
+
+    fn remove_body(&mut self, key: &BodyKey) -> Option<Bytes> {
+        let (message, use_number) = self.bodies.remove(key)?;
+        self.keys_by_use.remove(&use_number);
+        self.size_bytes -= message.len();
+        Some(message)
+    }
+}

@@ -1,0 +1,77 @@
+//! A relay's links to the store nodes. The runtime keeps one to each, and the leader announces itself on its own.
+
+use std::collections::BTreeMap;
+
+use epochwall_policy::Id;
+
+use crate::timing::RELAY_DISCONNECT_TIMEOUT;
+use crate::{HistoryId, LinkId, Term, Time};
+
+#[derive(Clone, Debug)]
+struct StoreLink {
+    id: Id,
+    pinged_at: Time,
+    /// The number of dedicated relays that answer this store node.
+    relay_count: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct StoreLinks {
+    links: BTreeMap<LinkId, StoreLink>,
+    /// The link to the leader of `term`, while it is open.
+    leader_link: Option<LinkId>,
+    history: HistoryId,
+    term: Term,
+}
+
+impl StoreLinks {
+    pub fn add_link(&mut self, link: LinkId, id: Id, now: Time) {
+        self.links.insert(link, StoreLink { id, pinged_at: now, relay_count: 0 });
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.links.remove(&link);
+        self.leader_link.take_if(|current| *current == link);
+    }
+
+    pub fn record_ping(&mut self, link: LinkId, relay_count: u32, now: Time) {
+        if let Some(store) = self.links.get_mut(&link) {
+            store.pinged_at = now;
+            store.relay_count = relay_count;
+        }
+    }
+
+    /// Returns false for a leader that a later one has replaced.
+    pub fn follow_leader(&mut self, link: LinkId, history: HistoryId, term: Term) -> bool {
+        let is_newest = (history, term) >= (self.history, self.term);
+        if is_newest {
+            self.leader_link = Some(link);
+            self.history = history;
+            self.term = term;
+        }
+        is_newest
+    }
+
+    pub fn get_leader_link(&self) -> Option<LinkId> {
+        self.leader_link
+    }
+
+    pub fn get_history(&self) -> HistoryId {
+        self.history
+    }
+
+    /// Returns the links on which a store node has pinged recently.
+    pub fn list_connected_links(&self, now: Time) -> impl Iterator<Item = LinkId> {
+        self.list_connected(now).map(|(&link, _)| link)
+    }
+
+    /// Returns the store node that reaches the most dedicated relays, with their number.
+    pub fn find_best_store(&self, now: Time) -> Option<(Id, u32)> {
+        let (_, best) = self.list_connected(now).max_by_key(|(_, store)| store.relay_count)?;
+        Some((best.id.clone(), best.relay_count))
+    }
+
+    fn list_connected(&self, now: Time) -> impl Iterator<Item = (&LinkId, &StoreLink)> {
+        self.links.iter().filter(move |(_, store)| now < store.pinged_at + RELAY_DISCONNECT_TIMEOUT)
+    }
+}

@@ -1,0 +1,178 @@
+//! The recent effects of every host. Each voter derives them as it applies, so a new leader can send them at once.
+//!
+//! A host's effects form a chain: each names the revision of the one before. A host that has received the last one is
+//! current, whatever the log's revision. Where a chain is incomplete, the host needs its whole state.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use epochwall_policy::Id;
+
+use super::views::{build_body_key, build_policy_update, build_rule_changes};
+use crate::messages::{ChainedEffect, Effect, EffectKind, PolicySource, RuleChanges};
+use crate::state::{Effects, State};
+use crate::{HostIndex, Revision};
+
+/// The default size. It holds several seconds at 10,000 changes per second, and so outlasts an election.
+pub const EFFECT_LOG_LIMIT_BYTES: usize = 64 << 20;
+/// A host that lacks more effects than this gets its whole state instead.
+const CHAIN_LENGTH_LIMIT: usize = 256;
+/// The approximate memory of one VM's view or one policy's announcement.
+const ITEM_BYTES: usize = 256;
+
+/// One effect, and the hosts that it is for.
+#[derive(Clone, Debug)]
+pub struct AddressedEffect {
+    pub effect: Arc<Effect>,
+    /// Sorted, each with the revision of its preceding effect.
+    pub hosts: Vec<(HostIndex, Revision)>,
+}
+
+/// The effects of one entry. Each host is in one of them at most, and they are in host order.
+#[derive(Clone, Debug)]
+pub struct EntryEffects {
+    pub revision: Revision,
+    pub effects: Vec<AddressedEffect>,
+    size_bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct EffectLog {
+    /// Oldest first.
+    entries: VecDeque<EntryEffects>,
+    /// The revision of each host's last effect, or an upper bound of it.
+    last_revisions: Vec<Revision>,
+    /// Every effect after this revision is in `entries`.
+    start_revision: Revision,
+    size_bytes: usize,
+    limit_bytes: usize,
+}
+
+impl EffectLog {
+    pub fn new(state: &State, limit_bytes: usize) -> Self {
+        let last_revisions = vec![state.revision; state.hosts.len()];
+        Self { entries: VecDeque::new(), last_revisions, start_revision: state.revision, size_bytes: 0, limit_bytes }
+    }
+
+    /// Records what the entry that `state` has just applied means to each host that has a session.
+    pub fn record_entry(&mut self, state: &State, changed: &Effects) {
+        let revision = state.revision;
+        self.last_revisions.resize(state.hosts.len(), revision);
+        let mut effects = Vec::new();
+        for (kind, hosts) in derive_effects(state, changed) {
+            let link = |host: HostIndex| (host, std::mem::replace(&mut self.last_revisions[host as usize], revision));
+            let hosts: Vec<_> = hosts.into_iter().map(link).collect();
+            if !hosts.is_empty() {
+                let effect = Arc::new(Effect { history: state.history, revision, kind });
+                effects.push(AddressedEffect { effect, hosts });
+            }
+        }
+        // This ends the chain, so that no session can follow it past its own end.
+        changed.sessions.iter().for_each(|&host| self.last_revisions[host as usize] = revision);
+        if changed.has_new_secret {
+            self.last_revisions.fill(revision);
+        }
+        if effects.is_empty() {
+            return;
+        }
+        let size_bytes = effects.iter().map(estimate_size_bytes).sum();
+        while self.size_bytes + size_bytes > self.limit_bytes
+            && let Some(oldest) = self.entries.pop_front()
+        {
+            self.size_bytes -= oldest.size_bytes;
+            self.start_revision = oldest.revision;
+        }
+        self.size_bytes += size_bytes;
+        self.entries.push_back(EntryEffects { revision, effects, size_bytes });
+    }
+
+    pub fn get_last_revision(&self, host: HostIndex) -> Revision {
+        self.last_revisions[host as usize]
+    }
+
+    pub fn get_start_revision(&self) -> Revision {
+        self.start_revision
+    }
+
+    pub fn find_entry(&self, revision: Revision) -> Option<&EntryEffects> {
+        let index = self.entries.binary_search_by_key(&revision, |entry| entry.revision).ok()?;
+        Some(&self.entries[index])
+    }
+
+    /// Returns the host's effects after `received`, oldest first, or `None` if the host needs its whole state.
+    pub fn list_effects_after(&self, host: HostIndex, received: Revision) -> Option<Vec<ChainedEffect>> {
+        let mut chain = Vec::new();
+        let mut revision = self.get_last_revision(host);
+        while revision > received {
+            let link = self.find_entry(revision)?.find_effect(host).filter(|_| chain.len() < CHAIN_LENGTH_LIMIT)?;
+            revision = link.previous;
+            chain.push(link);
+        }
+        chain.reverse();
+        Some(chain)
+    }
+}
+
+impl EntryEffects {
+    pub fn list_hosts(&self) -> impl Iterator<Item = HostIndex> {
+        self.effects.iter().flat_map(|addressed| &addressed.hosts).map(|&(host, _)| host)
+    }
+
+    fn find_effect(&self, host: HostIndex) -> Option<ChainedEffect> {
+        let index = self.effects.partition_point(|addressed| addressed.hosts[0].0 <= host).checked_sub(1)?;
+        let AddressedEffect { effect, hosts } = &self.effects[index];
+        let (_, previous) = hosts[hosts.binary_search_by_key(&host, |&(other, _)| other).ok()?];
+        Some(ChainedEffect { previous, effect: effect.clone() })
+    }
+}
+
+/// Returns each effect of the current entry with its sorted hosts. An edit of one policy is one effect, however wide.
+fn derive_effects(state: &State, changed: &Effects) -> Vec<(EffectKind, Vec<HostIndex>)> {
+    // A session that this entry opened gets its whole state.
+    let is_addressed = |host: &HostIndex| state.get_session_id(*host).is_some_and(|session| session < state.revision);
+    if changed.has_new_witnesses {
+        let hosts = (0..state.hosts.len() as HostIndex).filter(is_addressed).collect();
+        return vec![(EffectKind::Witnesses(state.leases.get_witness_view()), hosts)];
+    }
+    if let Some(preparation) = &changed.preparation {
+        let keys = preparation.bodies.iter().map(|(policy, revision)| build_body_key(state, policy, *revision));
+        let hosts = preparation.hosts.iter().copied().filter(is_addressed).collect();
+        return vec![(EffectKind::Prepare(keys.collect()), hosts)];
+    }
+    if let ([policy], []) = (&changed.policies[..], &changed.vms[..]) {
+        let hosts: Vec<_> = state.list_policy_hosts(policy.as_str()).filter(is_addressed).collect();
+        if hosts.is_empty() {
+            return Vec::new();
+        }
+        let changes = RuleChanges { policies: vec![build_policy_update(state, policy)], ..RuleChanges::default() };
+        return vec![(EffectKind::Rules(changes), hosts)];
+    }
+    let mut items: BTreeMap<HostIndex, (Vec<&Id>, Vec<&Id>)> = BTreeMap::new();
+    for (host, vm) in changed.vms.iter().filter(|(host, _)| is_addressed(host)) {
+        items.entry(*host).or_default().0.push(vm);
+    }
+    for policy in &changed.policies {
+        for host in state.list_policy_hosts(policy.as_str()).filter(is_addressed) {
+            items.entry(host).or_default().1.push(policy);
+        }
+    }
+    let build_effect = |(host, (mut vms, policies)): (HostIndex, (Vec<&Id>, Vec<&Id>))| {
+        vms.sort_unstable();
+        vms.dedup();
+        (EffectKind::Rules(build_rule_changes(state, host, vms, policies)), vec![host])
+    };
+    items.into_iter().map(build_effect).collect()
+}
+
+fn estimate_size_bytes(AddressedEffect { effect, hosts }: &AddressedEffect) -> usize {
+    let mut size_bytes = ITEM_BYTES + size_of_val(&hosts[..]);
+    if let EffectKind::Rules(changes) = &effect.kind {
+        size_bytes += ITEM_BYTES * (changes.vms.len() + changes.policies.len());
+        for policy in &changes.policies {
+            if let PolicySource::Edit(edit) = &policy.source {
+                size_bytes += edit.get_size_bytes();
+            }
+        }
+    }
+    size_bytes
+}

@@ -1,0 +1,259 @@
+//! A store node above Raft: it applies the log, derives the hosts' effects, serves relays and witnesses, and runs the
+//! [leader](crate::leader) while it is elected.
+
+mod bodies;
+mod effect_log;
+mod relay_links;
+mod views;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use epochwall_policy::Id;
+
+pub use self::bodies::BodyJob;
+pub use self::effect_log::{EFFECT_LOG_LIMIT_BYTES, EffectLog};
+pub use self::relay_links::RelayLinks;
+pub(crate) use self::views::build_host_state;
+pub use self::views::INLINE_EDIT_LIMIT_BYTES;
+use crate::command::{Command, Outcome, Refusal, Request};
+use crate::leader::{Leader, LeaderConfig, Resolution, WatchId};
+use crate::lease::{SetKind, StoreToWitness, WitnessFeed, WitnessToStore};
+use crate::messages::{BodyKey, RelayToStore, StoreToRelay};
+use crate::state::State;
+use crate::timing::RELAY_PING_INTERVAL;
+use crate::{LinkId, Term, Time};
+
+/// Further fetches of entries that this node has not applied are dropped. Their relays ask another node.
+const WAITING_FETCH_LIMIT: usize = 1024;
+
+/// The replicated state, with what every voter derives from it.
+#[derive(Clone, Debug)]
+pub struct Replica {
+    pub state: State,
+    pub effects: EffectLog,
+}
+
+/// The messages of each link must be sent in order.
+#[derive(Clone, Debug)]
+pub enum StoreAction {
+    SendToRelay(LinkId, StoreToRelay),
+    SendToWitness(LinkId, StoreToWitness),
+    /// Send the relay the result of [`BodyJob::build_message`], in any order and at low priority.
+    ServeBody(LinkId, BodyJob),
+    /// Append this to the log. The result is not needed.
+    Propose(Command),
+    /// The watched condition holds, or never will.
+    Resolve(WatchId, Resolution),
+    /// No watch of this node will be resolved any more.
+    CancelWatches,
+    /// Ask Raft to make this voter the leader.
+    TransferLeadership(Id),
+}
+
+#[derive(Clone, Debug)]
+struct WitnessLink {
+    id: Id,
+    kind: SetKind,
+    feed: WitnessFeed,
+}
+
+#[derive(Clone, Debug)]
+pub struct StoreNode {
+    config: LeaderConfig,
+    effect_log_limit_bytes: usize,
+    /// `None` until the first snapshot is restored.
+    replica: Option<Replica>,
+    leader: Option<Leader>,
+    /// The term of the last entry that was applied.
+    applied_term: Term,
+    /// The term in which Raft has elected this node, while it has.
+    elected_term: Option<Term>,
+    voters: Vec<Id>,
+    relays: RelayLinks,
+    witnesses: BTreeMap<LinkId, WitnessLink>,
+    waiting_fetches: Vec<(LinkId, BodyKey)>,
+    ping_at: Time,
+    actions: VecDeque<StoreAction>,
+}
+
+impl StoreNode {
+    pub fn new(config: LeaderConfig, effect_log_limit_bytes: usize) -> Self {
+        Self {
+            config,
+            effect_log_limit_bytes,
+            replica: None,
+            leader: None,
+            applied_term: 0,
+            elected_term: None,
+            voters: Vec::new(),
+            relays: RelayLinks::default(),
+            witnesses: BTreeMap::new(),
+            waiting_fetches: Vec::new(),
+            ping_at: Time::ZERO,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn get_state(&self) -> Option<&State> {
+        self.replica.as_ref().map(|replica| &replica.state)
+    }
+
+    pub fn get_relays(&self) -> &RelayLinks {
+        &self.relays
+    }
+
+    pub fn get_leader(&self) -> Option<(&Leader, &Replica)> {
+        self.leader.as_ref().zip(self.replica.as_ref())
+    }
+
+    pub fn get_leader_mut(&mut self) -> Option<(&mut Leader, &Replica)> {
+        self.leader.as_mut().zip(self.replica.as_ref())
+    }
+
+    pub fn poll_action(&mut self, now: Time) -> Option<StoreAction> {
+        self.actions.pop_front().or_else(|| self.leader.as_mut()?.poll_action(now))
+    }
+
+    /// Returns when [`Self::handle_timeout`] is next due. Any other call can change it.
+    pub fn get_next_deadline(&self) -> Time {
+        self.leader.as_ref().map_or(self.ping_at, |leader| leader.get_next_deadline().min(self.ping_at))
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        if now >= self.ping_at {
+            self.ping_at = now + RELAY_PING_INTERVAL;
+            let relay_count = self.relays.count_dedicated_relays(now);
+            let create_ping = |link| StoreAction::SendToRelay(link, StoreToRelay::Ping { relay_count });
+            self.actions.extend(self.relays.list_links().map(create_ping));
+        }
+        if let (Some(leader), Some(replica)) = (&mut self.leader, &self.replica) {
+            leader.handle_timeout(replica, &self.relays, &self.voters, now);
+        }
+    }
+
+    /// Replaces the state, and returns the previous replica, which can take long to drop.
+    pub fn restore_state(&mut self, state: State) -> Option<Replica> {
+        self.stop_leading();
+        let effects = EffectLog::new(&state, self.effect_log_limit_bytes);
+        let previous = self.replica.replace(Replica { state, effects });
+        self.feed_witnesses();
+        previous
+    }
+
+    /// Applies the next committed entry, which was appended in `term`. Raft's own entries have no `request`.
+    ///
+    /// # Panics
+    /// If no state has been restored.
+    pub fn apply_entry(&mut self, term: Term, request: Option<Request>, now: Time) -> Result<Outcome, Refusal> {
+        if self.leader.as_ref().is_some_and(|leader| leader.get_term() != term) {
+            self.stop_leading();
+        }
+        let replica = self.replica.as_mut().expect("a snapshot is restored before any entry is applied");
+        let lease_revision = replica.state.leases.get_revision();
+        let (result, changed) = replica.state.apply(term, request);
+        replica.effects.record_entry(&replica.state, &changed);
+        if let Some(leader) = &mut self.leader {
+            leader.handle_applied(replica, &changed, now);
+        }
+        if replica.state.leases.get_revision() != lease_revision {
+            self.feed_witnesses();
+        }
+        for (link, key) in std::mem::take(&mut self.waiting_fetches) {
+            self.handle_fetch(link, key);
+        }
+        self.applied_term = term;
+        self.start_leading(now);
+        result
+    }
+
+    /// `elected_term` is set while Raft has elected this node.
+    pub fn handle_raft_status(&mut self, elected_term: Option<Term>, voters: Vec<Id>, now: Time) {
+        if elected_term != self.elected_term {
+            self.stop_leading();
+        }
+        self.elected_term = elected_term;
+        self.voters = voters;
+        self.start_leading(now);
+    }
+
+    /// `is_embedded` says that the certificate of `id` is that of a store node.
+    pub fn handle_relay_link_opened(&mut self, link: LinkId, id: Id, is_embedded: bool, now: Time) {
+        self.relays.add_link(link, id, is_embedded, now);
+        if let Some((leader, replica)) = self.get_leader_mut() {
+            leader.announce_leadership(&replica.state, link);
+        }
+    }
+
+    pub fn handle_witness_link_opened(&mut self, link: LinkId, id: Id, kind: SetKind) {
+        self.witnesses.insert(link, WitnessLink { id, kind, feed: WitnessFeed::default() });
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId, now: Time) {
+        self.relays.remove_link(link);
+        self.witnesses.remove(&link);
+        if let Some((leader, replica)) = self.get_leader_mut() {
+            leader.handle_link_closed(replica, link, now);
+        }
+    }
+
+    pub fn handle_relay_message(&mut self, link: LinkId, message: RelayToStore, now: Time) {
+        let Some(relay) = self.relays.find_link(link) else { return };
+        match (message, self.leader.as_mut().zip(self.replica.as_ref())) {
+            (RelayToStore::Pong { best_store }, _) => {
+                self.relays.record_answer(link, now);
+                self.relays.record_best_store(link, best_store);
+            }
+            (RelayToStore::Fetch(key), _) => self.handle_fetch(link, key),
+            (RelayToStore::Hello(hello), Some((leader, replica))) => {
+                leader.handle_hello(replica, link, (relay.id.clone(), relay.is_embedded), hello, now);
+            }
+            (RelayToStore::Hosts(batch), Some((leader, replica))) => {
+                if !batch.confirmations.is_empty() {
+                    self.relays.record_answer(link, now);
+                }
+                leader.handle_host_batch(replica, link, batch, now);
+            }
+            (RelayToStore::Hello(_) | RelayToStore::Hosts(_), None) => {}
+        }
+    }
+
+    pub fn handle_witness_message(&mut self, link: LinkId, message: &WitnessToStore, now: Time) {
+        let (Some(witness), Some(replica)) = (self.witnesses.get_mut(&link), &self.replica) else { return };
+        let answer = witness.feed.handle_message(&replica.state.leases, message);
+        self.actions.extend(answer.map(|answer| StoreAction::SendToWitness(link, answer)));
+        if let Some(leader) = &mut self.leader {
+            leader.handle_witness_message(replica, link, (&witness.id, witness.kind), message, now);
+        }
+    }
+
+    fn handle_fetch(&mut self, link: LinkId, key: BodyKey) {
+        match self.replica.as_ref().and_then(|replica| BodyJob::new(replica, &key)) {
+            Some(job) => self.actions.push_back(StoreAction::ServeBody(link, job)),
+            None if self.waiting_fetches.len() < WAITING_FETCH_LIMIT => self.waiting_fetches.push((link, key)),
+            None => {}
+        }
+    }
+
+    fn feed_witnesses(&mut self) {
+        let Some(replica) = &self.replica else { return };
+        for (&link, witness) in &mut self.witnesses {
+            let update = witness.feed.poll_update(&replica.state.leases);
+            self.actions.extend(update.map(|update| StoreAction::SendToWitness(link, update)));
+        }
+    }
+
+    /// Starts the leader once the first entry of its term is applied.
+    fn start_leading(&mut self, now: Time) {
+        let Some(replica) = self.replica.as_ref().filter(|_| self.leader.is_none()) else { return };
+        if self.elected_term == Some(self.applied_term) {
+            let leader = self.leader.insert(Leader::new(self.config, self.applied_term, &replica.state, now));
+            self.relays.list_links().for_each(|link| leader.announce_leadership(&replica.state, link));
+        }
+    }
+
+    fn stop_leading(&mut self) {
+        if self.leader.take().is_some() {
+            self.actions.push_back(StoreAction::CancelWatches);
+        }
+    }
+}

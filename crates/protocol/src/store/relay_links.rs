@@ -1,0 +1,78 @@
+//! A store node's links to relays. Every voter keeps and tests them, so an election needs no handshake.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochwall_policy::Id;
+
+use crate::timing::{RELAY_DISCONNECT_TIMEOUT, RELAY_STALL_TIMEOUT};
+use crate::{LinkId, Time};
+
+#[derive(Clone, Debug)]
+pub struct RelayLink {
+    pub id: Id,
+    /// The relay runs inside a store node.
+    pub is_embedded: bool,
+    /// When the relay last answered a ping or an effect, which proves that the link works in both directions.
+    answered_at: Time,
+    /// The store node that reaches the most dedicated relays, as far as this relay knows, with their number.
+    best_store: Option<(Id, u32)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct RelayLinks(BTreeMap<LinkId, RelayLink>);
+
+impl RelayLinks {
+    pub fn add_link(&mut self, link: LinkId, id: Id, is_embedded: bool, now: Time) {
+        self.0.insert(link, RelayLink { id, is_embedded, answered_at: now, best_store: None });
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.0.remove(&link);
+    }
+
+    pub fn find_link(&self, link: LinkId) -> Option<&RelayLink> {
+        self.0.get(&link)
+    }
+
+    pub fn list_links(&self) -> impl Iterator<Item = LinkId> {
+        self.0.keys().copied()
+    }
+
+    pub fn record_answer(&mut self, link: LinkId, now: Time) {
+        self.0.entry(link).and_modify(|relay| relay.answered_at = now);
+    }
+
+    pub fn record_best_store(&mut self, link: LinkId, best_store: Option<(Id, u32)>) {
+        self.0.entry(link).and_modify(|relay| relay.best_store = best_store);
+    }
+
+    /// Returns whether effects should go through the relay now.
+    pub fn is_responsive(&self, link: LinkId, now: Time) -> bool {
+        self.get_silence(link, now).is_some_and(|silence| silence < RELAY_STALL_TIMEOUT)
+    }
+
+    /// Returns whether the relay is at most briefly stalled.
+    pub fn is_connected(&self, link: LinkId, now: Time) -> bool {
+        self.get_silence(link, now).is_some_and(|silence| silence < RELAY_DISCONNECT_TIMEOUT)
+    }
+
+    pub fn count_dedicated_relays(&self, now: Time) -> u32 {
+        self.list_connected(now).filter(|relay| !relay.is_embedded).count() as u32
+    }
+
+    /// Returns a store node that reaches more than twice as many dedicated relays as this one.
+    pub fn find_better_store(&self, now: Time) -> Option<&Id> {
+        let stores = self.list_connected(now).filter_map(|relay| relay.best_store.as_ref());
+        let (id, relay_count) = stores.max_by_key(|(_, relay_count)| relay_count)?;
+        (*relay_count > 2 * self.count_dedicated_relays(now)).then_some(id)
+    }
+
+    fn list_connected(&self, now: Time) -> impl Iterator<Item = &RelayLink> {
+        self.0.iter().filter(move |(link, _)| self.is_connected(**link, now)).map(|(_, relay)| relay)
+    }
+
+    fn get_silence(&self, link: LinkId, now: Time) -> Option<Duration> {
+        self.0.get(&link).map(|relay| now.saturating_sub(relay.answered_at))
+    }
+}

@@ -1,0 +1,68 @@
+//! The timing constants of distribution, with their relations. None affects safety. Those of leases are in
+//! [`crate::lease`].
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+/// The interval at which the leader evaluates relays, late hosts and its own proposals.
+pub const LEADER_TICK_INTERVAL: Duration = Duration::from_millis(25);
+/// The interval at which a store node pings each relay.
+pub const RELAY_PING_INTERVAL: Duration = Duration::from_millis(50);
+/// After this much silence, the leader sends a host's effects through its other relay.
+pub const RELAY_STALL_TIMEOUT: Duration = Duration::from_millis(100);
+/// After this much silence, a relay's capacity no longer counts, and a relay fetches from another store node.
+pub const RELAY_DISCONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// After this much silence, a relay leaves the directory, which moves its hosts.
+pub const RELAY_REMOVAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A relay replaces a link on which a store node has sent nothing for this long.
+pub const STORE_LINK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A leader hands over once another voter has reached far more relays for this long.
+pub const HANDOVER_DELAY: Duration = Duration::from_millis(300);
+/// The time that hosts get to reconnect after an election or an outage of the relays, before lateness counts against them.
+pub const RECONNECT_GRACE: Duration = Duration::from_secs(2);
+
+/// The bounds of the wait before a narrow change is sent through a host's other relay.
+pub const HEDGE_DELAY_RANGE: RangeInclusive<Duration> = Duration::from_millis(4)..=Duration::from_millis(40);
+/// The longest interval between retransmissions to a host that has a route.
+pub const RETRANSMISSION_DELAY_LIMIT: Duration = Duration::from_millis(500);
+/// The longest time for which a relay holds a report while other hosts of the same change have not answered.
+pub const REPORT_HOLD_LIMIT: Duration = Duration::from_millis(3);
+/// Allows the leader to send, and all relays together to send it, 20,000 messages per second. More load makes them larger.
+pub const LEADER_MESSAGE_COST: Duration = Duration::from_micros(50);
+/// A proposal that has had no effect after this long is made again.
+pub const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A preparation stops waiting for a host that has not received it within this time.
+pub const PREPARATION_RECEIPT_TIMEOUT: Duration = Duration::from_millis(250);
+/// A preparation stops waiting for the hosts that are still indexing after this time.
+pub const PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The time over which a relay spreads a new directory among its agents.
+pub const DIRECTORY_SPREAD: Duration = Duration::from_secs(1);
+/// A relay asks another store node for a body after this long.
+pub const STORE_FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+/// An agent asks its other relay for a body after this long, and doubles the wait each time.
+pub const RELAY_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// An agent pings a relay that has sent nothing for this long.
+pub const AGENT_PING_INTERVAL: Duration = Duration::from_secs(5);
+/// An agent looks for another relay if a ping has no answer after this long.
+pub const AGENT_PING_TIMEOUT: Duration = Duration::from_millis(1500);
+/// An agent without a working link tries one more relay after this long, and retries a failed one no sooner on average.
+pub const CONNECT_INTERVAL: Duration = Duration::from_millis(200);
+/// The mean time after which an agent with one working link opens another, so that agents without any go first.
+pub const SECOND_LINK_DELAY: Duration = Duration::from_millis(1500);
+/// The interval at which an agent repeats a request to open or end its session.
+pub const SESSION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+const fn is_shorter(left: Duration, right: Duration) -> bool {
+    left.as_nanos() < right.as_nanos()
+}
+
+// One lost tick or one late answer must not make a relay count as stalled.
+const _: () = assert!(is_shorter(RELAY_PING_INTERVAL.saturating_add(LEADER_TICK_INTERVAL), RELAY_STALL_TIMEOUT));
+const _: () = assert!(is_shorter(RELAY_STALL_TIMEOUT, RELAY_DISCONNECT_TIMEOUT));
+// A relay that only had to replace its link to the leader keeps its hosts.
+const _: () = assert!(is_shorter(STORE_LINK_TIMEOUT, RELAY_REMOVAL_TIMEOUT));
+// A held report must not cause a hedge.
+const _: () = assert!(is_shorter(REPORT_HOLD_LIMIT, *HEDGE_DELAY_RANGE.start()));
+// A relay tries a second store node before its agents try a second relay.
+const _: () = assert!(is_shorter(STORE_FETCH_TIMEOUT, RELAY_FETCH_TIMEOUT));
