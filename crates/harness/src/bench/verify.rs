@@ -2,6 +2,7 @@
 //! had been told before it sent the probe.
 
 use std::collections::{BTreeMap, HashMap};
+use std::fmt::Display;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -31,7 +32,7 @@ pub enum ViolationKind {
     WrongHost,
     /// A healthy host had no open gate for one of its VMs.
     ClosedGate,
-    /// The store's rules differ from the result of the changes that it committed.
+    /// The store's rules differ from the result of the changes that it committed, or a change has no revision of its own.
     LostChange,
     /// A change to a policy was committed before the change of an earlier event.
     CommitOrder,
@@ -154,7 +155,9 @@ struct Model<'a> {
     acknowledgement_times: HashMap<Resource, Vec<Duration>>,
     /// When the first write with an unknown outcome was sent.
     uncertain_since: HashMap<Resource, Duration>,
-    invalid_patches: Vec<String>,
+    /// The revision of the last replayed write of each policy.
+    policy_revisions: HashMap<&'a Id, u64>,
+    lost_changes: Vec<String>,
 }
 
 impl<'a> Model<'a> {
@@ -165,15 +168,18 @@ impl<'a> Model<'a> {
             pending: Vec::new(),
             acknowledgement_times: HashMap::new(),
             uncertain_since: HashMap::new(),
-            invalid_patches: Vec::new(),
+            policy_revisions: HashMap::new(),
+            lost_changes: Vec::new(),
         };
         let mut writes: Vec<_> = writes.iter().collect();
-        // A no-op has the revision of an earlier change, and is replayed after it.
-        writes.sort_by_key(|write| (write.revision, write.send_time));
+        // A no-op has the revision of an earlier change, and is replayed after it. Pipelined writes are sent in any order, so
+        // only the order of their events tells which of the two is the no-op.
+        writes.sort_by_key(|write| (write.revision, write.event_index));
         for write in writes.into_iter().rev() {
             let Some(resource) = write.request.get_changed_resource() else { continue };
             let Some(revision) = write.revision else {
-                model.uncertain_since.insert(resource, write.send_time);
+                let time = model.uncertain_since.entry(resource).or_insert(write.send_time);
+                *time = write.send_time.min(*time);
                 continue;
             };
             let times = model.acknowledgement_times.entry(resource.clone()).or_default();
@@ -190,18 +196,32 @@ impl<'a> Model<'a> {
             self.acknowledgement_times.get_mut(&resource).and_then(Vec::pop);
             match request {
                 Request::PatchPolicy(id, patch) => {
-                    let rules = self.policies.entry(id).or_default();
-                    match rules.apply_patch(&RulePatch { add: patch.add.clone(), remove: patch.remove.clone() }) {
-                        Ok(patched) => *rules = patched,
-                        Err(_) if self.uncertain_since.contains_key(&resource) => {}
-                        Err(error) => self.invalid_patches.push(format!("revision {revision} of policy {id}: {error}")),
+                    let patch = RulePatch { add: patch.add.clone(), remove: patch.remove.clone() };
+                    match self.policies.entry(id).or_default().apply_patch(&patch) {
+                        Ok(patched) => self.set_rules(id, revision, patched),
+                        Err(error) => self.record_lost_change(id, revision, error),
                     }
                 }
-                Request::PutPolicy(id, rules) => drop(self.policies.insert(id, rules.clone())),
+                Request::PutPolicy(id, rules) => self.set_rules(id, revision, rules.clone()),
                 Request::PutVm(id, spec) => drop(self.vms.insert(id, &spec.policies)),
                 Request::DeleteVm(id) => drop(self.vms.remove(id)),
                 _ => unreachable!("only changes of rules are pending"),
             }
+        }
+    }
+
+    /// Replays a write. Only one that changes nothing may repeat the revision of the previous write.
+    fn set_rules(&mut self, policy: &'a Id, revision: u64, rules: RuleSet) {
+        if self.policy_revisions.insert(policy, revision) == Some(revision) && self.policies[policy] != rules {
+            self.record_lost_change(policy, revision, "a write changes the rules, but repeats the revision");
+        }
+        self.policies.insert(policy, rules);
+    }
+
+    /// Records nothing if the modelled rules of `policy` may lack a write with an unknown outcome.
+    fn record_lost_change(&mut self, policy: &Id, revision: u64, cause: impl Display) {
+        if !self.uncertain_since.contains_key(&Resource::Policy(policy.clone())) {
+            self.lost_changes.push(format!("revision {revision} of policy {policy}: {cause}"));
         }
     }
 
@@ -242,7 +262,7 @@ fn verify_rules(workload: &Workload, open_probes: &[&ProbeRecord], writes: &[Wri
         findings.check_probe(probe, true, ViolationKind::WrongVerdict);
     }
     model.advance_to(u64::MAX);
-    for description in model.invalid_patches {
+    for description in model.lost_changes {
         findings.record_violation(ViolationKind::LostChange, || description);
     }
     for resource in model.acknowledgement_times.keys().filter(|resource| !model.uncertain_since.contains_key(resource))

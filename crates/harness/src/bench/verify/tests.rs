@@ -121,3 +121,80 @@ fn changes_to_a_policy_must_commit_in_the_order_of_their_events() {
     assert_eq!(verify([(11, 2), (10, 1), (11, 3)].map(put).into(), &[]).violation_counts, [].into());
     assert_eq!(verify([(11, 1), (10, 2)].map(put).into(), &[]).violation_counts, [(CommitOrder, 1)].into());
 }
+
+fn create_rules(ids: &[&str]) -> RuleSet {
+    RuleSet::from_rules(ids.iter().map(|id| Rule::new(parse_id(id), 1, Direction::Ingress, Action::Allow)).collect())
+        .unwrap()
+}
+
+fn create_addition(id: &str) -> Request {
+    Request::PatchPolicy(parse_id("p"), PolicyPatch { add: create_rules(&[id]), ..PolicyPatch::default() })
+}
+
+fn create_put(ids: &[&str]) -> Request {
+    Request::PutPolicy(parse_id("p"), create_rules(ids))
+}
+
+/// Judges two pipelined writes, given in the order of their events, for both orders of sending.
+#[track_caller]
+fn assert_pipelined_findings(
+    writes: [(Request, u64); 2],
+    expected_violations: &[ViolationKind],
+    expected_rule_ids: Option<&[&str]>,
+) {
+    let writes = writes.map(|(request, revision)| (Arc::new(request), revision));
+    for send_times_ms in [[1, 2], [2, 1]] {
+        let records = writes.iter().enumerate().map(|(event_index, (request, revision))| WriteRecord {
+            event_index,
+            request: request.clone(),
+            ..create_write(create_removal(), Some(*revision), send_times_ms[event_index], Some(20))
+        });
+        let findings = verify(records.collect(), &[]);
+        let violations = Vec::from_iter(findings.violation_counts.into_keys());
+        assert_eq!(violations, expected_violations, "{writes:?} sent at {send_times_ms:?}");
+        if let Some(ids) = expected_rule_ids {
+            assert_eq!(findings.final_policies, [(parse_id("p"), create_rules(ids))]);
+        }
+    }
+}
+
+#[test]
+fn a_put_that_changes_nothing_may_repeat_the_revision_of_a_pipelined_patch() {
+    let ids = ["allow", "new"];
+    assert_pipelined_findings([(create_addition("new"), 10), (create_put(&ids), 10)], &[], Some(&ids));
+    assert_pipelined_findings([(create_removal(), 10), (create_put(&[]), 10)], &[], Some(&[]));
+}
+
+#[test]
+fn a_write_that_changes_the_rules_must_not_repeat_a_revision() {
+    let pairs = [
+        [create_addition("new"), create_put(&["allow"])],
+        [create_addition("new"), create_put(&["allow", "new", "other"])],
+        [create_addition("new"), create_addition("other")],
+        [create_addition("new"), create_addition("new")],
+        [create_removal(), create_removal()],
+        [create_put(&["allow", "new"]), create_addition("new")],
+        [create_put(&[]), create_addition("new")],
+        [create_put(&[]), create_removal()],
+        [create_put(&["new"]), create_put(&["other"])],
+    ];
+    for pair in pairs {
+        assert_pipelined_findings(pair.map(|request| (request, 10)), &[LostChange], None);
+    }
+}
+
+#[test]
+fn a_put_that_overtakes_a_pipelined_patch_is_detected() {
+    let writes = [(create_addition("new"), 11), (create_put(&["allow", "new"]), 10)];
+    assert_pipelined_findings(writes, &[LostChange, CommitOrder], None);
+    // The PUT is a no-op at the initial revision, and the patch applies after it.
+    assert_pipelined_findings([(create_addition("new"), 10), (create_put(&["allow"]), 5)], &[CommitOrder], None);
+}
+
+#[test]
+fn verdicts_are_uncertain_from_the_first_unknown_write_that_was_sent() {
+    let create_unknown =
+        |(event_index, send_ms)| WriteRecord { event_index, ..create_write(create_removal(), None, send_ms, None) };
+    let findings = verify([(0, 30), (1, 10)].map(create_unknown).into(), &[create_probe("a", 20, DROPPED, 1, 10)]);
+    assert_eq!((findings.violation_counts, findings.unverified_probe_count), ([].into(), 1));
+}
