@@ -80,8 +80,11 @@ impl Workload {
         }
         for number in 0..VM_COUNT {
             let address = workload.expand_address(0x0a00_0001 + number as u32, 0);
-            let identity =
-                VmIdentity { mac: Some(MacAddress(DEFAULT_MAC)), addresses: vec![address.into()], source_check: true };
+            let identity = VmIdentity {
+                mac: Some(MacAddress(DEFAULT_MAC)),
+                addresses: vec![address.into()],
+                ..VmIdentity::default()
+            };
             let mut policies = vec![OPERATOR_POLICY, 2 + 2 * number, 3 + 2 * number];
             policies.extend(number.is_multiple_of(4).then_some(LARGE_POLICY));
             workload.vms.push(Vm { id: create_id("vm", number), identity: Arc::new(identity), policies });

@@ -33,7 +33,7 @@ pub fn allow_port(direction: Direction, port: u16) -> Rule {
 
 pub fn create_identity() -> VmIdentity {
     let addresses = FAMILIES.map(|ends| ends[0].parse::<std::net::IpAddr>().unwrap().into()).to_vec();
-    VmIdentity { mac: Some(MacAddress(VM_MAC)), addresses, source_check: true }
+    VmIdentity { mac: Some(MacAddress(VM_MAC)), addresses, ..VmIdentity::default() }
 }
 
 pub struct TestVm {

@@ -25,7 +25,7 @@ pub fn create_gate(datapath: &Datapath, vm: &str, version: u64, port: u16) -> Ga
         vm: create_id(vm),
         epoch: 7,
         version,
-        identity: Arc::new(VmIdentity { mac: Some(MacAddress(VM_MAC)), addresses, source_check: true }),
+        identity: Arc::new(VmIdentity { mac: Some(MacAddress(VM_MAC)), addresses, ..VmIdentity::default() }),
         policies: vec![(create_id("policy"), Arc::new(PolicyIndex::build(&rules)))],
         connections: datapath.create_connection_table(),
     }
