@@ -41,7 +41,9 @@ impl AgentNode {
             }
             AgentAction::StoreSecrets(secrets) => self.resources.lock.write_secrets(secrets),
             AgentAction::SetRevokedSerials(serials) => self.endpoint.set_revoked_serials(serials.into_iter().collect()),
-            AgentAction::BuildIndex { build, rules } => drop(tokio::spawn(self.clone().build_index(build, rules))),
+            AgentAction::BuildIndex { build, rules, base, priority } => {
+                tokio::spawn(self.clone().build_index(build, rules, base, priority));
+            }
             AgentAction::CreateTable(vm) => {
                 let table = self.datapath.create_connection_table();
                 if let Some(status) = core.agent.list_vm_statuses(Time::ZERO).find(|status| status.vm == vm) {

@@ -4,16 +4,28 @@ use std::sync::Arc;
 
 use epochwall_classifier::PolicyIndex;
 use epochwall_policy::{RuleDelta, RuleSet};
-use epochwall_protocol::agent::RuleIndex;
+use epochwall_protocol::agent::{BuildPriority, RuleIndex};
 use tokio::sync::oneshot;
 
 use crate::AgentNode;
 
 /// A larger policy is indexed on a thread of its own, so that the links never wait more than a fraction of a millisecond.
-const INLINE_BUILD_RULE_LIMIT: usize = 512;
+const INLINE_BUILD_RULE_LIMIT: usize = 256;
+/// A larger build for an open gate or an uncommitted write leaves most of a shared core to other work.
+const NORMAL_PRIORITY_RULE_LIMIT: usize = 2_048;
+const LARGE_BUILD_NICE_INCREMENT: i32 = 5;
+const REBUILD_NICE_INCREMENT: i32 = 10;
 
 #[derive(Clone)]
 pub struct Index(pub Arc<PolicyIndex>);
+
+impl Index {
+    /// Patches the index of `base` if that is possible.
+    pub(crate) fn build(rules: &RuleSet, base: Option<&(RuleSet, Index)>) -> Self {
+        let patched = base.and_then(|(base_rules, index)| index.apply_delta(&base_rules.compute_delta(rules)));
+        patched.unwrap_or_else(|| Self(Arc::new(PolicyIndex::build(rules))))
+    }
+}
 
 impl RuleIndex for Index {
     fn apply_delta(&self, delta: &RuleDelta) -> Option<Self> {
@@ -26,22 +38,46 @@ impl RuleIndex for Index {
 }
 
 impl AgentNode {
-    pub(crate) async fn build_index(self: Arc<Self>, build: u64, rules: RuleSet) {
-        let index = match rules.len() > INLINE_BUILD_RULE_LIMIT {
-            true => build_on_thread(rules.clone()).await,
-            false => None,
-        };
+    pub(crate) async fn build_index(
+        self: Arc<Self>,
+        build: u64,
+        rules: RuleSet,
+        base: Option<(RuleSet, Index)>,
+        priority: BuildPriority,
+    ) {
+        let rule_count = rules.len().max(base.as_ref().map_or(0, |(base_rules, _)| base_rules.len()));
+        let mut index = None;
+        if rule_count > INLINE_BUILD_RULE_LIMIT {
+            index = build_on_thread(rules.clone(), base, get_nice_increment(priority, rule_count)).await;
+        }
         // Lets waiting messages go first.
         tokio::task::yield_now().await;
-        let index = Index(Arc::new(index.unwrap_or_else(|| PolicyIndex::build(&rules))));
+        let index = index.unwrap_or_else(|| Index::build(&rules, None));
         self.update(|agent, now| agent.handle_index_built(build, index, now));
     }
 }
 
-/// Returns `None` if the system refuses another thread.
-async fn build_on_thread(rules: RuleSet) -> Option<PolicyIndex> {
+fn get_nice_increment(priority: BuildPriority, rule_count: usize) -> i32 {
+    match priority {
+        BuildPriority::Rebuild => REBUILD_NICE_INCREMENT,
+        BuildPriority::OpenGate | BuildPriority::Preparation if rule_count > NORMAL_PRIORITY_RULE_LIMIT => {
+            LARGE_BUILD_NICE_INCREMENT
+        }
+        _ => 0,
+    }
+}
+
+/// Returns `None` if the system refuses another thread. Each build has a new thread, because only a privileged process
+/// can raise a thread's priority again.
+async fn build_on_thread(rules: RuleSet, base: Option<(RuleSet, Index)>, nice_increment: i32) -> Option<Index> {
     let (sender, result) = oneshot::channel();
-    let thread = std::thread::Builder::new().name("index-builder".into());
-    thread.spawn(move || sender.send(PolicyIndex::build(&rules)).is_ok()).ok()?;
+    let run_build = move || {
+        // On Linux this applies to the calling thread alone.
+        if let Err(error) = rustix::process::nice(nice_increment) {
+            tracing::debug!(%error, nice_increment, "cannot lower the priority of an index build");
+        }
+        sender.send(Index::build(&rules, base.as_ref())).is_ok()
+    };
+    std::thread::Builder::new().name("index-builder".into()).spawn(run_build).ok()?;
     result.await.ok()
 }

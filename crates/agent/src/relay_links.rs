@@ -2,12 +2,16 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use epochwall_protocol::LinkId;
-use epochwall_protocol::messages::AgentToRelay;
-use epochwall_transport::{Sender, TransportError, services};
+use epochwall_protocol::messages::{AgentToRelay, RelayToAgent};
+use epochwall_transport::{Sender, TransportError, decode, services};
 use tokio::task::AbortHandle;
 
 use crate::AgentNode;
+
+/// A larger message is decoded on another thread, so that the other links and the timer do not wait for it.
+const INLINE_DECODE_BYTE_LIMIT: usize = 128 << 10;
 
 /// Dropping it closes the link.
 pub(crate) struct RelayLink {
@@ -51,7 +55,14 @@ async fn read_messages(
     let mut link = node.endpoint.connect(address, services::AGENT, services::ANY_RELAY).await?;
     node.core.lock().relay_links.entry(id).and_modify(|entry| entry.sender = Some(link.sender));
     loop {
-        let message = link.receiver.receive().await?;
+        let message = decode_message(link.receiver.receive_encoded().await?).await?;
         node.update(|agent, now| agent.handle_relay_message(id, message, now));
     }
+}
+
+async fn decode_message(encoded: Bytes) -> Result<RelayToAgent, TransportError> {
+    if encoded.len() <= INLINE_DECODE_BYTE_LIMIT {
+        return decode(&encoded);
+    }
+    tokio::task::spawn_blocking(move || decode(&encoded)).await.unwrap_or(Err(TransportError::Closed))
 }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use epochwall_classifier::PolicyIndex;
 use epochwall_client::local::SocketPath;
 use epochwall_datapath::{Datapath, Descriptors, ImportError, PortDevice, PortDevices, read_clock};
 use epochwall_protocol::agent::{Agent, AgentAction};
@@ -70,8 +69,8 @@ impl AgentNode {
             let mut core = node.core.lock();
             while let Some(action) = core.agent.poll_action() {
                 match action {
-                    AgentAction::BuildIndex { build, rules } => {
-                        core.agent.handle_index_built(build, Index(Arc::new(PolicyIndex::build(&rules))), now);
+                    AgentAction::BuildIndex { build, rules, base, .. } => {
+                        core.agent.handle_index_built(build, Index::build(&rules, base.as_ref()), now);
                     }
                     action => node.perform_action(&mut core, action),
                 }

@@ -40,6 +40,11 @@ impl RuleDelta {
         self.removed.is_empty() && self.added.is_empty()
     }
 
+    /// An edited rule counts twice.
+    pub fn count_rules(&self) -> usize {
+        self.removed.len() + self.added.len()
+    }
+
     /// Returns the delta that undoes this one.
     pub fn invert(&self) -> Self {
         Self { removed: self.added.clone(), added: self.removed.clone() }
@@ -101,11 +106,19 @@ impl RuleSet {
     /// # Errors
     /// As [`Self::apply_patch`], and when a removed rule differs from the rule in this set.
     pub fn apply_delta(&self, delta: &RuleDelta) -> Result<RuleSet, RuleError> {
+        let mut rules = self.clone();
+        rules.apply_delta_in_place(delta)?;
+        Ok(rules)
+    }
+
+    /// Applies `delta` at the cost of [`Self::patch_in_place`].
+    ///
+    /// # Errors
+    /// As [`Self::apply_delta`]. The set is then unchanged.
+    pub fn apply_delta_in_place(&mut self, delta: &RuleDelta) -> Result<(), RuleError> {
         let removals =
             delta.removed.iter_records().map(|record| Removal { id: record.get_id(), expected: Some(record) });
-        let mut rules = self.clone();
-        rules.apply_edits(removals, &delta.added, |_, _| ())?;
-        Ok(rules)
+        self.apply_edits(removals, &delta.added, |_, _| ())
     }
 
     /// Returns the smallest delta that turns this set into `newer`.

@@ -3,6 +3,7 @@
 //!
 //! Each `handle_*` method records an event and then calls `reconcile`, which derives every action from the resulting state.
 
+mod builds;
 mod gates;
 mod grants;
 mod hosted_vms;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 
 use epochwall_policy::{Id, RuleDelta, RuleSet, VmIdentity};
 
+pub use self::builds::BuildPriority;
 pub use self::grants::{Admission, ReleaseError};
 pub use self::restart::SavedAgent;
 use crate::command::SessionSecret;
@@ -83,6 +85,9 @@ pub enum AgentAction<I> {
     BuildIndex {
         build: u64,
         rules: RuleSet,
+        /// Other rules with their index, from which a delta may lead to the result sooner than a full build.
+        base: Option<(RuleSet, I)>,
+        priority: BuildPriority,
     },
     /// Give the VM an empty connection table.
     CreateTable(Id),

@@ -1,18 +1,23 @@
 //! The host's policies: one copy of the rules and one index for each, however many VMs use it.
 
+mod prepared;
+mod tasks;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use epochwall_policy::{Id, RuleDelta, RuleSet};
 
+use self::prepared::PreparedBody;
+use self::tasks::{Build, OutdatedIndex};
 use super::RuleIndex;
+use super::builds::{Scheduler, Task};
 use crate::messages::PolicyUpdate;
 use crate::state::PolicyEdit;
 use crate::{HistoryId, Revision};
 
-/// The numbers of fetches and builds that closed gates may have in flight. An open gate may start one more of each.
-const FETCH_LIMIT: usize = 8;
-const BUILD_LIMIT: usize = 1;
 /// Beyond this many edits that lack their base, the policy is fetched again instead.
 const BUFFERED_EDIT_LIMIT: usize = 1024;
 /// A rebuild waits for the agent's timer until the deferred edits have this many rules. Every host that has a policy
@@ -31,15 +36,25 @@ struct CachedPolicy<I> {
     needs_rebuild: bool,
     /// The policy is replaced faster than it can be fetched and indexed.
     is_contended: bool,
+    /// Grows with each change of `rules` by at least the size of its delta, in rules.
+    change_count: u64,
+    /// The result of a build that `rules` have moved on from. The next build starts from it.
+    outdated_index: Option<OutdatedIndex<I>>,
+    last_build: u64,
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct PolicyCache<I> {
     history: HistoryId,
     policies: BTreeMap<Id, CachedPolicy<I>>,
-    fetches: BTreeSet<Id>,
-    /// The input of each build in flight.
-    builds: BTreeMap<u64, (HistoryId, Id, Revision, RuleSet)>,
+    /// By policy and key.
+    prepared: BTreeMap<(Id, Revision), PreparedBody<I>>,
+    /// The fetches in flight, each with the version that a prepared body has been announced as.
+    fetches: Vec<(Task, Option<Revision>)>,
+    /// The builds in flight.
+    builds: BTreeMap<u64, Build>,
+    fetch_scheduler: Scheduler,
+    build_scheduler: Scheduler,
     next_build: u64,
     /// A fetch or a build may have become necessary or possible.
     has_work: bool,
@@ -50,8 +65,18 @@ pub(super) struct PolicyCache<I> {
 
 impl<I> Default for PolicyCache<I> {
     fn default() -> Self {
-        let (policies, fetches, builds, deferred_ids) = Default::default();
-        Self { history: 0, policies, fetches, builds, next_build: 0, has_work: false, deferred_ids }
+        Self {
+            history: 0,
+            policies: BTreeMap::new(),
+            prepared: BTreeMap::new(),
+            fetches: Vec::new(),
+            builds: BTreeMap::new(),
+            fetch_scheduler: Scheduler::default(),
+            build_scheduler: Scheduler::default(),
+            next_build: 0,
+            has_work: false,
+            deferred_ids: Vec::new(),
+        }
     }
 }
 
@@ -60,6 +85,9 @@ impl<I: RuleIndex> PolicyCache<I> {
     pub fn enter_history(&mut self, history: HistoryId) {
         if std::mem::replace(&mut self.history, history) != history {
             self.policies.clear();
+            self.prepared.clear();
+            self.fetches.clear();
+            self.builds.values_mut().for_each(Build::abandon);
         }
     }
 
@@ -89,14 +117,16 @@ impl<I: RuleIndex> PolicyCache<I> {
         self.policies.get(id).is_some_and(|policy| policy.is_contended)
     }
 
+    /// Prepared bodies stay.
     pub fn retain_policies(&mut self, ids: &BTreeSet<&Id>) {
         self.policies.retain(|id, _| ids.contains(id));
-        self.fetches.retain(|id| ids.contains(id));
+        self.fetches.retain(|(task, version)| ids.contains(&task.policy) || (task.key.is_some() && version.is_none()));
         self.has_work = true;
     }
 
+    /// Whether an announced version is being fetched.
     pub fn has_fetches(&self) -> bool {
-        !self.fetches.is_empty()
+        self.fetches.iter().any(|(task, version)| task.key.is_none() || version.is_some())
     }
 
     /// A new subscription does not answer the fetches of the previous one.
@@ -113,6 +143,9 @@ impl<I: RuleIndex> PolicyCache<I> {
             index: None,
             needs_rebuild: false,
             is_contended: false,
+            change_count: 0,
+            outdated_index: None,
+            last_build: 0,
         });
         policy.announced = update.version;
         if update.edits.is_empty() || policy.edits.len() > BUFFERED_EDIT_LIMIT {
@@ -140,39 +173,9 @@ impl<I: RuleIndex> PolicyCache<I> {
 
     pub fn handle_fetched(&mut self, history: HistoryId, id: &Id, version: Revision, rules: RuleSet) {
         let Some(policy) = self.policies.get_mut(id).filter(|_| history == self.history) else { return };
-        self.fetches.remove(id);
+        self.fetches.retain(|(task, _)| task.policy != *id || task.key.is_some());
         self.has_work = true;
-        if policy.get_rules_version() < version {
-            policy.rules = Some((version, rules));
-            policy.apply_edits();
-            policy.is_contended |= policy.get_rules_version() < policy.announced;
-        }
-    }
-
-    /// Returns each version whose index has become available.
-    pub fn handle_built(&mut self, build: u64, index: I) -> Vec<(Id, Revision, I)> {
-        self.apply_deferred_edits();
-        self.has_work = true;
-        let Some((history, id, version, built_rules)) = self.builds.remove(&build) else { return Vec::new() };
-        let Some(policy) = self.policies.get_mut(&id).filter(|_| history == self.history) else { return Vec::new() };
-        // The policy was dropped and announced again during the build. An index without its rules would be patched when
-        // they are fetched, and no VM would be given the result.
-        if policy.get_rules_version() < version {
-            return Vec::new();
-        }
-        let built = (version, index);
-        let previous = policy.index.replace(built.clone());
-        policy.needs_rebuild = false;
-        if let Some((newer_version, rules)) = policy.rules.as_ref().filter(|(newer, _)| *newer > version) {
-            policy.patch_index(version, *newer_version, &built_rules.compute_delta(rules));
-        }
-        // An index that was patched during a rebuild stays if the rebuilt one cannot catch up with it.
-        if previous.as_ref().is_some_and(|(previous, _)| *previous > policy.get_index_version()) {
-            (policy.index, policy.needs_rebuild) = (previous, true);
-        }
-        policy.is_contended = policy.get_index_version() < policy.announced;
-        let indexes = [built].into_iter().chain(policy.index.clone().filter(|(newer, _)| *newer > version));
-        indexes.map(|(version, index)| (id.clone(), version, index)).collect()
+        policy.replace_rules(version, rules);
     }
 
     pub fn mark_work(&mut self) {
@@ -185,31 +188,25 @@ impl<I: RuleIndex> PolicyCache<I> {
         }
         std::mem::take(&mut self.has_work)
     }
-
-    /// Returns whether the caller must fetch the policy now.
-    pub fn start_fetch(&mut self, id: &Id, is_urgent: bool) -> bool {
-        self.fetches.len() < FETCH_LIMIT + usize::from(is_urgent)
-            && self.policies.get(id).is_some_and(|policy| policy.get_rules_version() < policy.announced)
-            && self.fetches.insert(id.clone())
-    }
-
-    /// Returns the build that the caller must start now.
-    pub fn start_build(&mut self, id: &Id, is_urgent: bool) -> Option<(u64, RuleSet)> {
-        let policy = self.policies.get(id).filter(|_| self.builds.len() < BUILD_LIMIT + usize::from(is_urgent))?;
-        let (version, rules) = policy.rules.as_ref()?;
-        let is_needed = policy.get_index_version() != *version || policy.needs_rebuild;
-        if !is_needed || self.builds.values().any(|(_, other, ..)| other == id) {
-            return None;
-        }
-        self.next_build += 1;
-        self.builds.insert(self.next_build, (self.history, id.clone(), *version, rules.clone()));
-        Some((self.next_build, rules.clone()))
-    }
 }
 
 impl<I: RuleIndex> CachedPolicy<I> {
     fn get_rules_version(&self) -> Revision {
         self.rules.as_ref().map_or(0, |(version, _)| *version)
+    }
+
+    fn get_rule_count(&self) -> usize {
+        self.rules.as_ref().map_or(0, |(_, rules)| rules.len())
+    }
+
+    /// Does nothing unless `version` is newer.
+    fn replace_rules(&mut self, version: Revision, rules: RuleSet) {
+        if self.get_rules_version() < version {
+            self.change_count += (self.get_rule_count() + rules.len()) as u64;
+            self.rules = Some((version, rules));
+            self.apply_edits();
+            self.is_contended |= self.get_rules_version() < self.announced;
+        }
     }
 
     fn get_index_version(&self) -> Revision {
@@ -221,25 +218,30 @@ impl<I: RuleIndex> CachedPolicy<I> {
     }
 
     fn is_rebuild_urgent(&self) -> bool {
-        let rule_counts = self.edits.iter().map(|edit| edit.delta.removed.len() + edit.delta.added.len());
+        let rule_counts = self.edits.iter().map(|edit| edit.delta.count_rules());
         self.needs_rebuild && rule_counts.sum::<usize>() >= REBUILD_DEFERRAL_RULE_LIMIT
     }
 
     /// Returns the newest rules that the edits lead to.
     fn derive_rules(&self) -> Option<(Revision, RuleSet)> {
-        let mut copy = Self { rules: self.rules.clone(), edits: self.edits.clone(), index: None, ..*self };
+        let mut copy =
+            Self { rules: self.rules.clone(), edits: self.edits.clone(), index: None, outdated_index: None, ..*self };
         copy.apply_edits();
         copy.rules
     }
 
     fn apply_edits(&mut self) {
-        while let Some((version, rules)) = &self.rules
+        while let Some((version, rules)) = &mut self.rules
             && let Some(edit) = self.edits.pop_front_if(|edit| edit.base <= *version)
         {
             if edit.base == *version {
                 // Rules that an edit does not fit are discarded with their index, and so fetched and indexed again.
-                self.rules = rules.apply_delta(&edit.delta).ok().map(|rules| (edit.version, rules));
-                self.index.take_if(|_| self.rules.is_none());
+                *version = edit.version;
+                if rules.apply_delta_in_place(&edit.delta).is_err() {
+                    self.rules = None;
+                    self.index = None;
+                }
+                self.change_count += edit.delta.count_rules() as u64;
                 self.patch_index(edit.base, edit.version, &edit.delta);
             }
         }

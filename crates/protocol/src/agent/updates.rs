@@ -82,23 +82,4 @@ impl<I: RuleIndex> Agent<I> {
             self.actions.push_back(AgentAction::ReplaceIndexes(replacements));
         }
     }
-
-    /// Fetches and indexes what is missing, for open gates first.
-    pub(super) fn request_rules(&mut self) {
-        let is_subscribed = self.session.as_ref().is_some_and(|session| session.cursor.update_count > 0);
-        let link = self.uplinks.primary.filter(|_| is_subscribed);
-        if !self.policies.take_has_work() {
-            return;
-        }
-        let (open_vms, closed_vms): (Vec<_>, Vec<_>) = self.vms.values().partition(|vm| vm.open_epoch.is_some());
-        for (vms, is_urgent) in [(open_vms, true), (closed_vms, false)] {
-            for id in vms.into_iter().flat_map(|vm| &vm.view.policies) {
-                if let Some(link) = link.filter(|_| self.policies.start_fetch(id, is_urgent)) {
-                    self.actions.push_back(AgentAction::Send(link, AgentToRelay::Fetch { policy: id.clone() }));
-                }
-                let build = self.policies.start_build(id, is_urgent);
-                self.actions.extend(build.map(|(build, rules)| AgentAction::BuildIndex { build, rules }));
-            }
-        }
-    }
 }

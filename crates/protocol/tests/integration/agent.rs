@@ -119,6 +119,30 @@ impl AgentFixture {
         });
     }
 
+    /// Adds the VM or replaces its policies, which are all new.
+    fn place_vm_with_policies(&mut self, vm: &str, policies: &[&str]) {
+        self.version += 1;
+        let version = self.version;
+        let grants = vec![GrantView { epoch: 10, state: GrantState::Active, peer: None }];
+        let (policies, identity): (Vec<_>, _) = (policies.iter().copied().map(parse_id).collect(), Default::default());
+        self.send_update(|update| {
+            update.policies.extend(policies.iter().map(|id| PolicyUpdate {
+                id: id.clone(),
+                version,
+                edits: Vec::new(),
+            }));
+            let view = VmView { modified: version, spec_version: version, policies, identity, grants };
+            update.vms.push((parse_id(vm), view));
+        });
+    }
+
+    #[track_caller]
+    fn supply_rules(&mut self, policy: &str, rule_count: u32) {
+        assert_eq!(std::mem::take(&mut self.fetch_count), 1);
+        let (id, rules) = (parse_id(policy), build_rules(1..=rule_count));
+        self.receive(RelayToAgent::Policy { history: SESSION.history, id, version: self.version, rules });
+    }
+
     fn edit_policy(&mut self, removed: &[u32], added: &[u32]) {
         let [removed, added] = [removed, added].map(|priorities| build_rules(priorities.iter().copied()));
         let (base, version) = (self.version, self.version + 1);
@@ -167,7 +191,7 @@ impl AgentFixture {
                 AgentAction::Send(_, AgentToRelay::Fetch { .. }) => self.fetch_count += 1,
                 AgentAction::Send(LINK, AgentToRelay::Renew { .. }) => self.renewal_count += 1,
                 AgentAction::Disconnect(LINK) => self.is_disconnected = true,
-                AgentAction::BuildIndex { build, rules } => self.builds.push((build, rules)),
+                AgentAction::BuildIndex { build, rules, .. } => self.builds.push((build, rules)),
                 AgentAction::SetGates { mut gates, .. } => {
                     let gate = gates.pop().and_then(|(_, gate)| gate);
                     self.gate = gate.map(|gate| (gate.version, gate.policies[0].1.priorities.clone()));
@@ -300,6 +324,33 @@ fn gate_opens_after_its_policy_is_dropped_and_announced_again_during_its_build()
         fixture.finish_build(&[1, 2]);
     }
     assert_eq!(fixture.gate, Some((11, vec![1, 2])));
+}
+
+/// The heavy tenant's VMs sort first, and its builds never end.
+#[test]
+fn large_builds_of_one_tenant_delay_no_attachment_or_new_vm_of_another() {
+    let mut fixture = AgentFixture::open_gate();
+    let heavy_policies = ["heavy.a", "heavy.b", "heavy.c"];
+    for policy in heavy_policies {
+        fixture.place_vm_with_policies(&format!("a-{policy}"), &[policy]);
+        fixture.supply_rules(policy, 1);
+        fixture.finish_build(&[1]);
+    }
+    for policy in heavy_policies {
+        fixture.version += 1;
+        let replacement = PolicyUpdate { id: parse_id(policy), version: fixture.version, edits: Vec::new() };
+        fixture.send_update(|update| update.policies.push(replacement));
+        fixture.supply_rules(policy, 30_000);
+    }
+    assert!(!std::mem::take(&mut fixture.builds).is_empty(), "the heavy tenant makes progress");
+    for (vm, policy, rule_count) in [("vm", "acme.extra", 1), ("new-0", "other.web", 2), ("new-1", "other.db", 30_000)]
+    {
+        fixture.place_vm_with_policies(vm, &[policy]);
+        fixture.supply_rules(policy, rule_count);
+        let priorities = Vec::from_iter(1..=rule_count);
+        fixture.finish_build(&priorities);
+        assert_eq!(fixture.gate, Some((fixture.version, priorities)), "{vm}");
+    }
 }
 
 /// The first renewal is sent after 1 s, and times out 1.5 s later.

@@ -211,7 +211,7 @@ impl Cluster {
                 self.send(global, SERVER, Message::FromAgent(message));
             }
             AgentAction::StoreSecrets(secrets) => self.get_agent_node(node).secrets = secrets,
-            AgentAction::BuildIndex { build, rules } => {
+            AgentAction::BuildIndex { build, rules, .. } => {
                 let delay = self.config.build_duration + self.generate_latency();
                 self.schedule(node, delay, Input::IndexBuilt(build, rules));
             }

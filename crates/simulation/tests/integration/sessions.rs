@@ -108,7 +108,7 @@ fn is_open_in_successor(agent: &Agent<LinearIndex>, now: Time) -> bool {
         AgentConfig { host: parse_id("host"), failure_domain, zone, handoff_address, seed_addresses, random_seed };
     let mut successor = Agent::resume(config, agent.save(), now);
     while let Some(action) = successor.poll_action() {
-        if let AgentAction::BuildIndex { build, rules } = action {
+        if let AgentAction::BuildIndex { build, rules, .. } = action {
             successor.handle_index_built(build, LinearIndex(rules), now);
         }
     }

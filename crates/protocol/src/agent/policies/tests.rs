@@ -1,0 +1,340 @@
+use std::ops::Range;
+
+use epochwall_policy::{Action, Direction, Rule};
+
+use super::*;
+use crate::agent::{AgentAction, BuildPriority};
+
+const HISTORY: HistoryId = 1;
+const POLICY: &str = "acme.web";
+const KEY: Revision = 7;
+const LARGE_RULE_COUNT: u32 = 25_000;
+
+#[derive(Clone, Debug)]
+struct TestIndex {
+    rules: RuleSet,
+    patched_rule_count: usize,
+}
+
+impl RuleIndex for TestIndex {
+    fn apply_delta(&self, delta: &RuleDelta) -> Option<Self> {
+        let rules = self.rules.apply_delta(delta).expect("the delta has the index as its base");
+        Some(Self { rules, patched_rule_count: self.patched_rule_count + delta.count_rules() })
+    }
+
+    fn needs_rebuild(&self) -> bool {
+        self.patched_rule_count >= 200
+    }
+}
+
+fn parse_id(text: &str) -> Id {
+    text.parse().unwrap()
+}
+
+fn build_rules(priorities: Range<u32>) -> RuleSet {
+    let build_rule = |n| Rule::new(parse_id(&format!("r{n}")), n, Direction::Ingress, Action::Allow);
+    RuleSet::from_rules(priorities.map(build_rule).collect()).unwrap()
+}
+
+struct RunningBuild {
+    number: u64,
+    rules: RuleSet,
+    base: Option<(RuleSet, TestIndex)>,
+    priority: BuildPriority,
+}
+
+struct Fixture {
+    cache: PolicyCache<TestIndex>,
+    urgent_ids: Vec<Id>,
+    last_version: Revision,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut cache = PolicyCache::default();
+        cache.enter_history(HISTORY);
+        Self { cache, urgent_ids: Vec::new(), last_version: 10 }
+    }
+
+    /// [`POLICY`] has one rule, and is indexed.
+    fn with_indexed_policy() -> Self {
+        let mut fixture = Self::new();
+        fixture.replace_policy(POLICY, &build_rules(0..1));
+        fixture.run_only_build();
+        fixture
+    }
+
+    fn allocate_version(&mut self) -> Revision {
+        self.last_version += 1;
+        self.last_version
+    }
+
+    fn announce_policy(&mut self, policy: &str) -> Revision {
+        let version = self.allocate_version();
+        self.cache.announce(&PolicyUpdate { id: parse_id(policy), version, edits: Vec::new() });
+        version
+    }
+
+    fn replace_policy(&mut self, policy: &str, rules: &RuleSet) {
+        let version = self.announce_policy(policy);
+        self.cache.handle_fetched(HISTORY, &parse_id(policy), version, rules.clone());
+    }
+
+    /// Returns whether the new version is indexed.
+    fn add_rules(&mut self, priorities: Range<u32>) -> bool {
+        let (id, version) = (parse_id(POLICY), self.allocate_version());
+        let delta = RuleDelta { added: build_rules(priorities), ..RuleDelta::default() };
+        let edits = vec![Arc::new(PolicyEdit { base: self.cache.get_current(&id).0, version, delta })];
+        self.cache.announce(&PolicyUpdate { id, version, edits })
+    }
+
+    fn announce_prepared(&mut self) -> bool {
+        let version = self.allocate_version();
+        self.cache.announce_prepared(&parse_id(POLICY), version, KEY)
+    }
+
+    fn start_fetches(&mut self) -> Vec<(String, Option<Revision>)> {
+        self.cache.apply_deferred_edits();
+        let tasks = self.cache.start_fetches(&self.urgent_ids.iter().collect());
+        tasks.into_iter().map(|task| (task.policy.to_string(), task.key)).collect()
+    }
+
+    fn start_builds(&mut self) -> Vec<RunningBuild> {
+        self.cache.apply_deferred_edits();
+        let convert_action = |action| match action {
+            AgentAction::BuildIndex { build, rules, base, priority } => {
+                RunningBuild { number: build, rules, base, priority }
+            }
+            _ => panic!("expected a build"),
+        };
+        self.cache.start_builds(&self.urgent_ids.iter().collect()).into_iter().map(convert_action).collect()
+    }
+
+    #[track_caller]
+    fn start_only_build(&mut self) -> RunningBuild {
+        let mut builds = self.start_builds();
+        assert_eq!(builds.len(), 1);
+        builds.remove(0)
+    }
+
+    /// Returns the policies and versions that have become available.
+    fn finish_build(&mut self, build: RunningBuild) -> Vec<(String, Revision)> {
+        let patched = build.base.and_then(|(rules, index)| index.apply_delta(&rules.compute_delta(&build.rules)));
+        let index = patched.unwrap_or(TestIndex { rules: build.rules, patched_rule_count: 0 });
+        let available = self.cache.handle_built(build.number, index);
+        available.into_iter().map(|(id, version, _)| (id.to_string(), version)).collect()
+    }
+
+    #[track_caller]
+    fn run_only_build(&mut self) -> Vec<(String, Revision)> {
+        let build = self.start_only_build();
+        self.finish_build(build)
+    }
+
+    /// Prepares three rules, and starts their fetch.
+    fn start_preparation(&mut self) {
+        assert!(self.cache.prepare(&parse_id(POLICY), KEY));
+        assert_eq!(self.start_fetches(), [(POLICY.to_owned(), Some(KEY))]);
+    }
+
+    fn answer_prepared_fetch(&mut self) {
+        self.cache.handle_prepared_fetched(HISTORY, &parse_id(POLICY), KEY, build_rules(0..3));
+    }
+
+    fn get_index(&self) -> Option<TestIndex> {
+        self.cache.get_current(&parse_id(POLICY)).1
+    }
+
+    fn count_indexed_rules(&self) -> Option<usize> {
+        self.get_index().map(|index| index.rules.len())
+    }
+
+    #[track_caller]
+    fn assert_idle(&mut self) {
+        assert!(self.start_fetches().is_empty() && self.start_builds().is_empty());
+    }
+}
+
+#[test]
+fn small_and_urgent_builds_start_while_large_builds_fill_their_queue() {
+    let (mut fixture, large_rules) = (Fixture::new(), build_rules(0..LARGE_RULE_COUNT));
+    for policy in ["a.0", "a.1", "b.0", "b.1", "c.0", "c.1"] {
+        fixture.replace_policy(policy, &large_rules);
+    }
+    assert_eq!(fixture.start_builds().len(), 2);
+    for policy in ["a.small", "operator"] {
+        fixture.replace_policy(policy, &build_rules(0..1));
+        assert_eq!(fixture.run_only_build()[0].0, policy);
+    }
+    fixture.urgent_ids.push(parse_id("c.1"));
+    assert_eq!(fixture.start_only_build().priority, BuildPriority::ClosedGate);
+}
+
+#[test]
+fn owners_get_equal_build_time_and_each_of_their_policies_a_turn() {
+    let mut fixture = Fixture::new();
+    let policies = [("a.0", 2_000), ("a.1", 1_000), ("b.0", 500), ("c.0", 2_000), ("c.1", 2_000), ("c.2", 2_000)];
+    let rule_sets = BTreeMap::from(policies.map(|(policy, rule_count)| (policy, build_rules(0..rule_count))));
+    rule_sets.iter().for_each(|(policy, rules)| fixture.replace_policy(policy, rules));
+    let (mut running, mut now) = (Vec::new(), 0);
+    let mut built_rule_counts = BTreeMap::<String, usize>::new();
+    for _ in 0..300 {
+        running.extend(fixture.start_builds().into_iter().map(|build| (now + build.rules.len(), build)));
+        assert_eq!(running.len(), 2);
+        running.sort_by_key(|(finish_time, _)| *finish_time);
+        let (finish_time, build) = running.remove(0);
+        now = finish_time;
+        let (policy, _) = fixture.finish_build(build).remove(0);
+        fixture.replace_policy(&policy, &rule_sets[policy.as_str()]);
+        *built_rule_counts.entry(policy.clone()).or_default() += rule_sets[policy.as_str()].len();
+    }
+    assert_eq!(built_rule_counts.len(), policies.len());
+    for owner in ["a.", "b.", "c."] {
+        let counts = built_rule_counts.iter().filter(|(policy, _)| policy.starts_with(owner));
+        let share = counts.map(|(_, count)| count).sum::<usize>() as f64 / (2 * now) as f64;
+        assert!((0.3..0.37).contains(&share), "{owner}: {built_rule_counts:?}");
+    }
+}
+
+#[test]
+fn fetches_of_one_owner_leave_slots_to_others() {
+    let mut fixture = Fixture::new();
+    (0..100).for_each(|number| _ = fixture.announce_policy(&format!("a.{number}")));
+    assert_eq!(fixture.start_fetches().len(), 8);
+    fixture.announce_policy("z.0");
+    assert_eq!(fixture.start_fetches(), [("z.0".to_owned(), None)]);
+}
+
+#[test]
+fn replacement_waits_neither_for_a_rebuild_nor_for_a_larger_build_of_its_policy() {
+    let mut fixture = Fixture::with_indexed_policy();
+    assert!(fixture.add_rules(1..300));
+    let rebuild = fixture.start_only_build();
+    assert_eq!(rebuild.priority, BuildPriority::Rebuild);
+    fixture.replace_policy(POLICY, &build_rules(0..LARGE_RULE_COUNT));
+    let large_build = fixture.start_only_build();
+    fixture.replace_policy(POLICY, &build_rules(0..2));
+    fixture.run_only_build();
+    for build in [large_build, rebuild] {
+        fixture.finish_build(build);
+        assert_eq!(fixture.count_indexed_rules(), Some(2));
+    }
+    fixture.assert_idle();
+}
+
+#[test]
+fn rebuilt_index_catches_up_with_a_large_delta_in_another_build() {
+    let mut fixture = Fixture::with_indexed_policy();
+    assert!(fixture.add_rules(1..300));
+    let rebuild = fixture.start_only_build();
+    assert!(fixture.add_rules(300..400));
+    fixture.finish_build(rebuild);
+    assert_eq!(fixture.get_index().unwrap().patched_rule_count, 399);
+    let catch_up = fixture.start_only_build();
+    assert_eq!(catch_up.base.as_ref().map(|(rules, _)| rules.len()), Some(300));
+    assert!(fixture.add_rules(400..450));
+    fixture.finish_build(catch_up);
+    let index = fixture.get_index().unwrap();
+    assert_eq!((index.rules, index.patched_rule_count), (build_rules(0..450), 150));
+    fixture.assert_idle();
+}
+
+#[test]
+fn prepared_index_is_used_only_once_it_is_announced() {
+    for (mut fixture, initial_rule_count) in [(Fixture::new(), None), (Fixture::with_indexed_policy(), Some(1))] {
+        let id = parse_id(POLICY);
+        fixture.start_preparation();
+        fixture.answer_prepared_fetch();
+        let build = fixture.start_only_build();
+        assert_eq!((build.priority, fixture.cache.is_prepared(&id, KEY)), (BuildPriority::Preparation, false));
+        assert_eq!(fixture.finish_build(build), []);
+        assert!(fixture.cache.is_prepared(&id, KEY));
+        assert_eq!(fixture.count_indexed_rules(), initial_rule_count);
+        assert_eq!(fixture.cache.get_rules(&id).map(|rules| rules.len()), initial_rule_count);
+        fixture.cache.retain_policies(&initial_rule_count.map(|_| &id).into_iter().collect());
+        assert!(fixture.announce_prepared());
+        assert_eq!((fixture.count_indexed_rules(), fixture.cache.is_prepared(&id, KEY)), (Some(3), false));
+        assert!(fixture.add_rules(3..4));
+        fixture.assert_idle();
+        assert_eq!(fixture.cache.get_rules(&id), Some(build_rules(0..4)));
+    }
+}
+
+#[test]
+fn announcement_adopts_the_running_build_of_a_prepared_body() {
+    for mut fixture in [Fixture::new(), Fixture::with_indexed_policy()] {
+        fixture.start_preparation();
+        fixture.answer_prepared_fetch();
+        let build = fixture.start_only_build();
+        assert!(!fixture.announce_prepared() && !fixture.add_rules(3..4));
+        fixture.assert_idle();
+        let versions = [fixture.last_version - 1, fixture.last_version];
+        assert_eq!(fixture.finish_build(build), versions.map(|version| (POLICY.to_owned(), version)));
+        assert_eq!(fixture.count_indexed_rules(), Some(4));
+        fixture.assert_idle();
+    }
+}
+
+#[test]
+fn announcement_adopts_the_fetch_of_a_prepared_body() {
+    for mut fixture in [Fixture::new(), Fixture::with_indexed_policy()] {
+        fixture.start_preparation();
+        assert!(!fixture.cache.has_fetches());
+        assert!(!fixture.announce_prepared() && !fixture.add_rules(3..4));
+        assert!(fixture.cache.has_fetches());
+        fixture.assert_idle();
+        fixture.answer_prepared_fetch();
+        fixture.run_only_build();
+        assert_eq!(fixture.count_indexed_rules(), Some(4));
+        fixture.assert_idle();
+    }
+}
+
+#[test]
+fn announced_version_is_fetched_if_its_prepared_body_is_unknown_or_its_fetch_is_lost() {
+    let mut fixture = Fixture::new();
+    assert!(!fixture.announce_prepared());
+    assert_eq!(fixture.start_fetches(), [(POLICY.to_owned(), None)]);
+    let lose_fetch: [fn(&mut PolicyCache<TestIndex>); 2] =
+        [PolicyCache::forget_fetches, |cache| cache.discard_prepared(&parse_id(POLICY), KEY)];
+    for lose_fetch in lose_fetch {
+        let mut fixture = Fixture::new();
+        fixture.start_preparation();
+        fixture.announce_prepared();
+        lose_fetch(&mut fixture.cache);
+        assert_eq!(fixture.start_fetches(), [(POLICY.to_owned(), None)]);
+    }
+}
+
+#[test]
+fn prepared_body_is_dropped_when_discarded_and_with_its_history() {
+    let drop_body: [fn(&mut PolicyCache<TestIndex>); 2] =
+        [|cache| cache.enter_history(HISTORY + 1), |cache| cache.discard_prepared(&parse_id(POLICY), KEY)];
+    for drop_body in drop_body {
+        let (mut fixture, id) = (Fixture::new(), parse_id(POLICY));
+        fixture.start_preparation();
+        fixture.answer_prepared_fetch();
+        let build = fixture.start_only_build();
+        drop_body(&mut fixture.cache);
+        fixture.start_preparation();
+        fixture.finish_build(build);
+        assert!(!fixture.cache.is_prepared(&id, KEY));
+    }
+}
+
+#[test]
+fn prepared_bodies_are_limited_in_number_and_bytes_for_each_owner() {
+    let (mut fixture, id) = (Fixture::new(), parse_id(POLICY));
+    assert_eq!((0..100).filter(|&key| fixture.cache.prepare(&id, key)).count(), 32);
+    let rules = build_rules(0..100_000);
+    let mut fetched_count = 0;
+    while let Some((_, Some(key))) = fixture.start_fetches().pop() {
+        fixture.cache.handle_prepared_fetched(HISTORY, &id, key, rules.clone());
+        fetched_count += 1;
+    }
+    assert_eq!(fetched_count, (16_usize << 20).div_ceil(rules.get_encoded_size()));
+    assert!(fixture.cache.prepare(&parse_id("other.web"), KEY));
+    assert_eq!(fixture.start_fetches(), [("other.web".to_owned(), Some(KEY))]);
+    fixture.cache.discard_prepared(&id, 0);
+    assert_eq!(fixture.start_fetches().len(), 1);
+}
