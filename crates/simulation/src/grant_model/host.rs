@@ -135,7 +135,7 @@ impl Host {
                 }
             }
             AgentAction::StoreSecrets(secrets) => self.secrets = secrets,
-            AgentAction::BuildIndex { build, rules } => self.builds.push_back((build, rules)),
+            AgentAction::BuildIndex { build, rules, .. } => self.builds.push_back((build, rules)),
             AgentAction::CreateTable(vm) => drop(oracle.get_tables(self.index).insert(vm, Default::default())),
             AgentAction::DropTable(vm) => drop(oracle.get_tables(self.index).remove(&vm)),
             AgentAction::SetGates { lease_deadline, gates } => {
