@@ -82,6 +82,7 @@ impl Call {
             barrier.ok().and_then(|result| result.ok()).ok_or_else(ApiError::no_leader)?;
         }
         let request = Request {
+            feature_level: epochwall_protocol::command::FEATURE_LEVEL,
             command,
             predecessor: self.wait_for_predecessor().await?,
             author: Some(Author {

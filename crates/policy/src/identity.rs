@@ -1,23 +1,39 @@
-//! The addresses from which a VM may send.
+//! A VM's addresses, and the network services that it may use or provide.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, net::IpAddr, str::FromStr};
 
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::error::quote;
 
-/// The inputs of the egress source check.
+/// The inputs of the address checks and of the exemptions for control protocols. Only an operator sets them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VmIdentity {
     pub mac: Option<MacAddress>,
     pub addresses: Vec<IpNet>,
     pub source_check: bool,
+    /// MAC addresses that the VM may use besides `mac`.
+    pub additional_macs: Vec<MacAddress>,
+    /// The unicast addresses of the DHCP servers and relays that the VM may exchange DHCP messages with.
+    pub dhcp_servers: Vec<IpAddr>,
+    /// Whether the VM may send DHCP replies.
+    pub serves_dhcp: bool,
+    /// Whether the VM may send router advertisements.
+    pub advertises_routers: bool,
 }
 
 impl Default for VmIdentity {
     fn default() -> Self {
-        Self { mac: None, addresses: Vec::new(), source_check: true }
+        Self {
+            mac: None,
+            addresses: Vec::new(),
+            source_check: true,
+            additional_macs: Vec::new(),
+            dhcp_servers: Vec::new(),
+            serves_dhcp: false,
+            advertises_routers: false,
+        }
     }
 }
 

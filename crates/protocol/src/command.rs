@@ -1,18 +1,37 @@
-//! Log entries and their results. The encoding is part of the disk format: only append variants.
+//! Log entries and their results. Their encoding is log format 2.
 
 use bytes::Bytes;
 use epochwall_policy::{Id, RuleError, RulePatch, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use crate::state::{Decision, Quota, Token, VmSpec, Witness};
-use crate::{Epoch, HostIndex, Revision, SessionId, Term};
+use crate::{Epoch, HostIndex, Revision, SessionId, Term, released};
 
-/// Starts an entry that has a predecessor, whose key follows. Any other entry starts with its command's variant index.
-const PREDECESSOR_TAG: u8 = 0x7f;
+/// Selects the rules by which entries are applied, so that replicas of different releases compute the same state.
+///
+/// A release that changes the result of any entry defines the next level, and keeps the old results below it. To roll out
+/// without a pause, it writes entries at the state's level until every store node supports the new one.
+pub type FeatureLevel = u32;
+
+/// The highest level that this release supports. It writes every entry at this level.
+pub const FEATURE_LEVEL: FeatureLevel = 2;
+
+/// Starts an entry of format 2. No entry of format 1 starts with a byte above 0x7f.
+const FORMAT_TAG: u8 = 0x82;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    #[error("the entry has feature level {0}, and this release supports up to {FEATURE_LEVEL}; upgrade this node")]
+    UnsupportedLevel(FeatureLevel),
+    #[error("the entry is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+}
 
 /// The payload of one log entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
+    /// Raises the state's level before the command is applied. It is the first field in every release.
+    pub feature_level: FeatureLevel,
     pub command: Command,
     /// `None` for the leader's own entries.
     pub author: Option<Author>,
@@ -20,32 +39,33 @@ pub struct Request {
     /// The request is refused unless the policy or VM that it names has this version.
     pub expected_version: Option<Revision>,
     /// The request is refused unless a recent request with this [`Idempotency::key`] was accepted.
-    #[serde(skip)]
     pub predecessor: Option<u128>,
 }
 
 impl Request {
     pub fn encode(&self) -> Bytes {
-        let bytes = match self.predecessor {
-            Some(key) => postcard::to_stdvec(&(PREDECESSOR_TAG, key, self)),
-            None => postcard::to_stdvec(self),
-        };
-        bytes.expect("a request has no unserializable field").into()
+        postcard::to_extend(self, vec![FORMAT_TAG]).expect("a request has no unserializable field").into()
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, postcard::Error> {
-        match bytes {
-            [PREDECESSOR_TAG, rest @ ..] => {
-                postcard::from_bytes(rest).map(|(key, request)| Self { predecessor: Some(key), ..request })
-            }
-            _ => postcard::from_bytes(bytes),
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let [FORMAT_TAG, body @ ..] = bytes else { return Ok(released::log::decode_request(bytes)?) };
+        match postcard::from_bytes(body)? {
+            ..=FEATURE_LEVEL => Ok(postcard::from_bytes(body)?),
+            level => Err(DecodeError::UnsupportedLevel(level)),
         }
     }
 }
 
 impl From<Command> for Request {
     fn from(command: Command) -> Self {
-        Self { command, author: None, idempotency: None, expected_version: None, predecessor: None }
+        Self {
+            feature_level: FEATURE_LEVEL,
+            command,
+            author: None,
+            idempotency: None,
+            expected_version: None,
+            predecessor: None,
+        }
     }
 }
 

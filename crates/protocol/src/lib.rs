@@ -10,6 +10,7 @@ pub mod command;
 pub mod leader;
 pub mod messages;
 pub mod relay;
+pub mod released;
 pub mod replica;
 pub mod state;
 pub mod witness;

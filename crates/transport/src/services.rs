@@ -11,7 +11,7 @@ pub const ANY_RELAY: crate::ExpectedPeer = crate::ExpectedPeer::with_roles(RELAY
 
 /// From an agent to a relay: sessions, leases, updates and reports.
 pub const AGENT: Service = Service {
-    name: "epochwall/agent/1",
+    name: "epochwall/agent/2",
     client_roles: &[Role::Agent],
     max_client_message_bytes: 4 << 20,
     max_server_message_bytes: LARGE_MESSAGE_BYTES,

@@ -34,7 +34,7 @@ pub(crate) const SOCKET_NAME: &str = "takeover.sock";
 /// The environment variable of `epochwall agent --take-over`.
 pub const TAKE_OVER_VARIABLE: &str = "EPOCHWALL_TAKE_OVER";
 /// Raise this with any change to the encoding of the messages below, [`SavedAgent`] and table chunks included.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 type TableChunks = BTreeMap<Id, Vec<Bytes>>;
 

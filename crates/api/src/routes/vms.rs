@@ -129,6 +129,10 @@ fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm) -> Vm {
         mac: vm.spec.identity.mac,
         addresses: vm.spec.identity.addresses.clone(),
         source_check: vm.spec.identity.source_check,
+        additional_macs: vm.spec.identity.additional_macs.clone(),
+        dhcp_servers: vm.spec.identity.dhcp_servers.clone(),
+        serves_dhcp: vm.spec.identity.serves_dhcp,
+        advertises_routers: vm.spec.identity.advertises_routers,
         host: placement.map(|grant| get_host_id(grant.host)),
         epoch: placement.map_or(0, |grant| grant.epoch),
         latest_epoch: vm.latest_epoch,
@@ -148,14 +152,19 @@ fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm) -> Vm {
 
 /// Refuses a tenant's request that gives a different value for a field that only the operator sets.
 fn check_operator_fields(requested: &VmSpec, current: &state::VmSpec) -> Result<()> {
+    fn is_changed<T: PartialEq>(requested: &Option<T>, current: &T) -> bool {
+        requested.as_ref().is_some_and(|value| value != current)
+    }
+    let identity = &current.identity;
     let differences = [
-        (
-            "operator_policies",
-            requested.operator_policies.as_ref().is_some_and(|ids| *ids != current.operator_policies),
-        ),
-        ("mac", requested.mac.is_some_and(|mac| Some(mac) != current.identity.mac)),
-        ("addresses", requested.addresses.as_ref().is_some_and(|addresses| *addresses != current.identity.addresses)),
-        ("source_check", requested.source_check.is_some_and(|is_checked| is_checked != current.identity.source_check)),
+        ("operator_policies", is_changed(&requested.operator_policies, &current.operator_policies)),
+        ("mac", is_changed(&requested.mac.map(Some), &identity.mac)),
+        ("addresses", is_changed(&requested.addresses, &identity.addresses)),
+        ("source_check", is_changed(&requested.source_check, &identity.source_check)),
+        ("additional_macs", is_changed(&requested.additional_macs, &identity.additional_macs)),
+        ("dhcp_servers", is_changed(&requested.dhcp_servers, &identity.dhcp_servers)),
+        ("serves_dhcp", is_changed(&requested.serves_dhcp, &identity.serves_dhcp)),
+        ("advertises_routers", is_changed(&requested.advertises_routers, &identity.advertises_routers)),
     ];
     match differences.iter().find(|(_, is_different)| *is_different) {
         Some((field, _)) => Err(ApiError::forbidden(format!("only an operator token can change {field}"))),
@@ -164,8 +173,15 @@ fn check_operator_fields(requested: &VmSpec, current: &state::VmSpec) -> Result<
 }
 
 fn convert_spec(spec: VmSpec) -> state::VmSpec {
-    let VmSpec { tenant, policies, operator_policies, mac, addresses, source_check } = spec;
-    let identity =
-        VmIdentity { mac, addresses: addresses.unwrap_or_default(), source_check: source_check.unwrap_or(true) };
-    state::VmSpec { tenant, operator_policies: operator_policies.unwrap_or_default(), policies, identity }
+    let identity = VmIdentity {
+        mac: spec.mac,
+        addresses: spec.addresses.unwrap_or_default(),
+        source_check: spec.source_check.unwrap_or(true),
+        additional_macs: spec.additional_macs.unwrap_or_default(),
+        dhcp_servers: spec.dhcp_servers.unwrap_or_default(),
+        serves_dhcp: spec.serves_dhcp.unwrap_or_default(),
+        advertises_routers: spec.advertises_routers.unwrap_or_default(),
+    };
+    let operator_policies = spec.operator_policies.unwrap_or_default();
+    state::VmSpec { tenant: spec.tenant, operator_policies, policies: spec.policies, identity }
 }

@@ -91,6 +91,18 @@ pub struct SpecArgs {
     /// False lets a router VM send from any address
     #[arg(long, value_name = "BOOL")]
     source_check: Option<bool>,
+    /// MAC addresses that the VM may use besides --mac
+    #[arg(long, value_name = "MAC,...", value_delimiter = ',', num_args = 0..=1)]
+    additional_macs: Option<Vec<MacAddress>>,
+    /// The unicast addresses of the DHCP servers and relays that the VM may use
+    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',', num_args = 0..=1)]
+    dhcp_servers: Option<Vec<IpAddr>>,
+    /// True lets the VM send DHCP replies
+    #[arg(long, value_name = "BOOL")]
+    serves_dhcp: Option<bool>,
+    /// True lets the VM send router advertisements
+    #[arg(long, value_name = "BOOL")]
+    advertises_routers: Option<bool>,
 }
 
 impl SpecArgs {
@@ -102,6 +114,10 @@ impl SpecArgs {
             mac: self.mac.or(spec.mac),
             addresses: self.addresses.or(spec.addresses),
             source_check: self.source_check.or(spec.source_check),
+            additional_macs: self.additional_macs.or(spec.additional_macs),
+            dhcp_servers: self.dhcp_servers.or(spec.dhcp_servers),
+            serves_dhcp: self.serves_dhcp.or(spec.serves_dhcp),
+            advertises_routers: self.advertises_routers.or(spec.advertises_routers),
         }
     }
 }
@@ -244,6 +260,10 @@ fn format_vm(vm: &Vm) -> String {
         ("MAC", format_optional(vm.mac)),
         ("Addresses", format_list(&vm.addresses)),
         ("Source check", vm.source_check.to_string()),
+        ("Additional MACs", format_list(&vm.additional_macs)),
+        ("DHCP servers", format_list(&vm.dhcp_servers)),
+        ("Serves DHCP", vm.serves_dhcp.to_string()),
+        ("Advertises routers", vm.advertises_routers.to_string()),
         ("Migration", format_migration(vm)),
         ("Last cutover gap", format_optional(gap)),
     ])

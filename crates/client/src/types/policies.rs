@@ -1,11 +1,14 @@
 //! Policies, their history, and bulk loads.
 
+use std::net::IpAddr;
+
 use epochwall_policy::{Id, MAX_POLICIES_PER_VM, MAX_RULES_PER_POLICY, MacAddress, Rule, RuleSet, rule_array};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::bounded::{deserialize_list, deserialize_optional_list};
+use super::vms::{MAX_ADDITIONAL_MACS_PER_VM, MAX_DHCP_SERVERS_PER_VM};
 
 use super::VmSpec;
 use crate::{MAX_BULK_POLICY_COUNT, MAX_BULK_VM_COUNT};
@@ -134,17 +137,81 @@ pub struct BulkVm {
     pub addresses: Option<Vec<IpNet>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source_check: Option<bool>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_ADDITIONAL_MACS_PER_VM>")]
+    #[schema(max_items = 32)]
+    pub additional_macs: Option<Vec<MacAddress>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_DHCP_SERVERS_PER_VM>")]
+    #[schema(value_type = Option<Vec<String>>, max_items = 16)]
+    pub dhcp_servers: Option<Vec<IpAddr>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serves_dhcp: Option<bool>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub advertises_routers: Option<bool>,
 }
 
 impl BulkVm {
     pub fn new(id: Id, host: Option<Id>, spec: VmSpec) -> Self {
-        let VmSpec { tenant, policies, operator_policies, mac, addresses, source_check } = spec;
-        Self { id, host, tenant, policies, operator_policies, mac, addresses, source_check }
+        let VmSpec {
+            tenant,
+            policies,
+            operator_policies,
+            mac,
+            addresses,
+            source_check,
+            additional_macs,
+            dhcp_servers,
+            serves_dhcp,
+            advertises_routers,
+        } = spec;
+        Self {
+            id,
+            host,
+            tenant,
+            policies,
+            operator_policies,
+            mac,
+            addresses,
+            source_check,
+            additional_macs,
+            dhcp_servers,
+            serves_dhcp,
+            advertises_routers,
+        }
     }
 
     /// Returns the id, the host and the specification.
     pub fn into_parts(self) -> (Id, Option<Id>, VmSpec) {
-        let Self { id, host, tenant, policies, operator_policies, mac, addresses, source_check } = self;
-        (id, host, VmSpec { tenant, policies, operator_policies, mac, addresses, source_check })
+        let Self {
+            id,
+            host,
+            tenant,
+            policies,
+            operator_policies,
+            mac,
+            addresses,
+            source_check,
+            additional_macs,
+            dhcp_servers,
+            serves_dhcp,
+            advertises_routers,
+        } = self;
+        (
+            id,
+            host,
+            VmSpec {
+                tenant,
+                policies,
+                operator_policies,
+                mac,
+                addresses,
+                source_check,
+                additional_macs,
+                dhcp_servers,
+                serves_dhcp,
+                advertises_routers,
+            },
+        )
     }
 }

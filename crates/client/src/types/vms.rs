@@ -10,6 +10,8 @@ use utoipa::{IntoParams, ToSchema};
 use super::bounded::{deserialize_list, deserialize_optional_list};
 
 const MAX_ADDRESSES_PER_VM: usize = 256;
+pub(super) const MAX_ADDITIONAL_MACS_PER_VM: usize = 32;
+pub(super) const MAX_DHCP_SERVERS_PER_VM: usize = 16;
 
 /// With an operator token this replaces the whole specification. With a tenant token it changes only `policies`, and
 /// each optional field must be omitted or keep its value.
@@ -35,11 +37,38 @@ pub struct VmSpec {
     /// False lets a router VM send from any address. Defaults to true.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source_check: Option<bool>,
+    /// MAC addresses that the VM may use besides `mac`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_ADDITIONAL_MACS_PER_VM>")]
+    #[schema(max_items = 32)]
+    pub additional_macs: Option<Vec<MacAddress>>,
+    /// The unicast addresses of the DHCP servers and relays that the VM may exchange DHCP messages with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_DHCP_SERVERS_PER_VM>")]
+    #[schema(value_type = Option<Vec<String>>, max_items = 16)]
+    pub dhcp_servers: Option<Vec<IpAddr>>,
+    /// True lets the VM send DHCP replies. Defaults to false.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serves_dhcp: Option<bool>,
+    /// True lets the VM send router advertisements. Defaults to false.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub advertises_routers: Option<bool>,
 }
 
 impl VmSpec {
     pub fn new(tenant: Id, policies: Vec<Id>) -> Self {
-        Self { tenant, policies, operator_policies: None, mac: None, addresses: None, source_check: None }
+        Self {
+            tenant,
+            policies,
+            operator_policies: None,
+            mac: None,
+            addresses: None,
+            source_check: None,
+            additional_macs: None,
+            dhcp_servers: None,
+            serves_dhcp: None,
+            advertises_routers: None,
+        }
     }
 }
 
@@ -60,6 +89,11 @@ pub struct Vm {
     #[schema(value_type = Vec<String>)]
     pub addresses: Vec<IpNet>,
     pub source_check: bool,
+    pub additional_macs: Vec<MacAddress>,
+    #[schema(value_type = Vec<String>)]
+    pub dhcp_servers: Vec<IpAddr>,
+    pub serves_dhcp: bool,
+    pub advertises_routers: bool,
     /// Null before the first placement, and while a migration has lost its source.
     pub host: Option<Id>,
     /// The epoch that `host` holds, or 0.
@@ -83,6 +117,10 @@ impl Vm {
             mac: self.mac,
             addresses: Some(self.addresses.clone()),
             source_check: Some(self.source_check),
+            additional_macs: Some(self.additional_macs.clone()),
+            dhcp_servers: Some(self.dhcp_servers.clone()),
+            serves_dhcp: Some(self.serves_dhcp),
+            advertises_routers: Some(self.advertises_routers),
         }
     }
 }

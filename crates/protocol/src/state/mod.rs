@@ -20,13 +20,17 @@ use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 pub use self::records::*;
+pub(crate) use self::requests::AcceptedRequest;
+pub(crate) use self::snapshot::Record;
 pub use self::snapshot::SnapshotError;
-use crate::command::{Command, Outcome, Refusal, Request};
+use crate::command::{Command, FEATURE_LEVEL, FeatureLevel, Outcome, Refusal, Request};
 use crate::{HistoryId, HostIndex, Revision, Term};
 
 /// Everything that a snapshot holds. Cloning takes constant time, so long reads work on a clone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tables {
+    /// The highest level of any entry so far, which selects the rules for the next. It is the first field in every release.
+    pub feature_level: FeatureLevel,
     pub history: HistoryId,
     pub revision: Revision,
     /// The lease duration of new sessions.
@@ -54,6 +58,7 @@ pub struct Tables {
 impl Tables {
     pub fn new(history: HistoryId, lease: Duration) -> Self {
         Self {
+            feature_level: FEATURE_LEVEL,
             history,
             revision: 0,
             lease,
@@ -148,6 +153,9 @@ impl State {
     /// Applies the next entry, which was appended in `term`. Raft's own entries have no `request`.
     pub fn apply(&mut self, term: Term, request: Option<Request>) -> (Result<Outcome, Refusal>, Effects) {
         self.tables.revision += 1;
+        if let Some(request) = &request {
+            self.tables.feature_level = self.feature_level.max(request.feature_level);
+        }
         let result = request.map_or(Err(Refusal::Void), |request| self.apply_once(term, request));
         (result, std::mem::take(&mut self.effects))
     }

@@ -19,7 +19,7 @@ const IDEMPOTENCY_KEY_LIMIT: usize = 500_000;
 const RETENTION_MS: u64 = 30 * 60 * 1000;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct AcceptedRequest {
+pub(crate) struct AcceptedRequest {
     pub idempotency: Idempotency,
     pub outcome: Outcome,
     /// A digest of the author's name. It and the time are 0 if the author is unknown.

@@ -13,11 +13,12 @@ use serde::{Deserialize, Serialize};
 
 use super::requests::AcceptedRequest;
 use super::{Policy, Tables, Vm};
-use crate::command::{Idempotency, Outcome};
+use crate::command::{FEATURE_LEVEL, FeatureLevel};
+use crate::released;
 
 const MAGIC: &[u8; 16] = b"epochwall-state\n";
-const FORMAT_VERSION: u32 = 2;
-/// The encoding of [`Record::End`].
+const FORMAT_VERSION: u32 = 3;
+/// The encoding of [`Record::End`] in both readable versions.
 const END_RECORD: &[u8] = &[4];
 /// A thread decodes records of this size in total. A smaller snapshot starts no thread.
 const BATCH_BYTES: usize = 2 << 20;
@@ -25,15 +26,13 @@ const BATCH_BYTES: usize = 2 << 20;
 const DECODER_THREAD_COUNT: usize = 4;
 
 #[derive(Serialize, Deserialize)]
-enum Record {
+pub(crate) enum Record {
     /// The small tables. The large ones follow one row at a time.
     Header(Box<Tables>),
     Policy(Id, Arc<Policy>),
     Vm(Id, Arc<Vm>),
-    /// Only in format version 1.
-    RequestWithoutAuthor(Idempotency, Outcome),
-    End,
     RecentRequest(AcceptedRequest),
+    End,
     RetainedRequest(AcceptedRequest),
 }
 
@@ -41,8 +40,10 @@ enum Record {
 pub enum SnapshotError {
     #[error("the data is not an Epochwall snapshot")]
     BadMagic,
-    #[error("the snapshot has format version {0}; this release reads versions 1 to {FORMAT_VERSION}")]
+    #[error("the snapshot has format version {0}; this release reads versions 2 to {FORMAT_VERSION}")]
     UnsupportedVersion(u32),
+    #[error("the snapshot has feature level {0}, and this release supports up to {FEATURE_LEVEL}; upgrade this node")]
+    UnsupportedLevel(FeatureLevel),
     #[error("record {0} of the snapshot is damaged")]
     Damaged(u64),
     #[error("the snapshot is truncated or unreadable: {0}")]
@@ -76,24 +77,32 @@ impl Tables {
         if read_array(&mut reader)? != *MAGIC {
             return Err(SnapshotError::BadMagic);
         }
-        match u32::from_le_bytes(read_array(&mut reader)?) {
-            1..=FORMAT_VERSION => {}
+        let is_released = match u32::from_le_bytes(read_array(&mut reader)?) {
+            released::snapshot::FORMAT_VERSION => true,
+            FORMAT_VERSION => false,
             version => return Err(SnapshotError::UnsupportedVersion(version)),
+        };
+        let create_batch = |first_index| Batch { is_released, first_index, bytes: Vec::new(), ranges: Vec::new() };
+        let mut header = create_batch(0);
+        // The level follows the header's variant index. The fields after it may be unknown to this release.
+        if let Ok((0, level)) = postcard::from_bytes::<(u8, FeatureLevel)>(header.read_record(&mut reader)?)
+            && !is_released
+            && level > FEATURE_LEVEL
+        {
+            return Err(SnapshotError::UnsupportedLevel(level));
         }
-        let mut header = Batch::default();
-        header.read_record(&mut reader)?;
         let Some(Record::Header(mut tables)) = header.decode_records()?.pop() else {
             return Err(SnapshotError::Damaged(0));
         };
         thread::scope(|scope| {
             let mut decoders = VecDeque::new();
             let join_decoder = |decoder: ScopedJoinHandle<_>| decoder.join().expect("decoding does not panic");
-            let mut batch = Batch { first_index: 1, ..Batch::default() };
+            let mut batch = create_batch(1);
             while batch.read_record(&mut reader)? != END_RECORD {
                 if batch.bytes.len() >= BATCH_BYTES {
                     let oldest = (decoders.len() == DECODER_THREAD_COUNT).then(|| decoders.pop_front()).flatten();
                     let decoded = oldest.map(join_decoder);
-                    let next = Batch { first_index: batch.get_next_index(), ..Batch::default() };
+                    let next = create_batch(batch.get_next_index());
                     let full = std::mem::replace(&mut batch, next);
                     decoders.push_back(thread::Builder::new().spawn_scoped(scope, move || full.decode_records())?);
                     decoded.into_iter().try_for_each(|records| tables.insert_records(records))?;
@@ -110,9 +119,6 @@ impl Tables {
             match record {
                 Record::Policy(id, policy) => drop(self.policies.insert(id, policy)),
                 Record::Vm(id, vm) => drop(self.vms.insert(id, vm)),
-                Record::RequestWithoutAuthor(idempotency, outcome) => {
-                    self.recent_requests.push_back(AcceptedRequest::new(idempotency, outcome, None))
-                }
                 Record::RecentRequest(request) => self.recent_requests.push_back(request),
                 Record::RetainedRequest(request) => _ = self.retained_requests.insert(request.get_timed_key(), request),
                 Record::Header(_) | Record::End => {}
@@ -123,8 +129,9 @@ impl Tables {
 }
 
 /// Consecutive records whose checksums are verified.
-#[derive(Default)]
 struct Batch {
+    /// Whether the records have the encoding of version 2.
+    is_released: bool,
     first_index: u64,
     bytes: Vec<u8>,
     ranges: Vec<std::ops::Range<usize>>,
@@ -153,9 +160,11 @@ impl Batch {
 
     fn decode_records(self) -> Result<Vec<Record>, SnapshotError> {
         let decode_record = |(index, range)| {
-            let record = postcard::from_bytes(&self.bytes[range]).ok();
+            let bytes: &[u8] = &self.bytes[range];
+            let record =
+                if self.is_released { released::snapshot::decode_record(bytes) } else { postcard::from_bytes(bytes) };
             let is_expected = |record: &Record| matches!(record, Record::Header(_)) == (index == 0);
-            record.filter(is_expected).ok_or(SnapshotError::Damaged(index))
+            record.ok().filter(is_expected).ok_or(SnapshotError::Damaged(index))
         };
         (self.first_index..).zip(self.ranges.iter().cloned()).map(decode_record).collect()
     }

@@ -1,12 +1,15 @@
-//! The disk formats: log entries and snapshots. A golden file changes only together with a format version.
+//! The disk formats: log entries and snapshots. Commit 6bbaf7d wrote the golden files, which never change.
 
 use epochwall_policy::{Action, Direction, PortRange, Rule, RulePatch, RuleSet, VmIdentity};
-use epochwall_protocol::command::{Author, BulkVm, Command, HandoffResult, Idempotency, Request};
+use epochwall_protocol::command::{
+    Author, BulkVm, Command, DecodeError, FEATURE_LEVEL, HandoffResult, Idempotency, Request,
+};
 use epochwall_protocol::state::{Decision, Quota, SnapshotError, State, Tables, Token, TokenRole, VmSpec, Witness};
 
 use crate::fixture::*;
 
-const GOLDEN_SNAPSHOT: &[u8] = include_bytes!("golden/snapshot-v2.bin");
+const RELEASED_LOG: &[u8] = include_bytes!("golden/log-v1.bin");
+const RELEASED_SNAPSHOT: &[u8] = include_bytes!("golden/snapshot-v2.bin");
 
 pub fn build_mixed_rules() -> RuleSet {
     let build_rule = |(id, action, source, destination): (&str, _, &str, &str)| Rule {
@@ -32,7 +35,7 @@ fn list_requests() -> Vec<Request> {
         token: Token { id: parse_id(id), role, created_unix_time_ms: 1_700_000_000_000 },
     };
     let (mac, addresses) = (Some("52:54:00:12:34:56".parse().unwrap()), vec!["10.0.0.2/32".parse().unwrap()]);
-    let spec = VmSpec { identity: VmIdentity { mac, addresses, source_check: true }, ..build_spec(&["mixed"]) };
+    let spec = VmSpec { identity: VmIdentity { mac, addresses, ..VmIdentity::default() }, ..build_spec(&["mixed"]) };
     let witness = Witness { id: parse_id("relay"), address: "relay:7300".into(), failure_domain: "rack-2".into() };
     let commands = [
         prepare_migration("vm", 1),
@@ -68,51 +71,87 @@ fn list_requests() -> Vec<Request> {
     (0..).zip(commands).map(build_request).collect()
 }
 
-#[test]
-fn log_entries_match_the_golden_file() {
-    let bytes: Vec<u8> = list_requests().iter().flat_map(Request::encode).collect();
-    assert_golden("log-v1.bin", &bytes);
+/// Splits the golden log, which has no framing, at the shortest prefixes that decode.
+fn list_released_entries() -> Vec<&'static [u8]> {
+    let mut bytes = RELEASED_LOG;
+    let take_entry = || {
+        let length = (1..=bytes.len()).find(|&length| Request::decode(&bytes[..length]).is_ok())?;
+        bytes.split_off(..length)
+    };
+    std::iter::from_fn(take_entry).collect()
 }
 
 #[test]
-fn entry_with_a_predecessor_is_a_tag_and_a_key_before_the_plain_entry() {
-    let request = list_requests().remove(0);
-    let expected = [&[0x7f, 0x81, 0x01][..], &request.encode()].concat();
-    assert_eq!(Request { predecessor: Some(129), ..request }.encode(), expected);
+fn released_entries_decode_to_the_same_requests_at_level_1() {
+    let entries = list_released_entries();
+    assert_eq!((entries.len(), entries.concat()), (list_requests().len(), RELEASED_LOG.to_vec()));
+    for (entry, request) in entries.into_iter().zip(list_requests()) {
+        let request = Request { feature_level: 1, ..request };
+        assert_eq!(Request::decode(entry).unwrap().encode(), request.encode());
+        let with_predecessor = Request::decode(&[&[0x7f, 0x81, 0x01], entry].concat()).unwrap();
+        assert_eq!(with_predecessor.encode(), Request { predecessor: Some(129), ..request }.encode());
+    }
 }
 
 #[test]
-fn snapshot_matches_the_golden_file_and_round_trips() {
+fn replaying_released_entries_gives_the_released_snapshot() {
+    let mut fixture = Fixture::new();
+    let mut tables = Tables::clone(&fixture.state);
+    tables.feature_level = 1;
+    fixture.state = State::from(tables);
+    for entry in list_released_entries() {
+        fixture.accept(Request::decode(entry).unwrap());
+    }
+    let restored = Tables::read_snapshot(&mut &RELEASED_SNAPSHOT[..]).unwrap();
+    assert_eq!(format!("{restored:?}"), format!("{:?}", *fixture.state));
+    fixture.accept(put_policy("new", [1]));
+    assert_eq!(fixture.state.feature_level, FEATURE_LEVEL);
+}
+
+fn build_current_state() -> State {
     let mut fixture = Fixture::new();
     for request in list_requests() {
         fixture.accept(Request::decode(&request.encode()).unwrap());
     }
-    assert_golden("snapshot-v2.bin", &encode_snapshot(&fixture.state));
-    let restored = Tables::read_snapshot(&mut &GOLDEN_SNAPSHOT[..]).unwrap();
-    assert_eq!(format!("{restored:?}"), format!("{:?}", *fixture.state));
+    fixture.state
 }
 
 #[test]
-fn snapshot_of_version_1_has_the_same_tables_and_idempotency_keys() {
-    let [old, new] = [&include_bytes!("golden/snapshot-v1.bin")[..], GOLDEN_SNAPSHOT]
-        .map(|mut bytes| State::from(Tables::read_snapshot(&mut bytes).unwrap()));
-    let describe =
-        |state: &State| format!("{:?}", (state.revision, &state.policies, &state.vms, &state.hosts, &state.tokens));
-    assert_eq!(describe(&old), describe(&new));
-    for idempotency in list_requests().into_iter().filter_map(|request| request.idempotency) {
-        assert_eq!(old.find_repeated_result(idempotency).unwrap(), new.find_repeated_result(idempotency).unwrap());
-    }
+fn snapshot_round_trips() {
+    let state = build_current_state();
+    let restored = Tables::read_snapshot(&mut &encode_snapshot(&state)[..]).unwrap();
+    assert_eq!(format!("{restored:?}"), format!("{:?}", *state));
+}
+
+#[test]
+fn higher_feature_level_is_refused_by_name() {
+    let feature_level = FEATURE_LEVEL + 1;
+    let entry = Request { feature_level, ..list_requests().remove(0) }.encode();
+    assert!(
+        matches!(Request::decode(&entry[..2]), Err(DecodeError::UnsupportedLevel(level)) if level == feature_level)
+    );
+    let mut tables = Tables::clone(&build_current_state());
+    tables.feature_level = feature_level;
+    let result = Tables::read_snapshot(&mut &encode_snapshot(&State::from(tables))[..]);
+    assert!(matches!(result, Err(SnapshotError::UnsupportedLevel(level)) if level == feature_level));
 }
 
 #[test]
 fn every_truncation_and_every_damaged_byte_is_detected() {
-    for offset in 0..GOLDEN_SNAPSHOT.len() {
-        let truncated = Tables::read_snapshot(&mut &GOLDEN_SNAPSHOT[..offset]);
+    check_damage_detection(RELEASED_SNAPSHOT);
+    check_damage_detection(&encode_snapshot(&build_current_state()));
+}
+
+fn check_damage_detection(snapshot: &[u8]) {
+    for offset in 0..snapshot.len() {
+        let truncated = Tables::read_snapshot(&mut &snapshot[..offset]);
         assert!(matches!(truncated, Err(SnapshotError::Unreadable(_))), "length {offset}");
-        let mut damaged = GOLDEN_SNAPSHOT.to_vec();
+        let mut damaged = snapshot.to_vec();
         damaged[offset] ^= 1 << (offset % 8);
         match (offset, Tables::read_snapshot(&mut &damaged[..])) {
             (0..16, Err(SnapshotError::BadMagic)) | (16..20, Err(SnapshotError::UnsupportedVersion(_))) => {}
+            // Versions 2 and 3 differ in one bit.
+            (16, Err(SnapshotError::Damaged(_) | SnapshotError::UnsupportedLevel(_))) => {}
             (20.., Err(SnapshotError::Damaged(_) | SnapshotError::Unreadable(_))) => {}
             (_, result) => panic!("damage at offset {offset} gives {result:?}"),
         }

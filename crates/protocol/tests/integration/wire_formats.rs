@@ -55,7 +55,7 @@ fn build_update(cursor: Cursor, grants: &[(u64, GrantState)]) -> Update {
         modified: 26,
         spec_version: 16,
         policies: vec![parse_id("acme.web")],
-        identity: VmIdentity { mac, addresses, source_check: true },
+        identity: VmIdentity { mac, addresses, ..VmIdentity::default() },
         grants: grants.iter().enumerate().map(build_grant).collect(),
     };
     let edit = PolicyEdit { base: 17, version: 18, delta: build_rules([1]).compute_delta(&build_mixed_rules()) };
@@ -115,7 +115,7 @@ fn agent_service_matches_the_golden_file() {
         build_policy(),
     ];
     let encodings = [encode_variants(&requests), encode_variants(&replies), encode_variants(&states)];
-    assert_golden("agent-v1.bin", &encodings.concat());
+    assert_golden("agent-v2.bin", &encodings.concat());
 }
 
 #[test]
@@ -210,5 +210,5 @@ fn save_agent() -> SavedAgent {
 
 #[test]
 fn saved_agent_matches_the_golden_file() {
-    assert_golden("saved-agent-v1.bin", &encode_message(&save_agent()));
+    assert_golden("saved-agent-v2.bin", &encode_message(&save_agent()));
 }

@@ -113,6 +113,17 @@ fn tenant_changes_only_the_policy_list_of_its_vm() {
     put_vm("source_check", json!(false)).expect_problem(403, "source_check");
     put_vm("addresses", json!(["0.0.0.0/0"])).expect_problem(403, "addresses");
     put_vm("mac", json!("52:54:00:00:00:01")).expect_problem(403, "mac");
+    put_vm("additional_macs", json!(["52:54:00:00:00:02"])).expect_problem(403, "additional_macs");
+    put_vm("dhcp_servers", json!(["10.0.0.1"])).expect_problem(403, "dhcp_servers");
+    put_vm("serves_dhcp", json!(true)).expect_problem(403, "serves_dhcp");
+    put_vm("advertises_routers", json!(true)).expect_problem(403, "advertises_routers");
+    let flags = "--additional-macs 52:54:00:00:00:02 --dhcp-servers 10.0.0.1,2001:db8::1 --serves-dhcp true";
+    operator.run(&format!("vm update editor-vm {flags}")).expect(0, "enforced");
+    let vm = tenant.get("/v1/vms/editor-vm");
+    assert_eq!(
+        json!([vm["additional_macs"], vm["dhcp_servers"], vm["serves_dhcp"], vm["advertises_routers"]]),
+        json!([["52:54:00:00:00:02"], ["10.0.0.1", "2001:db8::1"], true, false])
+    );
     put_vm("tenant", json!("other")).expect(403);
     put_vm("policies", json!(["no-mail"])).expect_problem(403, "no-mail");
     tenant.send("PUT /v1/vms/editor-new", json!({"tenant": "editor", "policies": []})).expect(404);
