@@ -1,8 +1,8 @@
 //! The Epochwall control protocol as state machines with no I/O and no clock: events and time in, actions out.
 //!
 //! A rule change flows through the modules in this order: a [`command`] is committed and applied to the replicated
-//! [`state`]; the [`leader`] streams it to each [`relay`]; the relay sends each affected [`agent`] an update; the agent enforces
-//! it and reports back; the leader acknowledges it.
+//! [`state`]; each [`store`] node derives its effects; the [`leader`] sends them through a [`relay`] to each affected [`agent`];
+//! the agent enforces them and reports back; the leader acknowledges the change. A [`lease`] bounds the wait for a silent host.
 
 pub mod agent;
 pub mod budget;
@@ -11,9 +11,9 @@ pub mod leader;
 pub mod messages;
 pub mod relay;
 pub mod released;
-pub mod replica;
 pub mod state;
-pub mod witness;
+pub mod store;
+pub mod timing;
 
 /// A position in the replicated log.
 pub type Revision = u64;
@@ -33,7 +33,7 @@ pub type Time = std::time::Duration;
 pub type LinkId = u64;
 
 /// Where a node is, and how other nodes reach it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Location {
     pub address: String,
     /// Names the nodes that fail together.

@@ -40,8 +40,8 @@ pub const PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
 pub const DIRECTORY_SPREAD: Duration = Duration::from_secs(1);
 /// A relay asks another store node for a body after this long.
 pub const STORE_FETCH_TIMEOUT: Duration = Duration::from_millis(500);
-/// An agent asks its other relay for a body after this long, and doubles the wait each time.
-pub const RELAY_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// An agent pings a relay that has not answered a fetch after this long, and asks the other one if that fails too.
+pub const FETCH_CHECK_INTERVAL: Duration = Duration::from_millis(40);
 /// An agent pings a relay that has sent nothing for this long.
 pub const AGENT_PING_INTERVAL: Duration = Duration::from_secs(5);
 /// An agent looks for another relay if a ping has no answer after this long.
@@ -64,5 +64,3 @@ const _: () = assert!(is_shorter(RELAY_STALL_TIMEOUT, RELAY_DISCONNECT_TIMEOUT))
 const _: () = assert!(is_shorter(STORE_LINK_TIMEOUT, RELAY_REMOVAL_TIMEOUT));
 // A held report must not cause a hedge.
 const _: () = assert!(is_shorter(REPORT_HOLD_LIMIT, *HEDGE_DELAY_RANGE.start()));
-// A relay tries a second store node before its agents try a second relay.
-const _: () = assert!(is_shorter(STORE_FETCH_TIMEOUT, RELAY_FETCH_TIMEOUT));

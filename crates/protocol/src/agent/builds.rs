@@ -8,9 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochwall_policy::Id;
 
-use super::{Agent, AgentAction, RuleIndex};
+use super::{Agent, RuleIndex};
 use crate::Revision;
-use crate::messages::AgentToRelay;
 use crate::state::get_policy_owner;
 
 /// The largest rule count of each size class but the last.
@@ -154,10 +153,10 @@ impl<I: RuleIndex> Agent<I> {
         }
         let blocked_vms = self.vms.list_unsettled().filter(|(_, vm)| !vm.is_routine());
         let urgent_ids: BTreeSet<_> = blocked_vms.flat_map(|(_, vm)| &vm.view.policies).collect();
-        let is_subscribed = self.session.as_ref().is_some_and(|session| session.cursor.update_count > 0);
-        if let Some(link) = self.uplinks.primary.filter(|_| is_subscribed) {
-            for Task { policy, .. } in self.policies.start_fetches(&urgent_ids) {
-                self.actions.push_back(AgentAction::Send(link, AgentToRelay::Fetch { policy }));
+        // The keys of the bodies arrive with the session's terms.
+        if self.get_renewer().is_some() {
+            for Task { policy, key, .. } in self.policies.start_fetches(&urgent_ids) {
+                self.fetches.add_fetch(&policy, key);
             }
         }
         self.actions.extend(self.policies.start_builds(&urgent_ids));

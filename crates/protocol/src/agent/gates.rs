@@ -3,6 +3,7 @@
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
+use super::session::Session;
 use super::{Agent, AgentAction, RuleIndex};
 use crate::{Epoch, Time};
 
@@ -18,23 +19,26 @@ pub(super) struct Resident {
 impl<I: RuleIndex> Agent<I> {
     pub(super) fn update_gates(&mut self, now: Time) {
         self.vm_deadline = None;
+        if !self.index_replacements.is_empty() {
+            self.actions.push_back(AgentAction::ReplaceIndexes(std::mem::take(&mut self.index_replacements)));
+        }
         if self.vms.list_unsettled().next().is_none()
             && self.gate_changes.is_empty()
             && self.deferred_actions.is_empty()
         {
             return;
         }
-        let (rule_timeout, has_lease) = (self.get_lease_duration() / 2, self.has_lease(now));
+        let closing_deadline = self.session.as_ref().and_then(Session::get_closing_deadline);
+        let has_lease = self.has_lease(now);
         let mut closed_count = 0;
         self.vms.settle(|id, vm| {
             let permitted_epoch = vm.grants.permitted_epoch;
             let mut rule_deadline = None;
-            if let Some((_, superseded_at)) = vm.versions.get_lag() {
-                // Holding an old version delays the host's report. A closed gate does so only if it would starve otherwise.
+            if let Some(enforced) = vm.versions.get_lag() {
+                // Holding an old version delays the VM's later changes. A closed gate does so only if it would starve otherwise.
                 let may_lag = vm.open_epoch.and(permitted_epoch).is_some()
                     || vm.view.policies.iter().any(|policy| self.policies.is_contended(policy));
-                // Closing the gate only lets the report advance, which helps nobody while no relay would pass it on.
-                rule_deadline = self.streaming_since.map(|since| superseded_at.max(since) + rule_timeout);
+                rule_deadline = closing_deadline.filter(|&(required, _)| enforced < required).map(|(_, time)| time);
                 if !may_lag || rule_deadline.is_some_and(|deadline| now >= deadline) {
                     rule_deadline = None;
                     vm.versions.skip_to_current();

@@ -4,10 +4,12 @@
 //! Each `handle_*` method records an event and then calls `reconcile`, which derives every action from the resulting state.
 
 mod builds;
+mod fetches;
 mod gates;
 mod grants;
 mod hosted_vms;
 mod policies;
+mod relay_ranking;
 mod report;
 mod restart;
 mod rule_versions;
@@ -24,6 +26,7 @@ pub use self::builds::BuildPriority;
 pub use self::grants::{Admission, ReleaseError};
 pub use self::restart::SavedAgent;
 use crate::command::SessionSecret;
+use crate::lease::{Datagram, Renewer, WitnessView};
 use crate::messages::{AgentToRelay, Handoff, Peer, RelayToAgent};
 use crate::{Epoch, LinkId, Revision, Time};
 
@@ -78,6 +81,13 @@ pub enum AgentAction<I> {
     },
     Disconnect(LinkId),
     Send(LinkId, AgentToRelay),
+    /// Pass the answers to [`Agent::handle_lease_datagram`].
+    SendToWitness {
+        address: Arc<str>,
+        datagram: Datagram,
+    },
+    /// Resolve the names of these witnesses.
+    SetWitnesses(WitnessView),
     /// Keep these where only a successor that holds this process's lock, in this boot, reads them.
     StoreSecrets(Vec<SessionSecret>),
     SetRevokedSerials(Vec<String>),
@@ -123,19 +133,23 @@ pub struct Agent<I> {
     uplinks: uplinks::Uplinks,
     secrets: session::Secrets,
     session: Option<session::Session>,
-    schedule: session::Schedule,
+    /// When the request to open or end the session is next sent.
+    request_at: Time,
     is_stopping: bool,
-    /// When the current subscription delivered its first update.
-    streaming_since: Option<Time>,
+    /// A VM's view has changed since the last report.
+    has_new_view: bool,
     /// Empty until the session's first update.
     vms: hosted_vms::HostedVms<I>,
     policies: policies::PolicyCache<I>,
+    fetches: fetches::Fetches,
     /// The VMs that have a connection table. Tables outlive a session.
     residents: BTreeMap<Id, gates::Resident>,
     outage: report::OutageMeter,
     /// The earliest time at which a handoff or a wait for rules times out.
     vm_deadline: Option<Time>,
-    /// Gate changes that are not yet in an action.
+    /// Changes of open gates that are not yet in an action.
+    index_replacements: Vec<IndexReplacement<I>>,
+    /// Gate changes that are not yet in an action. They follow those replacements.
     gate_changes: Vec<(Id, Option<Gate<I>>)>,
     /// Actions that must follow those gate changes.
     deferred_actions: Vec<AgentAction<I>>,
@@ -157,14 +171,16 @@ impl<I: RuleIndex> Agent<I> {
             config,
             secrets: session::Secrets::new(secrets),
             session: None,
-            schedule: session::Schedule::default(),
+            request_at: Time::ZERO,
             is_stopping: false,
-            streaming_since: None,
+            has_new_view: false,
             vms: hosted_vms::HostedVms::default(),
             policies: policies::PolicyCache::default(),
+            fetches: fetches::Fetches::default(),
             residents: BTreeMap::new(),
             outage: report::OutageMeter::new(now),
             vm_deadline: None,
+            index_replacements: Vec::new(),
             gate_changes: Vec::new(),
             deferred_actions: Vec::new(),
             actions: VecDeque::new(),
@@ -176,44 +192,46 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     /// Returns when [`Self::handle_timeout`] is next due. Any other call can change it.
-    pub fn get_next_deadline(&self) -> Option<Time> {
-        let request_at = self.uplinks.can_send_requests().then(|| self.schedule.get_deadline());
-        [self.uplinks.deadline, request_at, self.vm_deadline].into_iter().flatten().min()
+    pub fn get_next_deadline(&self) -> Time {
+        let renewal_at = self.get_renewer().map(Renewer::get_next_deadline);
+        let deadlines = [renewal_at, self.get_request_deadline(), self.fetches.get_next_deadline(), self.vm_deadline];
+        deadlines.into_iter().flatten().fold(self.uplinks.get_next_deadline(), Time::min)
     }
 
+    /// Pass the datagrams that have arrived to [`Self::handle_lease_datagram`] first.
     pub fn handle_timeout(&mut self, now: Time) {
         self.policies.apply_deferred_edits();
+        self.fetches.expire_preparations(&mut self.policies, now);
         self.reconcile(now);
     }
 
     pub fn handle_link_closed(&mut self, link: LinkId, now: Time) {
-        self.uplinks.fail_link(link, now);
+        self.uplinks.handle_link_closed(link, now);
+        self.fetches.handle_link_closed(link);
         self.reconcile(now);
     }
 
     pub fn handle_relay_message(&mut self, link: LinkId, message: RelayToAgent, now: Time) {
         self.measure_outage(now);
+        if self.uplinks.record_message(link, now) {
+            self.request_at = Time::ZERO;
+            self.fetches.resume_fetches();
+        }
         match message {
             RelayToAgent::Directory(directory) => {
-                let revoked_serials = self.uplinks.handle_directory(link, directory);
+                let revoked_serials = self.uplinks.adopt_directory(&self.config, directory, now);
                 self.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));
             }
-            RelayToAgent::Opened { nonce, session, lease, generation } => {
-                self.uplinks.handle_answer(link);
-                self.handle_opened(nonce, session, lease, generation);
+            RelayToAgent::Update(effects) => {
+                self.uplinks.record_update(link, now);
+                self.apply_update(effects, now);
             }
-            RelayToAgent::Ended(key) if self.session.as_ref().is_some_and(|session| session.key == key) => {
-                self.abandon_session();
+            RelayToAgent::Body(body) => {
+                if let Some(session) = &self.session {
+                    self.fetches.handle_body(&mut self.policies, session.key.history, body);
+                }
             }
-            RelayToAgent::Ended(_) => {}
-            RelayToAgent::Update(update) => self.apply_update(update, now),
-            RelayToAgent::Lease { session, sent_at, generation, progress } => {
-                self.uplinks.handle_answer(link);
-                self.handle_lease(session, sent_at, generation, progress);
-            }
-            RelayToAgent::Policy { history, id, version, rules } => {
-                self.policies.handle_fetched(history, &id, version, rules);
-            }
+            RelayToAgent::Pong => {}
         }
         self.reconcile(now);
     }
@@ -237,12 +255,13 @@ impl<I: RuleIndex> Agent<I> {
     fn reconcile(&mut self, now: Time) {
         self.measure_outage(now);
         self.update_gates(now);
-        if self.uplinks.select_links(self.get_lease_duration(), now, &mut self.actions) {
-            self.handle_new_primary();
-        }
-        self.send_requests(now);
-        self.send_report(now);
+        let is_behind = self.session.as_ref().and_then(session::Session::get_missing_revision).is_some();
+        self.uplinks.check_progress(is_behind, now);
+        self.uplinks.select_links(now, &mut self.actions);
+        self.send_reports(now);
+        self.send_session_request(now);
+        self.renew_lease(now);
         self.request_rules();
-        self.schedule_probe(now);
+        self.fetches.send_fetches(&mut self.uplinks, now, &mut self.actions);
     }
 }

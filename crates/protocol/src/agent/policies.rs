@@ -14,7 +14,6 @@ use self::prepared::PreparedBody;
 use self::tasks::{Build, OutdatedIndex};
 use super::RuleIndex;
 use super::builds::{Scheduler, Task};
-use crate::messages::PolicyUpdate;
 use crate::state::PolicyEdit;
 use crate::{HistoryId, Revision};
 
@@ -23,6 +22,14 @@ const BUFFERED_EDIT_LIMIT: usize = 1024;
 /// A rebuild waits for the agent's timer until the deferred edits have this many rules. Every host that has a policy
 /// needs its rebuild after the same edit, and the timers spread that work over a renewal interval.
 const REBUILD_DEFERRAL_RULE_LIMIT: usize = 16;
+
+#[derive(Clone, Debug)]
+pub(super) struct PolicyUpdate {
+    pub id: Id,
+    pub version: Revision,
+    /// The edits since the version that was last announced. Empty if the whole policy must be fetched.
+    pub edits: Vec<Arc<PolicyEdit>>,
+}
 
 #[derive(Clone, Debug)]
 struct CachedPolicy<I> {
@@ -129,7 +136,7 @@ impl<I: RuleIndex> PolicyCache<I> {
         self.fetches.iter().any(|(task, version)| task.key.is_none() || version.is_some())
     }
 
-    /// A new subscription does not answer the fetches of the previous one.
+    /// A new session gets no answer to the fetches of the previous one.
     pub fn forget_fetches(&mut self) {
         self.fetches.clear();
     }

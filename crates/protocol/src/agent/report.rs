@@ -1,5 +1,6 @@
 //! Tells the leader what this host enforces.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use epochwall_policy::Id;
@@ -7,9 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use super::hosted_vms::HostedVm;
 use super::{Agent, AgentAction, RuleIndex};
-use crate::messages::{AgentToRelay, Cursor, Report, SessionKey, VmStatus};
+use crate::messages::{AgentToRelay, Report, SessionKey, VmStatus};
 use crate::state::GrantState;
 use crate::{LinkId, Revision, Time};
+
+/// Beyond this many ranges, a report joins the oldest ones, which only makes more changes wait.
+const LAGGING_RANGE_LIMIT: usize = 64;
+/// While nothing else changes, an outage is reported in steps of this much time for each running VM.
+const OUTAGE_REPORT_STEP_MS: u64 = 1000;
 
 /// Sums the time for which running VMs had no open gate or no lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,18 +42,14 @@ impl<I: RuleIndex> Agent<I> {
         self.session.as_ref().map(|session| session.key)
     }
 
-    /// Returns the link that carries the updates.
-    pub fn get_primary_link(&self) -> Option<LinkId> {
-        self.uplinks.primary
+    /// Returns the link that the leader prefers, with its relay's address.
+    pub fn get_primary_link(&self) -> Option<(LinkId, &str)> {
+        self.uplinks.get_primary()
     }
 
-    pub fn get_primary_address(&self) -> Option<&str> {
-        self.uplinks.get_primary_address()
-    }
-
-    /// Returns the revision that the agent last reported as applied.
+    /// Returns the revision through which the agent has reported every change of this host enforced.
     pub fn get_applied_revision(&self) -> Revision {
-        self.session.iter().flat_map(|session| &session.reported).map(|(_, report)| report.applied).sum()
+        self.session.as_ref().and_then(|session| session.report.as_ref()).map_or(0, Report::get_enforced_revision)
     }
 
     pub fn get_dropped_vm_time(&self) -> Duration {
@@ -73,40 +75,58 @@ impl<I: RuleIndex> Agent<I> {
         meter.measured_at = meter.measured_at.max(now);
     }
 
-    /// Sends a report if it would say something new. The gates that it describes must already be in an earlier action.
-    pub(super) fn send_report(&mut self, now: Time) {
+    /// Answers updates, and tells every link what is new. The gates that it describes must already be in an earlier action.
+    pub(super) fn send_reports(&mut self, now: Time) {
+        if !self.is_stopping && self.update_report(now) {
+            self.uplinks.request_reports();
+        }
+        let report = self.session.as_ref().and_then(|session| session.report.as_ref());
+        for (link, update_count) in self.uplinks.take_report_links() {
+            self.actions.push_back(AgentAction::Send(link, AgentToRelay::Report { update_count, report: report.cloned() }));
+        }
+    }
+
+    /// Returns whether anything but the received revision has changed.
+    fn update_report(&mut self, now: Time) -> bool {
         let has_lease = self.has_lease(now);
-        let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
-        let lags = self.vms.list_unsettled().filter_map(|(_, vm)| vm.versions.get_lag());
-        let applied = lags.map(|(revision, _)| revision).fold(session.received, Revision::min);
+        let Some(session) = &mut self.session else { return false };
+        let lagging = merge_ranges(self.vms.list_unsettled().flat_map(|(_, vm)| vm.versions.list_lagging_ranges()).collect());
+        let preparing = self.fetches.list_unfinished_preparations(&self.policies);
         let statuses: Vec<_> = if has_lease {
             self.vms.list_unsettled().filter(|(_, vm)| !vm.is_routine()).map(|(id, vm)| vm.describe(id, true)).collect()
         } else {
             self.vms.iter().map(|(id, vm)| vm.describe(id, false)).collect()
         };
-        let is_unchanged = |(cursor, old): &(Cursor, Report)| {
-            (*cursor, old.received, old.applied, &old.statuses)
-                == (session.cursor, session.received, applied, &statuses)
-        };
-        if session.reported.as_ref().is_some_and(is_unchanged) {
-            return;
+        let dropped_vm_ms = self.outage.total.as_millis() as u64;
+        let outage_step_ms = OUTAGE_REPORT_STEP_MS * u64::from(self.outage.running_count.max(1));
+        if !std::mem::take(&mut self.has_new_view)
+            && let Some(old) = &mut session.report
+            && (&old.lagging, &old.preparing, &old.statuses) == (&lagging, &preparing, &statuses)
+            && (dropped_vm_ms == old.dropped_vm_ms || !statuses.is_empty() && dropped_vm_ms < old.dropped_vm_ms + outage_step_ms)
+        {
+            old.received = session.received;
+            return false;
         }
-        let sequence = session.reported.as_ref().map_or(0, |(_, old)| old.sequence);
-        let (key, received) = (session.key, session.received);
-        let report = Report { session: key, sequence, received, applied, statuses, dropped_vm_ms: 0 };
-        session.reported = Some((session.cursor, report));
-        if let (Some(link), Some((cursor, report))) = (self.uplinks.primary, self.repeat_report()) {
-            self.actions.push_back(AgentAction::Send(link, AgentToRelay::Report { cursor, report }));
-        }
+        let sequence = session.report.as_ref().map_or(0, |old| old.sequence) + 1;
+        let received = session.received;
+        session.report = Some(Report { session: session.key, sequence, received, lagging, preparing, statuses, dropped_vm_ms });
+        true
     }
+}
 
-    /// Returns the last report under a new sequence number.
-    pub(super) fn repeat_report(&mut self) -> Option<(Cursor, Report)> {
-        let (cursor, report) = self.session.as_mut()?.reported.as_mut()?;
-        report.sequence += 1;
-        report.dropped_vm_ms = self.outage.total.as_millis() as u64;
-        Some((*cursor, report.clone()))
-    }
+/// Sorts `ranges`, and joins those that touch.
+fn merge_ranges(mut ranges: Vec<RangeInclusive<Revision>>) -> Vec<RangeInclusive<Revision>> {
+    ranges.sort_unstable_by_key(|range| *range.start());
+    let mut surplus_count = ranges.len().saturating_sub(LAGGING_RANGE_LIMIT);
+    ranges.dedup_by(|next, previous| {
+        let is_joined = surplus_count > 0 || *next.start() <= previous.end().saturating_add(1);
+        if is_joined {
+            surplus_count = surplus_count.saturating_sub(1);
+            *previous = *previous.start()..=*previous.end().max(next.end());
+        }
+        is_joined
+    });
+    ranges
 }
 
 impl<I: RuleIndex> HostedVm<I> {

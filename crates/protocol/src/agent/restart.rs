@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use super::gates::Resident;
 use super::grants::GrantTracker;
+use super::policies::PolicyUpdate;
 use super::report::OutageMeter;
 use super::session::Session;
 use super::{Agent, AgentAction, AgentConfig, RuleIndex};
 use crate::command::SessionSecret;
-use crate::messages::{Directory, PolicyUpdate, VmView};
+use crate::messages::{BodyKey, Directory, VmView};
 use crate::{Revision, Time};
 
 /// Everything but the links and the indexes. A change to the encoding needs a new takeover format version.
@@ -23,6 +24,7 @@ pub struct SavedAgent {
     directory: Arc<Directory>,
     vms: Vec<(Id, VmView, GrantTracker)>,
     announced_versions: Vec<(Id, Revision)>,
+    body_keys: Vec<BodyKey>,
     rules: Vec<(Id, Revision, RuleSet)>,
     residents: BTreeMap<Id, Resident>,
     outage: OutageMeter,
@@ -46,6 +48,7 @@ impl<I: RuleIndex> Agent<I> {
             directory: self.uplinks.get_directory().clone(),
             vms: self.vms.iter().map(|(id, vm)| (id.clone(), vm.view.clone(), vm.grants.clone())).collect(),
             announced_versions: self.policies.list_announced_versions(),
+            body_keys: self.fetches.list_keys().cloned().collect(),
             rules: self.policies.list_rules(),
             residents: self.residents.clone(),
             outage: self.outage.clone(),
@@ -57,8 +60,10 @@ impl<I: RuleIndex> Agent<I> {
         let mut agent = Self::create(config, saved.secrets, now);
         (agent.session, agent.residents, agent.outage) = (saved.session, saved.residents, saved.outage);
         agent.actions.push_back(AgentAction::StoreSecrets(agent.secrets.list.clone()));
-        let revoked_serials = agent.uplinks.adopt_directory(saved.directory);
+        let revoked_serials = agent.uplinks.adopt_directory(&agent.config, saved.directory, now);
         agent.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));
+        agent.actions.extend(agent.get_renewer().map(|renewer| AgentAction::SetWitnesses(renewer.get_view().clone())));
+        saved.body_keys.iter().for_each(|key| agent.fetches.record_key(key));
         if let Some(key) = agent.get_session_key() {
             agent.policies.enter_history(key.history);
             for (id, version) in saved.announced_versions {
@@ -74,7 +79,7 @@ impl<I: RuleIndex> Agent<I> {
             }
             let vm = agent.vms.set_view(&id, view);
             vm.grants = grants;
-            vm.versions.add_version(&vm.view, &agent.policies, 0, now);
+            vm.versions.add_version(&vm.view, &agent.policies, 0);
             agent.follow_grants(&id, now);
         }
         agent.vms.index_policies();

@@ -1,6 +1,7 @@
 //! The versions of one VM's rule set that its gate may still use, from the one in force to the one in the view.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use epochwall_policy::{Id, VmIdentity};
@@ -8,7 +9,7 @@ use epochwall_policy::{Id, VmIdentity};
 use super::policies::PolicyCache;
 use super::{Gate, RuleIndex};
 use crate::messages::VmView;
-use crate::{Epoch, Revision, Time};
+use crate::{Epoch, Revision};
 
 #[derive(Clone, Debug)]
 struct RuleVersion<I> {
@@ -16,8 +17,8 @@ struct RuleVersion<I> {
     identity: Arc<VmIdentity>,
     /// In evaluation order, each with its version and, once it exists, that version's index.
     policies: Vec<(Id, Revision, Option<I>)>,
-    /// The last revision at which this version is known to be current, and when the agent learned of a newer one.
-    superseded: Option<(Revision, Time)>,
+    /// The last revision at which this version is known to be current, once there is a newer one.
+    superseded: Option<Revision>,
 }
 
 impl<I> RuleVersion<I> {
@@ -42,7 +43,7 @@ impl<I> Default for RuleVersions<I> {
 
 impl<I: RuleIndex> RuleVersions<I> {
     /// `previous_revision` is that of the view before this one.
-    pub fn add_version(&mut self, view: &VmView, cache: &PolicyCache<I>, previous_revision: Revision, now: Time) {
+    pub fn add_version(&mut self, view: &VmView, cache: &PolicyCache<I>, previous_revision: Revision) {
         let describe_policy = |id: &Id| {
             let (version, index) = cache.get_current(id);
             (id.clone(), version, index)
@@ -52,7 +53,7 @@ impl<I: RuleIndex> RuleVersions<I> {
         let identity = match self.versions.back_mut() {
             Some(last) if last.version == version => return,
             Some(last) => {
-                last.superseded = Some((previous_revision, now));
+                last.superseded = Some(previous_revision);
                 Some(last.identity.clone()).filter(|identity| **identity == view.identity)
             }
             None => None,
@@ -96,9 +97,16 @@ impl<I: RuleIndex> RuleVersions<I> {
         self.has_changed |= count > 0;
     }
 
-    /// Returns, if the first version is not the current one, the last revision that it covers and when it fell behind.
-    pub fn get_lag(&self) -> Option<(Revision, Time)> {
+    /// Returns, if the first version is not the current one, the last revision that it covers.
+    pub fn get_lag(&self) -> Option<Revision> {
         self.versions.front()?.superseded
+    }
+
+    /// Returns ranges that hold every change to this VM that the first version lacks. Where the agent received the changes
+    /// one by one, they hold no other change of this host.
+    pub fn list_lagging_ranges(&self) -> impl Iterator<Item = RangeInclusive<Revision>> {
+        let pairs = self.versions.iter().zip(self.versions.iter().skip(1));
+        pairs.filter_map(|(older, newer)| Some(older.superseded?.saturating_add(1)..=newer.version))
     }
 
     pub fn get_current_version(&self) -> Revision {

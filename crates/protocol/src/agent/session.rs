@@ -1,37 +1,57 @@
-//! Opens, renews and ends the agent's session.
+//! Opens and ends the agent's session, and keeps its lease.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::fetches::Fetches;
 use super::{Agent, AgentAction, RuleIndex};
 use crate::command::{SessionRequest, SessionSecret};
-use crate::messages::{AgentToRelay, Cursor, Report, SessionKey};
-use crate::{Revision, Time, compute_digest};
+use crate::lease::{Renewer, RenewerAction, WitnessView};
+use crate::messages::{AgentToRelay, ChainedEffect, Report, SessionKey, SessionOffer};
+use crate::timing::SESSION_RETRY_INTERVAL;
+use crate::{HistoryId, Revision, Time, compute_digest};
 
-/// Scales the link timeouts until a session states the real duration.
-const ASSUMED_LEASE: Duration = Duration::from_secs(5);
-const RENEWALS_PER_LEASE: u32 = 5;
-const PROBES_PER_LEASE: u32 = 20;
-/// The interval at which a request to open or end a session is repeated.
-const SESSION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// One in this many renewals also goes through the standby link, which would otherwise fail unnoticed.
-const STANDBY_CHECK_PERIOD: u64 = 16;
 /// An older secret is forgotten. If its session is live, it has to expire.
 const SECRET_LIMIT: usize = 8;
+/// Gates that keep the lease from being renewed are closed once this fraction of it is left.
+const CLOSING_LEASE_DIVISOR: u32 = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Session {
     pub key: SessionKey,
-    pub lease: Duration,
-    /// The witness generation of the lease that ends at `deadline`.
-    pub generation: Revision,
-    pub deadline: Time,
-    /// The revision of the agent's view. 0 until the first update.
+    /// `None` in a session that was taken over from the previous release, until the leader sends its terms.
+    pub renewer: Option<Renewer>,
+    pub lease_deadline: Time,
+    /// The revision of the agent's view.
     pub received: Revision,
-    pub cursor: Cursor,
-    /// The last report, with the cursor that it acknowledged.
-    pub reported: Option<(Cursor, Report)>,
+    pub report: Option<Report>,
+    /// Effects that have overtaken their predecessor, by its revision.
+    #[serde(skip)]
+    pub early_effects: BTreeMap<Revision, ChainedEffect>,
+}
+
+impl Session {
+    pub fn new(key: SessionKey, lease_deadline: Time, received: Revision) -> Self {
+        Self { key, renewer: None, lease_deadline, received, report: None, early_effects: BTreeMap::new() }
+    }
+
+    pub fn take_next_early_effect(&mut self) -> Option<ChainedEffect> {
+        self.early_effects.first_entry().filter(|entry| *entry.key() <= self.received).map(|entry| entry.remove())
+    }
+
+    /// Returns the revision that the witnesses require and the view lacks.
+    pub fn get_missing_revision(&self) -> Option<Revision> {
+        self.renewer.as_ref()?.get_required_revision().filter(|&required| required > self.received)
+    }
+
+    /// Returns the revision that the witnesses require and only lagging gates prevent, and when those must close so
+    /// that the others keep their lease.
+    pub fn get_closing_deadline(&self) -> Option<(Revision, Time)> {
+        let renewer = self.renewer.as_ref()?;
+        let required = renewer.get_required_revision().filter(|&required| required <= self.received)?;
+        Some((required, self.lease_deadline.saturating_sub(renewer.get_lease_duration() / CLOSING_LEASE_DIVISOR)))
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -51,35 +71,13 @@ impl Secrets {
     }
 }
 
-/// When the next request to open, renew or end the session is sent.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Schedule {
-    pub request_at: Time,
-    /// An earlier renewal, which tests the primary link while an open gate waits for a fetch.
-    probe_at: Option<Time>,
-    is_unanswered: bool,
-    request_count: u64,
-}
-
-impl Schedule {
-    pub fn repeat_unanswered_request(&mut self) {
-        if self.is_unanswered {
-            self.request_at = Time::ZERO;
-        }
-    }
-
-    pub fn get_deadline(&self) -> Time {
-        self.probe_at.map_or(self.request_at, |probe_at| probe_at.min(self.request_at))
-    }
-}
-
 impl<I: RuleIndex> Agent<I> {
     /// Closes every gate, without a handoff, and asks for the session to end so that nothing waits for its lease.
     pub fn shut_down(&mut self, now: Time) {
         self.measure_outage(now);
         self.is_stopping = true;
         self.discard_vms();
-        self.schedule.request_at = Time::ZERO;
+        self.request_at = Time::ZERO;
         self.reconcile(now);
     }
 
@@ -92,11 +90,25 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     pub fn get_lease_deadline(&self) -> Time {
-        self.session.as_ref().map_or(Time::ZERO, |session| session.deadline)
+        self.session.as_ref().map_or(Time::ZERO, |session| session.lease_deadline)
     }
 
-    pub(super) fn get_lease_duration(&self) -> Duration {
-        self.session.as_ref().map_or(ASSUMED_LEASE, |session| session.lease)
+    /// Takes a datagram from a witness. Call [`Self::handle_timeout`] once the socket is drained.
+    pub fn handle_lease_datagram(&mut self, datagram: &[u8], now: Time) {
+        self.measure_outage(now);
+        if let Some(renewer) = self.session.as_mut().and_then(|session| session.renewer.as_mut()) {
+            renewer.handle_datagram(datagram, now);
+        }
+        self.perform_renewer_actions();
+    }
+
+    /// Returns whether datagrams must be read as they arrive. Otherwise they may wait until the next deadline.
+    pub fn needs_prompt_datagrams(&self, now: Time) -> bool {
+        self.get_renewer().is_some_and(|renewer| renewer.needs_prompt_replies(now))
+    }
+
+    pub(super) fn get_renewer(&self) -> Option<&Renewer> {
+        self.session.as_ref().filter(|_| !self.is_stopping)?.renewer.as_ref()
     }
 
     pub(super) fn rotate_secret(&mut self) {
@@ -108,102 +120,88 @@ impl<I: RuleIndex> Agent<I> {
         self.actions.push_back(AgentAction::StoreSecrets(secrets.list.clone()));
     }
 
+    /// Compares the host's live session, at or after the agent's revision, with the agent's own. Returns whether the state
+    /// that came with it is to be applied.
+    pub(super) fn adopt_session(&mut self, history: HistoryId, offer: Option<&SessionOffer>) -> bool {
+        let offered_key = offer.map(|offer| SessionKey { history, id: offer.terms.session });
+        if self.session.as_ref().is_some_and(|session| Some(session.key) != offered_key) {
+            self.abandon_session();
+        }
+        let is_own = |(offer, _): &(&SessionOffer, _)| offer.nonce == self.secrets.get_nonce() && !self.is_stopping;
+        let Some((offer, key)) = offer.zip(offered_key).filter(is_own) else { return false };
+        self.policies.enter_history(history);
+        let session = self.session.get_or_insert_with(|| Session::new(key, Time::ZERO, 0));
+        let deadline = session.lease_deadline;
+        session.renewer.get_or_insert_with(|| Renewer::new(offer.terms.clone(), offer.witnesses.clone(), deadline));
+        self.set_witness_view(&offer.witnesses);
+        true
+    }
+
+    pub(super) fn set_witness_view(&mut self, view: &WitnessView) {
+        if let Some(renewer) = self.session.as_mut().and_then(|session| session.renewer.as_mut()) {
+            renewer.set_view(view.clone());
+            self.actions.push_back(AgentAction::SetWitnesses(view.clone()));
+        }
+    }
+
     /// The next request proves the session abandoned. It is sent only after the gates have closed.
-    pub(super) fn abandon_session(&mut self) {
+    fn abandon_session(&mut self) {
         self.discard_vms();
         self.session = None;
-        self.schedule = Schedule::default();
+        self.request_at = Time::ZERO;
+        self.fetches.expire_preparations(&mut self.policies, Time::MAX);
+        self.fetches = Fetches::default();
+        self.policies.forget_fetches();
         self.rotate_secret();
     }
 
-    pub(super) fn handle_opened(&mut self, nonce: [u8; 32], key: SessionKey, lease: Duration, generation: Revision) {
-        if self.session.is_some() || self.is_stopping || nonce != self.secrets.get_nonce() {
+    /// The gates that the last report describes must already be in an earlier action.
+    pub(super) fn renew_lease(&mut self, now: Time) {
+        let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
+        if let (Some(renewer), Some(report)) = (&mut session.renewer, &session.report) {
+            renewer.handle_timeout(report.get_enforced_revision(), now);
+        }
+        self.perform_renewer_actions();
+    }
+
+    fn perform_renewer_actions(&mut self) {
+        while let Some(session) = &mut self.session
+            && let Some(action) = session.renewer.as_mut().and_then(Renewer::poll_action)
+        {
+            match action {
+                RenewerAction::Send { address, datagram } => {
+                    self.actions.push_back(AgentAction::SendToWitness { address, datagram });
+                }
+                RenewerAction::ExtendLease(deadline) => {
+                    session.lease_deadline = deadline;
+                    self.actions.push_back(AgentAction::ExtendLease(deadline));
+                }
+                RenewerAction::RequireRevision(_) => {}
+                RenewerAction::SessionBarred => self.abandon_session(),
+            }
+        }
+    }
+
+    /// Returns when the request to open or end the session is next sent.
+    pub(super) fn get_request_deadline(&self) -> Option<Time> {
+        (self.session.is_some() == self.is_stopping && self.uplinks.list_ready_links().next().is_some())
+            .then_some(self.request_at)
+    }
+
+    pub(super) fn send_session_request(&mut self, now: Time) {
+        if self.get_request_deadline().is_none_or(|deadline| now < deadline) {
             return;
         }
-        let (deadline, cursor) = (Time::ZERO, Cursor::default());
-        self.session = Some(Session { key, lease, generation, deadline, received: 0, cursor, reported: None });
-        self.schedule = Schedule::default();
-        self.policies.enter_history(key.history);
-        self.subscribe();
-    }
-
-    pub(super) fn handle_lease(
-        &mut self,
-        key: SessionKey,
-        sent_at: Time,
-        generation: Revision,
-        progress: Option<(Cursor, Revision)>,
-    ) {
-        let Some(session) = self.session.as_mut().filter(|session| session.key == key && !self.is_stopping) else {
-            return;
-        };
-        // The generation that the agent reports must cover the whole lease that it holds, so both advance together.
-        if generation >= session.generation && sent_at + session.lease > session.deadline {
-            (session.generation, session.deadline) = (generation, sent_at + session.lease);
-            self.actions.push_back(AgentAction::ExtendLease(session.deadline));
-            self.schedule.request_at = sent_at + session.lease / RENEWALS_PER_LEASE;
-            self.schedule.is_unanswered = false;
-        }
-        if let Some((_, revision)) = progress.filter(|&(cursor, _)| cursor == session.cursor) {
-            session.advance_revision(revision);
-        }
-    }
-
-    pub(super) fn handle_new_primary(&mut self) {
-        self.subscribe();
-        self.schedule.repeat_unanswered_request();
-    }
-
-    /// A gate closes after half a lease without its rules, which is as long as ordinary renewals take to detect a dead link.
-    pub(super) fn schedule_probe(&mut self, now: Time) {
-        let is_waiting = self.policies.has_fetches()
-            && self.vms.list_unsettled().any(|(_, vm)| vm.open_epoch.is_some() && vm.versions.get_lag().is_some());
-        let probe_at = self.schedule.probe_at.unwrap_or(now + self.get_lease_duration() / PROBES_PER_LEASE);
-        self.schedule.probe_at = is_waiting.then_some(probe_at);
-    }
-
-    pub(super) fn send_requests(&mut self, now: Time) {
-        if now < self.schedule.get_deadline() || !self.uplinks.can_send_requests() {
-            return;
-        }
-        self.schedule.probe_at = None;
-        self.schedule.request_at = now + SESSION_RETRY_INTERVAL;
+        self.request_at = now + SESSION_RETRY_INTERVAL;
         let request = match &self.session {
-            None if self.is_stopping => return,
+            Some(session) => AgentToRelay::End(session.key),
             None => AgentToRelay::Open(SessionRequest {
                 nonce: self.secrets.get_nonce(),
                 abandoned_secrets: self.secrets.list[..self.secrets.list.len() - 1].to_vec(),
                 failure_domain: self.config.failure_domain.clone(),
                 handoff_address: self.config.handoff_address.clone(),
             }),
-            Some(session) if self.is_stopping => AgentToRelay::End(session.key),
-            Some(session) => {
-                self.schedule.request_at = now + session.lease / (2 * RENEWALS_PER_LEASE);
-                let generation = session.generation;
-                // A renewal's report can wait at the relay, so one that says something new is also sent by itself.
-                self.send_report(now);
-                let Some((cursor, report)) = self.repeat_report() else { return };
-                AgentToRelay::Renew { sent_at: now, generation, cursor, report }
-            }
         };
-        self.schedule.request_count += 1;
-        let is_retry = std::mem::replace(&mut self.schedule.is_unanswered, true);
-        let includes_standby = is_retry || self.schedule.request_count.is_multiple_of(STANDBY_CHECK_PERIOD);
-        for link in self.uplinks.await_answers(includes_standby, self.get_lease_duration(), now) {
-            self.actions.push_back(AgentAction::Send(link, request.clone()));
-        }
-    }
-}
-
-impl Session {
-    /// Records that the view also holds at `revision`. Nothing waits for that, so it causes no report of its own.
-    fn advance_revision(&mut self, revision: Revision) {
-        if revision <= self.received {
-            return;
-        }
-        if let Some((_, report)) = self.reported.as_mut().filter(|(_, report)| report.applied == self.received) {
-            (report.received, report.applied) = (revision, revision);
-        }
-        self.received = revision;
+        self.actions.extend(self.uplinks.list_ready_links().map(|link| AgentAction::Send(link, request.clone())));
     }
 }

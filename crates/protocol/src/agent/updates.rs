@@ -1,85 +1,126 @@
-//! Applies the relay's ordered stream to the agent's view.
+//! Applies the host's chain of effects to the agent's view. Any link may deliver any of them, late or repeatedly.
 
-use super::{Agent, AgentAction, IndexReplacement, RuleIndex};
-use crate::Time;
-use crate::messages::{AgentToRelay, Cursor, PolicyUpdate, Subscription, Update};
+use super::policies::PolicyUpdate;
+use super::{Agent, IndexReplacement, RuleIndex};
+use crate::messages::{ChainedEffect, Effect, EffectKind, HostState, PolicyAnnouncement, PolicySource, RuleChanges};
+use crate::{Revision, Time};
+
+/// The number of effects that are kept while their predecessor is missing. The leader sends further ones again.
+const EARLY_EFFECT_LIMIT: usize = 64;
 
 impl<I: RuleIndex> Agent<I> {
-    /// Starts a new stream on the primary link. Updates of earlier streams are ignored from now on.
-    pub(super) fn subscribe(&mut self) {
-        let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
-        session.cursor = Cursor { subscription: session.cursor.subscription + 1, update_count: 0 };
-        self.policies.forget_fetches();
-        self.streaming_since = None;
-        let Some(link) = self.uplinks.primary else { return };
-        let subscription = Subscription {
-            session: session.key,
-            number: session.cursor.subscription,
-            revision: session.received,
-            vms: self.vms.iter().map(|(id, vm)| (id.clone(), vm.view.modified)).collect(),
-            policies: self.policies.list_announced_versions(),
-        };
-        self.actions.push_back(AgentAction::Send(link, AgentToRelay::Subscribe(subscription)));
+    pub(super) fn apply_update(&mut self, effects: Vec<ChainedEffect>, now: Time) {
+        for chained in effects {
+            self.apply_effect(chained, now);
+            while let Some(early) = self.session.as_mut().and_then(|session| session.take_next_early_effect()) {
+                self.apply_effect(early, now);
+            }
+        }
     }
 
-    pub(super) fn apply_update(&mut self, update: Update, now: Time) {
+    fn apply_effect(&mut self, chained: ChainedEffect, now: Time) {
+        let effect = &*chained.effect;
+        if let EffectKind::Host(state) = &effect.kind {
+            return self.apply_host_state(effect, state, now);
+        }
         let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
-        if update.session != session.key {
-            if (update.session.history, update.session.id) > (session.key.history, session.key.id) {
-                self.abandon_session();
+        if effect.history != session.key.history || effect.revision <= session.received {
+            return;
+        }
+        if chained.previous > session.received {
+            if session.early_effects.len() < EARLY_EFFECT_LIMIT {
+                session.early_effects.insert(chained.previous, chained);
             }
             return;
         }
-        let next_cursor = Cursor { update_count: session.cursor.update_count + 1, ..session.cursor };
-        if update.cursor != next_cursor || update.revision < session.received.max(session.key.id) {
-            return;
+        let previous_revision = std::mem::replace(&mut session.received, effect.revision);
+        match &effect.kind {
+            EffectKind::Rules(changes) => self.apply_rule_changes(changes, previous_revision, now),
+            EffectKind::Witnesses(view) => self.set_witness_view(view),
+            EffectKind::Prepare(keys) => self.fetches.prepare_bodies(&mut self.policies, effect.revision, keys, now),
+            EffectKind::Host(_) => {}
         }
-        session.cursor = next_cursor;
-        if next_cursor.update_count == 1 {
-            self.streaming_since = Some(now);
-            self.policies.mark_work();
-            // A relay drops the renewals of a session that it does not know yet.
-            self.schedule.repeat_unanswered_request();
-        }
-        let previous_revision = std::mem::replace(&mut session.received, update.revision);
-        let have_vms_changed = previous_revision == 0 || !update.vms.is_empty() || !update.removed_vms.is_empty();
+    }
 
-        update.removed_vms.iter().for_each(|id| self.discard_vm(id));
-        let changed_vms: Vec<_> = update.vms.iter().map(|(id, _)| id.clone()).collect();
-        for (id, view) in update.vms {
-            self.vms.set_view(&id, view);
+    fn apply_host_state(&mut self, effect: &Effect, state: &HostState, now: Time) {
+        let position = (effect.history, effect.revision);
+        if self.session.as_ref().is_some_and(|session| position < (session.key.history, session.received)) {
+            return;
         }
-        if have_vms_changed {
-            self.policies.retain_policies(&self.vms.index_policies());
-            self.update_residents();
+        if !self.adopt_session(effect.history, state.session.as_ref()) {
+            return;
         }
-        for policy in &update.policies {
-            if !self.policies.announce(policy) {
-                self.vms.mark_users(&policy.id);
+        let session = self.session.as_mut().expect("adopt_session has succeeded");
+        let previous_revision = std::mem::replace(&mut session.received, effect.revision);
+        let is_listed = |id| state.rules.vms.binary_search_by(|(other, _)| other.cmp(id)).is_ok();
+        let removed_vms: Vec<_> = self.vms.keys().filter(|id| !is_listed(id)).cloned().collect();
+        removed_vms.iter().for_each(|id| self.discard_vm(id));
+        self.set_views(&state.rules);
+        self.apply_policies(&state.rules, previous_revision, now);
+    }
+
+    fn apply_rule_changes(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
+        if !changes.vms.is_empty() || !changes.removed_vms.is_empty() {
+            self.set_views(changes);
+        }
+        self.apply_policies(changes, previous_revision, now);
+    }
+
+    fn set_views(&mut self, changes: &RuleChanges) {
+        changes.removed_vms.iter().for_each(|id| self.discard_vm(id));
+        for (id, view) in &changes.vms {
+            self.vms.set_view(id, view.clone());
+        }
+        let used_policies = self.vms.index_policies();
+        self.policies.retain_policies(&used_policies);
+        self.fetches.retain_policies(&used_policies);
+        self.update_residents();
+        self.has_new_view = true;
+    }
+
+    /// Gives each affected VM its new version, and then follows the changed grants.
+    fn apply_policies(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
+        let mut indexed_policies = Vec::new();
+        for announcement in &changes.policies {
+            match self.announce_policy(announcement) {
+                Some(true) => indexed_policies.push(&announcement.body.policy),
+                Some(false) => self.vms.mark_users(&announcement.body.policy),
+                None => {}
             }
         }
-        self.replace_indexes(&update.policies);
+        // The users of every policy that lacks its index are unsettled by now: a gate gets all of an effect or none.
+        indexed_policies.into_iter().for_each(|policy| self.replace_index(policy));
         self.vms.settle(|_, vm| {
-            vm.versions.add_version(&vm.view, &self.policies, previous_revision, now);
+            vm.versions.add_version(&vm.view, &self.policies, previous_revision);
             false
         });
-        changed_vms.iter().for_each(|id| self.follow_grants(id, now));
+        changes.vms.iter().for_each(|(id, _)| self.follow_grants(id, now));
     }
 
-    /// Changes the gates of settled VMs in place, without visiting their other policies. Call this once the users of
-    /// every policy that lacks its index are unsettled: a gate must get all of an update's policies or none.
-    fn replace_indexes(&mut self, updates: &[PolicyUpdate]) {
-        let mut replacements = Vec::new();
-        for PolicyUpdate { id: policy, .. } in updates {
-            let (policy_version, Some(index)) = self.policies.get_current(policy) else { continue };
-            self.vms.visit_settled_users(policy, |id, vm| {
-                let (version, position) = vm.versions.replace_index(policy, policy_version, &index);
-                vm.grants.version_floor = version;
-                replacements.push(IndexReplacement { vm: id.clone(), version, position, index: index.clone() });
-            });
+    /// Returns whether the version is indexed, or `None` if it was already announced.
+    fn announce_policy(&mut self, PolicyAnnouncement { body, source }: &PolicyAnnouncement) -> Option<bool> {
+        let (id, version) = (&body.policy, body.revision);
+        self.fetches.record_key(body);
+        if self.policies.get_current(id).0 == version {
+            return None;
         }
-        if !replacements.is_empty() {
-            self.actions.push_back(AgentAction::ReplaceIndexes(replacements));
+        let prepared_key = if let PolicySource::Prepared(key) = source { *key } else { version };
+        if self.fetches.consume_preparation(id, prepared_key) {
+            return Some(self.policies.announce_prepared(id, version, prepared_key));
         }
+        let edits = if let PolicySource::Edit(edit) = source { vec![edit.clone()] } else { Vec::new() };
+        Some(self.policies.announce(&PolicyUpdate { id: id.clone(), version, edits }))
+    }
+
+    /// Changes the gates of settled VMs in place, without visiting their other policies.
+    fn replace_index(&mut self, policy: &epochwall_policy::Id) {
+        let (policy_version, Some(index)) = self.policies.get_current(policy) else { return };
+        self.vms.visit_settled_users(policy, |id, vm| {
+            let (version, position) = vm.versions.replace_index(policy, policy_version, &index);
+            vm.grants.version_floor = version;
+            // Of a burst of edits in one update, only the last reaches the datapath.
+            self.index_replacements.retain(|earlier| earlier.position != position || earlier.vm != *id);
+            self.index_replacements.push(IndexReplacement { vm: id.clone(), version, position, index: index.clone() });
+        });
     }
 }

@@ -48,7 +48,7 @@ pub struct RuleChanges {
     pub vms: Vec<(Id, VmView)>,
     pub removed_vms: Vec<Id>,
     /// Each changed policy that the host uses, and each policy of `vms`.
-    pub policies: Vec<PolicyUpdate>,
+    pub policies: Vec<PolicyAnnouncement>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,7 +93,7 @@ pub struct Peer {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PolicyUpdate {
+pub struct PolicyAnnouncement {
     /// Names the policy and its version.
     pub body: BodyKey,
     pub source: PolicySource,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use epochwall_policy::Id;
 
-use super::views::{build_body_key, build_policy_update, build_rule_changes};
+use super::views::{build_body_key, announce_policy, build_rule_changes};
 use crate::messages::{ChainedEffect, Effect, EffectKind, PolicySource, RuleChanges};
 use crate::state::{Effects, State};
 use crate::{HostIndex, Revision};
@@ -144,7 +144,7 @@ fn derive_effects(state: &State, changed: &Effects) -> Vec<(EffectKind, Vec<Host
         if hosts.is_empty() {
             return Vec::new();
         }
-        let changes = RuleChanges { policies: vec![build_policy_update(state, policy)], ..RuleChanges::default() };
+        let changes = RuleChanges { policies: vec![announce_policy(state, policy)], ..RuleChanges::default() };
         return vec![(EffectKind::Rules(changes), hosts)];
     }
     let mut items: BTreeMap<HostIndex, (Vec<&Id>, Vec<&Id>)> = BTreeMap::new();

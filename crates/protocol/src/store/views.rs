@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use epochwall_policy::Id;
 
 use crate::messages::{
-    BodyKey, Effect, EffectKind, GrantView, HostState, Peer, PolicySource, PolicyUpdate, RuleChanges, SessionOffer,
+    BodyKey, Effect, EffectKind, GrantView, HostState, Peer, PolicySource, PolicyAnnouncement, RuleChanges, SessionOffer,
     VmView,
 };
 use crate::state::{Grant, State, Tables, Vm};
@@ -48,17 +48,17 @@ pub fn build_rule_changes<'a>(
             None => changes.removed_vms.push(id.clone()),
         }
     }
-    changes.policies = policies.into_iter().map(|id| build_policy_update(state, id)).collect();
+    changes.policies = policies.into_iter().map(|id| announce_policy(state, id)).collect();
     changes
 }
 
 /// Announces the current version of an existing policy, with its edit if the current entry made it.
-pub fn build_policy_update(tables: &Tables, id: &Id) -> PolicyUpdate {
+pub fn announce_policy(tables: &Tables, id: &Id) -> PolicyAnnouncement {
     let policy = &tables.policies[id];
     let version = policy.get_version();
     let edit = (version == tables.revision).then(|| policy.history.last()?.edit.clone()).flatten();
     let edit = edit.filter(|edit| edit.get_size_bytes() <= INLINE_EDIT_LIMIT_BYTES);
-    PolicyUpdate { body: build_body_key(tables, id, version), source: edit.map_or(PolicySource::Body, PolicySource::Edit) }
+    PolicyAnnouncement { body: build_body_key(tables, id, version), source: edit.map_or(PolicySource::Body, PolicySource::Edit) }
 }
 
 pub fn build_body_key(tables: &Tables, policy: &Id, revision: Revision) -> BodyKey {

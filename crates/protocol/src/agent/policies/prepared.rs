@@ -2,11 +2,10 @@
 
 use epochwall_policy::{Id, RuleSet};
 
-use super::PolicyCache;
+use super::{PolicyCache, PolicyUpdate};
 use super::tasks::{Build, BuildTarget};
 use crate::agent::builds::Task;
 use crate::agent::{BuildPriority, RuleIndex};
-use crate::messages::PolicyUpdate;
 use crate::state::get_policy_owner;
 use crate::{HistoryId, Revision};
 
@@ -22,7 +21,6 @@ pub(super) struct PreparedBody<I> {
     pub index: Option<I>,
 }
 
-#[cfg_attr(not(test), expect(dead_code, reason = "no message carries an uncommitted write"))]
 impl<I: RuleIndex> PolicyCache<I> {
     /// Asks for the body to be fetched and indexed. Returns `false`, and does nothing, if too many bodies are prepared.
     pub fn prepare(&mut self, policy: &Id, key: Revision) -> bool {

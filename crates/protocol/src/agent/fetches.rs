@@ -1,0 +1,149 @@
+//! Obtains the rule bodies that the [policy cache](super::policies) asks for, through whichever relay answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use epochwall_policy::Id;
+
+use super::policies::PolicyCache;
+use super::uplinks::Uplinks;
+use super::{AgentAction, RuleIndex};
+use crate::messages::{AgentToRelay, Body, BodyKey};
+use crate::timing::{FETCH_CHECK_INTERVAL, PREPARATION_TIMEOUT};
+use crate::{HistoryId, LinkId, Revision, Time};
+
+/// A relay that answers pings is asked again, or replaced, at every check of this number.
+const CHECKS_PER_ATTEMPT: u32 = 5;
+
+#[derive(Clone, Debug)]
+struct Fetch {
+    key: BodyKey,
+    is_prepared: bool,
+    /// The link that was asked last.
+    link: Option<LinkId>,
+    check_at: Time,
+    check_count: u32,
+}
+
+#[derive(Clone, Debug)]
+struct Preparation {
+    /// Of the effect that asked for it.
+    revision: Revision,
+    key: BodyKey,
+    expires_at: Time,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Fetches {
+    /// The key of each policy's announced version.
+    keys: BTreeMap<Id, BodyKey>,
+    preparations: Vec<Preparation>,
+    in_flight: Vec<Fetch>,
+}
+
+impl Fetches {
+    pub fn list_keys(&self) -> impl Iterator<Item = &BodyKey> {
+        self.keys.values()
+    }
+
+    pub fn record_key(&mut self, key: &BodyKey) {
+        self.keys.insert(key.policy.clone(), key.clone());
+    }
+
+    pub fn retain_policies(&mut self, ids: &BTreeSet<&Id>) {
+        self.keys.retain(|id, _| ids.contains(id));
+        self.in_flight.retain(|fetch| fetch.is_prepared || ids.contains(&fetch.key.policy));
+    }
+
+    pub fn prepare_bodies<I: RuleIndex>(&mut self, cache: &mut PolicyCache<I>, revision: Revision, keys: &[BodyKey], now: Time) {
+        for key in keys {
+            if cache.get_current(&key.policy).0 != key.revision && cache.prepare(&key.policy, key.revision) {
+                self.preparations.push(Preparation { revision, key: key.clone(), expires_at: now + 2 * PREPARATION_TIMEOUT });
+            }
+        }
+    }
+
+    /// Returns whether the body was being prepared.
+    pub fn consume_preparation(&mut self, policy: &Id, key: Revision) -> bool {
+        self.preparations.extract_if(.., |other| other.key.policy == *policy && other.key.revision == key).count() > 0
+    }
+
+    /// Returns the revisions of the preparations that still lack an index.
+    pub fn list_unfinished_preparations<I: RuleIndex>(&self, cache: &PolicyCache<I>) -> Vec<Revision> {
+        let unfinished = self.preparations.iter().filter(|other| !cache.is_prepared(&other.key.policy, other.key.revision));
+        let mut revisions: Vec<_> = unfinished.map(|preparation| preparation.revision).collect();
+        revisions.dedup();
+        revisions
+    }
+
+    /// Starts fetching the announced version of `policy`, or its prepared body with `prepared_key`.
+    pub fn add_fetch(&mut self, policy: &Id, prepared_key: Option<Revision>) {
+        let key = match prepared_key {
+            Some(revision) => (self.preparations.iter().map(|preparation| &preparation.key))
+                .find(|key| key.policy == *policy && key.revision == revision),
+            None => self.keys.get(policy),
+        };
+        let is_prepared = prepared_key.is_some();
+        self.in_flight.extend(key.cloned().map(|key| Fetch { key, is_prepared, link: None, check_at: Time::ZERO, check_count: 0 }));
+    }
+
+    pub fn handle_body<I: RuleIndex>(&mut self, cache: &mut PolicyCache<I>, history: HistoryId, Body { key, rules }: Body) {
+        let answered: Vec<_> = self.in_flight.extract_if(.., |fetch| fetch.key == key).collect();
+        for fetch in answered {
+            match (rules.clone(), fetch.is_prepared) {
+                (Some((revision, rules)), false) => cache.handle_fetched(history, &key.policy, revision, rules),
+                (Some((revision, rules)), true) if revision == key.revision => {
+                    cache.handle_prepared_fetched(history, &key.policy, revision, rules);
+                }
+                (_, true) => {
+                    self.consume_preparation(&key.policy, key.revision);
+                    cache.discard_prepared(&key.policy, key.revision);
+                }
+                // The version is no longer retained, so a later one has been announced, or soon will be.
+                (None, false) => self.in_flight.extend(self.keys.get(&key.policy).map(|newest| match *newest == key {
+                    true => Fetch { link: None, ..fetch },
+                    false => Fetch { key: newest.clone(), link: None, check_at: Time::ZERO, ..fetch },
+                })),
+            }
+        }
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId) {
+        for fetch in self.in_flight.iter_mut().filter(|fetch| fetch.link == Some(link)) {
+            fetch.link = None;
+            fetch.check_at = Time::ZERO;
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Time> {
+        self.in_flight.iter().map(|fetch| fetch.check_at).min()
+    }
+
+    pub fn expire_preparations<I: RuleIndex>(&mut self, cache: &mut PolicyCache<I>, now: Time) {
+        for Preparation { key, .. } in self.preparations.extract_if(.., |preparation| now >= preparation.expires_at) {
+            cache.discard_prepared(&key.policy, key.revision);
+            self.in_flight.retain(|fetch| !fetch.is_prepared || fetch.key != key);
+        }
+    }
+
+    /// Sends the new fetches, and repeats those whose relay has stalled. A relay that answers pings is only busy, and
+    /// asking another one would double the load that slows it.
+    pub fn send_fetches<I>(&mut self, uplinks: &mut Uplinks, now: Time, actions: &mut impl Extend<AgentAction<I>>) {
+        for fetch in self.in_flight.iter_mut().filter(|fetch| now >= fetch.check_at) {
+            let is_attempt_due = fetch.check_count.is_multiple_of(CHECKS_PER_ATTEMPT);
+            fetch.check_at = now + FETCH_CHECK_INTERVAL * (1 << fetch.check_count.min(CHECKS_PER_ATTEMPT));
+            fetch.check_count += 1;
+            match fetch.link.filter(|&link| !is_attempt_due && !uplinks.is_ping_unanswered(link, now)) {
+                Some(link) => actions.extend(uplinks.start_ping(link, now)),
+                None => {
+                    fetch.link = uplinks.choose_fetch_link(fetch.link);
+                    actions.extend(fetch.link.map(|link| AgentAction::Send(link, AgentToRelay::Fetch(fetch.key.clone()))));
+                }
+            }
+        }
+    }
+
+    /// Call this when a link has become usable.
+    pub fn resume_fetches(&mut self) {
+        self.in_flight.iter_mut().filter(|fetch| fetch.link.is_none()).for_each(|fetch| fetch.check_at = Time::ZERO);
+    }
+}
