@@ -34,7 +34,10 @@ pub fn run_benchmark(args: &FleetArgs) -> Result<()> {
     if let Some(directory) = &args.write_workload {
         return workload.write_directory(directory);
     }
-    let report = epochwall_harness::bench::run_benchmark(&std::env::current_exe()?, workload, &args.config)?;
+    let mut config = args.config.clone();
+    let scenario_rate = args.scenario.and_then(|scenario| scenario.get_tenant_rate(&args.scenario_config));
+    config.tenant_changes_per_second = config.tenant_changes_per_second.or(scenario_rate);
+    let report = epochwall_harness::bench::run_benchmark(&std::env::current_exe()?, workload, &config)?;
     if args.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {

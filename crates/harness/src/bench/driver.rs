@@ -26,6 +26,8 @@ use crate::workload::{EventKind, Workload, is_wide_change};
 const WIDE_PROBE_FACTOR: usize = 16;
 /// Lets the replay task start before the first event is due.
 const START_DELAY: Duration = Duration::from_millis(20);
+/// Encoding this many rules takes about 0.1 ms.
+const LARGE_REQUEST_RULE_COUNT: usize = 250;
 const HTTP_TOO_MANY_REQUESTS: u16 = 429;
 
 pub struct Driver {
@@ -86,8 +88,9 @@ impl Driver {
 
     /// Returns when every event has finished. Fails only if the driver itself cannot continue.
     ///
-    /// Deliberate overload runs on `overload_runtime`, so that the work of sending it is not in other events' latencies.
-    pub async fn replay_events(self: Arc<Self>, overload_runtime: Handle) -> Result<()> {
+    /// Deliberate overload and large requests run on `background_runtime`, so that the work of encoding and sending them
+    /// is not in other events' latencies.
+    pub async fn replay_events(self: Arc<Self>, background_runtime: Handle) -> Result<()> {
         let mut tasks = JoinSet::new();
         for (index, event) in self.workload.events.iter().enumerate() {
             if let EventKind::Restart { .. } = event.kind {
@@ -100,8 +103,8 @@ impl Driver {
         for (index, event) in self.workload.events.iter().enumerate() {
             sleep_precisely(self.to_instant(event.time_ms)).await?;
             let task = self.clone().run_event(index);
-            if event.is_overload {
-                tasks.spawn_on(task, &overload_runtime);
+            if event.is_overload || event.kind.get_rules().len() >= LARGE_REQUEST_RULE_COUNT {
+                tasks.spawn_on(task, &background_runtime);
             } else {
                 tasks.spawn(task);
             }
@@ -296,7 +299,10 @@ impl Driver {
             }
             Some(error) => Status::Failed(error.to_string()),
         };
-        self.create_sample_with_status(call, status)
+        Sample {
+            revision: outcome.commit.map(|commit| commit.revision),
+            ..self.create_sample_with_status(call, status)
+        }
     }
 
     pub fn create_sample_with_status(&self, call: Call, status: Status) -> Sample {
@@ -308,6 +314,7 @@ impl Driver {
             label: event.label.clone(),
             operation: call.operation,
             status,
+            revision: None,
             vm_count: 1,
             touches_faulty_host: false,
             is_overload: event.is_overload,

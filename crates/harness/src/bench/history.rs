@@ -61,6 +61,8 @@ pub struct Sample {
     pub latency: Duration,
     #[serde(flatten)]
     pub status: Status,
+    /// `None` unless the operation is known to be committed.
+    pub revision: Option<u64>,
     /// The number of VMs that the operation affected.
     pub vm_count: usize,
     pub touches_faulty_host: bool,

@@ -135,14 +135,13 @@ async fn load_vms(client: &Client, workload: &Workload) -> Result<()> {
         async move { Ok(client.place_vm(vm, &placement, &WriteOptions::default()).await?) }
     })
     .await?;
-    for event in &workload.events {
-        if let EventKind::CreateVm { vm, .. } = &event.kind
-            && existing.remove(vm).is_some()
-        {
-            client.delete_vm(vm, &WriteOptions::default()).await?;
-        }
-    }
-    Ok(())
+    let created_vms = workload.events.iter().filter(|event| matches!(event.kind, EventKind::CreateVm { .. }));
+    let leftovers = created_vms.filter_map(|event| Some(existing.remove(event.kind.get_vm()?)?.id));
+    let delete_vm = |vm: Id| {
+        let client = client.clone();
+        async move { Ok(client.delete_vm(vm, &WriteOptions::default()).await?) }
+    };
+    run_concurrently(leftovers.collect(), CALL_CONCURRENCY, delete_vm).await.map(drop)
 }
 
 async fn send_bulk_loads(client: &Client, requests: Vec<BulkLoad>) -> Result<()> {

@@ -37,9 +37,13 @@ use crate::workload::Workload;
 
 const HOSTS_PER_RELAY: usize = 1000;
 const MIN_RELAY_COUNT: usize = 2;
-/// More threads would only add wake-ups: the driver needs about one core at 3,000 changes per second.
-const DRIVER_THREAD_COUNT: usize = 4;
-const CONNECTION_COUNT: usize = 64;
+/// The driver needs about one core at 3,000 events per second. More threads than these would only add wake-ups.
+const EVENTS_PER_SECOND_PER_THREAD: usize = 1000;
+const MIN_THREAD_COUNT: usize = 4;
+/// Each outstanding call needs a connection. The driver opens enough for the calls of its busiest such interval.
+const CONNECTION_WINDOW_MS: u64 = 50;
+const MIN_CONNECTION_COUNT: usize = 64;
+const MAX_CONNECTION_COUNT: usize = 512;
 const READ_BACK_POLICY_COUNT: usize = 200;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -110,15 +114,19 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
     let (dropped_before_load, (load_times, tokens)) = loaded?;
 
     let create_runtime =
-        || tokio::runtime::Builder::new_multi_thread().worker_threads(DRIVER_THREAD_COUNT).enable_all().build();
-    let (runtime, overload_runtime) = (create_runtime()?, create_runtime()?);
+        |thread_count| tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build();
+    let thread_count = workload.count_peak_events(1000).div_ceil(EVENTS_PER_SECOND_PER_THREAD);
+    let runtime = create_runtime(thread_count.min(std::thread::available_parallelism()?.get()).max(MIN_THREAD_COUNT))?;
+    let background_runtime = create_runtime(MIN_THREAD_COUNT)?;
+    let connection_count =
+        workload.count_peak_events(CONNECTION_WINDOW_MS).clamp(MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT);
     let mut report = runtime.block_on(async {
         let client = manifest.create_client()?;
         wait_for_renewals(&client).await?;
         let dropped_before = read_dropped_seconds(&client).await?;
         let (load_dropped_seconds, _) =
             sum_dropped_seconds(&dropped_before_load, &dropped_before, |host| !faults.is_faulty(host));
-        client.open_connections(CONNECTION_COUNT).await?;
+        client.open_connections(connection_count).await?;
         let tenant_clients = create_tenant_clients(&manifest, &workload, &client, &tokens)?;
         let prober = Prober::new(&manifest).await?;
         eprintln!(
@@ -130,7 +138,7 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
         let driver =
             Arc::new(Driver::new(workload.clone(), schedule, client.clone(), tenant_clients, prober, faults, config)?);
         let cpu_seconds_before = read_own_cpu_seconds();
-        tokio::spawn(driver.clone().replay_events(overload_runtime.handle().clone())).await??;
+        tokio::spawn(driver.clone().replay_events(background_runtime.handle().clone())).await??;
         let cpu_share = (read_own_cpu_seconds() - cpu_seconds_before)
             / driver.start_time.elapsed().max(Duration::from_secs(1)).as_secs_f64();
         let usage = meter.finish()?;

@@ -65,12 +65,21 @@ pub struct Window {
     breakdown: Breakdown,
 }
 
+/// The changes that affected at most `max_vm_count` VMs, a power of ten, and more than the previous class's.
+#[derive(Debug, Serialize)]
+pub struct WidthClass {
+    max_vm_count: usize,
+    ack_ms: LatencySummary,
+}
+
 /// The headline figures come last, so that they survive when the output is cut to its tail.
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     windows: Vec<Window>,
     labels: BTreeMap<String, Breakdown>,
+    /// Narrowest first.
+    widths: Vec<WidthClass>,
     failure_examples: Vec<String>,
     violation_examples: Vec<String>,
     host_count: usize,
@@ -171,12 +180,19 @@ impl Report {
             group_samples(iter_samples(), |sample| sample.scheduled_time.as_secs() / length * length)
         });
         let labels = group_samples(&history.samples, |sample| &sample.label);
+        let widths = group_samples(select(Operation::NarrowAck).chain(select(Operation::WideAck)), |sample| {
+            10_usize.pow(sample.vm_count.saturating_sub(1).checked_ilog10().map_or(0, |exponent| exponent + 1))
+        });
         let unaffected = select(Operation::NarrowAck).filter(|sample| !sample.touches_faulty_host);
         Self {
             windows: windows
                 .map(|(start_seconds, group)| Window { start_seconds, breakdown: Breakdown::new(&group) })
                 .collect(),
             labels: labels.into_iter().map(|(label, group)| (label.clone(), Breakdown::new(&group))).collect(),
+            widths: widths
+                .into_iter()
+                .map(|(max_vm_count, group)| WidthClass { max_vm_count, ack_ms: LatencySummary::from_samples(group) })
+                .collect(),
             failure_examples: failures.clone().take(MAX_FAILURE_EXAMPLE_COUNT).map(describe_failure).collect(),
             host_count: workload.hosts.len(),
             vm_count: workload.vms.len(),
@@ -242,17 +258,20 @@ pub(super) fn sum_dropped_seconds(
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(formatter, "{:<40} {:>8} {:>10} {:>10} {:>10}", "", "count", "p50", "p99", "max")?;
+        writeln!(formatter, "{:<44} {:>8} {:>10} {:>10} {:>10}", "", "count", "p50", "p99", "max")?;
         let windows = self.windows.iter().map(|window| (format!("from {} s", window.start_seconds), &window.breakdown));
         let labels = self.labels.iter().map(|(label, breakdown)| (format!("label {label:?}"), breakdown));
         for (title, breakdown) in windows.chain(labels) {
             for (name, summary) in &breakdown.latencies {
-                writeln!(formatter, "{:<40} {summary}", format!("{title}: {name}"))?;
+                writeln!(formatter, "{:<44} {summary}", format!("{title}: {name}"))?;
             }
             let (failed, throttled) = (breakdown.failed_operations, breakdown.throttled_operations);
             if failed + throttled > 0 {
                 writeln!(formatter, "{title}: {failed} failed, {throttled} throttled")?;
             }
+        }
+        for WidthClass { max_vm_count, ack_ms } in &self.widths {
+            writeln!(formatter, "{:<44} {ack_ms}", format!("on up to {max_vm_count} VMs: ack_ms"))?;
         }
         writeln!(formatter)?;
         let figures = [
@@ -265,7 +284,7 @@ impl fmt::Display for Report {
             ("schedule_lag_ms", Some(self.schedule_lag_ms)),
         ];
         for (name, summary) in figures.into_iter().filter_map(|(name, summary)| Some((name, summary?))) {
-            writeln!(formatter, "{name:<40} {summary}")?;
+            writeln!(formatter, "{name:<44} {summary}")?;
         }
         writeln!(
             formatter,

@@ -110,6 +110,14 @@ impl EventKind {
         }
     }
 
+    /// Returns the rules that the event sends.
+    pub fn get_rules(&self) -> &[Rule] {
+        match self {
+            Self::AddRules { rules, .. } | Self::ReplacePolicy { rules, .. } => rules,
+            _ => &[],
+        }
+    }
+
     /// Returns the policies that the event attaches to a VM.
     pub fn get_attached_policies(&self) -> &[Id] {
         match self {

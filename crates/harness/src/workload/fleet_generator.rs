@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use epochwall_policy::RuleSet;
-use rand::seq::SliceRandom;
+use epochwall_policy::{Id, Rule, RuleSet};
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{LogNormal, Zipf};
@@ -21,16 +21,61 @@ const MEAN_RULES_PER_POLICY: usize = 800;
 const MAX_RULES_PER_POLICY: usize = 20_000;
 /// Weights of 1 to 5 policies per VM; the mean is 3.3.
 const POLICIES_PER_VM: &[(usize, u32)] = &[(1, 10), (2, 18), (3, 27), (4, 23), (5, 22)];
-const MAX_POLICIES_PER_VM: usize = 5;
+pub const MAX_POLICIES_PER_VM: usize = 5;
+/// Weights of the numbers of VMs that a dedicated policy is attached to.
+const DEDICATED_POLICY_WIDTHS: &[(usize, u32)] = &[(1, 8), (2, 4), (3, 2), (4, 2), (6, 1), (8, 1), (12, 1)];
 /// Tenant 0 owns one VM in this many, and attaches policy 0 to all of them.
 const WIDE_POLICY_DIVISOR: usize = 12;
 pub const WIDE_POLICY_INDEX: usize = 0;
-/// Initial rules use these priorities. Rules that events add use lower numbers, so they decide within their policy.
+pub const SECOND_WIDE_POLICY_INDEX: usize = 1;
+pub const LARGE_SHARED_POLICY_INDEX: usize = 2;
+/// Initial rules use these priorities.
 pub const INITIAL_PRIORITIES: Range<u32> = 1000..60_000;
+
+/// What differs between the scenarios' fleets.
+pub struct FleetProfile {
+    /// The first policies of tenant 0, whose widths and sizes do not depend on the seed.
+    pub shared_policies: &'static [SharedPolicy],
+    max_policies_per_tenant: usize,
+    /// The share of a tenant's policies that are attached to only a few VMs.
+    dedicated_policy_percent: usize,
+    /// The share of IPv6 rules, cycled through by tenant index.
+    ipv6_percents: &'static [u32],
+}
+
+pub struct SharedPolicy {
+    /// The policy is attached to one in this many of the fleet's VMs.
+    width_divisor: usize,
+    rule_count: usize,
+}
+
+const WIDE_POLICY: SharedPolicy =
+    SharedPolicy { width_divisor: WIDE_POLICY_DIVISOR, rule_count: MEAN_RULES_PER_POLICY };
+
+pub const STORM_FLEET: FleetProfile = FleetProfile {
+    shared_policies: &[WIDE_POLICY],
+    max_policies_per_tenant: usize::MAX - 1,
+    dedicated_policy_percent: 0,
+    ipv6_percents: &[10],
+};
+
+pub const PRODUCTION_FLEET: FleetProfile = FleetProfile {
+    shared_policies: &[
+        WIDE_POLICY,
+        SharedPolicy { width_divisor: 18, rule_count: 2000 },
+        SharedPolicy { width_divisor: 32, rule_count: MAX_RULES_PER_POLICY },
+        SharedPolicy { width_divisor: 48, rule_count: 200 },
+    ],
+    // About 1.6 million rules, of a default quota of 2 million.
+    max_policies_per_tenant: 2000,
+    dedicated_policy_percent: 33,
+    ipv6_percents: &[10, 10, 10, 50, 10, 10, 10, 90],
+};
 
 pub struct PolicyUsage {
     pub tenant_index: usize,
     pub vm_count: usize,
+    pub ipv6_percent: u32,
 }
 
 /// The parts of a fleet that the event generator needs, by index.
@@ -39,8 +84,8 @@ pub struct FleetLayout {
     pub vms_by_host: Vec<Vec<usize>>,
 }
 
-/// Returns a workload without events. It depends only on `host_count` and `seed`.
-pub fn generate_fleet(host_count: usize, seed: u64) -> (Workload, FleetLayout) {
+/// Returns a workload without events. It depends only on the arguments.
+pub fn generate_fleet(profile: &FleetProfile, host_count: usize, seed: u64) -> (Workload, FleetLayout) {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let hosts = generate_hosts(host_count);
     let vm_count = host_count * VMS_PER_HOST;
@@ -51,7 +96,8 @@ pub fn generate_fleet(host_count: usize, seed: u64) -> (Workload, FleetLayout) {
     tenant_weights[0] = tenant_weights[1..].iter().sum::<f64>() / (WIDE_POLICY_DIVISOR - 1) as f64;
     let mut tenant_vm_counts = vec![vm_count.div_ceil(WIDE_POLICY_DIVISOR)];
     tenant_vm_counts.extend(distribute_total(vm_count - tenant_vm_counts[0], &tenant_weights[1..], 0..usize::MAX));
-    let tenant_policy_counts = distribute_total(policy_count, &tenant_weights, MAX_POLICIES_PER_VM..usize::MAX);
+    let tenant_policy_counts =
+        distribute_total(policy_count, &tenant_weights, MAX_POLICIES_PER_VM..profile.max_policies_per_tenant + 1);
 
     let mut host_slots: Vec<usize> = (0..vm_count).map(|slot| slot % host_count).collect();
     host_slots.shuffle(&mut random);
@@ -62,13 +108,26 @@ pub fn generate_fleet(host_count: usize, seed: u64) -> (Workload, FleetLayout) {
     {
         let tenant = format_id(format_args!("tenant-{tenant_index}"));
         let first_policy_index = policy_ids.len();
+        let ipv6_percent = profile.ipv6_percents[tenant_index % profile.ipv6_percents.len()];
+        let shared_policies = if tenant_index == 0 { profile.shared_policies } else { &[] };
         for index in 0..tenant_policy_count {
             policy_ids.push(format_id(format_args!("{tenant}.p{index}")));
-            layout.policy_usage.push(PolicyUsage { tenant_index, vm_count: 0 });
+            layout.policy_usage.push(PolicyUsage { tenant_index, vm_count: 0, ipv6_percent });
         }
-        for _ in 0..tenant_vm_count {
+        let dedicated_count = tenant_policy_count * profile.dedicated_policy_percent / 100;
+        let common_count = (tenant_policy_count - dedicated_count)
+            .max(shared_policies.len() + MAX_POLICIES_PER_VM)
+            .min(tenant_policy_count);
+        let first_vm_index = vms.len();
+        for ordinal in 0..tenant_vm_count {
+            // Each shared policy covers a range of the tenant's VMs that starts at another offset.
+            let is_attached = |&index: &usize| {
+                (ordinal + index * tenant_vm_count / shared_policies.len()) % tenant_vm_count
+                    < vm_count.div_ceil(shared_policies[index].width_divisor)
+            };
+            let shared_offsets = (0..shared_policies.len()).filter(is_attached).collect();
             let mut policies = Vec::new();
-            for offset in choose_policies(&mut random, tenant_policy_count, tenant_index == 0) {
+            for offset in choose_policies(&mut random, shared_offsets, shared_policies.len()..common_count) {
                 layout.policy_usage[first_policy_index + offset].vm_count += 1;
                 policies.push(policy_ids[first_policy_index + offset].clone());
             }
@@ -77,13 +136,26 @@ pub fn generate_fleet(host_count: usize, seed: u64) -> (Workload, FleetLayout) {
             let id = format_id(format_args!("vm-{vm_index}"));
             vms.push(Vm { id, tenant: tenant.clone(), host: hosts[host_index].id.clone(), policies });
         }
+        for (id, usage) in policy_ids.iter().zip(&mut layout.policy_usage).skip(first_policy_index + common_count) {
+            let width = choose_weighted(&mut random, DEDICATED_POLICY_WIDTHS);
+            let open_vms = vms[first_vm_index..].iter_mut().filter(|vm| vm.policies.len() < MAX_POLICIES_PER_VM);
+            for vm in open_vms.choose_multiple(&mut random, width) {
+                vm.policies.push(id.clone());
+                usage.vm_count += 1;
+            }
+        }
     }
 
-    let rule_counts = generate_rule_counts(&mut random, policy_count);
+    let rule_counts = generate_rule_counts(&mut random, policy_count, profile.shared_policies);
     let policies = (policy_ids, rule_counts)
         .into_par_iter()
         .enumerate()
-        .map(|(index, (id, rule_count))| Policy { id, rules: generate_rule_set(seed, index, rule_count) })
+        .map(|(index, (id, rule_count))| {
+            let mut random = ChaCha8Rng::seed_from_u64(seed);
+            random.set_stream(index as u64 + 1);
+            let rules = generate_rules(&mut random, 0..rule_count as u32, layout.policy_usage[index].ipv6_percent);
+            Policy { id, rules: RuleSet::from_rules(rules).expect("generated rules are valid") }
+        })
         .collect();
     (Workload { hosts, policies, vms, events: Vec::new() }, layout)
 }
@@ -95,37 +167,36 @@ pub fn generate_hosts(host_count: usize) -> Vec<Host> {
     (0..host_count).map(create_host).collect()
 }
 
-/// Chooses distinct indexes below `policy_count`, with Zipf popularity.
-fn choose_policies(random: &mut impl Rng, policy_count: usize, has_wide_policy: bool) -> Vec<usize> {
-    let popularity = Zipf::new(policy_count as f64, 1.0).expect("a tenant has policies");
+/// Extends `indexes` with distinct `candidates`, which have Zipf popularity.
+fn choose_policies(random: &mut impl Rng, mut indexes: Vec<usize>, candidates: Range<usize>) -> Vec<usize> {
+    let popularity = Zipf::new(candidates.end as f64, 1.0).expect("a tenant has policies");
     let attached_count = choose_weighted(random, POLICIES_PER_VM);
-    let mut indexes = if has_wide_policy { vec![WIDE_POLICY_INDEX] } else { Vec::new() };
     while indexes.len() < attached_count {
         let index = random.sample(popularity) as usize - 1;
-        if !indexes.contains(&index) {
+        if candidates.contains(&index) && !indexes.contains(&index) {
             indexes.push(index);
         }
     }
     indexes
 }
 
-/// Log-normal sizes with exactly the mean size. The wide policy has the mean size, whatever the seed.
-fn generate_rule_counts(random: &mut impl Rng, policy_count: usize) -> Vec<usize> {
+/// Returns the sizes of `shared_policies`, followed by log-normal sizes that make the mean exact.
+fn generate_rule_counts(random: &mut impl Rng, policy_count: usize, shared_policies: &[SharedPolicy]) -> Vec<usize> {
+    let mut rule_counts: Vec<usize> = shared_policies.iter().map(|policy| policy.rule_count).collect();
     let distribution = LogNormal::new(0.0, 1.3).expect("sigma is finite");
-    let weights: Vec<f64> = random.sample_iter(distribution).take(policy_count - 1).collect();
-    let mut rule_counts =
-        distribute_total(weights.len() * MEAN_RULES_PER_POLICY, &weights, 1..MAX_RULES_PER_POLICY + 1);
-    rule_counts.insert(WIDE_POLICY_INDEX, MEAN_RULES_PER_POLICY);
+    let weights: Vec<f64> = random.sample_iter(distribution).take(policy_count - rule_counts.len()).collect();
+    let total = policy_count * MEAN_RULES_PER_POLICY - rule_counts.iter().sum::<usize>();
+    rule_counts.extend(distribute_total(total, &weights, 1..MAX_RULES_PER_POLICY + 1));
     rule_counts
 }
 
-fn generate_rule_set(seed: u64, policy_index: usize, rule_count: usize) -> RuleSet {
-    let mut random = ChaCha8Rng::seed_from_u64(seed);
-    random.set_stream(policy_index as u64 + 1);
-    let rules = (0..rule_count)
-        .map(|index| generate_rule(&mut random, format_id(format_args!("r{index:05}")), INITIAL_PRIORITIES))
-        .collect();
-    RuleSet::from_rules(rules).expect("generated rules are valid")
+/// A policy's initial rules have the numbers from 0.
+pub fn format_rule_id(number: u32) -> Id {
+    format_id(format_args!("r{number:05}"))
+}
+
+pub fn generate_rules(random: &mut impl Rng, numbers: Range<u32>, ipv6_percent: u32) -> Vec<Rule> {
+    numbers.map(|number| generate_rule(random, format_rule_id(number), INITIAL_PRIORITIES, ipv6_percent)).collect()
 }
 
 /// Splits exactly `total` in proportion to `weights`, with every share in `bounds`.

@@ -1,8 +1,10 @@
 //! Workloads: an initial fleet and a schedule of events, read from a directory or generated from a scenario.
 
 mod directory;
+mod event_generator;
 mod events;
 mod fleet_generator;
+mod production;
 mod rule_generator;
 mod scenario;
 mod validation;
@@ -52,6 +54,14 @@ pub struct Workload {
 impl Workload {
     pub fn count_rules(&self) -> usize {
         self.policies.iter().map(|policy| policy.rules.len()).sum()
+    }
+
+    /// Returns the greatest number of events that are scheduled within `window_ms`.
+    pub fn count_peak_events(&self, window_ms: u64) -> usize {
+        let count_from = |index: usize| {
+            self.events[index..].partition_point(|event| event.time_ms - self.events[index].time_ms < window_ms)
+        };
+        (0..self.events.len()).map(count_from).max().unwrap_or(0)
     }
 
     pub fn has_faults(&self) -> bool {

@@ -33,8 +33,8 @@ const SERVICE_PORTS: &[(u16, u32)] = &[
     (25, 1),
 ];
 
-pub fn generate_rule(random: &mut impl Rng, id: Id, priorities: Range<u32>) -> Rule {
-    let is_ipv6 = random.random_ratio(1, 10);
+pub fn generate_rule(random: &mut impl Rng, id: Id, priorities: Range<u32>, ipv6_percent: u32) -> Rule {
+    let is_ipv6 = random.random_ratio(ipv6_percent, 100);
     let direction = if random.random_ratio(3, 4) { Direction::Ingress } else { Direction::Egress };
     let protocol = choose_weighted(random, PROTOCOLS).map(|protocol| match protocol {
         ICMP if is_ipv6 => ICMPV6,

@@ -1,28 +1,16 @@
 //! The built-in scenarios: event schedules over a generated fleet.
 
-use std::collections::VecDeque;
-
 use anyhow::{Result, ensure};
-use epochwall_policy::Id;
-use rand::distr::weighted::WeightedIndex;
-use rand::seq::{IndexedRandom, SliceRandom};
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use rand_distr::Exp1;
 
-use super::fleet_generator::{FleetLayout, INITIAL_PRIORITIES, WIDE_POLICY_INDEX, generate_fleet};
-use super::rule_generator::generate_rule;
-use super::{Event, EventKind, Workload, format_id, is_wide_change};
+use super::Workload;
+use super::event_generator::EventGenerator;
+use super::fleet_generator::{PRODUCTION_FLEET, STORM_FLEET, generate_fleet};
+use super::production::add_production_events;
 
-const FULL_FLEET_HOST_COUNT: f64 = 30_000.0;
-const FULL_FLEET_MIGRATIONS_PER_HOUR: f64 = 8000.0;
-const EVACUATION_INTERVAL_MS: usize = 5 * 60 * 1000 / 2000;
-const MAX_EVACUATED_HOST_COUNT: usize = 100;
-const WIDE_CHANGE_INTERVAL_MS: usize = 2000;
-/// A VM migrates again no sooner than this after its scheduled cutover.
-const MIGRATION_COOLDOWN_MS: u64 = 2000;
-const ABUSIVE_TENANT_INDEX: usize = 1;
+const DEFAULT_CHANGES_PER_SECOND: u32 = 300;
 const MAX_EVENT_COUNT: u64 = 20_000_000;
+/// The schedule holds every replacement's rules in memory, about 2 MB per second.
+const MAX_PRODUCTION_SECONDS: u32 = 3600;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
@@ -30,6 +18,8 @@ pub enum Scenario {
     Steady,
     /// Adds an evacuation of 2,000 VMs per five minutes, and a change on one VM in twelve every 2 s.
     Storm,
+    /// The storm with edits of every size and width, bursts, whole replacements, VM churn, aborts and races.
+    Production,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -37,12 +27,15 @@ pub struct ScenarioConfig {
     /// Number of hosts; the fleet has 20 VMs on each.
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(2..=100_000))]
     pub hosts: u32,
-    /// Length of the event schedule, in seconds.
-    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(..=86_400))]
-    pub duration: u32,
-    /// Rate of narrow rule changes.
-    #[arg(long, default_value_t = 300)]
+    /// Length of the event schedule, in seconds [default: 100 for production, otherwise 30].
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(..=86_400))]
+    pub duration: Option<u32>,
+    /// Rate of narrow rule changes, besides the production scenario's bursts and replacements.
+    #[arg(long, default_value_t = DEFAULT_CHANGES_PER_SECOND)]
     pub changes_per_second: u32,
+    /// Only add and remove rules in the production scenario: no replacements, VM events or migrations.
+    #[arg(long = "edits-only", conflicts_with = "migrations_per_hour")]
+    pub is_edits_only: bool,
     /// Rate of migrations besides the evacuation [default: 8,000 per 30,000 hosts].
     #[arg(long, value_parser = clap::value_parser!(u32).range(..=3_600_000))]
     pub migrations_per_hour: Option<u32>,
@@ -61,8 +54,9 @@ impl ScenarioConfig {
     pub fn new(hosts: u32, duration: u32) -> Self {
         Self {
             hosts,
-            duration,
-            changes_per_second: 300,
+            duration: Some(duration),
+            changes_per_second: DEFAULT_CHANGES_PER_SECOND,
+            is_edits_only: false,
             migrations_per_hour: None,
             abusive_changes_per_second: 0,
             seed: 1,
@@ -73,148 +67,42 @@ impl ScenarioConfig {
 
 impl Scenario {
     pub fn generate_workload(self, config: &ScenarioConfig) -> Result<Workload> {
+        let duration_seconds = config.duration.unwrap_or(if self == Self::Production { 100 } else { 30 });
         let change_rate = u64::from(config.changes_per_second) + u64::from(config.abusive_changes_per_second);
         ensure!(
-            change_rate * u64::from(config.duration) <= MAX_EVENT_COUNT,
-            "{change_rate} changes per second for {} s exceed the limit of {MAX_EVENT_COUNT} events",
-            config.duration
+            change_rate * u64::from(duration_seconds) <= MAX_EVENT_COUNT,
+            "{change_rate} changes per second for {duration_seconds} s exceed the limit of {MAX_EVENT_COUNT} events"
         );
-        let (mut workload, layout) = generate_fleet(config.hosts as usize, config.seed);
-        let mut random = ChaCha8Rng::seed_from_u64(config.event_seed.unwrap_or(config.seed));
-        random.set_stream(u64::MAX);
-        let mut generator = EventGenerator {
-            added_rule_ids: vec![VecDeque::new(); workload.policies.len()],
-            fleet: &workload,
-            layout,
-            random,
-            duration_ms: u64::from(config.duration) * 1000,
-            events: Vec::new(),
-        };
-        let has_abusive_tenant = config.abusive_changes_per_second > 0;
-        generator.add_narrow_changes(config.changes_per_second.into(), has_abusive_tenant)?;
+        ensure!(self == Self::Production || !config.is_edits_only, "--edits-only needs --scenario production");
+        ensure!(
+            self != Self::Production || duration_seconds <= MAX_PRODUCTION_SECONDS,
+            "--duration {duration_seconds} exceeds the production scenario's limit of {MAX_PRODUCTION_SECONDS} s"
+        );
+        let profile = if self == Self::Production { &PRODUCTION_FLEET } else { &STORM_FLEET };
+        let (mut workload, layout) = generate_fleet(profile, config.hosts as usize, config.seed);
+        let mut generator =
+            EventGenerator::new(&workload, layout, config.event_seed.unwrap_or(config.seed), duration_seconds);
+        let narrow_policies = generator.list_narrow_policies(config.abusive_changes_per_second > 0)?;
+        if self != Self::Production {
+            generator.add_narrow_changes(config.changes_per_second.into(), &narrow_policies)?;
+        }
         generator.add_abusive_changes(config.abusive_changes_per_second.into());
-        generator.add_migrations(config.migrations_per_hour, self == Self::Storm);
-        if self == Self::Storm {
-            for time_ms in (1000..generator.duration_ms).step_by(WIDE_CHANGE_INTERVAL_MS) {
-                generator.add_change(time_ms, "wide", WIDE_POLICY_INDEX);
-            }
+        if !config.is_edits_only {
+            generator.add_migrations(config.migrations_per_hour, self != Self::Steady);
+        }
+        match self {
+            Self::Steady => {}
+            Self::Storm => generator.add_wide_changes(),
+            Self::Production => add_production_events(&mut generator, &narrow_policies, config)?,
         }
         workload.events = generator.events;
         workload.events.sort_by_key(|event| event.time_ms);
         Ok(workload)
     }
-}
 
-struct EventGenerator<'a> {
-    fleet: &'a Workload,
-    layout: FleetLayout,
-    random: ChaCha8Rng,
-    duration_ms: u64,
-    /// Per policy, the rules that events added and have not yet removed, oldest first.
-    added_rule_ids: Vec<VecDeque<Id>>,
-    events: Vec<Event>,
-}
-
-impl EventGenerator<'_> {
-    fn push_event(&mut self, time_ms: u64, label: &str, kind: EventKind) -> &mut Event {
-        let id = format!("e{}", self.events.len());
-        self.events.push_mut(Event { id, time_ms, label: label.to_owned(), is_overload: false, kind })
-    }
-
-    /// Returns the arrival times of a Poisson process.
-    fn generate_arrivals(&mut self, events_per_second: f64) -> Vec<u64> {
-        let mut time_ms = 0.0;
-        std::iter::from_fn(|| {
-            time_ms += self.random.sample::<f64, _>(Exp1) * 1000.0 / events_per_second;
-            (time_ms < self.duration_ms as f64).then_some(time_ms as u64)
-        })
-        .collect()
-    }
-
-    fn add_narrow_changes(&mut self, changes_per_second: f64, has_abusive_tenant: bool) -> Result<()> {
-        let vm_count = self.fleet.vms.len();
-        let mut candidates: Vec<usize> = (self.layout.policy_usage.iter().enumerate())
-            .filter(|(_, usage)| usage.vm_count > 0 && !is_wide_change(usage.vm_count, vm_count))
-            .filter(|(_, usage)| !(has_abusive_tenant && usage.tenant_index == ABUSIVE_TENANT_INDEX))
-            .map(|(index, _)| index)
-            .collect();
-        ensure!(!candidates.is_empty(), "no policy is narrow in a fleet of {vm_count} VMs; raise --hosts");
-        candidates.shuffle(&mut self.random);
-        let change_rates = WeightedIndex::new((1..=candidates.len()).map(|rank| (rank as f64).powf(-0.8)))?;
-        for time_ms in self.generate_arrivals(changes_per_second) {
-            let policy_index = candidates[self.random.sample(&change_rates)];
-            self.add_change(time_ms, "narrow", policy_index);
-        }
-        Ok(())
-    }
-
-    /// Adds a rule or removes an added one, so that policy sizes stay level.
-    fn add_change(&mut self, time_ms: u64, label: &str, policy_index: usize) {
-        let removed_id = self.added_rule_ids[policy_index].pop_front_if(|_| self.random.random_ratio(2, 3));
-        let kind = match removed_id {
-            Some(id) => {
-                EventKind::RemoveRules { policy: self.fleet.policies[policy_index].id.clone(), rule_ids: vec![id] }
-            }
-            None => self.generate_addition(policy_index),
-        };
-        self.push_event(time_ms, label, kind);
-    }
-
-    fn generate_addition(&mut self, policy_index: usize) -> EventKind {
-        let id = format_id(format_args!("added-{}", self.events.len()));
-        self.added_rule_ids[policy_index].push_back(id.clone());
-        let rule = generate_rule(&mut self.random, id, 0..INITIAL_PRIORITIES.start);
-        EventKind::AddRules { policy: self.fleet.policies[policy_index].id.clone(), rules: vec![rule] }
-    }
-
-    /// Only additions, so that no change depends on an earlier one that may have been refused.
-    fn add_abusive_changes(&mut self, changes_per_second: f64) {
-        let candidates: Vec<usize> = (0..self.fleet.policies.len())
-            .filter(|&index| self.layout.policy_usage[index].tenant_index == ABUSIVE_TENANT_INDEX)
-            .collect();
-        for time_ms in self.generate_arrivals(changes_per_second) {
-            let policy_index = *candidates.choose(&mut self.random).expect("a tenant has policies");
-            let kind = self.generate_addition(policy_index);
-            self.push_event(time_ms, "abusive", kind).is_overload = true;
-        }
-    }
-
-    fn add_migrations(&mut self, migrations_per_hour: Option<u32>, has_evacuation: bool) {
-        let host_count = self.fleet.hosts.len();
-        let scaled_rate = FULL_FLEET_MIGRATIONS_PER_HOUR * host_count as f64 / FULL_FLEET_HOST_COUNT;
-        let rate = migrations_per_hour.map_or(scaled_rate, f64::from) / 3600.0;
-        let mut schedule: Vec<(u64, bool)> =
-            self.generate_arrivals(rate).into_iter().map(|time| (time, false)).collect();
-        if has_evacuation {
-            schedule.extend((0..self.duration_ms).step_by(EVACUATION_INTERVAL_MS).map(|time_ms| (time_ms, true)));
-            schedule.sort_unstable();
-        }
-        let group_size = if has_evacuation { (host_count / 10).clamp(1, MAX_EVACUATED_HOST_COUNT) } else { 0 };
-        // Offsets below `group_size` from `group_start` are the evacuated group.
-        let mut group_start = 0;
-        let mut cooldown_end_ms = vec![0; self.fleet.vms.len()];
-        for (time_ms, is_evacuation) in schedule {
-            let vms_by_host = &mut self.layout.vms_by_host;
-            if (0..group_size).all(|offset| vms_by_host[(group_start + offset) % host_count].is_empty()) {
-                group_start += group_size;
-            }
-            let get_host = |offset: usize| (group_start + offset) % host_count;
-            let source = if is_evacuation {
-                (0..group_size).map(get_host).max_by_key(|&host| vms_by_host[host].len()).expect("the group has hosts")
-            } else {
-                get_host(self.random.random_range(group_size..host_count))
-            };
-            let targets = std::iter::repeat_with(|| get_host(self.random.random_range(group_size..host_count)));
-            let target = targets.take(16).find(|&host| host != source);
-            let position = vms_by_host[source].iter().position(|&vm_index| cooldown_end_ms[vm_index] <= time_ms);
-            let (Some(target), Some(position)) = (target, position) else { continue };
-            let vm_index = vms_by_host[source].remove(position);
-            vms_by_host[target].push(vm_index);
-            let precopy_ms = self.random.random_range(200..2000);
-            cooldown_end_ms[vm_index] = time_ms + precopy_ms + MIGRATION_COOLDOWN_MS;
-            let (vm, target_host) = (self.fleet.vms[vm_index].id.clone(), self.fleet.hosts[target].id.clone());
-            let label = if is_evacuation { "evacuation" } else { "migration" };
-            self.push_event(time_ms, label, EventKind::Migrate { vm, target_host, precopy_ms });
-        }
+    /// Returns the rate quota that the busiest tenant needs, if the default may be too low.
+    pub fn get_tenant_rate(self, config: &ScenarioConfig) -> Option<u32> {
+        let is_raised = self == Self::Production && config.changes_per_second > DEFAULT_CHANGES_PER_SECOND;
+        is_raised.then_some(config.changes_per_second)
     }
 }

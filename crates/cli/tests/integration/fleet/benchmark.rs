@@ -86,6 +86,27 @@ fn a_short_storm_has_no_violation_and_no_failure() {
 }
 
 #[test]
+fn a_short_production_run_has_no_violation_and_records_revisions() {
+    let samples = tempfile::NamedTempFile::new().unwrap();
+    let options = "--scenario production --hosts 8 --duration 4 --changes-per-second 50 --samples";
+    let report = run_clean_benchmark(options, &[samples.path()]);
+    for label in ["wide_edit", "burst_edit", "large_replace_few", "create_vm", "attachment", "cutover_race"] {
+        assert!(report["labels"][label].is_object(), "{label} in {report}");
+    }
+    let get_count = |summary: &Value| summary["count"].as_u64().unwrap();
+    let widths = report["widths"].as_array().unwrap();
+    assert_eq!(widths.iter().map(|class| &class["max_vm_count"]).collect::<Vec<_>>(), [1, 10, 100], "{report}");
+    assert_eq!(
+        widths.iter().map(|class| get_count(&class["ack_ms"])).sum::<u64>(),
+        get_count(&report["narrow_ack_ms"]) + get_count(&report["wide_ack_ms"])
+    );
+    for line in std::fs::read_to_string(samples.path()).unwrap().lines() {
+        let sample: Value = serde_json::from_str(line).unwrap();
+        assert!(sample["revision"].is_u64() || sample["status"] == "cancelled", "{sample}");
+    }
+}
+
+#[test]
 fn simultaneous_events_keep_their_order_and_cancelled_cutovers_are_no_failure() {
     let mut events = Vec::new();
     for _ in 0..10 {
