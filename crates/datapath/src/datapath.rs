@@ -175,7 +175,7 @@ impl Datapath {
     /// Returns the VMs that have a port, in order of id.
     pub fn list_ports(&self) -> Vec<(Id, PortCounters)> {
         let ports: Vec<_> = self.ports.lock().real.iter().map(|(vm, (port, _))| (vm.clone(), port.clone())).collect();
-        ports.into_iter().map(|(vm, port)| (vm, port.lock().counters)).collect()
+        ports.into_iter().map(|(vm, port)| (vm, port.lock().read_counters())).collect()
     }
 
     /// Takes the probe socket and every port from the workers. No frame of theirs is processed after the call.

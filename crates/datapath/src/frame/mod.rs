@@ -2,6 +2,7 @@
 
 mod network;
 mod transport;
+pub(crate) mod tunnel;
 pub(crate) mod virtio;
 
 use epochwall_policy::Direction;

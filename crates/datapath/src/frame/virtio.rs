@@ -10,6 +10,43 @@ const NEEDS_CHECKSUM: u8 = 0x01;
 /// Not a virtio flag. A port sets it when the kernel reports that it has removed a VLAN tag from the frame.
 pub(crate) const HAD_VLAN_TAG: u8 = 0x80;
 
+/// A frame that stands for several packets, and has a deferred checksum.
+#[derive(Clone, Copy)]
+pub(super) struct Segmentation {
+    /// TCP or UDP.
+    pub protocol: u8,
+    /// The payload bytes of each packet.
+    pub segment_size: usize,
+    /// The offset of the header of `protocol` in the frame.
+    pub checksum_start: usize,
+}
+
+#[inline(always)]
+fn read_field(header: &[u8; HEADER_LENGTH], offset: usize) -> usize {
+    u16::from_ne_bytes(read_array(header, offset)).into()
+}
+
+#[inline(always)]
+pub(super) fn parse_segmentation(header: &[u8; HEADER_LENGTH]) -> Option<Segmentation> {
+    const TCP_IPV4: u8 = 1;
+    const TCP_IPV6: u8 = 4;
+    const UDP_SEGMENTS: u8 = 5;
+    const ECN: u8 = 0x80;
+    let protocol = match header[1] & !ECN {
+        TCP_IPV4 | TCP_IPV6 => protocol::TCP,
+        UDP_SEGMENTS => protocol::UDP,
+        _ => return None,
+    };
+    let (segment_size, checksum_start) = (read_field(header, 4), read_field(header, 6));
+    (header[0] & NEEDS_CHECKSUM != 0).then_some(Segmentation { protocol, segment_size, checksum_start })
+}
+
+/// Returns the header of one packet whose checksum at `start + offset` is deferred.
+pub(super) fn create_checksum_header(start: u16, offset: u16) -> [u8; HEADER_LENGTH] {
+    let ([start_0, start_1], [offset_0, offset_1]) = (start.to_ne_bytes(), offset.to_ne_bytes());
+    [NEEDS_CHECKSUM, 0, 0, 0, 0, 0, start_0, start_1, offset_0, offset_1]
+}
+
 /// The kernel writes a deferred checksum after the filter has run, wherever the guest's header says. This refuses
 /// a position that could change an address, a port or a flag.
 #[inline(always)]
@@ -21,7 +58,7 @@ pub(crate) fn check_header(header: &[u8; HEADER_LENGTH], content: &Content<'_>) 
         return Ok(());
     }
     let Content::Ip(datagram) = content else { return Err(DropReason::InvalidOffload) };
-    let [start, offset] = [6, 8].map(|index| usize::from(u16::from_ne_bytes(read_array(header, index))));
+    let [start, offset] = [6, 8].map(|index| read_field(header, index));
     let position = (start + offset).checked_sub(ETHERNET_HEADER_LENGTH + datagram.payload_offset);
     // Later positions belong to the inner packets of tunnels.
     let is_harmless = position.is_some_and(|position| match datagram.protocol {

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{FRAME_CAPACITY, FrameBuffers};
 use crate::filter::BATCH_SIZE;
+use crate::frame::tunnel::TunnelFrame;
 use crate::frame::virtio;
 
 /// The kernel queues up to twice this many bytes in each direction.
@@ -99,11 +100,12 @@ impl PortDevice {
     }
 
     /// Receives up to `frame_limit` frames, at most one batch. Returns `None` if the queue is empty or the device is
-    /// gone, and otherwise must be called again.
+    /// gone, and otherwise must be called again. Adds a frame that the kernel could not deliver to `error_count`.
     pub(super) fn receive_frames<'a>(
         &self,
         buffers: &'a mut FrameBuffers,
         frame_limit: usize,
+        error_count: &mut u64,
     ) -> Option<ArrayVec<&'a [u8], BATCH_SIZE>> {
         let buffers = &mut buffers[..frame_limit * FRAME_CAPACITY];
         let mut lengths = ArrayVec::<usize, BATCH_SIZE>::new();
@@ -113,6 +115,7 @@ impl PortDevice {
                 rustix::io::read(&self.descriptor, buffer).map(|length| lengths.push(length.min(FRAME_CAPACITY)))
             }),
         };
+        *error_count += u64::from(result == Err(Errno::INVAL));
         if lengths.is_empty() && !result.is_err_and(is_transient) {
             return None;
         }
@@ -150,8 +153,40 @@ impl PortDevice {
         Ok(())
     }
 
-    /// Transmits at most one batch. Returns the number of frames that the device refused.
-    pub(super) fn transmit_frames(&self, frames: &[&[u8]]) -> usize {
+    /// Returns the number of frames that found a packet socket's queue full since the last call. A TAP counts them in
+    /// its interface's statistics.
+    pub(super) fn take_overflow_count(&self) -> u64 {
+        let mut statistics = libc::tpacket_stats { tp_packets: 0, tp_drops: 0 };
+        let mut length = size_of_val(&statistics) as libc::socklen_t;
+        // SAFETY: the kernel writes at most `length` bytes to `statistics`.
+        let result = check_result(unsafe {
+            let (descriptor, value) = (self.descriptor.as_raw_fd(), (&raw mut statistics).cast());
+            libc::getsockopt(descriptor, libc::SOL_PACKET, libc::PACKET_STATISTICS, value, &raw mut length)
+        });
+        result.map_or(0, |_| statistics.tp_drops.into())
+    }
+
+    /// Transmits at most one batch, in order. Returns the number of frames that were refused, wholly or in part.
+    pub(super) fn transmit_frames(&self, mut frames: &[&[u8]]) -> usize {
+        let find_tunnel_frame = |(index, frame)| Some((index, TunnelFrame::parse(frame)?));
+        let mut refused_count = 0;
+        while let Some((index, tunnel_frame)) = frames.iter().copied().enumerate().find_map(find_tunnel_frame) {
+            refused_count += self.write_frames(&frames[..index]);
+            refused_count += usize::from(!self.write_segments(&tunnel_frame));
+            frames = &frames[index + 1..];
+        }
+        refused_count + self.write_frames(frames)
+    }
+
+    /// Returns whether the device accepted every packet of `frame`.
+    fn write_segments(&self, frame: &TunnelFrame<'_>) -> bool {
+        let Some((bytes, segment_length)) = frame.create_segments() else { return false };
+        let segments: Vec<_> = bytes.chunks(segment_length).collect();
+        segments.chunks(BATCH_SIZE).map(|segments| self.write_frames(segments)).sum::<usize>() == 0
+    }
+
+    /// Returns the number of frames that the device refused.
+    fn write_frames(&self, frames: &[&[u8]]) -> usize {
         if self.kind == DeviceKind::Tap {
             return frames.iter().filter(|frame| rustix::io::write(&self.descriptor, frame).is_err()).count();
         }
@@ -186,7 +221,8 @@ impl PortDevice {
     /// Empties the receive queue. Returns the number of frames in it.
     pub(super) fn discard_frames(&self) -> usize {
         let results = (0..MAX_QUEUED_FRAMES).map(|_| rustix::io::read(self.descriptor.as_fd(), &mut [0; 64]));
-        results.take_while(|result| result.map_or_else(is_transient, |length| length > 0)).flatten().count()
+        let results = results.take_while(|result| result.map_or_else(is_transient, |length| length > 0));
+        results.filter(|result| matches!(result, Ok(_) | Err(Errno::INVAL))).count()
     }
 }
 

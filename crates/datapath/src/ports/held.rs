@@ -34,6 +34,10 @@ impl<C> HeldFrames<C> {
         self.frames.len() < MAX_FRAMES && self.byte_count < MAX_BYTES
     }
 
+    pub fn get_frame_count(&self) -> usize {
+        self.frames.len()
+    }
+
     pub fn hold_frame(&mut self, context: C, frame: &[u8], now: Duration) {
         self.byte_count += frame.len();
         self.frames.push_back(HeldFrame { context, frame: frame.to_vec(), deadline: now + TIMEOUT });

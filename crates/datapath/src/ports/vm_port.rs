@@ -40,9 +40,12 @@ impl PortDevices {
 pub struct PortCounters {
     pub received: u64,
     pub transmitted: u64,
-    /// Forwarded by the filter and refused by the device: it was down or full, or the frame exceeded its MTU.
+    /// Lost before the filter: the socket's queue was full, or a virtio header cannot describe the frame's offloads.
+    pub receive_errors: u64,
+    /// Forwarded by the filter and refused by the device: it was down or full, the frame exceeded its MTU, or it could
+    /// not be segmented.
     pub transmit_errors: u64,
-    /// Still queued in the kernel when the gate opened.
+    /// Still queued or held when the gate opened.
     pub discarded: u64,
 }
 
@@ -50,7 +53,7 @@ pub(crate) struct VmPort {
     vm: Id,
     /// Taken when the port is detached.
     pub devices: Option<PortDevices>,
-    pub counters: PortCounters,
+    counters: PortCounters,
     held: HeldFrames<Direction>,
     /// From the last batch.
     frame_limit: usize,
@@ -67,9 +70,16 @@ impl VmPort {
         }
     }
 
+    pub fn read_counters(&mut self) -> PortCounters {
+        if let Some(PortDevices { guest, uplink }) = &self.devices {
+            self.counters.receive_errors += guest.take_overflow_count() + uplink.take_overflow_count();
+        }
+        self.counters
+    }
+
     /// Discards every frame that has arrived and not been transmitted.
     pub fn discard_frames(&mut self) {
-        self.held = HeldFrames::new();
+        self.counters.discarded += std::mem::replace(&mut self.held, HeldFrames::new()).get_frame_count() as u64;
         if let Some(PortDevices { guest, uplink }) = &self.devices {
             self.counters.discarded += (guest.discard_frames() + uplink.discard_frames()) as u64;
         }
@@ -90,7 +100,10 @@ impl Port for VmPort {
         };
         let (mut may_have_frames, mut has_first_fragment, mut received_count) = (false, false, 0);
         for direction in Direction::ALL {
-            let Some(frames) = devices.get_path(direction).0.receive_frames(buffers, *frame_limit) else { continue };
+            let (device, _) = devices.get_path(direction);
+            let Some(frames) = device.receive_frames(buffers, *frame_limit, &mut counters.receive_errors) else {
+                continue;
+            };
             pipeline.update_time();
             may_have_frames = true;
             received_count += frames.len() as u64;

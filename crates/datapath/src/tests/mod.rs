@@ -10,3 +10,4 @@ mod parsing;
 mod statistics;
 mod tracking;
 mod transfer;
+mod tunnel;

@@ -8,6 +8,7 @@ use epochwall_classifier::PolicyIndex;
 use epochwall_datapath::{Datapath, DatapathConfig, DeviceKind, DropReason, PortDevice, PortDevices};
 use epochwall_policy::Direction::{Egress, Ingress};
 use epochwall_policy::{Action, PortRange, Rule, RuleSet};
+use etherparse::PacketBuilder;
 
 use crate::fixture::{TIMEOUT, VALID_LEASE, build_fragments, build_frame, create_gate, create_id, wait_until};
 
@@ -96,6 +97,41 @@ fn permitted_frames_cross_in_order_with_their_virtio_headers() {
         let counters = datapath.list_ports()[0].1;
         assert_eq!((counters.received, counters.transmitted, counters.transmit_errors), (5, 3, 0));
     }
+}
+
+#[test]
+fn an_offloaded_tunnel_frame_crosses_as_segments_in_order_or_is_counted() {
+    let datapath = start_with_open_gate();
+    let (guest, uplink) = attach_port(&datapath, DeviceKind::PacketSocket);
+    let mut inner = vec![8, 0, 0, 0, 0, 0, 7, 0];
+    let builder = PacketBuilder::ethernet2([2; 6], [4; 6]).ipv4([10, 7, 0, 1], [10, 7, 0, 2], 64).tcp(9, 80, 0, 512);
+    builder.write(&mut inner, &[7; 35_000]).unwrap();
+    let plain = build_frame(Ingress, 53, &[]);
+    for checksum_start in [86, 84] {
+        let header = [&[1, 1][..], &[104, 500, checksum_start, 16].map(u16::to_ne_bytes).concat()].concat();
+        uplink.send_frame(&plain);
+        uplink.0.send(&[header, build_frame(Ingress, 53, &inner)].concat()).unwrap();
+    }
+    uplink.send_frame(&plain);
+    (0..2).for_each(|_| guest.assert_next_frame(&plain));
+    for index in 0..70u32 {
+        let message = guest.receive_message();
+        assert_eq!((message.len(), message[1], &message[98..102]), (614, 0, &(index * 500).to_be_bytes()[..]));
+    }
+    guest.assert_next_frame(&plain);
+    let counters = datapath.list_ports()[0].1;
+    assert_eq!((counters.received, counters.transmitted, counters.transmit_errors), (5, 4, 1));
+}
+
+#[test]
+fn a_fragment_that_is_held_when_the_gate_reopens_is_counted() {
+    let datapath = start_with_open_gate();
+    let (_guest, uplink) = attach_port(&datapath, DeviceKind::PacketSocket);
+    uplink.send_frame(&build_fragments(53, 1)[1]);
+    wait_until(|| datapath.list_ports()[0].1.received == 1);
+    datapath.publish(VALID_LEASE, vec![]);
+    datapath.publish(VALID_LEASE, vec![create_gate(&datapath, "a", 1, 53)]);
+    assert_eq!(datapath.list_ports()[0].1.discarded + datapath.get_counters().get_total(), 1);
 }
 
 #[test]
