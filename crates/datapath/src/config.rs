@@ -49,14 +49,22 @@ pub struct ConnectionConfig {
     #[arg(long, env = "EPOCHWALL_TCP_HANDSHAKE_TIMEOUT_SECONDS", default_value_t = 60,
         value_parser = value_parser!(u32).range(1..=MAX_TIMEOUT_SECONDS))]
     pub tcp_handshake_timeout_seconds: u32,
-    /// Idle timeout of an unanswered UDP flow
+    /// Idle timeout of a TCP connection that one side has closed
+    #[arg(long, env = "EPOCHWALL_TCP_HALF_CLOSED_TIMEOUT_SECONDS", default_value_t = 120,
+        value_parser = value_parser!(u32).range(1..=MAX_TIMEOUT_SECONDS))]
+    pub tcp_half_closed_timeout_seconds: u32,
+    /// Idle timeout of a UDP flow that is not a stream
     #[arg(long, env = "EPOCHWALL_UDP_TIMEOUT_SECONDS", default_value_t = 30,
         value_parser = value_parser!(u32).range(1..=MAX_TIMEOUT_SECONDS))]
     pub udp_timeout_seconds: u32,
-    /// Idle timeout of an answered UDP flow
+    /// Idle timeout of a UDP stream: a flow that had a packet 2 s or more after its first reply
     #[arg(long, env = "EPOCHWALL_UDP_ANSWERED_TIMEOUT_SECONDS", default_value_t = 180,
         value_parser = value_parser!(u32).range(1..=MAX_TIMEOUT_SECONDS))]
     pub udp_answered_timeout_seconds: u32,
+    /// Idle timeout of an ICMP echo exchange
+    #[arg(long, env = "EPOCHWALL_ICMP_TIMEOUT_SECONDS", default_value_t = 30,
+        value_parser = value_parser!(u32).range(1..=MAX_TIMEOUT_SECONDS))]
+    pub icmp_timeout_seconds: u32,
     /// Idle timeout of a flow of any other protocol
     #[arg(long, env = "EPOCHWALL_OTHER_TIMEOUT_SECONDS", default_value_t = 600,
         value_parser = value_parser!(u32).range(1..=MAX_TIMEOUT_SECONDS))]

@@ -10,15 +10,22 @@ use crate::flow::{Flow, FlowKey};
 /// The VM sent the first packet.
 pub(super) const EGRESS_ORIGIN: u8 = 0x01;
 pub(super) const ANSWERED: u8 = 0x02;
-/// TCP has completed its handshake; any other protocol has been answered.
+/// TCP has completed its handshake. Any other protocol had a packet [`STREAM_DELAY`] or more after its first reply.
 pub(super) const ESTABLISHED: u8 = 0x04;
 const LOCAL_FIN: u8 = 0x08;
 const REMOTE_FIN: u8 = 0x10;
 const RESET: u8 = 0x20;
+/// Not for TCP: the originator has sent another packet after a reply.
+const REPEATED: u8 = LOCAL_FIN;
 /// The flags that move with the connection.
 pub(super) const STATE_FLAGS: u8 = 0x3f;
 /// Another table may have a copy of this entry.
 pub(super) const EXPORTED: u8 = 0x40;
+
+/// In milliseconds. Shorter exchanges, such as DNS queries, are not streams.
+const STREAM_DELAY: i32 = 2000;
+/// How far the sequence number of a remote FIN may be from the expected one.
+const FIN_WINDOW: u32 = 1 << 16;
 
 /// One cache line.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -31,6 +38,7 @@ pub(crate) struct Entry {
     /// The rule generation that decided `action` and `policy_position`. Zero if this host has not judged the entry.
     pub generation: u32,
     /// The TCP sequence number that the VM expects: its last acknowledgement, plus what has since arrived in order.
+    /// For another protocol, until it is established: the low bits of the time of the first reply.
     pub(super) next_sequence: u32,
     pub(super) flags: u8,
     /// A [`TimeoutClass`], derived from the protocol and `flags`.
@@ -45,9 +53,25 @@ pub(crate) struct Entry {
 enum TimeoutClass {
     TcpEstablished,
     TcpHandshake,
+    TcpHalfClosed,
     Udp,
-    UdpAnswered,
+    UdpStream,
+    Icmp,
     Other,
+}
+
+/// The kinds of entry that a full table may evict.
+#[derive(Clone, Copy)]
+pub(super) enum EvictionClass {
+    /// Unanswered, in its handshake, or closed.
+    Unconnected,
+    OneExchange,
+    /// Half-closed TCP, or several exchanges that are not yet a stream.
+    Transient,
+}
+
+impl EvictionClass {
+    pub const COUNT: usize = 3;
 }
 
 /// Idle timeouts in milliseconds, indexed by [`TimeoutClass`].
@@ -59,8 +83,10 @@ impl Timeouts {
         let mut seconds = [0; 8];
         seconds[TimeoutClass::TcpEstablished as usize] = config.tcp_established_timeout_seconds;
         seconds[TimeoutClass::TcpHandshake as usize] = config.tcp_handshake_timeout_seconds;
+        seconds[TimeoutClass::TcpHalfClosed as usize] = config.tcp_half_closed_timeout_seconds;
         seconds[TimeoutClass::Udp as usize] = config.udp_timeout_seconds;
-        seconds[TimeoutClass::UdpAnswered as usize] = config.udp_answered_timeout_seconds;
+        seconds[TimeoutClass::UdpStream as usize] = config.udp_answered_timeout_seconds;
+        seconds[TimeoutClass::Icmp as usize] = config.icmp_timeout_seconds;
         seconds[TimeoutClass::Other as usize] = config.other_timeout_seconds;
         Self(seconds.map(|seconds| seconds.saturating_mul(1000)))
     }
@@ -68,6 +94,12 @@ impl Timeouts {
     #[inline(always)]
     pub fn get_timeout(&self, entry: &Entry) -> u64 {
         self.0[usize::from(entry.timeout_class) % self.0.len()].into()
+    }
+
+    /// Whether `entry` is a TCP connection that has forwarded nothing for the timeout of a closed one.
+    pub fn is_idle_tcp(&self, entry: &Entry, now: u64) -> bool {
+        let closed_timeout = u64::from(self.0[TimeoutClass::TcpHandshake as usize]);
+        entry.key.get_protocol() == protocol::TCP && entry.expiry + closed_timeout <= now + self.get_timeout(entry)
     }
 
     /// Returns the low bits of an expiry whose change needs no new export: at most an eighth of the timeout.
@@ -102,41 +134,71 @@ impl Entry {
         self.flags & (LOCAL_FIN | REMOTE_FIN | RESET) >= LOCAL_FIN | REMOTE_FIN
     }
 
+    /// Whether the last search of the policies denied the first packet.
     #[inline(always)]
-    pub(super) fn is_evictable(&self) -> bool {
-        self.flags & ESTABLISHED == 0 || self.is_closed()
+    pub(super) fn is_revoked(&self) -> bool {
+        self.generation != 0 && self.has_action(Action::Deny)
+    }
+
+    /// Returns `None` for an established connection.
+    #[inline(always)]
+    pub(super) fn get_eviction_class(&self) -> Option<EvictionClass> {
+        let is_tcp = self.key.get_protocol() == protocol::TCP;
+        if self.flags & (if is_tcp { ESTABLISHED } else { ANSWERED }) == 0 || self.is_closed() {
+            Some(EvictionClass::Unconnected)
+        } else if self.flags & (LOCAL_FIN | REMOTE_FIN | REPEATED) != 0 {
+            Some(EvictionClass::Transient)
+        } else {
+            (self.flags & ESTABLISHED == 0).then_some(EvictionClass::OneExchange)
+        }
     }
 
     #[inline]
     pub(super) fn set_flags(&mut self, flags: u8) {
-        self.flags = flags;
-        self.timeout_class = match (self.key.get_protocol(), self.is_evictable()) {
-            (protocol::TCP, false) => TimeoutClass::TcpEstablished,
-            (protocol::TCP, true) => TimeoutClass::TcpHandshake,
-            (protocol::UDP, false) => TimeoutClass::UdpAnswered,
-            (protocol::UDP, true) => TimeoutClass::Udp,
+        let is_stream = self.key.get_protocol() != protocol::TCP && flags & ESTABLISHED != 0;
+        self.flags = if is_stream { flags & !REPEATED } else { flags };
+        self.timeout_class = match (self.key.get_protocol(), self.get_eviction_class()) {
+            (protocol::TCP, None) => TimeoutClass::TcpEstablished,
+            (protocol::TCP, Some(EvictionClass::Transient)) => TimeoutClass::TcpHalfClosed,
+            (protocol::TCP, Some(_)) => TimeoutClass::TcpHandshake,
+            (protocol::UDP, None) => TimeoutClass::UdpStream,
+            (protocol::UDP, Some(_)) => TimeoutClass::Udp,
+            (protocol::ICMP | protocol::ICMPV6, _) => TimeoutClass::Icmp,
             _ => TimeoutClass::Other,
         } as u8;
     }
 
-    /// Returns `flags` after a forwarded packet.
+    /// Records a forwarded packet in `next_sequence`, and returns the `flags` that follow from it.
     #[inline(always)]
-    pub(super) fn compute_flags(&self, flow: &Flow, direction: Direction) -> u8 {
-        if (self.flags & (ESTABLISHED | RESET) == ESTABLISHED) & (flow.tcp_flags & (SYN | FIN | RST) == 0) {
-            return self.flags;
+    pub(super) fn advance_state(&mut self, flow: &Flow, direction: Direction, now: u64) -> u8 {
+        let mut flags = self.flags;
+        if (flags & (ESTABLISHED | RESET) != ESTABLISHED) | (flow.tcp_flags & (SYN | FIN | RST) != 0) {
+            let is_reply = direction != self.get_origin();
+            if self.key.get_protocol() != protocol::TCP {
+                return self.advance_exchange(is_reply, now);
+            }
+            flags = self.compute_tcp_flags(flow, direction, is_reply);
         }
-        let is_reply = direction != self.get_origin();
-        if self.key.get_protocol() == protocol::TCP {
-            self.compute_tcp_flags(flow, direction, is_reply)
+        self.advance_sequence(flow, direction);
+        flags
+    }
+
+    #[inline]
+    fn advance_exchange(&mut self, is_reply: bool, now: u64) -> u8 {
+        if self.flags & ANSWERED == 0 {
+            self.next_sequence = now as u32;
+            if is_reply { self.flags | ANSWERED } else { self.flags }
+        } else if (now as u32).wrapping_sub(self.next_sequence).cast_signed() >= STREAM_DELAY {
+            self.flags | ESTABLISHED
         } else if is_reply {
-            self.flags | ANSWERED | ESTABLISHED
-        } else {
             self.flags
+        } else {
+            self.flags | REPEATED
         }
     }
 
     #[inline(always)]
-    pub(super) fn advance_sequence(&mut self, flow: &Flow, direction: Direction) {
+    fn advance_sequence(&mut self, flow: &Flow, direction: Direction) {
         let next_sequence = flow.remote_sequence.wrapping_add(flow.sequence_length.into());
         self.next_sequence = match direction {
             Direction::Egress => flow.remote_sequence,
@@ -146,7 +208,8 @@ impl Entry {
     }
 
     /// The VM is trusted about its own socket, and any segment of its own undoes a reset. A remote RST counts only
-    /// with the exact sequence number (RFC 5961), or that of the FIN before it.
+    /// with the exact sequence number (RFC 5961), or that of the FIN before it. A remote FIN shortens the timeout of
+    /// an open connection only within [`FIN_WINDOW`].
     fn compute_tcp_flags(&self, flow: &Flow, direction: Direction, is_reply: bool) -> u8 {
         let is_local = direction == Direction::Egress;
         let mut flags = self.flags;
@@ -158,7 +221,9 @@ impl Entry {
         if is_local {
             flags &= if flow.tcp_flags & SYN == 0 { !RESET } else { !(RESET | LOCAL_FIN | REMOTE_FIN) };
         }
-        if flow.tcp_flags & FIN != 0 {
+        let is_in_window =
+            flow.remote_sequence.wrapping_sub(self.next_sequence).cast_signed().unsigned_abs() <= FIN_WINDOW;
+        if flow.tcp_flags & FIN != 0 && (is_local || is_in_window || flags & LOCAL_FIN != 0) {
             flags |= if is_local { LOCAL_FIN } else { REMOTE_FIN };
         }
         if is_reply {

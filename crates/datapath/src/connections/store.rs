@@ -5,7 +5,7 @@ use std::task::Waker;
 use epochwall_policy::Direction;
 
 use super::bitmap::Bitmap;
-use super::entry::{EGRESS_ORIGIN, EXPORTED, Entry, Timeouts};
+use super::entry::{EGRESS_ORIGIN, EXPORTED, Entry, EvictionClass, Timeouts};
 use super::index::HashIndex;
 use crate::ConnectionConfig;
 use crate::flow::{Flow, FlowKey};
@@ -19,6 +19,9 @@ const FULL_SWEEP_INTERVAL: u64 = 1000;
 const PREFETCH_DISTANCE: usize = 8;
 /// A larger table moves to huge pages, at least 4 MiB of them. It must be a capacity of [`HashIndex`].
 const MAX_SMALL_PAGE_ENTRIES: usize = 16_384;
+/// The step of the search for revoked entries. It is a prime above any table's limit, so the search visits every entry
+/// once. Neighbors tend to share a rule, and a linear search could spend many batches among permitted ones.
+const REVOCATION_STRIDE: u64 = 2_654_435_761;
 
 /// An entry keeps its index for life, so bitmaps and export cursors stay valid while the table grows.
 pub(crate) struct ConnectionStore {
@@ -31,16 +34,20 @@ pub(crate) struct ConnectionStore {
     /// Secret, so that a sender cannot choose colliding keys.
     seeds: [u64; 6],
     pub(super) timeouts: Timeouts,
-    evictable: Bitmap,
+    /// Indexed by [`EvictionClass`].
+    evictable: [Bitmap; EvictionClass::COUNT],
     /// The entries that the next export must include.
     pub(super) changed: Bitmap,
     /// Exported entries that changed and were then removed. Their copies might outlive them.
     pub(super) removed_keys: Vec<FlowKey>,
     /// Woken when the next export has become large.
     pub(super) export_waker: Option<Waker>,
-    eviction_cursor: u32,
+    eviction_cursors: [u32; EvictionClass::COUNT],
     sweep_cursor: u32,
     next_full_sweep: u64,
+    revocation_cursor: u32,
+    /// How many entries the search for revoked ones has yet to visit.
+    unsearched_count: u32,
     pub created_count: u64,
     pub evicted_count: u64,
 }
@@ -54,13 +61,15 @@ impl ConnectionStore {
             index: HashIndex::with_capacity(0, false),
             seeds: rand::random(),
             timeouts: Timeouts::new(config),
-            evictable: Bitmap::default(),
+            evictable: Default::default(),
             changed: Bitmap::default(),
             removed_keys: Vec::new(),
             export_waker: None,
-            eviction_cursor: 0,
+            eviction_cursors: Default::default(),
             sweep_cursor: 0,
             next_full_sweep: 0,
+            revocation_cursor: 0,
+            unsearched_count: 0,
             created_count: 0,
             evicted_count: 0,
         }
@@ -137,17 +146,15 @@ impl ConnectionStore {
     #[inline(always)]
     pub fn record_packet(&mut self, index: u32, flow: &Flow, direction: Direction, now: u64) {
         let entry = self.get_mut(index);
-        let flags = entry.compute_flags(flow, direction);
-        entry.advance_sequence(flow, direction);
+        let flags = entry.advance_state(flow, direction, now);
         if flags != entry.flags {
-            entry.set_flags(flags);
-            self.mark_changed(index);
+            self.update_entry(index, |entry| entry.set_flags(flags));
         }
         self.restart_timeout(index, now);
     }
 
     #[inline(always)]
-    pub fn restart_timeout(&mut self, index: u32, now: u64) {
+    pub(super) fn restart_timeout(&mut self, index: u32, now: u64) {
         let entry = &mut self.entries[index as usize];
         let expiry = now + self.timeouts.get_timeout(entry);
         let previous_expiry = std::mem::replace(&mut entry.expiry, expiry);
@@ -156,18 +163,35 @@ impl ConnectionStore {
         }
     }
 
+    /// Every change of an entry's state flags goes through here.
     #[inline]
-    pub(super) fn mark_changed(&mut self, index: u32) {
+    pub(super) fn update_entry(&mut self, index: u32, update: impl FnOnce(&mut Entry)) {
+        self.set_evictable(index, false);
+        update(self.get_mut(index));
+        self.set_evictable(index, true);
         self.changed.set(index, true);
-        self.evictable.set(index, self.get(index).is_evictable());
     }
 
-    /// Creates the entry of a connection's first packet, replacing an expired or closed one. Returns the existing
-    /// entry of an open connection unchanged, or `None` if the table is full.
+    /// Adds the entry to the set of its eviction class, if it has one, or removes it.
+    #[inline(always)]
+    fn set_evictable(&mut self, index: u32, is_member: bool) {
+        if let Some(class) = self.get(index).get_eviction_class() {
+            self.evictable[class as usize].set(index, is_member);
+        }
+    }
+
+    /// Whether a SYN with the key of the revoked entry at `index` starts another connection.
+    pub fn is_replaceable(&self, index: u32, now: u64) -> bool {
+        self.timeouts.is_idle_tcp(self.get(index), now)
+    }
+
+    /// Creates the entry of a connection's first packet, replacing an expired, closed or revoked one. Returns the
+    /// existing entry of an open connection unchanged, or `None` if the table is full.
     #[inline]
     pub fn open(&mut self, flow: &Flow, hash: u32, direction: Direction, now: u64) -> Option<u32> {
         if let Some(index) = self.find_any(&flow.key, hash) {
-            if self.get(index).expiry > now && !self.get(index).is_closed() {
+            let entry = self.get(index);
+            if entry.expiry > now && !entry.is_closed() && !entry.is_revoked() {
                 return Some(index);
             }
             self.remove(index);
@@ -185,7 +209,8 @@ impl ConnectionStore {
         let index = self.allocate(now)?;
         *self.get_mut(index) = entry;
         self.index.insert(entry.hash, index);
-        self.mark_changed(index);
+        self.set_evictable(index, true);
+        self.changed.set(index, true);
         Some(index)
     }
 
@@ -198,7 +223,7 @@ impl ConnectionStore {
             self.removed_keys.push(entry.key);
         }
         self.changed.set(index, false);
-        self.evictable.set(index, false);
+        self.set_evictable(index, false);
         self.free_indexes.push(index);
     }
 
@@ -220,7 +245,7 @@ impl ConnectionStore {
         let index = self.used_count;
         self.reserve(index as usize + 1);
         self.changed.grow_to(index);
-        self.evictable.grow_to(index);
+        self.evictable.iter_mut().for_each(|set| set.grow_to(index));
         self.used_count += 1;
         index
     }
@@ -255,23 +280,54 @@ impl ConnectionStore {
         }
     }
 
-    /// Frees an unanswered or closed entry, in rotation, or else the expired ones.
+    /// Frees an entry of the largest eviction class, in rotation, or else the expired ones. A flood thus displaces
+    /// its own entries.
     #[inline]
     fn evict(&mut self, now: u64) {
-        if let Some(index) = self.evictable.find_from(self.eviction_cursor).or_else(|| self.evictable.find_from(0)) {
+        let class = (0..EvictionClass::COUNT).rev().max_by_key(|&class| self.evictable[class].get_count()).unwrap_or(0);
+        let set = &self.evictable[class];
+        if let Some(index) = set.find_from(self.eviction_cursors[class]).or_else(|| set.find_from(0)) {
             if let Some([later_entry, .., latest_entry]) =
                 self.entries.get(index as usize + PREFETCH_DISTANCE..=index as usize + 2 * PREFETCH_DISTANCE)
             {
                 prefetch(latest_entry);
                 self.index.prefetch_bucket(later_entry.hash);
             }
-            self.eviction_cursor = index + 1;
+            self.eviction_cursors[class] = index + 1;
             self.evicted_count += 1;
             self.remove(index);
         } else if now >= self.next_full_sweep {
             self.next_full_sweep = now + FULL_SWEEP_INTERVAL;
             self.sweep(self.used_count, now);
         }
+    }
+
+    /// Call this when entries may have become revoked.
+    pub fn restart_revocation_search(&mut self) {
+        self.unsearched_count = self.entries.len() as u32;
+    }
+
+    /// Returns the next entry to check for revocation, while the table is full and short of evictable entries.
+    #[inline]
+    pub fn find_revocation_candidate(&mut self) -> Option<u32> {
+        let count_evictable = || self.evictable.iter().map(Bitmap::get_count).sum::<usize>();
+        if self.get_entry_count() < self.entries.len()
+            || self.unsearched_count == 0
+            || count_evictable() > self.entries.len() / 2
+        {
+            return None;
+        }
+        self.unsearched_count -= 1;
+        self.revocation_cursor =
+            ((u64::from(self.revocation_cursor) + REVOCATION_STRIDE) % u64::from(self.used_count)) as u32;
+        Some(self.revocation_cursor)
+    }
+
+    pub fn evict_revoked_entry(&mut self, index: u32) {
+        // An exported copy is removed too, because it would count as established.
+        self.changed.set(index, true);
+        self.evicted_count += 1;
+        self.remove(index);
     }
 
     /// Makes every entry unjudged.

@@ -7,6 +7,7 @@
 use std::task::{Context, Poll, Waker};
 
 use bytes::{Buf, BufMut};
+use epochwall_policy::protocol;
 
 use super::entry::{ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, STATE_FLAGS};
 use super::store::ConnectionStore;
@@ -141,6 +142,7 @@ impl ConnectionStore {
 
     pub(super) fn import_records(&mut self, records: &[Record], now: u64) -> Result<(), ImportError> {
         self.reserve(records.len());
+        self.restart_revocation_search();
         let mut rejected_count = 0;
         for records in records.chunks(64) {
             let hashes: arrayvec::ArrayVec<u32, 64> = records.iter().map(|record| self.hash_key(&record.key)).collect();
@@ -159,7 +161,9 @@ impl ConnectionStore {
     #[inline]
     fn merge_record(&mut self, record: &Record, hash: u32, now: u64) -> Option<()> {
         let mut imported = Entry::new(record.key, hash, record.flags);
-        imported.next_sequence = record.next_sequence;
+        // Other protocols keep a time there, which is of the exporter's clock.
+        let is_tcp = record.key.get_protocol() == protocol::TCP;
+        imported.next_sequence = if is_tcp { record.next_sequence } else { now as u32 };
         let longest_time = self.timeouts.get_timeout(&imported) + self.timeouts.get_expiry_slack(&imported);
         imported.expiry = now + longest_time.min(record.remaining_time.into());
         let is_removal = record.remaining_time == 0;
@@ -174,8 +178,7 @@ impl ConnectionStore {
             }
         } else if !has_local_traffic {
             imported.flags |= entry.flags & EXPORTED;
-            *entry = imported;
-            self.mark_changed(index);
+            self.update_entry(index, |entry| *entry = imported);
         } else if !imported.is_closed() {
             // The gate opened before the record arrived. The record knows who opened the connection: a local entry
             // in the other direction was created by a reply, and would survive the revocation of the real rule.
@@ -184,9 +187,8 @@ impl ConnectionStore {
                 flags = (flags ^ EGRESS_ORIGIN) | ANSWERED | ESTABLISHED;
                 entry.generation = 0;
             }
-            entry.set_flags(flags);
+            self.update_entry(index, |entry| entry.set_flags(flags));
             self.restart_timeout(index, now);
-            self.mark_changed(index);
         }
         Some(())
     }

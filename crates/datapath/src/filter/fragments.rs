@@ -9,7 +9,7 @@ use crate::flow::{Flow, FlowKey};
 use crate::frame::{Datagram, Fragment};
 use crate::verdict::Verdict;
 
-/// Per VM. A new datagram replaces the oldest.
+/// Per VM, for permitted and for denied datagrams each. A new datagram replaces the oldest of its kind.
 const MAX_DATAGRAMS: usize = 1024;
 const TIMEOUT_MILLISECONDS: u64 = 30_000;
 /// The most separate byte ranges in one datagram. 64 KiB in fragments of 1,280 bytes has at most 27.
@@ -56,15 +56,15 @@ struct DatagramState {
     /// RFC 5722: after an overlap, the rest of the datagram is dropped too.
     has_overlap: bool,
     expiry: u64,
-    /// Tells this datagram from an earlier one with the same key in `FragmentTracker::order`.
+    /// Tells this datagram from an earlier one with the same key in `FragmentTracker::orders`.
     serial: u64,
 }
 
 #[derive(Default)]
 pub(super) struct FragmentTracker {
     datagrams: HashMap<DatagramKey, DatagramState>,
-    /// Oldest first. Also has datagrams that are complete.
-    order: VecDeque<(DatagramKey, u64)>,
+    /// The denied and the permitted datagrams, oldest first. Also has datagrams that are complete.
+    orders: [VecDeque<(DatagramKey, u64)>; 2],
     next_serial: u64,
 }
 
@@ -74,15 +74,16 @@ impl FragmentTracker {
     }
 
     pub fn start_datagram(&mut self, key: DatagramKey, first: FirstFragment, now: u64) {
-        if self.order.len() == MAX_DATAGRAMS
-            && let Some((oldest_key, serial)) = self.order.pop_front()
+        let order = &mut self.orders[usize::from(first.verdict == Verdict::Forward)];
+        if order.len() == MAX_DATAGRAMS
+            && let Some((oldest_key, serial)) = order.pop_front()
             && self.datagrams.get(&oldest_key).is_some_and(|state| state.serial == serial)
         {
             self.datagrams.remove(&oldest_key);
         }
         let (serial, expiry) = (self.next_serial, now + TIMEOUT_MILLISECONDS);
         self.next_serial += 1;
-        self.order.push_back((key, serial));
+        order.push_back((key, serial));
         let state = DatagramState { first, ranges: Vec::new(), total_length: None, has_overlap: false, expiry, serial };
         self.datagrams.insert(key, state);
     }

@@ -66,6 +66,8 @@ pub(crate) struct VmState {
     pub policies: PolicyTracker,
     pub drop_log: DropLog,
     fragments: FragmentTracker,
+    /// How many more entries the current batch may check for revocation.
+    revocation_budget: usize,
     /// Indexed by [`Direction`].
     counters: [VerdictCounters; 2],
 }
@@ -77,6 +79,7 @@ impl VmState {
             policies: PolicyTracker::default(),
             drop_log: DropLog::default(),
             fragments: FragmentTracker::default(),
+            revocation_budget: 0,
             counters: Default::default(),
         }
     }
@@ -97,6 +100,7 @@ impl VmState {
         let source_check = if is_checked { SourceCheck::new(identity) } else { SourceCheck::DISABLED };
         let context = Context { gate, direction, port_kind, source_check, now };
         *frame_limit = self.policies.adopt_gate(gate, &mut self.connections);
+        self.revocation_budget = self.policies.get_search_limit();
         verdicts.truncate(*frame_limit);
         let frames = &batch.frames[..verdicts.len()];
 
@@ -223,25 +227,26 @@ impl VmState {
     ) -> Result<Verdict, DropReason> {
         let key = DatagramKey::new(datagram, fragment, context.direction);
         let generation = self.policies.get_generation();
-        let verdict = match (self.fragments.get_first(&key, context.now).copied(), subject) {
-            (None, None) => return Ok(Verdict::Hold),
+        match (self.fragments.get_first(&key, context.now).copied(), subject) {
+            (None, None) => Ok(Verdict::Hold),
             (None, Some(subject)) => {
                 let verdict = self.decide_subject(context, subject);
                 self.fragments.start_datagram(key, FirstFragment { subject, verdict, generation }, context.now);
-                verdict
+                self.fragments.add_fragment(&key, fragment).map(|()| verdict)
             }
-            (Some(first), None) if first.generation != generation => {
-                let verdict = self.decide_subject(context, first.subject);
-                if let Some(first) = self.fragments.get_first(&key, context.now) {
-                    (first.verdict, first.generation) = (verdict, generation);
+            (Some(first), _) => {
+                // This refuses a second first fragment, and precedes any change of the connection's entry.
+                self.fragments.add_fragment(&key, fragment)?;
+                if first.generation == generation {
+                    return Ok(first.verdict);
                 }
-                verdict
+                let verdict = self.decide_subject(context, first.subject);
+                if let Some(current) = self.fragments.get_first(&key, context.now) {
+                    *current = FirstFragment { verdict, generation, ..first };
+                }
+                Ok(verdict)
             }
-            // A second first fragment overlaps the first, and is refused below.
-            (Some(first), _) => first.verdict,
-        };
-        self.fragments.add_fragment(&key, fragment)?;
-        Ok(verdict)
+        }
     }
 
     fn decide_subject(&mut self, context: &Context<'_>, subject: Subject) -> Verdict {

@@ -27,6 +27,8 @@ const NO_POLICY: u8 = u8::MAX;
 /// Every rule change on the host and every other port of the worker waits for the batch in progress, so a VM
 /// with expensive policies gets shorter ones.
 const MAX_BATCH_NANOSECONDS: u32 = 80_000;
+/// With cheap policies, reading the entries takes longer than classifying them.
+const MAX_SEARCH_LIMIT: usize = 1024;
 
 /// One packet to classify: first with its previous result, if that was `allow`, and after the search with its current
 /// result.
@@ -93,7 +95,7 @@ pub(crate) struct PolicyTracker {
     /// Has a row for every judged entry.
     first_packets: FirstPackets,
     /// The most packets that the policies classify within [`MAX_BATCH_NANOSECONDS`], whatever the packets are.
-    batch_limit: usize,
+    search_limit: usize,
 }
 
 impl PolicyTracker {
@@ -105,7 +107,13 @@ impl PolicyTracker {
         if self.generation == 0 || !adopted.eq(gate.policies.iter().map(|(id, index)| (index.get_id(), id))) {
             self.start_generation(gate, connections);
         }
-        self.batch_limit
+        self.search_limit.min(BATCH_SIZE)
+    }
+
+    /// Returns how many entries one batch may check for revocation.
+    #[inline]
+    pub(super) fn get_search_limit(&self) -> usize {
+        self.search_limit
     }
 
     #[cold]
@@ -116,6 +124,7 @@ impl PolicyTracker {
             *self = Self::default();
         }
         self.generation += 1;
+        connections.restart_revocation_search();
         let (generation, mut previous) = (self.generation, std::mem::take(&mut self.policies));
         let (mut line_budget, mut prefix_denied_at) = (MAX_SCANNED_LINES, 0);
         for (position, (id, index)) in (0..).zip(&gate.policies) {
@@ -152,7 +161,7 @@ impl PolicyTracker {
             .flat_map(|direction| [(direction, false), (direction, true)])
             .map(get_cost)
             .fold(1, u32::max);
-        self.batch_limit = ((MAX_BATCH_NANOSECONDS / cost) as usize).clamp(1, BATCH_SIZE);
+        self.search_limit = ((MAX_BATCH_NANOSECONDS / cost) as usize).clamp(1, MAX_SEARCH_LIMIT);
     }
 
     /// Marks the entries whose first packet matches `rule` and whose policy has one of `positions`. Returns false if

@@ -50,12 +50,12 @@ impl VmState {
             if entry.has_action(Action::Allow) {
                 self.connections.record_packet(entry_index, &packet.flow, context.direction, context.now);
                 verdicts[usize::from(packet.frame_index)] = Verdict::Forward;
-            } else if entry.has_action(Action::Deny) {
-                // The entry must outlive the traffic, or a packet in the other direction would reopen the connection.
-                self.connections.restart_timeout(entry_index, context.now);
-                verdicts[usize::from(packet.frame_index)] = Verdict::Drop(DropReason::ConnectionRevoked);
-            } else {
+            } else if entry.has_action(Action::AllowStateless) {
                 stateless |= 1 << index;
+            } else if packet.flow.can_open && self.connections.is_replaceable(entry_index, context.now) {
+                untracked |= 1 << index;
+            } else {
+                verdicts[usize::from(packet.frame_index)] = Verdict::Drop(DropReason::ConnectionRevoked);
             }
         }
         if untracked | stateless != 0 {
@@ -111,7 +111,7 @@ impl VmState {
                     }
                     Verdict::Forward
                 }
-                Some(Action::Allow) if flow.can_open => match self.connections.open(flow, *hash, direction, now) {
+                Some(Action::Allow) if flow.can_open => match self.open_connection(context, flow, *hash) {
                     Some(entry_index) => {
                         self.policies.stamp_entry(entry_index, self.connections.get_mut(entry_index), query);
                         Verdict::Forward
@@ -123,13 +123,33 @@ impl VmState {
         }
     }
 
+    /// A full table first gives up a revoked entry. Entries are otherwise judged only at their next packet, which
+    /// may never come.
+    #[inline(always)]
+    fn open_connection(&mut self, context: &Context<'_>, flow: &Flow, hash: u32) -> Option<u32> {
+        while self.revocation_budget > 0
+            && let Some(entry_index) = self.connections.find_revocation_candidate()
+        {
+            self.revocation_budget -= 1;
+            if !self.is_entry_permitted(context, entry_index) {
+                self.connections.evict_revoked_entry(entry_index);
+            }
+        }
+        self.connections.open(flow, hash, context.direction, context.now)
+    }
+
     /// Whether the table has a connection with `key` whose first packet the current rules allow.
     pub(super) fn is_connection_permitted(&mut self, context: &Context<'_>, key: &FlowKey) -> bool {
-        let Some(entry_index) = self.connections.find(key, self.connections.hash_key(key), context.now) else {
-            return false;
-        };
-        if !self.policies.is_current(self.connections.get(entry_index)) {
-            self.judge_entries(context, std::iter::once((key, entry_index)));
+        let entry_index = self.connections.find(key, self.connections.hash_key(key), context.now);
+        entry_index.is_some_and(|entry_index| self.is_entry_permitted(context, entry_index))
+    }
+
+    #[inline(never)]
+    fn is_entry_permitted(&mut self, context: &Context<'_>, entry_index: u32) -> bool {
+        let entry = self.connections.get(entry_index);
+        if !self.policies.is_current(entry) {
+            let key = entry.key;
+            self.judge_entries(context, std::iter::once((&key, entry_index)));
         }
         self.connections.get(entry_index).has_action(Action::Allow)
     }

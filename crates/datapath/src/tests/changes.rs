@@ -34,16 +34,35 @@ fn revoking_a_rule_cuts_its_connections_both_ways_until_it_returns() {
 }
 
 #[test]
-fn the_vms_retransmissions_never_reopen_a_revoked_flow() {
+fn a_revoked_flow_blocks_both_directions_until_it_expires_and_retries_do_not_delay_that() {
     let mut vm = TestVm::new(&[allow_port(Ingress, 53), allow_port(Egress, 0)]);
     let request = Packet::create_udp(FAMILIES[0], Ingress, [9, 53], 0);
     vm.assert_forwarded(&request);
     vm.set_rules(&[allow_port(Egress, 0)]);
-    for _ in 0..20 {
-        vm.advance_seconds(29);
+    for _ in 0..30 {
         vm.assert_dropped(&request.to_reply(), ConnectionRevoked);
+        vm.assert_dropped(&request, ConnectionRevoked);
+        vm.advance_seconds(1);
     }
-    vm.assert_dropped(&request, ConnectionRevoked);
+    vm.assert_dropped(&request, NoMatchingRule);
+    vm.assert_forwarded(&request.to_reply());
+}
+
+#[test]
+fn a_revoked_tcp_connection_blocks_its_segments_but_after_a_minute_not_a_new_connection() {
+    let rules = [allow_port(Ingress, 179), allow_port(Egress, 0)];
+    let mut vm = TestVm::new(&rules);
+    let [restored, replaced] = [1, 2].map(|port| vm.connect(FAMILIES[0], Ingress, [port, 179]));
+    vm.set_rules(&rules[1..]);
+    vm.advance_seconds(59);
+    vm.assert_dropped(&replaced[1].with_flags(SYN), ConnectionRevoked);
+    vm.advance_seconds(1);
+    vm.connect(FAMILIES[0], Egress, [179, 2]);
+    vm.advance_seconds(3600);
+    vm.assert_dropped(&restored[0].with_flags(SYN), NoMatchingRule);
+    restored.iter().for_each(|segment| vm.assert_dropped(segment, ConnectionRevoked));
+    vm.set_rules(&rules[..1]);
+    restored.iter().rev().for_each(|segment| vm.assert_forwarded(segment));
 }
 
 #[test]

@@ -93,3 +93,24 @@ fn a_datagram_that_lost_a_fragment_does_not_block_the_next_with_its_identificati
     vm.assert_forwarded(&datagram.to_fragment(1999, 16..64));
     assert_eq!(vm.send_packet(&datagram.to_fragment(1, 16..64)), Verdict::Hold);
 }
+
+#[test]
+fn a_flood_of_denied_first_fragments_displaces_no_permitted_datagram() {
+    let mut vm = TestVm::new(&[allow_port(Ingress, 53)]);
+    let [allowed, denied] = [53, 22].map(|port| create_datagram(FAMILIES[0], port, 0));
+    vm.assert_forwarded(&allowed.to_fragment(0, 0..16));
+    (1..3000).for_each(|identification| vm.assert_dropped(&denied.to_fragment(identification, 0..16), NoMatchingRule));
+    vm.assert_forwarded(&allowed.to_fragment(0, 16..64));
+}
+
+#[test]
+fn a_dropped_fragment_does_not_refresh_its_connection() {
+    let mut vm = TestVm::new(&[allow_port(Ingress, 53)]);
+    let datagram = create_datagram(FAMILIES[0], 53, 0);
+    vm.assert_forwarded(&datagram.to_fragment(1, 0..16));
+    vm.advance_seconds(29);
+    vm.set_rules(&[allow_port(Ingress, 0)]);
+    vm.assert_dropped(&datagram.to_fragment(1, 8..24), OverlappingFragment);
+    vm.advance_seconds(1);
+    vm.assert_dropped(&datagram.to_reply(), NoMatchingRule);
+}

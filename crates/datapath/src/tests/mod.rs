@@ -3,6 +3,7 @@
 mod changes;
 mod control;
 mod deltas;
+mod eviction;
 mod fixture;
 mod fragments;
 mod frames;

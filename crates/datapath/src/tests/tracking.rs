@@ -87,8 +87,45 @@ fn closed_connections_expire_early_and_their_ports_are_judged_afresh() {
     vm.assert_forwarded(&segment.with_flags(RST));
     vm.connect(IPV4, Egress, [40_000, 443]);
     vm.assert_forwarded(&segment.with_flags(FIN | ACK));
+    vm.advance_seconds(119);
+    vm.assert_forwarded(&reply);
+}
+
+#[test]
+fn a_blind_fin_does_not_shorten_the_timeout() {
+    let mut vm = TestVm::new(&[allow_port(Egress, 0)]);
+    let [_, reply] = vm.connect(IPV4, Egress, [40_000, 443]);
+    vm.assert_forwarded(&reply.with_bytes(4, &0x5555_5555u32.to_be_bytes()).with_flags(FIN | ACK));
     vm.advance_seconds(FIVE_DAYS - 1);
     vm.assert_forwarded(&reply);
+}
+
+#[test]
+fn an_exchange_of_less_than_two_seconds_is_no_stream() {
+    let mut vm = TestVm::new(&[allow_port(Egress, 0)]);
+    let query = Packet::create_udp(IPV4, Egress, [9, 53], 0);
+    for _ in 0..2 {
+        vm.assert_forwarded(&query);
+        vm.assert_forwarded(&query.to_reply());
+        vm.advance_seconds(1);
+    }
+    vm.advance_seconds(29);
+    vm.assert_dropped(&query.to_reply(), NoMatchingRule);
+}
+
+#[test]
+fn an_echo_exchange_expires_after_thirty_seconds() {
+    for (ends, [request_type, reply_type]) in FAMILIES.into_iter().zip([[8, 0], [128, 129]]) {
+        let mut vm = TestVm::new(&[allow_port(Egress, 0)]);
+        let reply = Packet::create_icmp(ends, Ingress, reply_type, &[0, 7, 0, 1]);
+        vm.assert_forwarded(&Packet::create_icmp(ends, Egress, request_type, &[0, 7, 0, 1]));
+        for _ in 0..2 {
+            vm.advance_seconds(29);
+            vm.assert_forwarded(&reply);
+        }
+        vm.advance_seconds(30);
+        vm.assert_dropped(&reply, NoMatchingRule);
+    }
 }
 
 #[test]
@@ -98,13 +135,16 @@ fn each_state_has_its_idle_timeout() {
     let [tunnel, association] = [47, protocol::SCTP].map(|protocol| Packet::new(IPV4, Egress, protocol, &[7; 12]));
     let handshake = [segment.clone(), segment.to_reply().with_flags(SYN | ACK), segment.with_flags(ACK)];
     let defaults = DatapathConfig::default().connections;
-    let cases: [(&[Packet], ConnectionConfig, u64); 8] = [
+    let cases: [(&[Packet], ConnectionConfig, u64); 11] = [
         (&handshake[..1], defaults, 60),
         (&handshake[..2], defaults, 60),
         (&handshake, defaults, FIVE_DAYS),
         (&handshake, ConnectionConfig { tcp_established_timeout_seconds: 7, ..defaults }, 7),
         (std::slice::from_ref(&datagram), defaults, 30),
-        (&[datagram.clone(), datagram.to_reply()], defaults, 180),
+        (&[&handshake[..], &[segment.with_flags(FIN | ACK)]].concat(), defaults, 120),
+        (&[&handshake[..], &[segment.to_reply().with_flags(FIN | ACK)]].concat(), defaults, 120),
+        (&[datagram.clone(), datagram.to_reply()], defaults, 30),
+        (&[datagram.clone(), datagram.to_reply(), datagram.clone()], defaults, 180),
         (&[tunnel], defaults, 600),
         (&[association], defaults, 600),
     ];

@@ -152,7 +152,8 @@ fn the_target_decides_like_the_source_whenever_the_changes_are_exported() {
         let segments: Vec<_> = (0..24)
             .map(|port| Packet::create_tcp(IPV4, Egress, [port, [80, 443][usize::from(port % 2)]], ACK))
             .collect();
-        let (mut rule_index, mut is_open) = (0, vec![false; segments.len()]);
+        // `None` for a connection that was revoked when the full table evicted an entry.
+        let (mut rule_index, mut is_open) = (0, vec![Some(false); segments.len()]);
         for _ in 0..100 {
             let index = random.random_range(0..segments.len());
             let segment = &segments[index];
@@ -162,11 +163,21 @@ fn the_target_decides_like_the_source_whenever_the_changes_are_exported() {
                     rule_index = 1 - rule_index;
                     source.set_rules(&rule_sets[rule_index]);
                 }
-                2..5 => is_open[index] &= source.send_packet(&segment.with_flags(RST)) != Verdict::Forward,
+                2..5 => {
+                    if source.send_packet(&segment.with_flags(RST)) == Verdict::Forward {
+                        is_open[index] = Some(false);
+                    }
+                }
                 _ => {
                     let handshake =
                         [segment.with_flags(SYN), segment.to_reply().with_flags(SYN | ACK), segment.clone()];
-                    is_open[index] |= handshake.iter().all(|packet| source.send_packet(packet) == Verdict::Forward);
+                    let evicted_count = source.gate.connections.get_counters().evicted_connections;
+                    if handshake.iter().all(|packet| source.send_packet(packet) == Verdict::Forward) {
+                        is_open[index] = Some(true);
+                    }
+                    if rule_index == 1 && source.gate.connections.get_counters().evicted_connections > evicted_count {
+                        is_open.iter_mut().step_by(2).for_each(|is_open| *is_open = is_open.filter(|is_open| !is_open));
+                    }
                 }
             }
         }
@@ -177,8 +188,9 @@ fn the_target_decides_like_the_source_whenever_the_changes_are_exported() {
         for (index, reply) in segments.iter().map(Packet::to_reply).enumerate() {
             let verdict = target.send_packet(&reply);
             assert_eq!(verdict, source.send_packet(&reply), "seed {seed}, connection {index}");
-            let is_permitted = is_open[index] && (rule_index == 0 || index % 2 == 1);
-            assert_eq!(verdict == Verdict::Forward, is_permitted, "seed {seed}, connection {index}");
+            if let Some(is_permitted) = if rule_index == 0 || index % 2 == 1 { is_open[index] } else { Some(false) } {
+                assert_eq!(verdict == Verdict::Forward, is_permitted, "seed {seed}, connection {index}");
+            }
         }
     }
 }
@@ -214,5 +226,32 @@ fn format_version_1_has_fixed_bytes() {
         import_chunks(&target, &[[&before_time, [0, 0, 1, 0].as_slice(), addresses].concat().into()]);
         target.advance_seconds(60);
         target.assert_forwarded(&reply);
+    }
+}
+
+/// The fixture is the file `connections` that the agent of commit 6bbaf7d wrote when it stopped. A takeover passes the
+/// same chunks.
+#[test]
+fn every_connection_of_a_released_agents_table_is_imported() {
+    const CHUNK_RANGE: std::ops::Range<usize> = 0x34..0x105;
+    let file = include_bytes!("../../tests/fixtures/connections-6bbaf7d.bin");
+    let create_segment = |ends, port| Packet::create_tcp(ends, Ingress, [443, port], ACK);
+    // Each reply, with the seconds for which its entry must last.
+    let cases = [
+        (create_segment(IPV4, 40_000), 400_000),
+        (create_segment(FAMILIES[1], 40_000), 400_000),
+        (create_segment(IPV4, 40_001), 119),
+        (create_segment(IPV4, 40_002).with_flags(SYN | ACK), 59),
+        (Packet::create_udp(IPV4, Ingress, [53, 40_000], 0), 179),
+        (Packet::create_udp(IPV4, Ingress, [53, 40_001], 0), 29),
+        (Packet::create_icmp(IPV4, Ingress, 0, &[0, 7, 0, 1]), 29),
+        (Packet::new(IPV4, Ingress, 47, &[0; 12]), 599),
+    ];
+    for (reply, idle_time) in &cases {
+        let mut vm = TestVm::new(&[allow_port(Egress, 0)]);
+        vm.gate.connections.import(&file[CHUNK_RANGE]).unwrap();
+        assert_eq!(vm.gate.connections.get_counters().connections, cases.len() as u64);
+        vm.advance_seconds(*idle_time);
+        vm.assert_forwarded(reply);
     }
 }

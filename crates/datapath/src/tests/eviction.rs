@@ -1,0 +1,135 @@
+use epochwall_policy::Direction::{Egress, Ingress};
+
+use super::fixture::{TestVm, allow_port};
+use super::frames::{FAMILIES, Packet};
+use crate::DropReason::*;
+use crate::flow::tcp_flag::{ACK, FIN, SYN};
+
+const IPV4: [&str; 2] = FAMILIES[0];
+
+/// Sends `exchange_count` queries with their replies, and returns the reply.
+#[track_caller]
+fn exchange_datagrams(vm: &mut TestVm, port: u16, exchange_count: usize) -> Packet {
+    let query = Packet::create_udp(IPV4, Ingress, [port, 53], 0);
+    for _ in 0..exchange_count {
+        vm.assert_forwarded(&query);
+        vm.assert_forwarded(&query.to_reply());
+    }
+    query.to_reply()
+}
+
+/// Returns a segment from the VM.
+#[track_caller]
+fn create_half_closed_connection(vm: &mut TestVm, port: u16) -> Packet {
+    let segments = vm.connect(IPV4, Ingress, [port, 443]);
+    vm.assert_forwarded(&segments[usize::from(port % 2)].with_flags(FIN | ACK));
+    segments[1].clone()
+}
+
+#[test]
+fn half_closed_connections_and_short_exchanges_never_fill_the_table() {
+    let create_entries: [fn(&mut TestVm, u16) -> Packet; 3] = [
+        create_half_closed_connection,
+        |vm, port| exchange_datagrams(vm, port, 1),
+        |vm, port| exchange_datagrams(vm, port, 2),
+    ];
+    for create_entry in create_entries {
+        let mut vm = TestVm::with_limit(&[allow_port(Ingress, 0)], 100);
+        let [_, established] = vm.connect(IPV4, Ingress, [1, 22]);
+        exchange_datagrams(&mut vm, 1, 1);
+        vm.advance_seconds(2);
+        let stream = exchange_datagrams(&mut vm, 1, 1);
+        (1000..1500).for_each(|port| drop(create_entry(&mut vm, port)));
+        let segment = Packet::create_tcp(IPV4, Ingress, [2, 22], SYN);
+        vm.assert_forwarded(&segment);
+        (2000..2500).for_each(|port| drop(create_entry(&mut vm, port)));
+        for packet in [established, stream, segment.to_reply().with_flags(SYN | ACK)] {
+            vm.assert_forwarded(&packet);
+        }
+    }
+}
+
+#[test]
+fn a_flood_displaces_neither_a_half_closed_connection_nor_a_young_flow() {
+    for is_answered in [false, true] {
+        let mut vm = TestVm::with_limit(&[allow_port(Ingress, 0)], 100);
+        let replies = [create_half_closed_connection(&mut vm, 2), exchange_datagrams(&mut vm, 1, 2)];
+        for port in 1000..2000 {
+            if is_answered {
+                exchange_datagrams(&mut vm, port, 1);
+            } else {
+                vm.assert_forwarded(&Packet::create_tcp(IPV4, Ingress, [port, 22], SYN));
+            }
+        }
+        replies.iter().for_each(|reply| vm.assert_forwarded(reply));
+    }
+}
+
+#[test]
+fn new_connections_replace_the_silent_entries_of_a_denied_flood_and_no_others() {
+    let rules = [allow_port(Ingress, 22), allow_port(Ingress, 80)];
+    let revocations: [&dyn Fn(TestVm) -> TestVm; 3] = [
+        &|mut vm| {
+            vm.set_rules(&rules[..1]);
+            vm
+        },
+        &|mut vm| {
+            vm.apply_delta(0, &rules[1..], &[]);
+            vm
+        },
+        &|source| {
+            let mut target = TestVm::with_limit(&rules[..1], 5000);
+            target.assert_dropped(&Packet::create_udp(IPV4, Egress, [1, 1], 0), NoMatchingRule);
+            let chunks = source.gate.connections.export_all();
+            chunks.iter().for_each(|chunk| target.gate.connections.import(chunk).unwrap());
+            target
+        },
+    ];
+    for revoke_flood in revocations {
+        let mut vm = TestVm::with_limit(&rules, 5000);
+        let mut permitted: Vec<_> = (1000..5000).map(|port| vm.connect(IPV4, Ingress, [port, 22])).collect();
+        (0..1000).for_each(|port| drop(vm.connect(IPV4, Ingress, [port, 80])));
+        let first_segment = Packet::create_tcp(IPV4, Ingress, [1, 22], SYN);
+        vm.assert_dropped(&first_segment, TableFull);
+        let mut vm = revoke_flood(vm);
+        // No handshake completes before the last has started.
+        let segments: Vec<_> = (5000..6000).map(|port| Packet::create_tcp(IPV4, Ingress, [port, 22], SYN)).collect();
+        segments.iter().for_each(|segment| vm.assert_forwarded(segment));
+        segments.iter().for_each(|segment| vm.assert_forwarded(&segment.to_reply().with_flags(SYN | ACK)));
+        permitted.extend(segments.iter().map(|segment| [segment.with_flags(ACK), segment.to_reply().with_flags(ACK)]));
+        permitted.iter().flatten().for_each(|segment| vm.assert_forwarded(segment));
+        vm.assert_dropped(&first_segment, TableFull);
+    }
+}
+
+#[test]
+fn a_connection_whose_rule_has_returned_is_not_evicted() {
+    let rules = [allow_port(Ingress, 22), allow_port(Ingress, 80)];
+    let mut vm = TestVm::with_limit(&rules, 1);
+    let [_, reply] = vm.connect(IPV4, Ingress, [9, 80]);
+    vm.set_rules(&rules[..1]);
+    vm.assert_dropped(&reply, ConnectionRevoked);
+    vm.set_rules(&rules);
+    vm.assert_dropped(&Packet::create_tcp(IPV4, Ingress, [9, 22], SYN), TableFull);
+    vm.assert_forwarded(&reply);
+}
+
+#[test]
+fn an_evicted_revoked_entry_is_removed_from_a_staged_copy() {
+    let rules = [allow_port(Ingress, 22), allow_port(Ingress, 80)];
+    let [mut source, mut target] = [(); 2].map(|()| TestVm::with_limit(&rules, 1));
+    let transfer_changes = |source: &TestVm, target: &TestVm| {
+        source
+            .gate
+            .connections
+            .export_changes()
+            .iter()
+            .for_each(|chunk| target.gate.connections.import(chunk).unwrap());
+    };
+    source.connect(IPV4, Ingress, [9, 80]);
+    transfer_changes(&source, &target);
+    source.set_rules(&rules[..1]);
+    let [_, reply] = source.connect(IPV4, Ingress, [9, 22]);
+    transfer_changes(&source, &target);
+    target.assert_forwarded(&reply);
+}
