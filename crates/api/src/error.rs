@@ -136,12 +136,14 @@ impl From<Refusal> for ApiError {
         let (status, code) = match refusal {
             PolicyNotFound(_) | VmNotFound(_) | TokenNotFound(_) => (StatusCode::NOT_FOUND, "not-found"),
             UnknownVersion { .. } => (StatusCode::NOT_FOUND, "unknown-version"),
-            ForeignPolicy { .. } => (StatusCode::FORBIDDEN, "forbidden"),
+            ForeignPolicy { .. } | OperatorPolicy(_) | OperatorField(_) => (StatusCode::FORBIDDEN, "forbidden"),
             RepeatedPolicy { .. } | TooManyPolicies { .. } | RepeatedId(_) => {
                 (StatusCode::BAD_REQUEST, "invalid-request")
             }
             TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "body-too-large"),
-            VersionMismatch { .. } => (StatusCode::PRECONDITION_FAILED, "version-mismatch"),
+            VersionMismatch { .. } | ItemVersionMismatch { .. } => {
+                (StatusCode::PRECONDITION_FAILED, "version-mismatch")
+            }
             UnknownHost(_) => (UNPROCESSABLE, "unknown-host"),
             UnknownPolicy { .. } => (UNPROCESSABLE, "unknown-policy"),
             InvalidRules(_) => (UNPROCESSABLE, "invalid-patch"),
@@ -158,7 +160,7 @@ impl From<Refusal> for ApiError {
             QuotaExceeded { .. } => (CONFLICT, "quota-exceeded"),
             TokenExists(_) => (CONFLICT, "token-exists"),
             LastOperatorToken(_) => (CONFLICT, "last-operator-token"),
-            SessionLive(_) | Void => (CONFLICT, "conflict"),
+            SessionLive(_) | BaseMoved(_) | UploadIncomplete | Void => (CONFLICT, "conflict"),
         };
         Self::new(status, code, refusal)
     }

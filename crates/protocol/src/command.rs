@@ -4,7 +4,7 @@ use bytes::Bytes;
 use epochwall_policy::{Id, RuleError, RulePatch, RuleSet};
 use serde::{Deserialize, Serialize};
 
-use crate::state::{Decision, Quota, Token, VmSpec, Witness};
+use crate::state::{BulkEdit, Decision, Quota, Token, UploadChunk, UploadId, VmEdit, VmSpec, Witness};
 use crate::{Epoch, HostIndex, Revision, SessionId, Term, released};
 
 /// Selects the rules by which entries are applied, so that replicas of different releases compute the same state.
@@ -138,6 +138,33 @@ pub enum Command {
         policies: Vec<(Id, RuleSet)>,
         vms: Vec<BulkVm>,
     },
+    /// `tenant` is set for a tenant's edit of its own VM, which may change only `policies`.
+    EditVm {
+        id: Id,
+        edit: Box<VmEdit>,
+        tenant: Option<Id>,
+    },
+    EditBulk(BulkEdit),
+    /// Starts an upload that will give the policy `rule_count` rules. The entry's revision identifies it.
+    BeginUpload {
+        id: Id,
+        base: Revision,
+        rule_count: u64,
+    },
+    ExtendUpload {
+        upload: UploadId,
+        chunk: UploadChunk,
+    },
+    /// Void unless the policy still has version `base`, and the upload exists and its chunks have `digest`.
+    CommitUpload {
+        id: Id,
+        base: Revision,
+        upload: UploadId,
+        digest: [u8; 32],
+    },
+    FreeUpload {
+        upload: UploadId,
+    },
     OpenSession {
         host: Id,
         request: SessionRequest,
@@ -185,6 +212,21 @@ pub enum Command {
         tenant: Id,
         quota: Option<Quota>,
     },
+}
+
+impl Command {
+    /// Returns the policy that the command writes, unless it is a bulk load.
+    pub fn get_policy_id(&self) -> Option<&Id> {
+        match self {
+            Self::PutPolicy { id, .. }
+            | Self::PatchPolicy { id, .. }
+            | Self::RollbackPolicy { id, .. }
+            | Self::DeletePolicy { id }
+            | Self::BeginUpload { id, .. }
+            | Self::CommitUpload { id, .. } => Some(id),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -244,6 +286,18 @@ pub enum Refusal {
     TooManyPolicies { vm: Id, count: usize, limit: usize },
     #[error("tenant {tenant} cannot attach policy {policy}, which is not named {tenant}.*")]
     ForeignPolicy { tenant: Id, policy: Id },
+    #[error("policy {0} is in a VM's operator_policies, so only an operator token can change it")]
+    OperatorPolicy(Id),
+    #[error("only an operator token can change {0}")]
+    OperatorField(&'static str),
+    #[error(
+        "{kind} {id}: expected version {expected}, but the current version is {actual} (0 means that it does not exist)"
+    )]
+    ItemVersionMismatch { kind: &'static str, id: Id, expected: Revision, actual: Revision },
+    #[error("policy {0} changed while its new rules were uploaded")]
+    BaseMoved(Id),
+    #[error("the upload lacks a chunk, or was freed")]
+    UploadIncomplete,
     #[error("the request lists {0} more than once")]
     RepeatedId(Id),
     #[error(transparent)]

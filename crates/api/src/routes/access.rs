@@ -137,7 +137,7 @@ pub async fn set_quota(Extension(call): CallExtension, PathId(tenant): PathId) -
     if changes_per_second == 0 {
         return Err(ApiError::invalid("changes_per_second 0: use at least 1, or revoke the tenant's tokens"));
     }
-    let quota = Some(state::Quota { max_policies, max_rules, changes_per_second });
+    let quota = Some(state::Quota { max_policies, max_rules, changes_per_second, ..Default::default() });
     commit_setting(&call, Command::SetQuota { tenant, quota }).await
 }
 
@@ -164,7 +164,7 @@ fn describe_token(token: &state::Token) -> Token {
 }
 
 fn describe_quota(state: &State, tenant: &Id) -> TenantQuota {
-    let state::Quota { max_policies, max_rules, changes_per_second } = state.get_quota(tenant.as_str());
+    let state::Quota { max_policies, max_rules, changes_per_second, .. } = state.get_quota(tenant.as_str());
     let state::Usage { policy_count, rule_count, .. } = state.get_usage(tenant.as_str());
     TenantQuota {
         tenant: tenant.clone(),

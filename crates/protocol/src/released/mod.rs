@@ -141,7 +141,7 @@ struct Quota {
 
 impl From<Quota> for state::Quota {
     fn from(Quota { max_policies, max_rules, changes_per_second }: Quota) -> Self {
-        Self { max_policies, max_rules, changes_per_second }
+        Self { max_policies, max_rules, changes_per_second, ..Self::default() }
     }
 }
 

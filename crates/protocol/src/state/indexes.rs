@@ -32,12 +32,16 @@ pub(super) struct Indexes {
     /// The unacknowledged changes that detached each policy.
     pub detachments: HashMap<Id, Vec<Revision>>,
     pub usage: HashMap<String, Usage>,
+    /// Each tenant's policies by their [`Usage::older_history_bytes`], apart from those with 0.
+    pub history_sizes: HashMap<String, BTreeSet<(u64, Id)>>,
     pub requests: RequestIndex,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Attachments {
     pub vm_count: usize,
+    /// The number of those VMs that have the policy in `operator_policies`.
+    pub operator_vm_count: usize,
     /// The number of grants that each host holds on those VMs.
     /// Sorted and contiguous, because every change to the policy reads all of it before any host is told.
     pub grant_counts: Vec<(HostIndex, u32)>,
@@ -63,18 +67,19 @@ impl Attachments {
 
 /// Sorts each policy's hosts once, where [`Indexes::add_attachments`] would search them for every VM.
 fn build_attachments(tables: &Tables) -> HashMap<Id, Attachments> {
-    let mut policies: HashMap<&Id, (usize, Vec<HostIndex>)> = HashMap::new();
+    let mut policies: HashMap<&Id, (Attachments, Vec<HostIndex>)> = HashMap::new();
     for vm in tables.vms.values() {
         for policy in vm.spec.list_policies() {
-            let (vm_count, hosts) = policies.entry(policy).or_default();
-            *vm_count += 1;
+            let (counts, hosts) = policies.entry(policy).or_default();
+            counts.vm_count += 1;
+            counts.operator_vm_count += usize::from(vm.spec.operator_policies.contains(policy));
             hosts.extend(vm.grants.iter().map(|grant| grant.host));
         }
     }
-    let count_grants = |(policy, (vm_count, mut hosts)): (&Id, (usize, Vec<HostIndex>))| {
+    let count_grants = |(policy, (counts, mut hosts)): (&Id, (Attachments, Vec<HostIndex>))| {
         hosts.sort_unstable();
         let grant_counts = hosts.chunk_by(PartialEq::eq).map(|run| (run[0], run.len() as u32)).collect();
-        (policy.clone(), Attachments { vm_count, grant_counts })
+        (policy.clone(), Attachments { grant_counts, ..counts })
     };
     policies.into_iter().map(count_grants).collect()
 }
@@ -135,6 +140,13 @@ impl Indexes {
     /// `old` and `new` are the usage of `policy` alone, which is zero while it does not exist.
     pub fn replace_usage(&mut self, policy: &Id, old: Usage, new: Usage) {
         let Some(tenant) = get_policy_owner(policy) else { return };
+        if old.older_history_bytes != new.older_history_bytes {
+            let sizes = self.history_sizes.entry(tenant.to_owned()).or_default();
+            sizes.remove(&(old.older_history_bytes, policy.clone()));
+            if new.older_history_bytes > 0 {
+                sizes.insert((new.older_history_bytes, policy.clone()));
+            }
+        }
         let Some(usage) = self.usage.get_mut(tenant) else {
             self.usage.insert(tenant.to_owned(), new);
             return;
@@ -142,7 +154,10 @@ impl Indexes {
         usage.policy_count = usage.policy_count + new.policy_count - old.policy_count;
         usage.rule_count = usage.rule_count + new.rule_count - old.rule_count;
         usage.dropped_rule_count = usage.dropped_rule_count + new.dropped_rule_count - old.dropped_rule_count;
+        usage.rule_bytes = usage.rule_bytes + new.rule_bytes - old.rule_bytes;
+        usage.older_history_bytes = usage.older_history_bytes + new.older_history_bytes - old.older_history_bytes;
         if usage.policy_count == 0 {
+            self.history_sizes.remove(tenant);
             self.usage.remove(tenant);
         }
     }
@@ -151,6 +166,7 @@ impl Indexes {
         for policy in vm.spec.list_policies() {
             let attachments = self.attachments.entry(policy.clone()).or_default();
             attachments.vm_count += 1;
+            attachments.operator_vm_count += usize::from(vm.spec.operator_policies.contains(policy));
             vm.grants.iter().for_each(|grant| attachments.add_grant(grant.host));
         }
     }
@@ -172,6 +188,7 @@ impl Indexes {
         for policy in vm.spec.list_policies() {
             let attachments = self.attachments.get_mut(policy).expect("add_attachments indexed every policy");
             attachments.vm_count -= 1;
+            attachments.operator_vm_count -= usize::from(vm.spec.operator_policies.contains(policy));
             vm.grants.iter().for_each(|grant| attachments.remove_grant(grant.host));
             if attachments.vm_count == 0 {
                 self.attachments.remove(policy);
@@ -274,6 +291,22 @@ impl State {
     pub fn list_policy_hosts(&self, policy: &str) -> impl Iterator<Item = HostIndex> + use<'_> {
         let grant_counts = self.indexes.attachments.get(policy).map_or(&[][..], |entry| &entry.grant_counts);
         grant_counts.iter().map(|&(host, _)| host)
+    }
+
+    pub fn is_policy_on_host(&self, policy: &Id, host: HostIndex) -> bool {
+        let has_host =
+            |entry: &Attachments| entry.grant_counts.binary_search_by_key(&host, |&(other, _)| other).is_ok();
+        self.indexes.attachments.get(policy).is_some_and(has_host)
+    }
+
+    /// Returns whether any VM has the policy in its `operator_policies`.
+    pub fn is_operator_policy(&self, policy: &Id) -> bool {
+        self.indexes.attachments.get(policy).is_some_and(|attachments| attachments.operator_vm_count > 0)
+    }
+
+    /// Returns the changes that detached the policy and that the log does not record as acknowledged, oldest first.
+    pub fn get_detachments(&self, policy: &Id) -> &[Revision] {
+        self.indexes.detachments.get(policy).map_or(&[], Vec::as_slice)
     }
 
     /// Returns the VMs on which each host holds a revoked grant.

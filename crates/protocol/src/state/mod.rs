@@ -2,6 +2,7 @@
 
 mod access;
 mod changes;
+mod history;
 mod indexes;
 mod key_map;
 mod placement;
@@ -10,8 +11,11 @@ mod records;
 mod requests;
 mod sessions;
 mod snapshot;
+mod uploads;
+mod vm_edits;
 mod vms;
 
+use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,8 +27,13 @@ pub use self::records::*;
 pub(crate) use self::requests::AcceptedRequest;
 pub(crate) use self::snapshot::Record;
 pub use self::snapshot::SnapshotError;
+pub use self::uploads::{PolicyWrite, Upload, UploadChunk, UploadId, UploadPlan};
+pub use self::vm_edits::{BulkEdit, VmEdit};
 use crate::command::{Command, FEATURE_LEVEL, FeatureLevel, Outcome, Refusal, Request};
 use crate::{HistoryId, HostIndex, Revision, Term};
+
+/// Freeing rules of this size takes over 10 µs.
+const GARBAGE_THRESHOLD_BYTES: usize = 256 << 10;
 
 /// Everything that a snapshot holds. Cloning takes constant time, so long reads work on a clone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +57,9 @@ pub struct Tables {
     pub tokens: OrdMap<[u8; 32], Token>,
     pub revoked_serials: OrdSet<String>,
     pub quotas: OrdMap<Id, Quota>,
+    /// Large policy writes that have not taken effect.
+    #[serde(skip)]
+    pub uploads: OrdMap<UploadId, Arc<Upload>>,
     /// Oldest first.
     #[serde(skip)]
     recent_requests: Vector<requests::AcceptedRequest>,
@@ -70,6 +82,7 @@ impl Tables {
             tokens: OrdMap::new(),
             revoked_serials: OrdSet::new(),
             quotas: OrdMap::new(),
+            uploads: OrdMap::new(),
             recent_requests: Vector::new(),
             retained_requests: Default::default(),
         }
@@ -121,9 +134,19 @@ pub struct Effects {
     pub sessions: Vec<HostIndex>,
     /// Set if the entry must be acknowledged.
     pub change: Option<Arc<Change>>,
+    /// Large values that the entry removed from the state. The caller drops them outside its lock.
+    pub garbage: Vec<Arc<dyn Debug + Send + Sync>>,
     detached_policies: Vec<Id>,
     /// Earlier changes that the entry repeats.
     dependencies: Vec<Revision>,
+}
+
+impl Effects {
+    fn discard(&mut self, size_bytes: usize, value: impl Debug + Send + Sync + 'static) {
+        if size_bytes >= GARBAGE_THRESHOLD_BYTES {
+            self.garbage.push(Arc::new(value));
+        }
+    }
 }
 
 /// The tables, and the indexes that are derived from them.
@@ -153,6 +176,7 @@ impl State {
     /// Applies the next entry, which was appended in `term`. Raft's own entries have no `request`.
     pub fn apply(&mut self, term: Term, request: Option<Request>) -> (Result<Outcome, Refusal>, Effects) {
         self.tables.revision += 1;
+        self.free_uploads_of_other_terms(term);
         if let Some(request) = &request {
             self.tables.feature_level = self.feature_level.max(request.feature_level);
         }
@@ -169,6 +193,9 @@ impl State {
             return Err(Refusal::VersionMismatch { expected, actual });
         }
         let author = request.author.as_ref();
+        if let Some(id) = request.command.get_policy_id() {
+            self.check_policy_author(id, author)?;
+        }
         let outcome = match request.command {
             Command::PutPolicy { id, rules } => self.put_policy(id, rules, author),
             Command::PatchPolicy { id, patch } => self.patch_policy(id, &patch, author),
@@ -181,7 +208,15 @@ impl State {
             Command::PrepareMigration { id, target } => self.prepare_migration(id, &target),
             Command::FinishMigration { id, epoch, decision } => self.finish_migration(id, epoch, decision),
             Command::BulkLoad { policies, vms } => self.load_bulk(policies, vms, author),
+            Command::EditVm { id, edit, tenant } => self.edit_vm(id, *edit, tenant),
+            Command::EditBulk(bulk) => self.edit_bulk(bulk, author),
+            Command::CommitUpload { id, base, upload, digest } => self.commit_upload(id, base, upload, digest, author),
             // The remaining commands change no rule and revoke no grant, so they need no acknowledgement.
+            Command::BeginUpload { id, base, rule_count } => {
+                return self.begin_upload(term, id, base, rule_count, author);
+            }
+            Command::ExtendUpload { upload, chunk } => return self.extend_upload(upload, chunk),
+            Command::FreeUpload { upload } => return self.free_upload(upload),
             Command::OpenSession { host, request } => return self.open_session(host, request),
             Command::EndSession { host, session } => return self.end_sessions(&[(host, session)]),
             Command::ExpireSessions { term: measured, .. } if measured != term => return Err(Refusal::Void),
@@ -202,22 +237,19 @@ impl State {
     /// Returns the version that `expected_version` is compared with.
     fn get_subject_version(&self, command: &Command) -> Option<Revision> {
         match command {
-            Command::PutPolicy { id, .. }
-            | Command::PatchPolicy { id, .. }
-            | Command::RollbackPolicy { id, .. }
-            | Command::DeletePolicy { id } => Some(self.get_policy_version(id)),
             // A tenant must not learn the version of another tenant's VM.
-            Command::SetVmPolicies { id, tenant, .. } => {
+            Command::SetVmPolicies { id, tenant, .. } | Command::EditVm { id, tenant: Some(tenant), .. } => {
                 self.get_vm(id.as_str()).filter(|vm| vm.spec.tenant == *tenant).map(|vm| self.get_vm_version(vm))
             }
             Command::PutVm { id, .. }
+            | Command::EditVm { id, .. }
             | Command::DeleteVm { id }
             | Command::PlaceVm { id, .. }
             | Command::PrepareMigration { id, .. }
             | Command::FinishMigration { id, .. } => {
                 Some(self.get_vm(id.as_str()).map_or(0, |vm| self.get_vm_version(vm)))
             }
-            _ => None,
+            _ => command.get_policy_id().map(|id| self.get_policy_version(id)),
         }
     }
 

@@ -7,11 +7,13 @@ use std::time::Duration;
 use epochwall_policy::{Id, RuleDelta, RuleSet, VmIdentity};
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Author, HandoffResult};
+use crate::command::{Author, HandoffResult, Refusal};
 use crate::{Epoch, HostIndex, Revision, SessionId};
 
 /// The number of versions that a policy's history retains.
-const HISTORY_LIMIT: usize = 32;
+pub const HISTORY_LIMIT: usize = 32;
+/// The memory that a version uses besides its edit's rules.
+const VERSION_OVERHEAD_BYTES: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "(RuleSet, Vec<Arc<PolicyVersion>>)")]
@@ -28,6 +30,7 @@ pub struct Policy {
 struct HistorySummary {
     version: Revision,
     edit_bytes: usize,
+    last_edit_bytes: usize,
     dropped_rule_count: usize,
 }
 
@@ -35,7 +38,8 @@ impl HistorySummary {
     fn add_version(&mut self, entry: &PolicyVersion) {
         let count_dropped_rules = |delta: &RuleDelta| delta.removed.len().saturating_sub(delta.added.len());
         self.version = entry.version;
-        self.edit_bytes += entry.get_size_bytes();
+        self.last_edit_bytes = entry.get_size_bytes();
+        self.edit_bytes += self.last_edit_bytes;
         self.dropped_rule_count = entry.edit.as_ref().map_or(0, |edit| count_dropped_rules(&edit.delta));
     }
 }
@@ -53,18 +57,44 @@ impl Policy {
         self.summary.version
     }
 
-    pub(super) fn get_usage(&self) -> Usage {
-        let (rule_count, dropped_rule_count) = (self.rules.len() as u64, self.summary.dropped_rule_count as u64);
-        Usage { policy_count: 1, rule_count, dropped_rule_count }
+    /// Returns the size of the rules and of the history.
+    pub fn get_size_bytes(&self) -> usize {
+        self.rules.get_encoded_size() + self.summary.edit_bytes
     }
 
-    /// Appends `entry`, after dropping the oldest versions that exceed [`HISTORY_LIMIT`] or `budget_bytes`.
-    pub(super) fn add_version(&mut self, entry: PolicyVersion, budget_bytes: usize) {
+    pub(super) fn get_usage(&self) -> Usage {
+        let overhead_bytes = self.history.len().saturating_sub(1) * VERSION_OVERHEAD_BYTES;
+        Usage {
+            policy_count: 1,
+            rule_count: self.rules.len() as u64,
+            dropped_rule_count: self.summary.dropped_rule_count as u64,
+            rule_bytes: self.rules.get_encoded_size() as u64,
+            older_history_bytes: (self.summary.edit_bytes - self.summary.last_edit_bytes + overhead_bytes) as u64,
+        }
+    }
+
+    /// Appends `entry`, after dropping the oldest versions that exceed [`HISTORY_LIMIT`] or `budget_bytes`. Returns those.
+    pub(super) fn add_version(&mut self, entry: PolicyVersion, budget_bytes: usize) -> Vec<Arc<PolicyVersion>> {
+        let mut dropped = Vec::new();
         while self.history.len() >= HISTORY_LIMIT || self.summary.edit_bytes > budget_bytes {
-            self.summary.edit_bytes -= self.history.remove(0).get_size_bytes();
+            dropped.push(self.drop_oldest_version());
         }
         self.summary.add_version(&entry);
         self.history.push(Arc::new(entry));
+        dropped
+    }
+
+    pub(super) fn drop_oldest_version(&mut self) -> Arc<PolicyVersion> {
+        let oldest = self.history.remove(0);
+        self.summary.edit_bytes -= oldest.get_size_bytes();
+        oldest
+    }
+
+    /// Returns the rules that the policy, which is named `id`, had at `version`.
+    pub fn reconstruct_rules(&self, id: &Id, version: Revision) -> Result<RuleSet, Refusal> {
+        let edits =
+            self.get_edits_since(version).ok_or_else(|| Refusal::UnknownVersion { policy: id.clone(), version })?;
+        Ok(edits.rev().try_fold(self.rules.clone(), |rules, edit| rules.apply_delta(&edit.delta.invert()))?)
     }
 
     /// Returns the edits that lead from `version` to the current version, if they are all retained.
@@ -87,7 +117,7 @@ pub struct PolicyVersion {
 }
 
 impl PolicyVersion {
-    fn get_size_bytes(&self) -> usize {
+    pub(super) fn get_size_bytes(&self) -> usize {
         self.edit.as_ref().map_or(0, |edit| edit.get_size_bytes())
     }
 }
@@ -276,13 +306,23 @@ pub enum TokenRole {
 pub struct Quota {
     pub max_policies: u64,
     pub max_rules: u64,
-    /// Enforced by the API before a request reaches the log.
+    /// This rate and the next two are enforced by the API before a request reaches the log.
     pub changes_per_second: u32,
+    /// The rules that the tenant's writes may make one host index.
+    pub indexed_rules_per_second: u32,
+    /// The CPU time that the leader may spend on the tenant's large requests and responses.
+    pub cpu_ms_per_second: u32,
 }
 
 impl Default for Quota {
     fn default() -> Self {
-        Self { max_policies: 10_000, max_rules: 2_000_000, changes_per_second: 200 }
+        Self {
+            max_policies: 10_000,
+            max_rules: 2_000_000,
+            changes_per_second: 200,
+            indexed_rules_per_second: 200_000,
+            cpu_ms_per_second: 500,
+        }
     }
 }
 
@@ -293,4 +333,7 @@ pub struct Usage {
     pub rule_count: u64,
     /// By how many rules the last edit shrank each policy. Its history keeps them in memory until the next edit.
     pub dropped_rule_count: u64,
+    pub rule_bytes: u64,
+    /// The size of each policy's versions before its last one.
+    pub older_history_bytes: u64,
 }

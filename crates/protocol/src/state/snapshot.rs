@@ -12,7 +12,7 @@ use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use super::requests::AcceptedRequest;
-use super::{Policy, Tables, Vm};
+use super::{Policy, Tables, Upload, UploadId, Vm};
 use crate::command::{FEATURE_LEVEL, FeatureLevel};
 use crate::released;
 
@@ -34,6 +34,7 @@ pub(crate) enum Record {
     RecentRequest(AcceptedRequest),
     End,
     RetainedRequest(AcceptedRequest),
+    Upload(UploadId, Arc<Upload>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -60,6 +61,7 @@ impl Tables {
             .chain(self.vms.iter().map(|(id, vm)| Record::Vm(id.clone(), vm.clone())))
             .chain(self.recent_requests.iter().copied().map(Record::RecentRequest))
             .chain(self.retained_requests.values().copied().map(Record::RetainedRequest))
+            .chain(self.uploads.iter().map(|(&id, upload)| Record::Upload(id, upload.clone())))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -121,6 +123,7 @@ impl Tables {
                 Record::Vm(id, vm) => drop(self.vms.insert(id, vm)),
                 Record::RecentRequest(request) => self.recent_requests.push_back(request),
                 Record::RetainedRequest(request) => _ = self.retained_requests.insert(request.get_timed_key(), request),
+                Record::Upload(id, upload) => drop(self.uploads.insert(id, upload)),
                 Record::Header(_) | Record::End => {}
             }
         }

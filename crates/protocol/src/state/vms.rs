@@ -6,8 +6,8 @@ use std::sync::Arc;
 use epochwall_policy::{Id, MAX_POLICIES_PER_VM, RuleSet};
 
 use super::{State, Vm, VmSpec, get_policy_owner};
-use crate::Revision;
 use crate::command::{Author, BulkVm, Outcome, Refusal};
+use crate::{Revision, released};
 
 impl State {
     pub(super) fn put_vm(&mut self, id: Id, spec: VmSpec) -> Result<Outcome, Refusal> {
@@ -52,6 +52,9 @@ impl State {
     ) -> Result<Outcome, Refusal> {
         let policy_ids = collect_distinct_ids(policies.iter().map(|(id, _)| id))?;
         collect_distinct_ids(vms.iter().map(|vm| &vm.id))?;
+        let checks_placements = self.feature_level > released::FEATURE_LEVEL;
+        // The items that turn out to be no-ops depend on earlier changes.
+        let mut dependencies = Vec::new();
         for vm in &vms {
             self.check_spec(&vm.id, &vm.spec, |id| policy_ids.contains(id) || self.policies.contains_key(id))?;
             let Some(host) = &vm.host else { continue };
@@ -62,9 +65,16 @@ impl State {
             {
                 return Err(Refusal::AlreadyPlaced { vm: vm.id.clone(), host: self.get_host(grant.host).id.clone() });
             }
+            if let Some(old) = self.vms.get(&vm.id).filter(|_| checks_placements) {
+                match (old.get_placement(), old.get_open_migration()) {
+                    (Some(grant), _) => dependencies.extend([grant.epoch, grant.since]),
+                    (None, Some(migration)) => {
+                        return Err(Refusal::MigrationInProgress { vm: vm.id.clone(), epoch: migration.epoch });
+                    }
+                    (None, None) => {}
+                }
+            }
         }
-        // The items that turn out to be no-ops depend on earlier changes.
-        let mut dependencies = Vec::new();
         let author = author.map(|author| Author { is_tenant: false, ..author.clone() });
         for (id, rules) in policies {
             dependencies.push(self.put_policy(id, rules, author.as_ref())?.revision);

@@ -1,5 +1,9 @@
 //! Validation, conditions, idempotency, history, quotas and tokens.
 
+mod history;
+mod operator_fields;
+mod uploads;
+
 use std::collections::BTreeSet;
 
 use epochwall_policy::{Id, MAX_POLICIES_PER_VM, RulePatch};
@@ -244,4 +248,20 @@ fn last_operator_token_cannot_be_revoked() {
     fixture.accept(create("second", 2));
     fixture.accept(revoke("first"));
     assert!(matches!(fixture.refuse(revoke("first")), Refusal::TokenNotFound(_)));
+}
+
+fn build_tenant_request(command: Command) -> Request {
+    Request { author: Some(Author { name: parse_id("token"), is_tenant: true, unix_time_ms: 0 }), ..command.into() }
+}
+
+/// Returns a fixture whose state follows the rules of 6bbaf7d until it applies an entry of a higher level.
+fn create_level_1_fixture() -> Fixture {
+    let fixture = Fixture::new();
+    let mut tables = Tables::clone(&fixture.state);
+    tables.feature_level = 1;
+    Fixture { state: tables.into(), ..fixture }
+}
+
+fn restore_state(state: &State) -> State {
+    Tables::read_snapshot(&mut &encode_snapshot(state)[..]).unwrap().into()
 }

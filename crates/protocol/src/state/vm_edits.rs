@@ -1,0 +1,122 @@
+//! Partial and conditional writes of VMs. They are resolved when the entry is applied, so no stale read decides them.
+
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Id, MacAddress, RuleSet, VmIdentity};
+use serde::{Deserialize, Serialize};
+
+use super::{State, VmSpec};
+use crate::Revision;
+use crate::command::{Author, BulkVm, Outcome, Refusal};
+
+/// The fields of a [`VmSpec`] to change. `None` keeps the current value.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct VmEdit {
+    /// Whether a missing VM is created, with the default of each omitted field. That needs `tenant`.
+    pub can_create: bool,
+    pub tenant: Option<Id>,
+    pub operator_policies: Option<Vec<Id>>,
+    pub policies: Option<Vec<Id>>,
+    pub mac: Option<Option<MacAddress>>,
+    pub addresses: Option<Vec<IpNet>>,
+    pub source_check: Option<bool>,
+    pub additional_macs: Option<Vec<MacAddress>>,
+    pub dhcp_servers: Option<Vec<std::net::IpAddr>>,
+    pub serves_dhcp: Option<bool>,
+    pub advertises_routers: Option<bool>,
+}
+
+impl VmEdit {
+    fn apply_to(self, old: VmSpec) -> VmSpec {
+        VmSpec {
+            tenant: self.tenant.unwrap_or(old.tenant),
+            operator_policies: self.operator_policies.unwrap_or(old.operator_policies),
+            policies: self.policies.unwrap_or(old.policies),
+            identity: VmIdentity {
+                mac: self.mac.unwrap_or(old.identity.mac),
+                addresses: self.addresses.unwrap_or(old.identity.addresses),
+                source_check: self.source_check.unwrap_or(old.identity.source_check),
+                additional_macs: self.additional_macs.unwrap_or(old.identity.additional_macs),
+                dhcp_servers: self.dhcp_servers.unwrap_or(old.identity.dhcp_servers),
+                serves_dhcp: self.serves_dhcp.unwrap_or(old.identity.serves_dhcp),
+                advertises_routers: self.advertises_routers.unwrap_or(old.identity.advertises_routers),
+            },
+        }
+    }
+}
+
+/// Puts all policies, then edits all VMs, or changes nothing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BulkEdit {
+    pub policies: Vec<(Id, RuleSet)>,
+    /// Each VM with its edit and its first placement, as in [`BulkVm`].
+    pub vms: Vec<(Id, VmEdit, Option<Id>)>,
+    /// The versions that policies and VMs must have before the entry. 0 means that one must not exist.
+    pub expected_policy_versions: Vec<(Id, Revision)>,
+    pub expected_vm_versions: Vec<(Id, Revision)>,
+}
+
+impl State {
+    /// With `tenant`, the VM must be that tenant's, and only its `policies` may change.
+    pub(super) fn edit_vm(&mut self, id: Id, edit: VmEdit, tenant: Option<Id>) -> Result<Outcome, Refusal> {
+        let Some(tenant) = tenant else {
+            let spec = self.resolve_edit(&id, edit)?;
+            return self.put_vm(id, spec);
+        };
+        let vm = self.get_vm(id.as_str()).filter(|vm| vm.spec.tenant == tenant);
+        let old = &vm.ok_or_else(|| Refusal::VmNotFound(id.clone()))?.spec;
+        let new = edit.apply_to(old.clone());
+        match find_changed_operator_field(old, &new) {
+            Some(field) => Err(Refusal::OperatorField(field)),
+            None => self.set_vm_policies(id, tenant, new.policies),
+        }
+    }
+
+    pub(super) fn edit_bulk(&mut self, bulk: BulkEdit, author: Option<&Author>) -> Result<Outcome, Refusal> {
+        let check_version = |kind, (id, expected): &(Id, Revision), actual| match *expected == actual {
+            true => Ok(()),
+            false => Err(Refusal::ItemVersionMismatch { kind, id: id.clone(), expected: *expected, actual }),
+        };
+        for item in &bulk.expected_policy_versions {
+            check_version("policy", item, self.get_policy_version(&item.0))?;
+        }
+        for item in &bulk.expected_vm_versions {
+            check_version("VM", item, self.get_vm(item.0.as_str()).map_or(0, |vm| self.get_vm_version(vm)))?;
+        }
+        let resolve_vm = |(id, edit, host)| Ok(BulkVm { spec: self.resolve_edit(&id, edit)?, id, host });
+        let vms = bulk.vms.into_iter().map(resolve_vm).collect::<Result<_, Refusal>>()?;
+        self.load_bulk(bulk.policies, vms, author)
+    }
+
+    fn resolve_edit(&self, id: &Id, edit: VmEdit) -> Result<VmSpec, Refusal> {
+        let old = match (self.get_vm(id.as_str()), &edit.tenant) {
+            (Some(vm), _) => vm.spec.clone(),
+            (None, Some(tenant)) if edit.can_create => VmSpec {
+                tenant: tenant.clone(),
+                operator_policies: Vec::new(),
+                policies: Vec::new(),
+                identity: VmIdentity::default(),
+            },
+            (None, _) => return Err(Refusal::VmNotFound(id.clone())),
+        };
+        Ok(edit.apply_to(old))
+    }
+}
+
+fn find_changed_operator_field(old: &VmSpec, new: &VmSpec) -> Option<&'static str> {
+    // The patterns are exhaustive, so that a new field cannot be left out.
+    let VmSpec { tenant, operator_policies, policies: _, identity } = old;
+    let VmIdentity { mac, addresses, source_check, additional_macs, dhcp_servers, serves_dhcp, advertises_routers } =
+        identity;
+    let differences = [
+        ("tenant", *tenant != new.tenant),
+        ("operator_policies", *operator_policies != new.operator_policies),
+        ("mac", *mac != new.identity.mac),
+        ("addresses", *addresses != new.identity.addresses),
+        ("source_check", *source_check != new.identity.source_check),
+        ("additional_macs", *additional_macs != new.identity.additional_macs),
+        ("dhcp_servers", *dhcp_servers != new.identity.dhcp_servers),
+        ("serves_dhcp", *serves_dhcp != new.identity.serves_dhcp),
+        ("advertises_routers", *advertises_routers != new.identity.advertises_routers),
+    ];
+    differences.into_iter().find_map(|(field, is_changed)| is_changed.then_some(field))
+}
