@@ -3,6 +3,7 @@
 mod changes;
 mod control;
 mod deltas;
+mod eviction;
 mod fixture;
 mod fragments;
 mod frames;
@@ -10,3 +11,4 @@ mod parsing;
 mod statistics;
 mod tracking;
 mod transfer;
+mod tunnel;
