@@ -4,7 +4,8 @@ use bytes::Bytes;
 use epochwall_policy::{Id, RuleError, RulePatch, RuleSet};
 use serde::{Deserialize, Serialize};
 
-use crate::state::{BulkEdit, Decision, Quota, Token, UploadChunk, UploadId, VmEdit, VmSpec, Witness};
+use crate::lease::{LeaseCommand, Member};
+use crate::state::{BulkEdit, Decision, Quota, Token, UploadChunk, UploadId, VmEdit, VmSpec};
 use crate::{Epoch, HostIndex, Revision, SessionId, Term, released};
 
 /// Selects the rules by which entries are applied, so that replicas of different releases compute the same state.
@@ -155,6 +156,15 @@ pub enum Command {
         upload: UploadId,
         chunk: UploadChunk,
     },
+    /// Has the policy's hosts index the upload's rules, which are complete.
+    PrepareUpload {
+        upload: UploadId,
+    },
+    /// Has the hosts of `vm` index `policies`, which a later entry will attach.
+    PrepareAttachment {
+        vm: Id,
+        policies: Vec<Id>,
+    },
     /// Void unless the policy still has version `base`, and the upload exists and its chunks have `digest`.
     CommitUpload {
         id: Id,
@@ -190,11 +200,12 @@ pub enum Command {
         through: Revision,
         except: Vec<Revision>,
     },
-    InstallWitnesses {
-        members: Vec<Witness>,
+    Lease(LeaseCommand),
+    /// This entry and the next exist only in log format 1, whose witnesses were relays.
+    InstallReleasedWitnesses {
+        members: Vec<Member>,
     },
-    /// No live session accepts a lease from a generation below `generation` any more.
-    RetireWitnesses {
+    RetireReleasedWitnesses {
         generation: Revision,
     },
     CreateToken {

@@ -16,7 +16,6 @@ mod status;
 mod watches;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use epochwall_policy::Id;
 
@@ -279,8 +278,12 @@ impl Leader {
                 false => self.deliveries.queue_state(host),
             },
             (HostEvent::Report(report), Some(host)) => self.handle_report(replica, host, route, report, now),
-            // A restore has discarded the host, so only its own history's end can tell the agent to open a session.
-            (HostEvent::End(_) | HostEvent::Report(_), None) => self.deliveries.send_empty_state(state, route),
+            // The host first connected after the backup that this history was restored from.
+            (HostEvent::End(session) | HostEvent::Report(Report { session, .. }), None) => {
+                if session.history < state.history {
+                    self.deliveries.send_empty_state(state, route);
+                }
+            }
         }
     }
 
@@ -306,7 +309,10 @@ impl Leader {
             return;
         }
         if !state.is_session_live(host, report.session) {
-            return self.deliveries.queue_state(host);
+            if report.session.history <= state.history {
+                self.deliveries.queue_state(host);
+            }
+            return;
         }
         self.acknowledgements.confirm_changes(host, report.received, &report.lagging);
         self.preparations.confirm_host(host, report.received, &report.preparing);
@@ -393,12 +399,17 @@ impl Leader {
     /// Resolves the watches of the changes and preparations that `last_hop` has completed.
     fn resolve_watches(&mut self, state: &State, last_hop: Option<LastHop>, now: Time) {
         for (revision, started_at) in self.acknowledgements.take_completed() {
-            let duration: Duration = now.saturating_sub(started_at);
+            let duration = now.saturating_sub(started_at);
             if self.is_acknowledged(state, revision) {
                 self.watches.resolve_revision(revision, last_hop.map(|last_hop| ChangeTrace { duration, last_hop }));
             }
         }
         self.preparations.take_completed().into_iter().for_each(|revision| self.watches.resolve_revision(revision, None));
+    }
+
+    fn get_progress(&self) -> Progress<'_> {
+        let Self { acknowledgements, deliveries, reports, routes, .. } = self;
+        Progress { acknowledgements, deliveries, reports, routes }
     }
 
     fn grow_hosts(&mut self, state: &State) {

@@ -1,18 +1,22 @@
 //! Read-only views of the leader's state, for the API and metrics.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochwall_policy::Id;
 
 use super::Leader;
+use crate::lease::WitnessHealth;
 use crate::messages::Report;
 use crate::state::State;
+use crate::store::Replica;
+use crate::timing::RELAY_DISCONNECT_TIMEOUT;
 use crate::{HostIndex, Revision, Time};
 
 #[derive(Clone, Debug)]
 pub struct HostStatus {
+    /// The relay that the host's effects go through.
     pub relay: Option<Id>,
+    /// The host enforces every change through this revision.
     pub applied_revision: Option<Revision>,
     /// The number of VMs that are placed on the host and whose gate is not reported open.
     pub closed_gate_count: usize,
@@ -26,12 +30,8 @@ pub struct RelayStatus {
     pub address: String,
     pub failure_domain: String,
     pub is_healthy: bool,
-    pub is_witness: bool,
-    /// The time since its last heartbeat.
-    pub silence: Duration,
-    /// `None` while it loads its replica.
-    pub revision: Option<Revision>,
-    pub host_count: u32,
+    /// The number of hosts whose primary it is.
+    pub host_count: usize,
 }
 
 /// A change that is not yet acknowledged.
@@ -46,96 +46,96 @@ pub struct ChangeStatus {
 #[derive(Clone, Debug)]
 pub struct AwaitedHost {
     pub id: Id,
-    /// The witnesses whose confirmation the host's expiry still needs.
+    /// The witnesses whose confirmation the host's fence still needs.
     pub blocking_witnesses: Vec<Id>,
 }
 
+/// Counts since the election.
+#[derive(Clone, Copy, Debug)]
+pub struct DeliveryStatistics {
+    /// How often a host was sent its missing effects again.
+    pub retransmission_count: u64,
+    /// How often a host was sent its whole state.
+    pub state_count: u64,
+}
+
 impl Leader {
-    pub fn get_host_status(&self, state: &State, host: HostIndex) -> HostStatus {
-        let tracker = &self.hosts[host as usize];
-        let report = self.get_report(state, host);
+    pub fn get_host_status(&self, replica: &Replica, host: HostIndex) -> HostStatus {
+        let state = &replica.state;
+        let report = self.reports.find_live_report(state, host);
+        let route = self.routes.get_selected_route(host).or_else(|| self.routes.list_routes(host).next());
+        let link = report.and(route).map(|route| self.routes.get_link(route.relay));
+        let enforced = self.get_progress().get_enforced_revision(state, host);
+        let is_current = enforced >= replica.effects.get_last_revision(host);
         HostStatus {
-            relay: report.and(tracker.relay).and_then(|link| self.relays.get(&link)).map(|relay| relay.id.clone()),
-            applied_revision: report.map(|report| report.applied),
+            relay: self.directory.get_relays().iter().find(|(_, relay)| Some(relay.link) == link).map(|(id, _)| id.clone()),
+            applied_revision: report.map(|_| if is_current { state.revision } else { enforced }),
             closed_gate_count: count_closed_gates(state, host, report),
-            dropped_vm_ms: tracker.report.as_ref().map_or(0, |report| report.dropped_vm_ms),
+            dropped_vm_ms: self.reports.find_report(host).map_or(0, |report| report.dropped_vm_ms),
         }
     }
 
-    /// Returns the time since the last renewal, or since the election. `None` without a session.
+    /// Returns the time since any witness last renewed the host, to about a second. `None` without a session.
     pub fn get_silence(&self, state: &State, host: HostIndex, now: Time) -> Option<Duration> {
-        state.get_session_id(host).map(|_| now.saturating_sub(self.hosts[host as usize].renewed_at))
+        state.get_session_id(host).map(|_| self.fencing.fencer.get_silence(host, now).unwrap_or_default())
     }
 
-    /// Returns whether the host's session has reported in this term, and may still be renewed.
+    /// Returns whether the host's session has reported in this term, has a route, and may still be renewed.
     pub fn is_session_active(&self, state: &State, host: HostIndex) -> bool {
-        self.get_report(state, host).is_some() && !self.expiries.contains_key(&host)
+        let report = self.reports.find_live_report(state, host);
+        report.is_some_and(|report| !state.leases.get_floor(host).bars_session(report.session.id))
+            && self.routes.list_routes(host).next().is_some()
     }
 
     /// Returns the age of the oldest change that is not yet acknowledged.
     pub fn get_longest_wait(&self, now: Time) -> Duration {
-        let oldest = self.acknowledgements.pending.values().next();
-        oldest.map_or(Duration::ZERO, |pending| now.saturating_sub(pending.tracked_at))
+        let oldest = self.list_pending_revisions().next().and_then(|revision| self.acknowledgements.get_start_time(revision));
+        oldest.map_or(Duration::ZERO, |time| now.saturating_sub(time))
     }
 
-    pub fn list_relays(&self, state: &State, now: Time) -> Vec<RelayStatus> {
-        let witnesses = &state.get_witness_set().members;
-        let statuses = self.relays.values().filter_map(|relay| {
-            let hello = relay.hello.as_ref()?;
-            Some(RelayStatus {
-                id: relay.id.clone(),
-                is_store: relay.is_store,
-                address: hello.address.clone(),
-                failure_domain: hello.failure_domain.clone(),
-                is_healthy: self.is_relay_healthy(relay, now),
-                is_witness: witnesses.iter().any(|witness| witness.id == relay.id),
-                silence: now.saturating_sub(relay.heard_at),
-                revision: relay.revision,
-                host_count: relay.subscriber_count,
-            })
+    pub fn list_relays(&self, now: Time) -> Vec<RelayStatus> {
+        let statuses = self.directory.get_relays().iter().map(|(id, relay)| {
+            let index = self.routes.find_relay(relay.link);
+            RelayStatus {
+                id: id.clone(),
+                is_store: relay.is_embedded,
+                address: relay.location.address.clone(),
+                failure_domain: relay.location.failure_domain.clone(),
+                is_healthy: index.is_some() && now < relay.responsive_at + RELAY_DISCONNECT_TIMEOUT,
+                host_count: index.map_or(0, |index| self.routes.count_primary_hosts(index)),
+            }
         });
         statuses.collect()
     }
 
-    /// Returns the revision that every healthy relay has confirmed. While the directory is degraded, hosts also depend
-    /// on the relays that are behind, so those count too.
-    pub fn get_relayed_revision(&self, state: &State, now: Time) -> Revision {
-        let relays = self.relays.values().filter(|relay| match self.directory.is_degraded {
-            true => self.directory.is_responsive(relay, now),
-            false => self.is_relay_healthy(relay, now),
-        });
-        relays.filter_map(|relay| relay.revision).fold(state.revision, Revision::min)
+    pub fn list_witnesses(&self, state: &State, now: Time) -> Vec<WitnessHealth> {
+        self.fencing.fencer.list_witnesses(&state.leases, now)
+    }
+
+    pub fn get_delivery_statistics(&self) -> DeliveryStatistics {
+        DeliveryStatistics {
+            retransmission_count: self.deliveries.retransmission_count,
+            state_count: self.deliveries.state_count,
+        }
     }
 
     /// Returns the revisions that are not yet acknowledged, oldest first.
     pub fn list_pending_revisions(&self) -> impl ExactSizeIterator<Item = Revision> {
-        self.acknowledgements.pending.keys().copied()
+        self.acknowledgements.list_pending_revisions()
     }
 
     /// Returns `None` unless the change is still awaited.
     pub fn get_change_status(&self, state: &State, revision: Revision, now: Time) -> Option<ChangeStatus> {
-        let pending = self.acknowledgements.pending.get(&revision)?;
-        let (mut hosts, mut visited, mut revisions) = (BTreeSet::new(), BTreeSet::new(), vec![revision]);
-        while let Some(revision) = revisions.pop() {
-            let Some(pending) = self.acknowledgements.pending.get(&revision) else { continue };
-            let is_awaited =
-                |host: &&HostIndex| self.hosts[**host as usize].awaited_revisions.binary_search(&revision).is_ok();
-            hosts.extend(pending.change.holders.iter().filter(is_awaited));
-            revisions.extend(pending.change.prerequisites.iter().filter(|&&earlier| visited.insert(earlier)));
+        if self.is_acknowledged(state, revision) {
+            return None;
         }
-        let steady_relays = self.list_steady_relays(now);
+        let (holder_count, hosts) = self.acknowledgements.list_awaited_hosts(revision).unwrap_or_default();
         let describe_host = |host: HostIndex| {
-            let mut witnesses = self.list_blocking_witnesses(state, host);
-            if !self.expiries.contains_key(&host) && self.get_silence(state, host, now) > Some(state.lease) {
-                witnesses = self.list_missing_witnesses(state, host, &steady_relays);
-            }
-            AwaitedHost { id: state.get_host(host).id.clone(), blocking_witnesses: witnesses.into_iter().collect() }
+            let status = self.fencing.fencer.get_host_status(&state.leases, host, now);
+            let blocking_witnesses = status.into_iter().flat_map(|status| status.blocking_witnesses).collect();
+            AwaitedHost { id: state.get_host(host).id.clone(), blocking_witnesses }
         };
-        Some(ChangeStatus {
-            revision,
-            holder_count: pending.change.holders.len().max(hosts.len()),
-            awaited_hosts: hosts.into_iter().map(describe_host).collect(),
-        })
+        Some(ChangeStatus { revision, holder_count, awaited_hosts: hosts.into_iter().map(describe_host).collect() })
     }
 }
 

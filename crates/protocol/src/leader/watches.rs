@@ -1,20 +1,24 @@
 //! The conditions that API calls wait for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use epochwall_policy::Id;
 
-use super::{Leader, LeaderAction};
+use super::reports::Reports;
+use crate::messages::RelayTiming;
 use crate::state::{Grant, GrantState, State};
-use crate::{Epoch, HostIndex, Revision};
+use crate::{Epoch, HostIndex, LinkId, Revision};
 
-/// Chosen by the caller of [`Leader::watch`].
+/// Chosen by the caller of [`Leader::watch`](super::Leader::watch).
 pub type WatchId = u64;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Condition {
-    /// Every holder of the change has applied it or expired. Fails for a revision that is not yet applied.
+    /// Every holder of the change has applied it or is fenced. Fails for a revision that is not yet applied.
     Acknowledged(Revision),
+    /// Every host that is not silent has indexed the bodies of the preparation at this revision.
+    Prepared(Revision),
     /// The target has indexed the rules, and the source has tried to connect to it. Fails if the epoch is revoked.
     Staged { vm: Id, epoch: Epoch },
     /// The gate is open at this epoch. Fails if the epoch is revoked.
@@ -23,97 +27,133 @@ pub enum Condition {
     Settled { vm: Id },
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Resolution {
+    pub is_met: bool,
+    /// Set if the watch waited for a change's acknowledgement.
+    pub trace: Option<ChangeTrace>,
+}
+
+impl From<bool> for Resolution {
+    fn from(is_met: bool) -> Self {
+        Self { is_met, trace: None }
+    }
+}
+
+/// Where a change waited after the leader had applied it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChangeTrace {
+    /// Until its acknowledgement.
+    pub duration: Duration,
+    pub last_hop: LastHop,
+}
+
+/// What completed a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LastHop {
+    Report { host: HostIndex, relay: LinkId, timing: RelayTiming, is_retransmitted: bool },
+    /// The host's leases below the change ran out.
+    Fence(HostIndex),
+    SessionEnd(HostIndex),
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Watches {
     by_revision: BTreeMap<Revision, Vec<WatchId>>,
     by_vm: BTreeMap<Id, Vec<(WatchId, Condition)>>,
+    /// The watched VMs on which each host holds a grant.
+    vms_by_host: BTreeMap<HostIndex, BTreeSet<Id>>,
+    resolutions: VecDeque<(WatchId, Resolution)>,
 }
 
-impl Leader {
-    /// Emits [`LeaderAction::Resolve`] once `condition` is decided, which may be at once.
-    pub fn watch(&mut self, state: &State, watch: WatchId, condition: Condition) {
+impl Watches {
+    /// A condition on a revision must be undecided.
+    pub fn add_watch(&mut self, state: &State, reports: &Reports, watch: WatchId, condition: Condition) {
         match &condition {
-            Condition::Acknowledged(revision) => match self.evaluate(state, &condition) {
-                Some(is_met) => self.actions.push_back(LeaderAction::Resolve { watch, is_met }),
-                None => self.watches.by_revision.entry(*revision).or_default().push(watch),
-            },
+            Condition::Acknowledged(revision) | Condition::Prepared(revision) => {
+                self.by_revision.entry(*revision).or_default().push(watch);
+            }
             Condition::Staged { vm, .. } | Condition::Open { vm, .. } | Condition::Settled { vm } => {
                 let vm = vm.clone();
-                self.watches.by_vm.entry(vm.clone()).or_default().push((watch, condition));
-                self.check_vm_watches(state, &vm);
+                self.by_vm.entry(vm.clone()).or_default().push((watch, condition));
+                self.check_vm(state, reports, &vm);
             }
         }
     }
 
-    pub fn unwatch(&mut self, watch: WatchId, condition: &Condition) {
+    pub fn remove_watch(&mut self, watch: WatchId, condition: &Condition) {
         match condition {
-            Condition::Acknowledged(revision) => {
-                self.watches.by_revision.entry(*revision).and_modify(|watches| watches.retain(|&id| id != watch));
+            Condition::Acknowledged(revision) | Condition::Prepared(revision) => {
+                self.by_revision.entry(*revision).and_modify(|watches| watches.retain(|&id| id != watch));
             }
             Condition::Staged { vm, .. } | Condition::Open { vm, .. } | Condition::Settled { vm } => {
-                self.watches.by_vm.entry(vm.clone()).and_modify(|watches| watches.retain(|(id, _)| *id != watch));
+                self.by_vm.entry(vm.clone()).and_modify(|watches| watches.retain(|(id, _)| *id != watch));
             }
         }
     }
 
-    pub(super) fn resolve_change_watches(&mut self, revision: Revision) {
-        let watches = self.watches.by_revision.remove(&revision).into_iter().flatten();
-        self.actions.extend(watches.map(|watch| LeaderAction::Resolve { watch, is_met: true }));
+    pub fn poll_resolution(&mut self) -> Option<(WatchId, Resolution)> {
+        self.resolutions.pop_front()
     }
 
-    pub(super) fn check_host_watches(&mut self, state: &State, host: HostIndex) {
-        for vm in std::mem::take(&mut self.hosts[host as usize].watched_vms) {
-            self.check_vm_watches(state, &vm);
+    pub fn list_watched_revisions(&self) -> Vec<Revision> {
+        self.by_revision.keys().copied().collect()
+    }
+
+    pub fn resolve_revision(&mut self, revision: Revision, trace: Option<ChangeTrace>) {
+        let watches = self.by_revision.remove(&revision).into_iter().flatten();
+        self.resolutions.extend(watches.map(|watch| (watch, Resolution { is_met: true, trace })));
+    }
+
+    pub fn check_host(&mut self, state: &State, reports: &Reports, host: HostIndex) {
+        for vm in self.vms_by_host.remove(&host).unwrap_or_default() {
+            self.check_vm(state, reports, &vm);
         }
     }
 
-    pub(super) fn check_vm_watches(&mut self, state: &State, id: &Id) {
-        let Some(mut watches) = self.watches.by_vm.remove(id) else { return };
+    pub fn check_vm(&mut self, state: &State, reports: &Reports, id: &Id) {
+        let Some(mut watches) = self.by_vm.remove(id) else { return };
         watches.retain(|(watch, condition)| {
-            let result = self.evaluate(state, condition);
-            self.actions.extend(result.map(|is_met| LeaderAction::Resolve { watch: *watch, is_met }));
+            let result = evaluate_vm_condition(state, reports, condition);
+            self.resolutions.extend(result.map(|is_met| (*watch, is_met.into())));
             result.is_none()
         });
         if watches.is_empty() {
             return;
         }
-        self.watches.by_vm.insert(id.clone(), watches);
+        self.by_vm.insert(id.clone(), watches);
         for grant in state.vms.get(id).into_iter().flat_map(|vm| &vm.grants) {
-            let watched_vms = &mut self.hosts[grant.host as usize].watched_vms;
-            if !watched_vms.contains(id) {
-                watched_vms.push(id.clone());
-            }
+            self.vms_by_host.entry(grant.host).or_default().insert(id.clone());
         }
     }
+}
 
-    /// Returns `None` while the condition is undecided.
-    fn evaluate(&self, state: &State, condition: &Condition) -> Option<bool> {
-        let (id, epoch) = match condition {
-            Condition::Acknowledged(revision) if *revision > state.revision => return Some(false),
-            Condition::Acknowledged(revision) => return self.is_acknowledged(state, *revision).then_some(true),
-            Condition::Settled { vm } => return state.vms.get(vm).is_none_or(|vm| vm.is_settled()).then_some(true),
-            Condition::Staged { vm, epoch } | Condition::Open { vm, epoch } => (vm, *epoch),
-        };
-        let grants = state.vms.get(id).map_or(&[][..], |vm| &vm.grants);
-        let Some(grant) = grants.iter().find(|grant| grant.epoch == epoch && grant.state != GrantState::Revoked) else {
-            return Some(false);
-        };
-        let report = self.get_report(state, grant.host)?;
-        let is_met = match report.statuses.iter().find(|status| status.vm == *id) {
-            _ if report.shows_open_gate(id, epoch) => true,
-            None => false,
-            Some(status) if status.epoch != epoch || matches!(condition, Condition::Open { .. }) => false,
-            Some(status) => status.is_ready && grants.iter().all(|source| self.has_contacted(state, id, source, epoch)),
-        };
-        is_met.then_some(true)
-    }
+/// Returns `None` while the condition is undecided.
+fn evaluate_vm_condition(state: &State, reports: &Reports, condition: &Condition) -> Option<bool> {
+    let (id, epoch) = match condition {
+        Condition::Acknowledged(_) | Condition::Prepared(_) => return None,
+        Condition::Settled { vm } => return state.vms.get(vm).is_none_or(|vm| vm.is_settled()).then_some(true),
+        Condition::Staged { vm, epoch } | Condition::Open { vm, epoch } => (vm, *epoch),
+    };
+    let grants = state.vms.get(id).map_or(&[][..], |vm| &vm.grants);
+    let Some(grant) = grants.iter().find(|grant| grant.epoch == epoch && grant.state != GrantState::Revoked) else {
+        return Some(false);
+    };
+    let report = reports.find_live_report(state, grant.host)?;
+    let is_met = match report.find_status(id) {
+        _ if report.shows_open_gate(id, epoch) => true,
+        None => false,
+        Some(status) if status.epoch != epoch || matches!(condition, Condition::Open { .. }) => false,
+        Some(status) => status.is_ready && grants.iter().all(|source| has_contacted(state, reports, id, source, epoch)),
+    };
+    is_met.then_some(true)
+}
 
-    /// Returns true unless `source` is an active grant whose live session has yet to try to reach the holder of `epoch`.
-    fn has_contacted(&self, state: &State, id: &Id, source: &Grant, epoch: Epoch) -> bool {
-        if source.state != GrantState::Active || source.epoch == epoch || state.get_session_id(source.host).is_none() {
-            return true;
-        }
-        let mut statuses = self.get_report(state, source.host).into_iter().flat_map(|report| &report.statuses);
-        statuses.any(|status| status.vm == *id && status.contacted_epoch == Some(epoch))
+/// Returns true unless `source` is an active grant whose live session has yet to try to reach the holder of `epoch`.
+fn has_contacted(state: &State, reports: &Reports, id: &Id, source: &Grant, epoch: Epoch) -> bool {
+    if source.state != GrantState::Active || source.epoch == epoch || state.get_session_id(source.host).is_none() {
+        return true;
     }
+    let status = reports.find_live_report(state, source.host).and_then(|report| report.find_status(id));
+    status.is_some_and(|status| status.contacted_epoch == Some(epoch))
 }

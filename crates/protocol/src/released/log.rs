@@ -83,8 +83,8 @@ impl From<Command> for command::Command {
                 Self::RetireGrant { vm, epoch, handoff: handoff.map(Into::into) }
             }
             Command::Acknowledge { through, except } => Self::Acknowledge { through, except },
-            Command::InstallWitnesses { members } => Self::InstallWitnesses { members: convert_items(members) },
-            Command::RetireWitnesses { generation } => Self::RetireWitnesses { generation },
+            Command::InstallWitnesses { members } => Self::InstallReleasedWitnesses { members: convert_items(members) },
+            Command::RetireWitnesses { generation } => Self::RetireReleasedWitnesses { generation },
             Command::CreateToken { digest, token } => Self::CreateToken { digest, token: token.into() },
             Command::RevokeToken { id } => Self::RevokeToken { id },
             Command::RevokeCertificate { serial } => Self::RevokeCertificate { serial },

@@ -101,7 +101,7 @@ struct Witness {
     failure_domain: String,
 }
 
-impl From<Witness> for state::Witness {
+impl From<Witness> for crate::lease::Member {
     fn from(Witness { id, address, failure_domain }: Witness) -> Self {
         Self { id, address, failure_domain }
     }

@@ -61,7 +61,7 @@ impl From<Tables> for state::Tables {
         tables.revision = released.revision;
         tables.hosts = released.hosts.into_iter().map(|host| Arc::new(host.into())).collect();
         tables.unacknowledged = released.unacknowledged.into_iter().map(convert_change).collect();
-        tables.witness_sets = convert_items(released.witness_sets);
+        tables.inherit_witness_sets(convert_items(released.witness_sets));
         tables.tokens = released.tokens.into_iter().collect();
         tables.revoked_serials = released.revoked_serials.into_iter().collect();
         tables.quotas = released.quotas.into_iter().collect();
@@ -87,13 +87,13 @@ impl From<Host> for state::Host {
 struct Session {
     id: u64,
     nonce: [u8; 32],
-    lease: Duration,
-    witness_generation: u64,
+    _lease: Duration,
+    _witness_generation: u64,
 }
 
 impl From<Session> for state::Session {
-    fn from(Session { id, nonce, lease, witness_generation }: Session) -> Self {
-        Self { id, nonce, lease, witness_generation }
+    fn from(Session { id, nonce, .. }: Session) -> Self {
+        Self { id, nonce }
     }
 }
 
@@ -116,9 +116,9 @@ struct WitnessSet {
     members: Vec<Witness>,
 }
 
-impl From<WitnessSet> for state::WitnessSet {
+impl From<WitnessSet> for (u64, Vec<crate::lease::Member>) {
     fn from(WitnessSet { generation, members }: WitnessSet) -> Self {
-        Self { generation, members: convert_items(members) }
+        (generation, convert_items(members))
     }
 }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use super::{Change, State};
-use crate::Revision;
 use crate::command::{Outcome, Refusal};
+use crate::{HostIndex, Revision};
 
 impl State {
     /// Records the holders of the current entry. A later leader could not derive them from later attachments.
@@ -14,6 +14,9 @@ impl State {
         for policy in &self.effects.policies {
             holders.extend(self.list_policy_hosts(policy.as_str()));
             prerequisites.extend(self.indexes.detachments.get(policy).into_iter().flatten());
+        }
+        if self.effects.has_new_witnesses {
+            holders.extend(0..self.hosts.len() as HostIndex);
         }
         holders.retain(|&host| self.get_session_id(host).is_some());
         if holders.is_empty() && prerequisites.is_empty() {

@@ -17,7 +17,8 @@ const PARALLEL_BUILD_ROW_COUNT: usize = 10_000;
 pub(super) struct Indexes {
     pub host_by_id: BTreeMap<Id, HostIndex>,
     /// The live session of each host.
-    pub sessions: Vec<Option<SessionId>>,
+    sessions: Vec<Option<SessionId>>,
+    session_count: usize,
     /// The VMs on which each host holds a grant.
     pub host_vms: Vec<BTreeSet<Id>>,
     /// The number of VMs that are placed on each host.
@@ -130,11 +131,17 @@ impl Indexes {
     pub fn add_host(&mut self, id: Id, session: Option<SessionId>) -> HostIndex {
         let host = self.sessions.len() as HostIndex;
         self.host_by_id.insert(id, host);
-        self.sessions.push(session);
+        self.sessions.push(None);
+        self.set_session(host, session);
         self.host_vms.push(BTreeSet::new());
         self.placed_vm_counts.push(0);
         self.epoch_bounds.push(0);
         host
+    }
+
+    pub fn set_session(&mut self, host: HostIndex, session: Option<SessionId>) {
+        let previous = std::mem::replace(&mut self.sessions[host as usize], session);
+        self.session_count = self.session_count + usize::from(session.is_some()) - usize::from(previous.is_some());
     }
 
     /// `old` and `new` are the usage of `policy` alone, which is zero while it does not exist.
@@ -256,6 +263,10 @@ impl State {
     /// Returns the id of the host's live session.
     pub fn get_session_id(&self, host: HostIndex) -> Option<SessionId> {
         *self.indexes.sessions.get(host as usize)?
+    }
+
+    pub fn count_sessions(&self) -> usize {
+        self.indexes.session_count
     }
 
     /// Returns the VMs on which the host holds a grant in any state.

@@ -7,6 +7,7 @@ mod indexes;
 mod key_map;
 mod placement;
 mod policies;
+mod preparations;
 mod records;
 mod requests;
 mod sessions;
@@ -23,6 +24,7 @@ use epochwall_policy::Id;
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
+pub use self::preparations::Preparation;
 pub use self::records::*;
 pub(crate) use self::requests::AcceptedRequest;
 pub(crate) use self::snapshot::Record;
@@ -30,6 +32,7 @@ pub use self::snapshot::SnapshotError;
 pub use self::uploads::{PolicyWrite, Upload, UploadChunk, UploadId, UploadPlan};
 pub use self::vm_edits::{BulkEdit, VmEdit};
 use crate::command::{Command, FEATURE_LEVEL, FeatureLevel, Outcome, Refusal, Request};
+use crate::lease::{LeaseTable, Member};
 use crate::{HistoryId, HostIndex, Revision, Term};
 
 /// Freeing rules of this size takes over 10 µs.
@@ -42,8 +45,7 @@ pub struct Tables {
     pub feature_level: FeatureLevel,
     pub history: HistoryId,
     pub revision: Revision,
-    /// The lease duration of new sessions.
-    pub lease: Duration,
+    pub leases: LeaseTable,
     #[serde(skip)]
     pub policies: OrdMap<Id, Arc<Policy>>,
     /// Includes deleted VMs that still have grants.
@@ -51,8 +53,8 @@ pub struct Tables {
     pub vms: OrdMap<Id, Arc<Vm>>,
     pub hosts: Vector<Arc<Host>>,
     pub unacknowledged: OrdMap<Revision, Arc<Change>>,
-    /// In generation order and never empty. The last set is the current one.
-    pub witness_sets: Vec<WitnessSet>,
+    /// The witness sets of log format 1, each with the revision that installed it. [`Self::leases`] inherits them.
+    released_witness_sets: Vec<(Revision, Vec<Member>)>,
     /// Keyed by the SHA-256 digest of the token's secret.
     pub tokens: OrdMap<[u8; 32], Token>,
     pub revoked_serials: OrdSet<String>,
@@ -73,12 +75,12 @@ impl Tables {
             feature_level: FEATURE_LEVEL,
             history,
             revision: 0,
-            lease,
+            leases: LeaseTable::new(history, lease),
             policies: OrdMap::new(),
             vms: OrdMap::new(),
             hosts: Vector::new(),
             unacknowledged: OrdMap::new(),
-            witness_sets: vec![WitnessSet { generation: 0, members: Vec::new() }],
+            released_witness_sets: Vec::new(),
             tokens: OrdMap::new(),
             revoked_serials: OrdSet::new(),
             quotas: OrdMap::new(),
@@ -86,12 +88,6 @@ impl Tables {
             recent_requests: Vector::new(),
             retained_requests: Default::default(),
         }
-    }
-
-    /// Returns tables that hold only what lease renewal needs.
-    pub fn copy_hosts(&self) -> Self {
-        let (hosts, witness_sets) = (self.hosts.clone(), self.witness_sets.clone());
-        Self { revision: self.revision, hosts, witness_sets, ..Self::new(self.history, self.lease) }
     }
 
     /// Returns the VM unless it is deleted.
@@ -113,14 +109,12 @@ impl Tables {
         self.policies.get(id).map_or(0, |policy| policy.get_version())
     }
 
-    pub fn get_witness_set(&self) -> &WitnessSet {
-        self.witness_sets.last().expect("witness_sets is never empty")
-    }
-
     pub fn get_quota(&self, tenant: &str) -> Quota {
         self.quotas.get(tenant).copied().unwrap_or_default()
     }
 }
+
+pub type Garbage = Vec<Arc<dyn Debug + Send + Sync>>;
 
 /// What one entry changed.
 #[derive(Clone, Debug, Default)]
@@ -135,7 +129,13 @@ pub struct Effects {
     /// Set if the entry must be acknowledged.
     pub change: Option<Arc<Change>>,
     /// Large values that the entry removed from the state. The caller drops them outside its lock.
-    pub garbage: Vec<Arc<dyn Debug + Send + Sync>>,
+    pub garbage: Garbage,
+    /// Every live session must learn the new witness sets.
+    pub has_new_witnesses: bool,
+    pub has_new_secret: bool,
+    pub preparation: Option<Preparation>,
+    /// The revision that prepared the rules which this entry put in force.
+    pub prepared_at: Option<Revision>,
     detached_policies: Vec<Id>,
     /// Earlier changes that the entry repeats.
     dependencies: Vec<Revision>,
@@ -211,6 +211,7 @@ impl State {
             Command::EditVm { id, edit, tenant } => self.edit_vm(id, *edit, tenant),
             Command::EditBulk(bulk) => self.edit_bulk(bulk, author),
             Command::CommitUpload { id, base, upload, digest } => self.commit_upload(id, base, upload, digest, author),
+            Command::Lease(command) => self.apply_lease_command(&command),
             // The remaining commands change no rule and revoke no grant, so they need no acknowledgement.
             Command::BeginUpload { id, base, rule_count } => {
                 return self.begin_upload(term, id, base, rule_count, author);
@@ -223,8 +224,10 @@ impl State {
             Command::ExpireSessions { sessions, .. } => return self.end_sessions(&sessions),
             Command::RetireGrant { vm, epoch, handoff } => return self.retire_grant(vm, epoch, handoff),
             Command::Acknowledge { through, except } => return self.acknowledge_changes(through, &except),
-            Command::InstallWitnesses { members } => return self.install_witnesses(members),
-            Command::RetireWitnesses { generation } => return self.retire_witnesses(generation),
+            Command::PrepareUpload { upload } => return self.prepare_upload(upload),
+            Command::PrepareAttachment { vm, policies } => return self.prepare_attachment(&vm, &policies),
+            Command::InstallReleasedWitnesses { members } => return self.install_released_witnesses(members),
+            Command::RetireReleasedWitnesses { generation } => return self.retire_released_witnesses(generation),
             Command::CreateToken { digest, token } => return self.create_token(digest, token),
             Command::RevokeToken { id } => return self.revoke_token(id),
             Command::RevokeCertificate { serial } => return self.revoke_certificate(serial),

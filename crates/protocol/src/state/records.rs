@@ -2,7 +2,6 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
 
 use epochwall_policy::{Id, RuleDelta, RuleSet, VmIdentity};
 use serde::{Deserialize, Serialize};
@@ -252,9 +251,6 @@ pub struct Host {
 pub struct Session {
     pub id: SessionId,
     pub nonce: [u8; 32],
-    pub lease: Duration,
-    /// The witness generation when the session opened. The agent accepts no lease from an older one.
-    pub witness_generation: Revision,
 }
 
 /// A committed change that the log does not yet record as acknowledged.
@@ -265,27 +261,6 @@ pub struct Change {
     /// Earlier changes that detached an affected policy, or that this change repeats.
     pub prerequisites: Vec<Revision>,
     pub detached_policies: Vec<Id>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Witness {
-    pub id: Id,
-    pub address: String,
-    pub failure_domain: String,
-}
-
-/// The relays whose majority can renew a lease when the leader does not answer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WitnessSet {
-    /// The revision that installed the set.
-    pub generation: Revision,
-    pub members: Vec<Witness>,
-}
-
-impl WitnessSet {
-    pub fn is_majority(&self, member_count: usize) -> bool {
-        member_count > self.members.len() / 2
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

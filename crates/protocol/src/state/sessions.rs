@@ -4,14 +4,25 @@ use std::sync::Arc;
 
 use epochwall_policy::Id;
 
-use super::{Host, Session, State, Tables, Vm, Witness, WitnessSet};
+use super::{Host, Session, State, Tables, Vm};
 use crate::command::{Outcome, Refusal, SessionRequest};
+use crate::lease::{LeaseCommand, LeaseTable, Member};
+use crate::messages::SessionKey;
 use crate::{HistoryId, HostIndex, Revision, SessionId, compute_digest};
 
 impl Session {
     /// Returns whether `request` proves that this session can no longer forward.
     pub fn is_abandoned_by(&self, request: &SessionRequest) -> bool {
         request.abandoned_secrets.iter().any(|secret| compute_digest(secret) == self.nonce)
+    }
+}
+
+impl Tables {
+    /// Gives the same result whether a replica read `sets` from a snapshot or from the log.
+    pub(crate) fn inherit_witness_sets(&mut self, sets: Vec<(Revision, Vec<Member>)>) {
+        let revision = sets.last().map_or(0, |(generation, _)| *generation);
+        self.leases = LeaseTable::from_version_1(self.history, revision, self.leases.get_lease(), sets.clone());
+        self.released_witness_sets = sets;
     }
 }
 
@@ -26,8 +37,7 @@ impl State {
             }
             self.end_sessions(&[(host, live.id)])?;
         }
-        let witness_generation = self.get_witness_set().generation;
-        let session = Session { id: self.revision, nonce: request.nonce, lease: self.lease, witness_generation };
+        let session = Session { id: self.revision, nonce: request.nonce };
         let SessionRequest { failure_domain, handoff_address, .. } = request;
         let host = known_host.unwrap_or_else(|| self.indexes.add_host(id.clone(), None));
         self.store_host(host, Host { id, failure_domain, handoff_address, session: Some(session) });
@@ -49,7 +59,7 @@ impl State {
     }
 
     fn store_host(&mut self, index: HostIndex, host: Host) {
-        self.indexes.sessions[index as usize] = host.session.as_ref().map(|session| session.id);
+        self.indexes.set_session(index, host.session.as_ref().map(|session| session.id));
         match self.tables.hosts.get_mut(index as usize) {
             Some(slot) => *slot = Arc::new(host),
             None => self.tables.hosts.push_back(Arc::new(host)),
@@ -57,15 +67,31 @@ impl State {
         self.effects.sessions.push(index);
     }
 
-    pub(super) fn install_witnesses(&mut self, members: Vec<Witness>) -> Result<Outcome, Refusal> {
-        self.tables.witness_sets.push(WitnessSet { generation: self.tables.revision, members });
+    /// A change of the witness sets is held by every session, because a set is retired only once none uses it.
+    pub(super) fn apply_lease_command(&mut self, command: &LeaseCommand) -> Result<Outcome, Refusal> {
+        let had_secret = self.leases.has_secret();
+        self.effects.has_new_witnesses = self.tables.leases.apply(self.tables.revision, command);
+        self.effects.has_new_secret = self.leases.has_secret() != had_secret;
         self.accept()
     }
 
-    pub(super) fn retire_witnesses(&mut self, generation: Revision) -> Result<Outcome, Refusal> {
-        let generation = generation.min(self.get_witness_set().generation);
-        self.tables.witness_sets.retain(|set| set.generation >= generation);
+    pub(super) fn install_released_witnesses(&mut self, members: Vec<Member>) -> Result<Outcome, Refusal> {
+        let mut sets = self.released_witness_sets.clone();
+        sets.push((self.revision, members));
+        self.tables.inherit_witness_sets(sets);
         self.accept()
+    }
+
+    pub(super) fn retire_released_witnesses(&mut self, generation: Revision) -> Result<Outcome, Refusal> {
+        let mut sets = self.released_witness_sets.clone();
+        sets.drain(..sets.partition_point(|(other, _)| *other < generation).min(sets.len().saturating_sub(1)));
+        self.tables.inherit_witness_sets(sets);
+        self.accept()
+    }
+
+    /// Returns whether `session` is the live one of `host`.
+    pub fn is_session_live(&self, host: HostIndex, session: SessionKey) -> bool {
+        session.history == self.history && self.get_session_id(host) == Some(session.id)
     }
 
     /// Starts a new history from restored tables. `history` also becomes the revision, so it must exceed every revision
@@ -76,7 +102,8 @@ impl State {
         let sessions: Vec<_> = (0..self.hosts.len() as HostIndex).filter_map(list_session).collect();
         self.end_sessions(&sessions).expect("end_sessions refuses nothing");
         self.tables.unacknowledged.clear();
-        self.tables.witness_sets = vec![WitnessSet { generation: history, members: Vec::new() }];
+        self.tables.leases = self.leases.start_history(history, true);
+        self.tables.released_witness_sets.clear();
         // The old history may have issued later epochs and versions, which must not outrank the restored ones.
         for (id, vm) in self.tables.vms.clone() {
             let mut vm = Vm { spec_version: history, modified: history, ..Vm::clone(&vm) };

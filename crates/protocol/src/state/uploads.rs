@@ -35,6 +35,8 @@ pub struct Upload {
     pub delta: RuleDelta,
     /// Covers the chunks so far, in order.
     pub digest: [u8; 32],
+    /// The revision of its `PrepareUpload`.
+    pub prepared_at: Option<Revision>,
 }
 
 /// All removals precede all additions, so the rule count never exceeds both the base's and the result's.
@@ -154,13 +156,13 @@ impl State {
         self.check_base(&id, base)?;
         self.check_replacement_quota(&id, rule_count, author)?;
         let rules = self.policies.get(&id).map(|policy| policy.rules.clone()).unwrap_or_default();
-        let upload = Upload { policy: id, base, term, rules, delta: RuleDelta::default(), digest: [0; 32] };
+        let upload = Upload { policy: id, base, term, rules, delta: RuleDelta::default(), digest: [0; 32], prepared_at: None };
         self.tables.uploads.insert(self.tables.revision, Arc::new(upload));
         self.accept()
     }
 
     pub(super) fn extend_upload(&mut self, id: UploadId, chunk: UploadChunk) -> Result<Outcome, Refusal> {
-        let mut upload = Upload::clone(self.uploads.get(&id).ok_or(Refusal::UploadIncomplete)?);
+        let mut upload = Upload::clone(self.uploads.get(&id).filter(|upload| upload.prepared_at.is_none()).ok_or(Refusal::UploadIncomplete)?);
         upload.digest = chunk.extend_digest(upload.digest);
         match chunk {
             UploadChunk::Remove(_) if !upload.delta.added.is_empty() => return Err(Refusal::UploadIncomplete),
@@ -192,6 +194,7 @@ impl State {
         let upload = upload.filter(|upload| upload.digest == digest).ok_or(Refusal::UploadIncomplete)?.clone();
         self.check_replacement_quota(&id, upload.rules.len() as u64, author)?;
         self.tables.uploads.remove(&upload_id);
+        self.effects.prepared_at = upload.prepared_at;
         self.replace_rules(id, upload.rules.clone(), upload.delta.clone(), author)
     }
 

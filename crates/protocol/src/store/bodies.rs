@@ -45,7 +45,7 @@ impl BodyJob {
     }
 
     pub fn build_message(self) -> StoreToRelay {
-        let rules = self.source.and_then(|source| source.read_rules(self.key.revision));
+        let rules = self.source.and_then(|source| source.read_rules(&self.key));
         let is_found = rules.is_some();
         let body = RelayToAgent::Body(Body { key: self.key.clone(), rules });
         let message = postcard::to_stdvec(&body).expect("a body has no unserializable field").into();
@@ -54,10 +54,11 @@ impl BodyJob {
 }
 
 impl BodySource {
-    fn read_rules(self, revision: Revision) -> Option<(Revision, RuleSet)> {
+    fn read_rules(self, key: &BodyKey) -> Option<(Revision, RuleSet)> {
+        let revision = key.revision;
         match self {
             Self::Upload(rules) => Some((revision, rules)),
-            Self::Policy { policy, may_substitute } => match policy.reconstruct_rules(revision) {
+            Self::Policy { policy, may_substitute } => match policy.reconstruct_rules(&key.policy, revision).ok() {
                 Some(rules) => Some((revision, rules)),
                 None => (may_substitute && policy.get_version() > revision).then(|| (policy.get_version(), policy.rules.clone())),
             },

@@ -144,7 +144,11 @@ fn derive_effects(state: &State, changed: &Effects) -> Vec<(EffectKind, Vec<Host
         if hosts.is_empty() {
             return Vec::new();
         }
-        let changes = RuleChanges { policies: vec![announce_policy(state, policy)], ..RuleChanges::default() };
+        let mut announcement = announce_policy(state, policy);
+        if let Some(key) = changed.prepared_at {
+            announcement.source = PolicySource::Prepared(key);
+        }
+        let changes = RuleChanges { policies: vec![announcement], ..RuleChanges::default() };
         return vec![(EffectKind::Rules(changes), hosts)];
     }
     let mut items: BTreeMap<HostIndex, (Vec<&Id>, Vec<&Id>)> = BTreeMap::new();

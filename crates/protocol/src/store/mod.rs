@@ -19,7 +19,7 @@ use crate::command::{Command, Outcome, Refusal, Request};
 use crate::leader::{Leader, LeaderConfig, Resolution, WatchId};
 use crate::lease::{SetKind, StoreToWitness, WitnessFeed, WitnessToStore};
 use crate::messages::{BodyKey, RelayToStore, StoreToRelay};
-use crate::state::State;
+use crate::state::{Garbage, State};
 use crate::timing::RELAY_PING_INTERVAL;
 use crate::{LinkId, Term, Time};
 
@@ -141,10 +141,11 @@ impl StoreNode {
     }
 
     /// Applies the next committed entry, which was appended in `term`. Raft's own entries have no `request`.
+    /// Also returns the large values that the entry removed, for the caller to drop outside its lock.
     ///
     /// # Panics
     /// If no state has been restored.
-    pub fn apply_entry(&mut self, term: Term, request: Option<Request>, now: Time) -> Result<Outcome, Refusal> {
+    pub fn apply_entry(&mut self, term: Term, request: Option<Request>, now: Time) -> (Result<Outcome, Refusal>, Garbage) {
         if self.leader.as_ref().is_some_and(|leader| leader.get_term() != term) {
             self.stop_leading();
         }
@@ -163,7 +164,7 @@ impl StoreNode {
         }
         self.applied_term = term;
         self.start_leading(now);
-        result
+        (result, changed.garbage)
     }
 
     /// `elected_term` is set while Raft has elected this node.
