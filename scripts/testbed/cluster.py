@@ -126,14 +126,18 @@ class Cluster:
     def start_client(self, *arguments: Argument) -> subprocess.Popen[bytes]:
         return self.control.start_process("client", *self.get_client_command(*arguments))
 
-    def call_api(self, method: str, path: str, body: object = None) -> JsonValue:
-        """A write returns once it is enforced."""
+    def connect_api(self) -> socket.socket:
         context = ssl.create_default_context(cafile=self.certificates / "ca.pem")
-        headers = {"Authorization": f"Bearer {self.token_file.read_text().strip()}", "Content-Type": "application/json"}
         with self.control.create_socket(socket.AF_INET, socket.SOCK_STREAM) as stream:
             stream.connect((STORE_IP, API_PORT))
+            return context.wrap_socket(stream, server_hostname=STORE_IP)
+
+    def call_api(self, method: str, path: str, body: object = None) -> JsonValue:
+        """A write returns once it is enforced."""
+        headers = {"Authorization": f"Bearer {self.token_file.read_text().strip()}", "Content-Type": "application/json"}
+        with self.connect_api() as stream:
             connection = http.client.HTTPConnection(STORE_IP, API_PORT)
-            connection.sock = context.wrap_socket(stream, server_hostname=STORE_IP)
+            connection.sock = stream
             connection.request(method, f"/v1/{path}", None if body is None else json.dumps(body), headers)
             response = connection.getresponse()
             content = response.read()

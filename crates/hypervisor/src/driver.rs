@@ -1,9 +1,14 @@
 //! The order of a live migration's steps. The driver keeps no state of its own: a new run reads both QEMU processes
 //! and the VM's placement, and continues from there.
 //!
-//! The target is resumed only after its gate is open, and after either the source has confirmed `quit` or the store has
-//! recorded the cutover. So while the source answers and the migration can still be aborted, the target has never run,
-//! and resuming the source is safe even if the target is unreachable.
+//! Both copies share the VM's disks, so once one has run, the other is stale. Three rules keep a stale copy paused:
+//!
+//! 1. The target confirms `stop` before the source sends anything, so only this driver resumes it.
+//! 2. The target is resumed only after the source was seen to have sent everything, which ends QEMU's own ability to
+//!    resume it, and after the source has confirmed `quit` or the store has recorded the cutover.
+//! 3. A source that has sent everything is resumed only after the store has recorded the abort.
+//!
+//! The store records only one of the cutover and the abort. An unreachable QEMU is never taken to be gone.
 
 use std::path::PathBuf;
 use std::time::Instant;
@@ -14,6 +19,10 @@ use serde::Serialize;
 use crate::firewall::{Firewall, Placement};
 use crate::qemu::CopyState::{self, Copying, Deferred, Finishing, Listening, Loaded, Running, Sent, Unreachable};
 use crate::qemu::Qemu;
+
+const UNREACHABLE_SOURCE: &str = "the source QEMU is unreachable and may still run the VM; if it died after the copy, \
+    run `epochwall vm migrate VM --cutover` and repeat this command; if both copies are gone, run \
+    `epochwall vm migrate VM --abort`";
 
 #[derive(Debug, Serialize)]
 pub struct MigrationReport {
@@ -49,22 +58,25 @@ impl<F: Firewall> Driver<F> {
             | (Running, Unreachable, Placement::OnSource) => {
                 bail!("nothing was changed, because {}", describe_states(&source, &target, placement))
             }
+            (Sent, _, Placement::OnSource) => bail!(
+                "nothing was changed: the source QEMU is paused after a migration that is no longer open; if no other \
+                 copy has run the VM since, repeat this with --roll-back"
+            ),
             (Running, Deferred | Listening, Placement::OnSource | Placement::Staged(_)) => {
                 self.firewall.check_hosts().await.context("nothing was changed")?;
                 self.copy_vm(uri, target == Deferred, cancellation).await
             }
+            (Unreachable, Loaded, Placement::Staged(epoch)) => {
+                // A handoff proves that an earlier run saw the source complete the copy.
+                ensure!(self.firewall.is_handed_off(epoch).await?, "nothing was changed: {UNREACHABLE_SOURCE}");
+                Ok(epoch)
+            }
+            (Unreachable, Loaded, Placement::OnTarget(epoch)) => Ok(epoch),
             (
-                Copying | Finishing | Sent | Unreachable,
+                Copying | Finishing | Sent,
                 Listening | Copying | Finishing | Loaded,
                 Placement::Staged(epoch) | Placement::OnTarget(epoch),
             ) => self.wait_for_copy(cancellation).await.map(|()| epoch),
-            (Sent, Unreachable, _) => {
-                // Only a successful abort proves that the target has never run.
-                self.firewall.abort_migration().await.context(
-                    "the target QEMU is unreachable and may have run the VM; if it is gone, repeat this with --roll-back",
-                )?;
-                Err(anyhow!("the target QEMU is unreachable"))
-            }
             _ => Err(anyhow!(describe_states(&source, &target, placement))),
         };
         let started_at = Instant::now();
@@ -75,13 +87,12 @@ impl<F: Firewall> Driver<F> {
         if self.source.quit_process().await.is_err() {
             self.firewall.cut_over(epoch).await.context("the source QEMU did not confirm quit; repeat this command")?;
         }
-        self.target.resume_vm().await.context("the VM has left its source, and did not resume on its target")?;
+        self.target.resume_vm().await.context("the target QEMU did not confirm cont; repeat this command")?;
         self.finish_migration(epoch, Some(started_at.elapsed().as_micros() as u64)).await
     }
 
-    /// Returns the VM to its source. The caller asserts that an unreachable target QEMU is gone.
+    /// Returns the VM to its source, unless the target may have run it.
     pub async fn abort_migration(mut self) -> Result<()> {
-        ensure!(self.target.read_state().await? != Running, "the VM already runs on its target");
         self.roll_back_migration().await
     }
 
@@ -89,6 +100,7 @@ impl<F: Firewall> Driver<F> {
     async fn copy_vm(&mut self, uri: &str, is_deferred: bool, cancellation: impl Future<Output = ()>) -> Result<u64> {
         // Staging is not cancelled, because an abandoned request could commit after the rollback.
         let epoch = self.firewall.stage_target().await?;
+        self.target.disable_autostart().await?;
         if is_deferred {
             self.target.start_receiving(uri).await?;
         }
@@ -99,12 +111,12 @@ impl<F: Firewall> Driver<F> {
 
     async fn wait_for_copy(&mut self, cancellation: impl Future<Output = ()>) -> Result<()> {
         let completion = async {
-            // A source that dies after sending everything leaves a usable target.
-            if !matches!(self.source.wait_for_copy_end().await?, Sent | Unreachable) {
-                bail!("QEMU's migration failed: {}", self.source.last_failure.as_deref().unwrap_or("it was cancelled"));
-            }
+            let source = self.source.wait_for_copy_end().await?;
+            ensure!(source != Unreachable, "the source QEMU did not confirm the end of the copy");
+            let failure = self.source.last_failure.as_deref().unwrap_or("it was cancelled");
+            ensure!(source == Sent, "QEMU's migration failed: {failure}");
             let target = self.target.wait_for_copy_end().await?;
-            ensure!(target == Loaded, "the target QEMU did not load the VM, and is {target:?}");
+            ensure!(target == Loaded, "expected the target QEMU to be paused with the VM loaded, but it is {target:?}");
             Ok(())
         };
         tokio::select! {
@@ -128,7 +140,7 @@ impl<F: Firewall> Driver<F> {
         let cutover = self.firewall.cut_over(epoch).await;
         cutover.context("the VM runs on its target, but the store has not recorded that; repeat this command")?;
         announcement?;
-        if switchover_us.is_none() && self.source.read_state().await? == Sent {
+        if self.source.read_state().await? == Sent {
             self.source.quit_process().await?;
         }
         Ok(MigrationReport { epoch, switchover_us })
@@ -143,28 +155,41 @@ impl<F: Firewall> Driver<F> {
         }
     }
 
-    /// Requires that the target has never run.
     async fn roll_back_migration(&mut self) -> Result<()> {
-        ensure!(
-            self.source.read_state().await? != Unreachable,
-            "the source QEMU is unreachable, so the target may hold the only copy; if both are gone, run \
-             `epochwall vm migrate VM --abort` without the QEMU options"
-        );
-        // The target goes first, so that a crash cannot leave a loaded copy that is older than the source. If it is
-        // unreachable it stays paused, and the abort keeps later runs from resuming it.
-        let _ = self.target.quit_process().await;
-        self.source.cancel_migration().await?;
-        if self.source.wait_for_copy_end().await? == Sent {
-            self.source.resume_vm().await?;
+        // A target that does not answer is covered by the abort below.
+        if let Ok(target @ (Running | Sent | CopyState::Other(_))) = self.target.read_state().await {
+            ensure!(target != Running, "the VM already runs on its target");
+            bail!("the target QEMU is {target:?}, so it may have run the VM");
         }
-        self.firewall.return_to_source().await?;
+        ensure!(self.source.read_state().await? != Unreachable, UNREACHABLE_SOURCE);
+        self.source.cancel_migration().await?;
+        match self.source.wait_for_copy_end().await? {
+            Unreachable => bail!(UNREACHABLE_SOURCE),
+            Sent => {
+                let abort = self.firewall.abort_migration().await;
+                abort.context("the source QEMU stays paused, because the target may have run the VM")?;
+                self.discard_target().await;
+                self.source.resume_vm().await?;
+            }
+            _ => {
+                self.discard_target().await;
+                self.firewall.return_to_source().await?;
+            }
+        }
         Ok(self.source.announce_addresses().await?)
+    }
+
+    /// Waits for the exit, which releases the disks' locks. An unreachable target stays paused.
+    async fn discard_target(&mut self) {
+        if self.target.quit_process().await.is_ok() {
+            self.target.wait_for_exit().await;
+        }
     }
 }
 
 fn describe_states(source: &CopyState, target: &CopyState, placement: Placement) -> String {
     format!(
         "the source QEMU is {source:?}, the target QEMU is {target:?} and the gate is {placement:?}; a migration \
-         needs a running source and a target started with `-incoming defer`"
+         needs a running source and a target started with `-incoming`"
     )
 }

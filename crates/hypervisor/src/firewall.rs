@@ -30,9 +30,11 @@ pub trait Firewall {
     fn stage_target(&self) -> impl Future<Output = Result<u64>>;
     /// Closes the source's gate and waits until the target's is open, without the store.
     fn hand_off(&self, epoch: u64) -> impl Future<Output = Result<()>>;
+    /// Whether the target's gate is open at `epoch`.
+    fn is_handed_off(&self, epoch: u64) -> impl Future<Output = Result<bool>>;
     /// Records the cutover, and waits until the target's gate is open. Fails after an abort.
     fn cut_over(&self, epoch: u64) -> impl Future<Output = Result<()>>;
-    /// Aborts the open migration, if any. Fails after a cutover.
+    /// Aborts the open migration, if any. Succeeds only if the store then places the VM on its source.
     fn abort_migration(&self) -> impl Future<Output = Result<()>>;
     /// Opens the gate on the source, even after a cutover.
     fn return_to_source(&self) -> impl Future<Output = Result<()>>;
@@ -98,14 +100,23 @@ impl Firewall for ClusterFirewall {
         Ok(())
     }
 
+    async fn is_handed_off(&self, epoch: u64) -> Result<bool> {
+        let gate = self.target_agent.get_gate(&self.vm).await?;
+        Ok(gate.epoch == epoch && gate.is_open)
+    }
+
     async fn cut_over(&self, epoch: u64) -> Result<()> {
         self.client.cut_over_migration(&self.vm, epoch, &WriteOptions::default()).await?;
         Ok(())
     }
 
     async fn abort_migration(&self) -> Result<()> {
-        match self.get_placement(&self.client.get_vm(&self.vm).await?)? {
-            Placement::OnSource => {}
+        let vm = self.client.get_vm(&self.vm).await?;
+        match self.get_placement(&vm)? {
+            Placement::OnSource => {
+                let host = self.source_agent.get_status().await?.host;
+                ensure!(vm.host.as_ref() == Some(&host), "VM {} is no longer placed on {host}", self.vm);
+            }
             Placement::Staged(epoch) => {
                 self.client.abort_migration(&self.vm, epoch, &WriteOptions::default()).await?;
             }

@@ -46,10 +46,14 @@ impl Qemu {
     }
 
     pub async fn read_state(&mut self) -> Result<CopyState> {
-        match self.query_state().await {
-            Err(QmpError::Unreachable { .. }) => Ok(CopyState::Unreachable),
-            result => result,
+        // The second attempt uses a new connection.
+        for _ in 0..2 {
+            match self.query_state().await {
+                Err(QmpError::Unreachable { .. }) => {}
+                result => return result,
+            }
         }
+        Ok(CopyState::Unreachable)
     }
 
     async fn query_state(&mut self) -> Result<CopyState> {
@@ -81,9 +85,12 @@ impl Qemu {
         }
     }
 
+    /// Before an incoming migration, `stop` has the effect of `-S`: the VM stays paused once it is loaded.
+    pub async fn disable_autostart(&mut self) -> Result<()> {
+        self.run_command("stop", json!({})).await
+    }
+
     pub async fn start_receiving(&mut self, uri: &str) -> Result<()> {
-        // Before an incoming migration, `stop` has the effect of `-S`: the VM stays paused once it is loaded.
-        self.run_command("stop", json!({})).await?;
         self.enable_capabilities().await?;
         self.run_command("migrate-incoming", json!({"uri": uri})).await
     }
@@ -125,6 +132,10 @@ impl Qemu {
     /// An error leaves open whether the process has ended.
     pub async fn quit_process(&mut self) -> Result<()> {
         self.run_command("quit", json!({})).await
+    }
+
+    pub async fn wait_for_exit(&mut self) {
+        self.monitor.wait_for_close().await;
     }
 
     async fn run_command(&mut self, command: &'static str, arguments: Value) -> Result<()> {

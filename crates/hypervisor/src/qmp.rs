@@ -107,6 +107,13 @@ impl Monitor {
         }
     }
 
+    /// Returns when QEMU has closed the connection, or after [`COMMAND_TIMEOUT`].
+    pub async fn wait_for_close(&mut self) {
+        if let Some(mut connection) = self.connection.take() {
+            let _ = timeout(COMMAND_TIMEOUT, async { while connection.read_message().await.is_ok() {} }).await;
+        }
+    }
+
     /// Returns when QEMU has sent an event since the last call, when the connection fails, or after `duration`.
     pub async fn wait_for_event(&mut self, duration: Duration) {
         let Some(connection) = &mut self.connection else { return };

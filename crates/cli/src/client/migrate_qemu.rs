@@ -20,7 +20,7 @@ pub struct QemuArgs {
     /// The QMP socket of the QEMU that runs the VM
     #[arg(long, required = false, value_name = "SOCKET")]
     source_qmp: PathBuf,
-    /// The QMP socket of a QEMU that was started with `-incoming defer`
+    /// The QMP socket of a QEMU that was started with `-incoming defer` or `-incoming URI`
     #[arg(long, required = false, value_name = "SOCKET")]
     target_qmp: PathBuf,
     /// The source host's agent.sock
@@ -32,7 +32,7 @@ pub struct QemuArgs {
     /// Where the target QEMU listens and the source connects, such as tcp:192.0.2.11:4444
     #[arg(long, required = false, value_name = "URI")]
     migration_uri: String,
-    /// Return an interrupted migration to its source; asserts that the target QEMU is gone if it is unreachable
+    /// Return an interrupted migration to its source, unless it was cut over
     #[arg(long)]
     roll_back: bool,
 }

@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use epochwall_hypervisor::Placement;
+use epochwall_hypervisor::{Firewall, Placement};
 
 use crate::mock::{EPOCH, Fault, SOURCE, TARGET, Testbed};
 
-const FAULTS: [Fault; 9] = [
+const FAULTS: [Fault; 10] = [
     Fault::CrashDriver,
     Fault::Cancel,
     Fault::Kill(SOURCE),
@@ -14,6 +14,7 @@ const FAULTS: [Fault; 9] = [
     Fault::Disconnect(SOURCE),
     Fault::Disconnect(TARGET),
     Fault::FailCopy,
+    Fault::BreakReturnPath,
     Fault::LoseHandoff,
     Fault::StopStore,
 ];
@@ -38,6 +39,24 @@ async fn run_until_no_crash(testbed: &Testbed) -> bool {
     }
 }
 
+/// Repeats the command, and follows the instructions of its error.
+async fn recover_migration(testbed: &Testbed) {
+    let Some(Err(error)) = testbed.run_driver().await else { return };
+    let message = format!("{error:#}");
+    let has_source_died_after_copy = {
+        let world = testbed.world.lock();
+        world.copies[SOURCE].run_state == "exited"
+            && world.copies.iter().all(|copy| copy.migration_status == "completed")
+            && world.copies[TARGET].run_state == "paused"
+    };
+    if message.contains("repeat this with --roll-back") {
+        testbed.create_driver().abort_migration().await.unwrap();
+    } else if message.contains("--cutover") && has_source_died_after_copy {
+        testbed.cut_over(EPOCH).await.unwrap();
+        testbed.run_driver().await.unwrap().unwrap();
+    }
+}
+
 /// Runs the driver under `faults`, repairs the store and the sockets, and runs it again if it failed. Returns the side
 /// that runs the VM, after checking that it alone runs and forwards.
 fn migrate_with_faults(faults: &[(usize, Fault)]) -> Option<usize> {
@@ -46,15 +65,11 @@ fn migrate_with_faults(faults: &[(usize, Fault)]) -> Option<usize> {
         if !run_until_no_crash(&testbed).await {
             {
                 let mut world = testbed.world.lock();
-                (world.is_store_down, world.faults) = (false, Vec::new());
+                world.is_store_down = false;
+                world.faults.clear();
                 world.copies.iter_mut().for_each(|copy| copy.is_disconnected = false);
             }
-            if let Some(Err(error)) = testbed.run_driver().await
-                && format!("{error:#}").contains("repeat this with --roll-back")
-                && !testbed.world.lock().copies[TARGET].has_run
-            {
-                testbed.create_driver().abort_migration().await.unwrap();
-            }
+            recover_migration(&testbed).await;
         }
         let world = testbed.world.lock();
         assert_eq!(world.violations, [""; 0], "{faults:?}");
@@ -62,11 +77,13 @@ fn migrate_with_faults(faults: &[(usize, Fault)]) -> Option<usize> {
         let &[side] = &running_sides[..] else {
             // The VM is lost only with the process that held its newest state.
             let was_killed = |side| faults.iter().any(|&(_, fault)| fault == Fault::Kill(side));
-            let is_source_gone = world.copies[SOURCE].run_state == "exited" || world.copies[TARGET].has_run;
+            let is_source_gone =
+                world.copies[SOURCE].run_state == "exited" || world.placement == Placement::OnTarget(EPOCH);
             let is_lost = (was_killed(SOURCE) || was_killed(TARGET)) && is_source_gone;
             assert!(running_sides.is_empty() && is_lost, "{faults:?}: {world:?}");
             // A loaded target may stay paused only if it is stale: the VM returned to its source, which then died.
-            let is_target_stale = was_killed(SOURCE) && world.placement == Placement::OnSource;
+            let is_target_stale =
+                was_killed(SOURCE) && (world.placement == Placement::OnSource || world.is_target_stale);
             assert!(world.copies[TARGET].run_state != "paused" || is_target_stale, "{faults:?}: {world:?}");
             return None;
         };
@@ -105,6 +122,40 @@ fn target_that_awaits_no_migration_is_left_alone() {
             let world = testbed.world.lock();
             assert_eq!((world.copies[TARGET].run_state, world.placement), (run_state, Placement::OnSource));
         });
+    }
+}
+
+#[test]
+fn listening_target_stays_paused_until_its_gate_is_open() {
+    run_test(async {
+        let testbed = Testbed::start(&[]);
+        testbed.world.lock().copies[TARGET].migration_status = "setup";
+        let result = testbed.run_driver().await.unwrap();
+        assert_eq!(testbed.world.lock().violations, [""; 0]);
+        assert_eq!(result.unwrap(), EPOCH);
+    });
+}
+
+#[test]
+fn rollback_leaves_the_source_paused_after_the_target_has_run() {
+    for run_state in ["exited", "paused", "io-error", "shutdown"] {
+        run_test(async {
+            let testbed = Testbed::start(&[]);
+            testbed.run_driver().await.unwrap().unwrap();
+            // The source missed its `quit`.
+            testbed.world.lock().copies[SOURCE].run_state = "postmigrate";
+            testbed.world.lock().copies[TARGET].run_state = run_state;
+            testbed.create_driver().abort_migration().await.unwrap_err();
+            assert_eq!(testbed.world.lock().copies.each_ref().map(|copy| copy.run_state), ["postmigrate", run_state]);
+        });
+    }
+}
+
+#[test]
+fn target_stays_paused_while_an_unreachable_source_may_have_resumed() {
+    for step in 0..count_steps(&[]) {
+        let faults = [(0, Fault::BreakReturnPath), (step, Fault::Disconnect(SOURCE))];
+        assert_ne!(migrate_with_faults(&faults), None);
     }
 }
 

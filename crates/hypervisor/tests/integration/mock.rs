@@ -24,6 +24,8 @@ pub enum Fault {
     /// The QMP socket fails while the process lives.
     Disconnect(usize),
     FailCopy,
+    /// The target loads the VM, but its confirmation is lost, so the source resumes by itself.
+    BreakReturnPath,
     LoseHandoff,
     StopStore,
 }
@@ -32,7 +34,7 @@ pub enum Fault {
 pub struct MockQemu {
     /// `exited` once the process is gone.
     pub run_state: &'static str,
-    migration_status: &'static str,
+    pub migration_status: &'static str,
     starts_when_loaded: bool,
     pub is_disconnected: bool,
     pub has_run: bool,
@@ -46,6 +48,9 @@ pub struct World {
     pub open_gate: Option<usize>,
     pub is_store_down: bool,
     pub is_handoff_lost: bool,
+    is_return_path_broken: bool,
+    /// The source has run since the target loaded the VM.
+    pub is_target_stale: bool,
     /// Each fault with the step at which it occurs. Every request is two steps: before and after its effect.
     pub faults: Vec<(usize, Fault)>,
     pub step_count: usize,
@@ -70,6 +75,7 @@ impl World {
                 Fault::Kill(side) => self.end_process(side),
                 Fault::Disconnect(side) => self.copies[side].is_disconnected = true,
                 Fault::FailCopy => self.end_copy("failed"),
+                Fault::BreakReturnPath => self.is_return_path_broken = true,
                 Fault::LoseHandoff => self.is_handoff_lost = true,
                 Fault::StopStore => self.is_store_down = true,
             }
@@ -103,6 +109,10 @@ impl World {
                 if target.starts_when_loaded {
                     self.resume_copy(TARGET);
                 }
+                if self.is_return_path_broken {
+                    self.copies[SOURCE].migration_status = "failed";
+                    self.resume_copy(SOURCE);
+                }
             }
             ("finish-migrate", "completed") => source.run_state = "postmigrate",
             _ => {}
@@ -112,12 +122,14 @@ impl World {
     fn resume_copy(&mut self, side: usize) {
         let is_safe = match side {
             SOURCE => !self.copies[TARGET].has_run,
-            _ => self.copies[SOURCE].run_state != "running" && self.open_gate == Some(TARGET),
+            _ => !self.is_target_stale && self.copies[SOURCE].run_state != "running" && self.open_gate == Some(TARGET),
         };
         if !is_safe {
             self.violations.push(format!("copy {side} was resumed in {self:?}"));
         }
-        (self.copies[side].run_state, self.copies[side].has_run) = ("running", true);
+        self.is_target_stale |= side == SOURCE;
+        self.copies[side].run_state = "running";
+        self.copies[side].has_run = true;
     }
 
     fn execute_command(&mut self, side: usize, command: &str) -> Option<Value> {
@@ -174,6 +186,8 @@ impl Testbed {
             open_gate: Some(SOURCE),
             is_store_down: false,
             is_handoff_lost: false,
+            is_return_path_broken: false,
+            is_target_stale: false,
             faults: faults.to_vec(),
             step_count: 0,
             violations: Vec::new(),
@@ -227,6 +241,7 @@ impl Testbed {
                 None => json!({"error": {"class": "GenericError", "desc": "invalid state"}, "id": request["id"]}),
             };
             lines.get_mut().write_all(format!("{}\r\n{reply}\r\n", json!({"event": "MIGRATION"})).as_bytes()).await?;
+            ensure!(request["execute"] != "quit");
         }
         Ok(())
     }
@@ -286,6 +301,10 @@ impl Firewall for Testbed {
             Ok(())
         })
         .await
+    }
+
+    async fn is_handed_off(&self, _epoch: u64) -> Result<bool> {
+        self.call_firewall(false, |world| Ok(world.open_gate == Some(TARGET))).await
     }
 
     async fn cut_over(&self, epoch: u64) -> Result<()> {
