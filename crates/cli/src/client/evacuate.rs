@@ -37,9 +37,12 @@ pub struct EvacuateArgs {
     /// Place the VMs without a handoff, as a dead host requires; their connections are lost
     #[arg(long)]
     cold: bool,
-    /// A program to run between prepare and cutover, with the arguments VM TARGET EPOCH; its failure aborts that migration
+    /// The program that migrates one VM, run between prepare and cutover with the arguments VM TARGET EPOCH; its failure aborts that migration
     #[arg(long, value_name = "PROGRAM", conflicts_with = "cold")]
     hook: Option<PathBuf>,
+    /// Move only the firewall state off live hosts; a VM that still runs on one loses its network
+    #[arg(long, conflicts_with = "hook")]
+    firewall_only: bool,
     /// Print the plan and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -126,6 +129,13 @@ impl EvacuateArgs {
                 "host {} is {}, so it cannot hand its VMs off; use --cold to recover them",
                 source.id,
                 format_host_state(source.state)
+            );
+            let may_have_running_vms = source.state == HostState::Live && !vms.is_empty();
+            ensure!(
+                !may_have_running_vms || self.hook.is_some() || self.firewall_only || self.dry_run,
+                "nothing was changed: host {} is live, and its VMs would lose their network if only their firewall \
+                 moved; give the program that migrates a VM with --hook, or use --firewall-only if none of them runs",
+                source.id
             );
             for (rank, vm) in vms.into_iter().enumerate() {
                 let mut least_loaded =

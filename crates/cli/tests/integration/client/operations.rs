@@ -26,6 +26,9 @@ fn evacuation_empties_a_rack_a_host_and_a_dead_host() {
 
     operator.run("host evacuate --rack rack-a --dry-run").expect(0, "vm-5");
     operator.run("host evacuate --rack rack-z").expect(1, "rack-z");
+    for arguments in ["host-0", "host-0 --cold", "--rack rack-a"] {
+        operator.run(&format!("host evacuate {arguments}")).expect(1, "--hook");
+    }
     operator.run("host evacuate host-0 --hook false").expect(1, "3 of 3 VMs did not move");
     assert_eq!(count_all(), [3, 3, 0, 0]);
 
@@ -34,7 +37,7 @@ fn evacuation_empties_a_rack_a_host_and_a_dead_host() {
     let run = operator.run("host evacuate --rack rack-a --concurrency 1 --hook ./hook");
     assert!(run.expect(0, "open at epoch").stderr.contains("finished 1 of 6 VMs"), "{run:?}");
     assert_eq!(count_all(), [0, 0, 3, 3]);
-    operator.run("host evacuate host-2 --to host-3").expect(0, "host-3");
+    operator.run("host evacuate host-2 --to host-3 --firewall-only").expect(0, "host-3");
     assert_eq!(count_all(), [0, 0, 0, 6]);
 
     cluster.kill_node("host-3").unwrap();
