@@ -33,9 +33,9 @@ pub enum Source {
     Csv,
 }
 
-/// The meaning of an ICMP type or code that the OpenStack CLI does not print.
+/// The meaning of a value that may stand for 0 or for any value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum AmbiguousIcmp {
+pub enum Reading {
     /// Any value; may allow more than the original rule
     Any,
     /// The value 0; may allow less than the original rule
@@ -64,7 +64,10 @@ pub struct ConvertArgs {
     stateless: bool,
     /// OpenStack CLI: how to read an ICMP type or code that is not printed
     #[arg(long, value_name = "READING")]
-    ambiguous_icmp: Option<AmbiguousIcmp>,
+    ambiguous_icmp: Option<Reading>,
+    /// Neutron: how to read protocol 0 or ip, which is any for the iptables driver, and zero for OVN and OVS
+    #[arg(long, value_name = "READING")]
+    ambiguous_protocol: Option<Reading>,
 }
 
 /// What an export does not contain.
@@ -72,14 +75,24 @@ pub struct ConvertArgs {
 pub struct Options {
     /// The id of a policy that the export does not name.
     pub default_id: Id,
+    /// Whether the user chose `default_id`.
+    pub is_id_explicit: bool,
     pub members: Members,
     pub is_stateless: bool,
-    pub ambiguous_icmp: Option<AmbiguousIcmp>,
+    pub ambiguous_icmp: Option<Reading>,
+    pub ambiguous_protocol: Option<Reading>,
 }
 
 impl Options {
     pub fn new(default_id: Id) -> Self {
-        Self { default_id, members: Members::default(), is_stateless: false, ambiguous_icmp: None }
+        Self {
+            default_id,
+            is_id_explicit: false,
+            members: Members::default(),
+            is_stateless: false,
+            ambiguous_icmp: None,
+            ambiguous_protocol: None,
+        }
     }
 }
 
@@ -109,14 +122,16 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
         #[serde(with = "crate::rule_array")]
         rules: RuleSet,
     }
-    let ConvertArgs { from, file, id, tenant, members, stateless, ambiguous_icmp } = arguments;
+    let ConvertArgs { from, file, id, tenant, members, stateless, ambiguous_icmp, ambiguous_protocol } = arguments;
     let read_members =
         |path: PathBuf| Members::parse(&files::read_text(&path)?).with_context(|| files::format_path(&path));
     let options = Options {
+        is_id_explicit: id.is_some(),
         default_id: id.unwrap_or_else(|| derive_id(&file)),
         members: members.map(read_members).transpose()?.unwrap_or_default(),
         is_stateless: stateless,
         ambiguous_icmp,
+        ambiguous_protocol,
     };
     let conversion =
         convert_text(from, &files::read_text(&file)?, &options).with_context(|| files::format_path(&file))?;

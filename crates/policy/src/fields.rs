@@ -51,6 +51,9 @@ impl Field {
     }
 }
 
+/// Reading an object stops after this many keys, which is more than any valid one has.
+pub(crate) const MAX_KEYS_PER_OBJECT: usize = 64;
+
 /// A field's value before validation.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Value {
@@ -222,6 +225,20 @@ impl RuleFields {
     }
 }
 
+/// Refuses a protocol that stands for an IPv6 extension header, which no packet matches. Stored rules are not checked.
+#[cfg(feature = "files")]
+pub(crate) fn check_protocol_can_match(rule: &Rule) -> Result<(), RuleError> {
+    let Some(number) = rule.protocol.filter(|&number| protocol::is_ipv6_extension(number)) else { return Ok(()) };
+    // Of these numbers, only AH is also an IPv4 protocol.
+    if !rule.is_ipv6().unwrap_or(number != protocol::AH) {
+        return Ok(());
+    }
+    let reason = "this is an IPv6 extension header, and rules match the protocol that follows it; use that protocol \
+                  or any, or limit the rule to IPv4 with source 0.0.0.0/0";
+    let error = RuleError::invalid_field(Field::Protocol.get_name(), Some(number.to_string()), reason);
+    Err(error.with_rule(Some(rule.id.clone())))
+}
+
 /// Checks what every rule in a `RuleSet` satisfies: ordered ranges and one address family.
 pub(crate) fn check_structure(rule: &Rule) -> Result<(), RuleError> {
     let create_error = |field: Field, value: String, reason: String| {
@@ -247,7 +264,9 @@ pub(crate) fn check_structure(rule: &Rule) -> Result<(), RuleError> {
 
 /// Parses ASCII digits only; `str::parse` would also accept a sign.
 pub(crate) fn parse_decimal<T: FromStr>(text: &str) -> Option<T> {
-    text.bytes().all(|byte| byte.is_ascii_digit()).then(|| text.parse().ok())?
+    // Leading zeros would otherwise make a valid number arbitrarily long.
+    const MAX_DIGITS: usize = 32;
+    (text.len() <= MAX_DIGITS && text.bytes().all(|byte| byte.is_ascii_digit())).then(|| text.parse().ok())?
 }
 
 fn parse_id(value: &Value) -> Result<Id, String> {

@@ -12,12 +12,25 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
+use serde::Deserialize;
 
-use crate::{RuleError, RuleSet, error::quote, fields::RuleFields, rule_set::RuleCollector};
+use crate::{
+    RuleError, RuleSet,
+    error::quote,
+    fields::{RuleFields, check_protocol_can_match},
+    rule_set::RuleCollector,
+};
 
 /// The size limit of an input file.
 pub const MAX_FILE_BYTES: u64 = 256 << 20;
+
+/// The limit on a file's rows, JSON objects and arrays, group members and converted rules. Each of them needs far
+/// more memory than its shortest text.
+pub(crate) const MAX_FILE_ENTRIES: usize = 2_000_000;
+
+/// The limit on the lines of one policy's file: 50 for each rule.
+const MAX_POLICY_LINES: usize = 50 * crate::MAX_RULES_PER_POLICY;
 
 const EMPTY_POLICY_HINT: &str = "for a policy without rules, use a JSON or YAML file that contains []";
 
@@ -79,11 +92,23 @@ pub fn parse_policy(text: &str, format: Format) -> Result<RuleSet, ParseError> {
     if text.trim().is_empty() {
         return Err(ParseError::new(1, format!("the file is empty; {EMPTY_POLICY_HINT}")));
     }
+    check_line_count(text)?;
     match format {
         Format::Yaml => yaml::parse_policy(text),
         Format::Json => json::parse_policy(text),
         Format::Csv => spreadsheet::parse_policy(text),
     }
+}
+
+/// Bounds the work on lines that hold no rule, such as comments.
+pub(crate) fn check_line_count(text: &str) -> Result<(), ParseError> {
+    if LineCounter::new(text).advance_to(text.len()) > MAX_POLICY_LINES {
+        return Err(ParseError::new(
+            MAX_POLICY_LINES,
+            format!("the file exceeds the limit of {MAX_POLICY_LINES} lines"),
+        ));
+    }
+    Ok(())
 }
 
 /// Reads UTF-8, or UTF-16 with a byte-order mark, from `path`, or from standard input if `path` is `-`.
@@ -100,6 +125,21 @@ pub fn read_text(path: &Path) -> anyhow::Result<String> {
         Ok(bytes)
     };
     Ok(encoding_rs::UTF_8.decode(&read_bytes().with_context(|| format_path(path))?).0.into_owned())
+}
+
+/// Parses a JSON document that holds several policies or groups.
+pub fn parse_json_document<'a, T: Deserialize<'a>>(text: &'a str) -> anyhow::Result<T> {
+    ensure!(
+        text.bytes().filter(|byte| matches!(byte, b'{' | b'[')).count() <= MAX_FILE_ENTRIES,
+        "the file exceeds the limit of {MAX_FILE_ENTRIES} objects and arrays; split it"
+    );
+    serde_json::from_str(text)
+        .map_err(|error| anyhow!("{} at line {} column {}", json::format_reason(&error), error.line(), error.column()))
+}
+
+/// Applies the checks that a rule file adds to those of a [`RuleSet`].
+pub fn check_rules(rules: &RuleSet) -> Result<(), RuleError> {
+    rules.iter().try_for_each(|rule| check_protocol_can_match(&rule))
 }
 
 pub(crate) fn format_path(path: &Path) -> String {
@@ -127,7 +167,11 @@ impl FileCollector {
         list_field_lines: impl FnOnce() -> Vec<(N, usize)>,
     ) -> Result<(), ParseError> {
         self.rule_lines.push(line);
-        self.collector.push_fields(fields).map_err(|error| {
+        let result = fields.validate().and_then(|rule| {
+            check_protocol_can_match(&rule)?;
+            self.collector.push_rule(&rule)
+        });
+        result.map_err(|error| {
             let is_refused =
                 |name: &str| error.field.as_ref().is_some_and(|field| [name, &quote(name)].contains(&&**field));
             let field_line =

@@ -12,6 +12,7 @@ pub mod protocol {
     pub const ICMP: u8 = 1;
     pub const TCP: u8 = 6;
     pub const UDP: u8 = 17;
+    pub const AH: u8 = 51;
     pub const ICMPV6: u8 = 58;
     pub const SCTP: u8 = 132;
 
@@ -23,6 +24,11 @@ pub mod protocol {
 
     pub fn is_icmp(number: u8) -> bool {
         matches!(number, ICMP | ICMPV6)
+    }
+
+    /// Whether IPv6 uses the number for an extension header. Rules match the protocol that follows such headers.
+    pub fn is_ipv6_extension(number: u8) -> bool {
+        matches!(number, 0 | 43 | 44 | AH | 60)
     }
 
     pub fn get_name(number: u8) -> Option<&'static str> {

@@ -12,7 +12,7 @@ use smol_str::{SmolStr, format_smolstr};
 use crate::{
     PortRange, Rule,
     error::quote,
-    fields::{Field, RuleFields, Value},
+    fields::{Field, MAX_KEYS_PER_OBJECT, RuleFields, Value},
     protocol,
 };
 
@@ -80,14 +80,15 @@ impl<'de> Visitor<'de> for FieldsVisitor {
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<RuleFields, A::Error> {
         let mut fields = RuleFields::default();
-        while let Some(key) = map.next_key()? {
+        for _ in 0..=MAX_KEYS_PER_OBJECT {
+            let Some(key) = map.next_key()? else { return Ok(fields) };
             let value = map.next_value()?;
             match key {
                 Key::Known(field) => fields.insert(field, value),
                 Key::Unknown(quoted_name) => fields.insert_unknown(&quoted_name, &value),
             }
         }
-        Ok(fields)
+        Err(de::Error::custom(format_args!("a rule has more than {MAX_KEYS_PER_OBJECT} fields")))
     }
 }
 

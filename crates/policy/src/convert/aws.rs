@@ -7,7 +7,9 @@ use super::{
     Conversion, Options,
     group::{GroupConverter, Template, convert_icmp_value, convert_port, create_rule},
 };
-use crate::{Action, Direction, Id, PortRange, Rule, error::quote, fields::parse_decimal, protocol};
+use crate::{
+    Action, Direction, Id, PortRange, Rule, error::quote, fields::parse_decimal, files::parse_json_document, protocol,
+};
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
@@ -50,11 +52,12 @@ struct Remote {
 
 pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion> {
     let export: Export =
-        serde_json::from_str(text).context("expected the JSON output of `aws ec2 describe-security-groups`")?;
+        parse_json_document(text).context("expected the JSON output of `aws ec2 describe-security-groups`")?;
     ensure!(
         export.next_token.is_none_or(|token| token.is_empty()),
         "NextToken: the export is truncated; export again without --max-items and --no-paginate"
     );
+    ensure!(!export.security_groups.is_empty(), "SecurityGroups: the export has no group");
     let mut converter = GroupConverter::new(&options.members);
     for Group { group_id, ip_permissions, ip_permissions_egress } in &export.security_groups {
         converter.add_policy(group_id);

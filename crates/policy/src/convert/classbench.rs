@@ -1,19 +1,26 @@
 //! ClassBench filters as public rules.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::{
-    Id, PortRange, Rule, RuleSet,
+    Id, MAX_RULES_PER_POLICY, PortRange, Rule, RuleSet,
     classbench::{Filter, iter_filters},
+    fields::check_protocol_can_match,
+    files::check_line_count,
     protocol,
     rule_set::RuleCollector,
 };
 
 /// Returns the rules and the warnings.
 pub(super) fn convert_filters(text: &str) -> Result<(RuleSet, Vec<String>)> {
+    check_line_count(text)?;
     let mut collector = RuleCollector::default();
     let (mut warnings, mut flag_lines) = (Vec::new(), Vec::new());
-    for filter in iter_filters(text) {
+    for (index, filter) in iter_filters(text).enumerate() {
+        ensure!(
+            index < MAX_RULES_PER_POLICY,
+            "the file exceeds the limit of {MAX_RULES_PER_POLICY} filters per policy"
+        );
         let Filter { rule, has_flags } = filter?;
         let line = u64::from(rule.priority) + 1;
         flag_lines.extend(has_flags.then_some(line));
@@ -28,6 +35,10 @@ pub(super) fn convert_filters(text: &str) -> Result<(RuleSet, Vec<String>)> {
             }
             Some(number) if has_ports && !protocol::has_ports(number) => {
                 warnings.push(format!("line {line}: protocol {number} has no ports; the filter is omitted"));
+            }
+            Some(number) if check_protocol_can_match(&rule).is_err() => {
+                warnings
+                    .push(format!("line {line}: protocol {number} is an IPv6 extension header; the filter is omitted"));
             }
             _ => collector.push_rule(&rule)?,
         }

@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use ipnet::IpNet;
 
 use super::Conversion;
 use crate::{
     Action, Direction, Id, PortRange, Rule,
     error::quote,
-    fields::{parse_prefix, parse_prefix_with_host_bits},
+    fields::{check_protocol_can_match, parse_prefix, parse_prefix_with_host_bits},
+    files::{MAX_FILE_ENTRIES, parse_json_document},
     record::encode_rule,
     rule_set::RuleCollector,
 };
@@ -24,8 +25,12 @@ pub struct Members(BTreeMap<String, BTreeSet<IpNet>>);
 impl Members {
     /// Parses `{"GROUP": ["ADDRESS or PREFIX", ...]}`.
     pub fn parse(json: &str) -> Result<Self> {
+        ensure!(
+            json.bytes().filter(|&byte| byte == b',').count() < MAX_FILE_ENTRIES,
+            "the file exceeds the limit of {MAX_FILE_ENTRIES} members"
+        );
         let groups: BTreeMap<String, Vec<String>> =
-            serde_json::from_str(json).context(r#"expected members as {"sg-1": ["10.0.0.5", "10.0.1.0/24"]}"#)?;
+            parse_json_document(json).context(r#"expected members as {"sg-1": ["10.0.0.5", "10.0.1.0/24"]}"#)?;
         let parse_group = |(name, addresses): (String, Vec<String>)| {
             let parse_address = |text: &String| {
                 parse_prefix(text).map_err(|reason| anyhow!("group {}: member {}: {reason}", quote(&name), quote(text)))
@@ -74,12 +79,20 @@ pub(super) struct GroupConverter<'a> {
     policies: BTreeMap<Id, PolicyDraft>,
     /// For each group without members, the first entry and field that refer to it.
     missing_groups: BTreeMap<String, String>,
+    /// The members of all references so far, including repeated ones and those of the other address family.
+    expanded_member_count: usize,
     pub warnings: Vec<String>,
 }
 
 impl<'a> GroupConverter<'a> {
     pub fn new(members: &'a Members) -> Self {
-        Self { members, policies: BTreeMap::new(), missing_groups: BTreeMap::new(), warnings: Vec::new() }
+        Self {
+            members,
+            policies: BTreeMap::new(),
+            missing_groups: BTreeMap::new(),
+            expanded_member_count: 0,
+            warnings: Vec::new(),
+        }
     }
 
     /// Ensures that a group without rules still yields a policy.
@@ -104,14 +117,31 @@ impl<'a> GroupConverter<'a> {
 
     /// Adds the rule under the template's own id.
     pub fn add_rule(&mut self, template: &Template, remote: IpNet) -> Result<()> {
-        let draft = self.policies.entry(template.policy.clone()).or_default();
-        Ok(draft.collector.push_rule(&set_remote(template, remote))?)
+        let Some(rule) = self.complete_rule(template, remote) else { return Ok(()) };
+        Ok(self.policies.entry(template.policy.clone()).or_default().collector.push_rule(&rule)?)
+    }
+
+    /// Sets the remote side. Returns `None`, with a warning, if no packet could match the rule.
+    fn complete_rule(&mut self, template: &Template, remote: IpNet) -> Option<Rule> {
+        let rule = set_remote(template, remote);
+        let Err(error) = check_protocol_can_match(&rule) else { return Some(rule) };
+        self.add_policy(template.policy);
+        let warning = format!(
+            "{}: protocol {} is an IPv6 extension header, which rules cannot match; it yields no IPv6 rule, so allow \
+             the protocol that follows the header",
+            template.entry,
+            error.value.unwrap_or_default()
+        );
+        if self.warnings.last() != Some(&warning) {
+            self.warnings.push(warning);
+        }
+        None
     }
 
     /// Adds the rule once, with a hash of its content appended to its id. The id therefore stays the
     /// same when other entries or members change, and a repeated import yields a minimal difference.
     pub fn add_derived_rule(&mut self, template: &Template, remote: IpNet) -> Result<()> {
-        let mut rule = set_remote(template, remote);
+        let Some(mut rule) = self.complete_rule(template, remote) else { return Ok(()) };
         let mut record = Vec::new();
         encode_rule(&rule, &mut record);
         let digest = ring::digest::digest(&ring::digest::SHA256, &record);
@@ -131,6 +161,11 @@ impl<'a> GroupConverter<'a> {
             self.missing_groups.entry(group.to_owned()).or_insert_with(|| format!("{entry}: {field}"));
             return Ok(());
         };
+        self.expanded_member_count += members.len();
+        ensure!(
+            self.expanded_member_count <= MAX_FILE_ENTRIES,
+            "the references expand to more than {MAX_FILE_ENTRIES} members; convert fewer groups at once"
+        );
         let is_in_family = |prefix: &&IpNet| template.is_ipv6.is_none_or(|is_ipv6| is_ipv6 == prefix.addr().is_ipv6());
         let mut members = members.iter().filter(is_in_family).peekable();
         if members.peek().is_none() {

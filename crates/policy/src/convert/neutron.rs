@@ -7,7 +7,7 @@ use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use serde::Deserialize;
 
 use super::{
-    Conversion, Options,
+    Conversion, Options, Reading,
     group::{GroupConverter, Template, convert_icmp_value, convert_port, create_rule},
     openstack_cli,
 };
@@ -15,16 +15,18 @@ use crate::{
     Action, Direction, Id, PortRange,
     error::quote,
     fields::{Value, parse_decimal},
+    files::parse_json_document,
     protocol,
 };
 
 /// The API's protocol names that rules write as numbers.
-const PROTOCOL_NAMES: [(&str, u8); 19] = [
+const PROTOCOL_NAMES: [(&str, u8); 20] = [
     ("ah", 51),
     ("dccp", 33),
     ("egp", 8),
     ("esp", 50),
     ("gre", 47),
+    ("hopopt", 0),
     ("igmp", 2),
     ("ip", 0),
     ("ipip", 4),
@@ -88,12 +90,31 @@ pub(super) struct NeutronRule {
 pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion> {
     let mut converter = GroupConverter::new(&options.members);
     let mut is_group_stateful = HashMap::new();
-    let rules = if text.trim_start().starts_with('{') {
+    let is_api_response = text.trim_start().starts_with('{');
+    let rules = if is_api_response {
         read_api_response(text, &mut is_group_stateful)?
     } else {
         openstack_cli::read_rules(text, options.ambiguous_icmp, &mut converter.warnings)?
     };
     is_group_stateful.keys().for_each(|group| converter.add_policy(group));
+    if is_group_stateful.is_empty() && rules.is_empty() {
+        // The API's rules name their group, so an earlier import did not use the file's name.
+        ensure!(
+            options.is_id_explicit || !is_api_response,
+            "the export has no group and no rule; to empty a group's policy, give the group's id with --id"
+        );
+        converter.add_policy(&options.default_id);
+        let id = &options.default_id;
+        converter
+            .warnings
+            .push(format!("the export has no rule and names no group; converted as the empty policy {id}"));
+    } else if is_group_stateful.is_empty() && rules.iter().any(|rule| rule.security_group_id.is_some()) {
+        converter.warnings.push(
+            "a list of rules omits groups without rules, so importing it leaves their policies unchanged; export \
+             security_groups to include them"
+                .to_owned(),
+        );
+    }
     let mut converted_rules = HashMap::new();
     for rule in &rules {
         // A response may list a rule both inside its group and on its own.
@@ -114,13 +135,13 @@ pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion
         };
         let action = if is_stateful { Action::Allow } else { Action::AllowStateless };
         let entry = format!("group {policy}: rule {}", rule.id);
-        rule.add_rules(&mut converter, policy, &entry, action).context(entry)?;
+        rule.add_rules(&mut converter, policy, &entry, action, options).context(entry)?;
     }
     converter.finish()
 }
 
 fn read_api_response(text: &str, is_group_stateful: &mut HashMap<Id, bool>) -> Result<Vec<NeutronRule>> {
-    let export: Export = serde_json::from_str(text).context("expected a Neutron API response with all fields")?;
+    let export: Export = parse_json_document(text).context("expected a Neutron API response with all fields")?;
     for (field, links) in [
         ("security_groups_links", &export.security_groups_links),
         ("security_group_rules_links", &export.security_group_rules_links),
@@ -146,12 +167,12 @@ fn read_api_response(text: &str, is_group_stateful: &mut HashMap<Id, bool>) -> R
     Ok(rules)
 }
 
-/// Returns `None` for any protocol, which Neutron also writes as 0.
+/// Returns `None` for any protocol.
 pub(super) fn convert_protocol(value: &Value) -> Result<Option<u8>> {
     let number = match value {
-        Value::Null => Some(0),
+        Value::Null => return Ok(None),
         Value::Text(text) => match &*text.to_ascii_lowercase() {
-            "any" => Some(0),
+            "any" => return Ok(None),
             name => protocol::get_number(name)
                 .or_else(|| parse_decimal(name))
                 .or_else(|| PROTOCOL_NAMES.iter().find(|entry| entry.0 == name).map(|entry| entry.1)),
@@ -159,11 +180,18 @@ pub(super) fn convert_protocol(value: &Value) -> Result<Option<u8>> {
         value => value.to_integer(),
     };
     let format_error = || format!("protocol {}: unknown protocol; use its number from 0 to 255", value.render());
-    Ok(Some(number.with_context(format_error)?).filter(|&number| number != 0))
+    number.with_context(format_error).map(Some)
 }
 
 impl NeutronRule {
-    fn add_rules(&self, converter: &mut GroupConverter, policy: &Id, entry: &str, action: Action) -> Result<()> {
+    fn add_rules(
+        &self,
+        converter: &mut GroupConverter,
+        policy: &Id,
+        entry: &str,
+        action: Action,
+        options: &Options,
+    ) -> Result<()> {
         let whole_family = match &*self.ethertype.to_ascii_lowercase() {
             "ipv4" => IpNet::from(Ipv4Net::default()),
             "ipv6" => IpNet::from(Ipv6Net::default()),
@@ -171,9 +199,25 @@ impl NeutronRule {
         };
         let is_ipv6 = whole_family.addr().is_ipv6();
         let mut rule = create_rule(self.id.clone(), self.direction, action);
-        // Neutron reads icmp in an IPv6 rule as ICMPv6.
-        rule.protocol = convert_protocol(&self.protocol)?
-            .map(|number| if is_ipv6 && number == protocol::ICMP { protocol::ICMPV6 } else { number });
+        rule.protocol = match convert_protocol(&self.protocol)? {
+            // Neutron reads icmp in an IPv6 rule as ICMPv6.
+            Some(protocol::ICMP) if is_ipv6 => Some(protocol::ICMPV6),
+            Some(0) => {
+                let ambiguity = format!(
+                    "protocol {}: Neutron's iptables driver allows any protocol, and OVN and OVS only protocol 0",
+                    self.protocol.render()
+                );
+                let Some(reading) = options.ambiguous_protocol else {
+                    bail!("{ambiguity}; choose with --ambiguous-protocol any|zero");
+                };
+                let number = (reading == Reading::Zero).then_some(0);
+                converter
+                    .warnings
+                    .push(format!("{entry}: {ambiguity}; converted as {}", number.map_or("any", |_| "0")));
+                number
+            }
+            number => number,
+        };
         (rule.source_ports, rule.destination_ports) = self.convert_ports(rule.protocol)?;
         let template = Template { policy, entry, rule, is_ipv6: Some(is_ipv6) };
         let prefix = match &self.remote_ip_prefix {

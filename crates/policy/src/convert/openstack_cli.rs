@@ -4,7 +4,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use serde::Deserialize;
 
 use super::{
-    AmbiguousIcmp,
+    Reading,
     neutron::{NeutronRule, convert_protocol},
 };
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
     error::quote,
     fields::{Value, parse_decimal},
     files::{
-        is_json,
+        is_json, parse_json_document,
         table::{Table, normalize_column},
     },
     protocol,
@@ -64,14 +64,14 @@ fn deserialize_present<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Res
 
 pub(super) fn read_rules(
     text: &str,
-    ambiguous_icmp: Option<AmbiguousIcmp>,
+    ambiguous_icmp: Option<Reading>,
     warnings: &mut Vec<String>,
 ) -> Result<Vec<NeutronRule>> {
     let mut rules = Vec::new();
     let mut push_row = |row: Row| convert_row(row, ambiguous_icmp, warnings).map(|rule| rules.push(rule));
     if is_json(text) {
-        let rows: Vec<JsonRow> = serde_json::from_str(text)
-            .context("expected the output of `openstack security group rule list -f json`")?;
+        let rows: Vec<JsonRow> =
+            parse_json_document(text).context("expected the output of `openstack security group rule list -f json`")?;
         for (index, row) in rows.into_iter().enumerate() {
             let JsonRow { id, protocol, ethertype, prefix, ports, direction, remote_group, address_group, group } = row;
             push_row([id, protocol, ethertype, prefix, ports, direction, remote_group, address_group, group])
@@ -92,7 +92,7 @@ pub(super) fn read_rules(
     Ok(rules)
 }
 
-fn convert_row(row: Row, ambiguous_icmp: Option<AmbiguousIcmp>, warnings: &mut Vec<String>) -> Result<NeutronRule> {
+fn convert_row(row: Row, ambiguous_icmp: Option<Reading>, warnings: &mut Vec<String>) -> Result<NeutronRule> {
     let mut cells: [Option<String>; COLUMNS.len()] = Default::default();
     for ((cell, value), name) in cells.iter_mut().zip(row).zip(COLUMNS) {
         *cell = match value {
@@ -119,8 +119,8 @@ fn convert_row(row: Row, ambiguous_icmp: Option<AmbiguousIcmp>, warnings: &mut V
         let ambiguity = format!("{}: the CLI prints the same for ICMP {omitted} 0 and any", entry());
         let reading = match ambiguous_icmp {
             None => bail!("{ambiguity}; convert the API's response instead, or choose with --ambiguous-icmp any|zero"),
-            Some(AmbiguousIcmp::Any) => "any",
-            Some(AmbiguousIcmp::Zero) => {
+            Some(Reading::Any) => "any",
+            Some(Reading::Zero) => {
                 (port_range_min, port_range_max) = (port_range_min.or(Some(0)), Some(0));
                 "0"
             }

@@ -4,16 +4,19 @@ use std::fmt;
 
 use serde::{
     Deserialize, Deserializer,
-    de::{MapAccess, Visitor},
+    de::{Error, MapAccess, SeqAccess, Visitor},
 };
 use serde_json::value::RawValue;
 
 use super::{FileCollector, LineCounter, ParseError, check_metadata_key};
-use crate::{RuleSet, fields::RuleFields};
+use crate::{
+    MAX_RULES_PER_POLICY, RuleError, RuleSet,
+    fields::{MAX_KEYS_PER_OBJECT, RuleFields},
+};
 
 pub(super) fn parse_policy(text: &str) -> Result<RuleSet, ParseError> {
     let mut lines = LineCounter::new(text);
-    let rules = find_rules(text, &lines)?;
+    let Elements(rules) = find_rules(text, &lines)?;
     let mut collector = FileCollector::default();
     for rule in rules {
         let line = lines.advance_to_slice(rule.get());
@@ -27,7 +30,7 @@ pub(super) fn parse_policy(text: &str) -> Result<RuleSet, ParseError> {
     collector.finish()
 }
 
-fn find_rules<'a>(text: &'a str, lines: &LineCounter) -> Result<Vec<&'a RawValue>, ParseError> {
+fn find_rules<'a>(text: &'a str, lines: &LineCounter) -> Result<Elements<'a>, ParseError> {
     if !text.trim_start().starts_with('{') {
         return parse_slice(text, lines);
     }
@@ -36,7 +39,7 @@ fn find_rules<'a>(text: &'a str, lines: &LineCounter) -> Result<Vec<&'a RawValue
     if let [(key, value)] = &entries[..]
         && key == "policies"
     {
-        let policies: Vec<&RawValue> = parse_slice(value.get(), lines)?;
+        let Elements(policies) = parse_slice(value.get(), lines)?;
         let [policy] = policies[..] else {
             let reason = format!("the file holds {} policies; load it with `policy import`", policies.len());
             return Err(ParseError::new(find_line(value.get()), reason));
@@ -62,11 +65,49 @@ fn find_rules<'a>(text: &'a str, lines: &LineCounter) -> Result<Vec<&'a RawValue
 /// Parses `slice`, a part of the text at or after the position of `lines`.
 fn parse_slice<'a, T: Deserialize<'a>>(slice: &'a str, lines: &LineCounter) -> Result<T, ParseError> {
     serde_json::from_str(slice).map_err(|error| {
-        let message = error.to_string();
-        let reason = message.rsplit_once(" at line ").map_or(&*message, |(reason, _)| reason);
         let line = lines.clone().advance_to_slice(slice) + error.line().saturating_sub(1);
-        ParseError::new(line, format!("invalid JSON: {reason}"))
+        ParseError::new(line, format!("invalid JSON: {}", format_reason(&error)))
     })
+}
+
+/// Returns the message without its position. serde quotes a refused string whole, so a long message is shortened.
+pub(super) fn format_reason(error: &serde_json::Error) -> String {
+    const KEPT_CHARACTERS: usize = 200;
+    let message = error.to_string();
+    let reason = message.rsplit_once(" at line ").map_or(&*message, |(reason, _)| reason);
+    match (reason.char_indices().nth(KEPT_CHARACTERS), reason.char_indices().nth_back(KEPT_CHARACTERS)) {
+        (Some((head_end, _)), Some((tail_start, _))) if head_end < tail_start => {
+            format!("{}...{}", &reason[..head_end], &reason[tail_start..])
+        }
+        _ => reason.to_owned(),
+    }
+}
+
+/// An array's elements. Reading stops just past the limit on a policy's rules.
+struct Elements<'a>(Vec<&'a RawValue>);
+
+impl<'de> Deserialize<'de> for Elements<'de> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Elements(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for Elements<'de> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a sequence")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut sequence: A) -> Result<Self, A::Error> {
+        while let Some(element) = sequence.next_element()? {
+            if self.0.len() > MAX_RULES_PER_POLICY {
+                return Err(A::Error::custom(RuleError::too_many_rules()));
+            }
+            self.0.push(element);
+        }
+        Ok(self)
+    }
 }
 
 /// An object's entries in file order, with any repeated keys.
@@ -87,6 +128,9 @@ impl<'de> Visitor<'de> for Entries<'de> {
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
         while let Some(entry) = map.next_entry()? {
+            if self.0.len() == MAX_KEYS_PER_OBJECT {
+                return Err(A::Error::custom(format_args!("an object has more than {MAX_KEYS_PER_OBJECT} fields")));
+            }
             self.0.push(entry);
         }
         Ok(self)

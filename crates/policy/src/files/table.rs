@@ -1,8 +1,10 @@
 //! Delimited text as spreadsheets save it: any common separator, title rows and empty rows.
 
+use std::io::{Read, Take};
+
 use csv::{Reader, ReaderBuilder, StringRecord};
 
-use super::{LineCounter, ParseError};
+use super::{LineCounter, MAX_FILE_ENTRIES, ParseError};
 use crate::{Direction, error::quote};
 
 const SEPARATORS: [u8; 4] = [b',', b';', b'\t', b'|'];
@@ -11,8 +13,11 @@ const MAX_HEADER_ROW: usize = 20;
 /// A row is the header if it has this many known column names.
 const MIN_KNOWN_COLUMNS: usize = 3;
 
+/// The limit on one row, with the blank lines before it.
+const MAX_ROW_BYTES: u64 = 256 << 10;
+
 pub(crate) struct Table<'a> {
-    reader: Reader<&'a [u8]>,
+    reader: Reader<Take<&'a [u8]>>,
     lines: LineCounter<'a>,
     row: StringRecord,
     /// The normalized column names; empty for a column without a name.
@@ -29,8 +34,9 @@ pub(crate) fn normalize_column(name: &str) -> String {
 impl<'a> Table<'a> {
     /// Finds the separator and the header row by `known_columns`.
     pub fn open(text: &'a str, known_columns: &[&str]) -> Result<Self, ParseError> {
-        let mut tables = SEPARATORS.into_iter().map(|separator| Self::find_header(text, separator, known_columns));
-        let table = tables.find_map(Result::transpose).unwrap_or_else(|| {
+        let find_header = |separator| Self::find_header(text, separator, known_columns).transpose();
+        // Under the wrong separator, a quote can make a row too long, so any success takes precedence.
+        let table = SEPARATORS.into_iter().filter_map(find_header).min_by_key(Result::is_err).unwrap_or_else(|| {
             let names = known_columns.join(", ");
             Err(ParseError::new(1, format!("no header row; name the columns in the first row, from: {names}")))
         })?;
@@ -43,8 +49,11 @@ impl<'a> Table<'a> {
     }
 
     fn find_header(text: &'a str, separator: u8, known_columns: &[&str]) -> Result<Option<Self>, ParseError> {
-        let reader =
-            ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).from_reader(text.as_bytes());
+        let reader = ReaderBuilder::new()
+            .delimiter(separator)
+            .has_headers(false)
+            .flexible(true)
+            .from_reader(text.as_bytes().take(0));
         let mut table =
             Self { reader, lines: LineCounter::new(text), row: StringRecord::new(), columns: Vec::new(), line: 1 };
         let mut misplaced_rule_line = None;
@@ -70,10 +79,19 @@ impl<'a> Table<'a> {
             let offset = self.reader.position().byte() as usize;
             let line_end_count = self.lines.text[offset..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
             self.line = self.lines.advance_to(offset + line_end_count);
-            if !self.reader.read_record(&mut self.row).map_err(|error| self.create_error(error))? {
+            self.reader.get_mut().set_limit(MAX_ROW_BYTES);
+            let has_record = self.reader.read_record(&mut self.row).map_err(|error| self.create_error(error))?;
+            if self.reader.get_ref().limit() == 0 {
+                let limit = MAX_ROW_BYTES >> 10;
+                return Err(self.create_error(format!("the row exceeds {limit} KiB; check its quotes and line ends")));
+            }
+            if !has_record {
                 return Ok(false);
             }
-            if self.row.iter().any(|cell| !cell.trim().is_empty()) {
+            if self.line > MAX_FILE_ENTRIES {
+                return Err(self.create_error(format!("the file exceeds the limit of {MAX_FILE_ENTRIES} rows")));
+            }
+            if !self.row.as_slice().trim().is_empty() {
                 return Ok(true);
             }
         }

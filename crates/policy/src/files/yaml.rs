@@ -8,15 +8,19 @@ use granit_parser::{Event, Parser, ScalarStyle, StrInput};
 
 use super::{FileCollector, ParseError, check_metadata_key};
 use crate::{
-    RuleSet,
+    MAX_RULES_PER_POLICY, RuleSet,
     error::quote,
-    fields::{RuleFields, Value},
+    fields::{Field, RuleFields, Value},
 };
+
+/// More events than the largest policy has: a key and a value for each field and for `<<`, and each rule's start and end.
+const MAX_EVENTS: usize = MAX_RULES_PER_POLICY * (2 * Field::ALL.len() + 5);
 
 pub(super) fn parse_policy(text: &str) -> Result<RuleSet, ParseError> {
     let mut reader = Reader {
         parser: Parser::new_from_str(text),
         line: 1,
+        event_count: 0,
         anchored_values: HashMap::new(),
         anchored_rules: HashMap::new(),
     };
@@ -35,6 +39,7 @@ struct Reader<'a> {
     parser: Parser<'a, StrInput<'a>>,
     /// The line of the last event.
     line: usize,
+    event_count: usize,
     anchored_values: HashMap<usize, Value>,
     anchored_rules: HashMap<usize, RuleFields>,
 }
@@ -51,6 +56,11 @@ impl<'a> Reader<'a> {
                     ParseError::new(error.marker().line(), format!("invalid YAML: {}", error.info()))
                 })?;
             self.line = span.start.line();
+            self.event_count += 1;
+            if self.event_count > MAX_EVENTS {
+                let reason = format!("the file holds more than a policy of {MAX_RULES_PER_POLICY} rules can; split it");
+                return Err(self.create_error(reason));
+            }
             if event.is_node()
                 || matches!(event, Event::SequenceEnd { .. } | Event::MappingEnd { .. } | Event::StreamEnd { .. })
             {

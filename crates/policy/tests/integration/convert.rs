@@ -1,6 +1,6 @@
 //! Conversion of other firewalls' exports.
 
-use epochwall_policy::convert::{AmbiguousIcmp, Conversion, Members, Options, Source, convert_text};
+use epochwall_policy::convert::{Conversion, Members, Options, Reading, Source, convert_text};
 
 use crate::assert_contains;
 
@@ -132,6 +132,51 @@ fn neutron_entries_that_could_widen_access_are_refused() {
 }
 
 #[test]
+fn neutron_protocol_zero_needs_an_explicit_reading() {
+    let header = OPENSTACK_CSV.lines().next().unwrap();
+    for name in ["0", "ip", "IP", "hopopt"] {
+        let text = format!("{header}\nz,{name},IPv4,10.0.0.0/8,,ingress,,");
+        assert_refused(Source::Neutron, &text, &["rule z", "--ambiguous-protocol"]);
+        assert_refused(Source::Neutron, &NEUTRON.replace("vrrp", name), &["rule e", "--ambiguous-protocol"]);
+        for (reading, expected) in [(Reading::Any, ""), (Reading::Zero, " 0")] {
+            let options = Options { ambiguous_protocol: Some(reading), ..create_options() };
+            let conversion = convert_text(Source::Neutron, &text, &options).unwrap();
+            assert_rules(&conversion, "default", &[&format!("ingress allow{expected} source:10.0.0.0/8")]);
+            assert_contains(&conversion.warnings.concat(), &["rule z", "OVN"]);
+        }
+    }
+}
+
+#[test]
+fn ipv6_extension_headers_yield_a_warning_and_no_rule() {
+    let header = OPENSTACK_CSV.lines().next().unwrap();
+    for name in ["ah", "ipv6-frag", "ipv6-opts", "ipv6-route", "51"] {
+        let text = format!("{header}\nz,{name},IPv6,::/0,,ingress,,");
+        let conversion = convert_text(Source::Neutron, &text, &create_options()).unwrap();
+        assert_rules(&conversion, "default", &[]);
+        assert_contains(&conversion.warnings.concat(), &["rule z", "extension header"]);
+    }
+    let export = wrap_aws_permission(
+        r#""IpProtocol": "51", "IpRanges": [{"CidrIp": "10.0.0.0/8"}], "Ipv6Ranges": [{"CidrIpv6": "::/0"}]"#,
+    );
+    let conversion = convert_text(Source::Aws, &export, &create_options()).unwrap();
+    assert_rules(&conversion, "sg-1", &["ingress allow 51 source:10.0.0.0/8"]);
+    assert_contains(&conversion.warnings.concat(), &["IpPermissions[0]", "protocol 51", "extension header"]);
+}
+
+#[test]
+fn an_emptied_group_yields_an_empty_policy() {
+    for text in [OPENSTACK_CSV.lines().next().unwrap(), "[]"] {
+        assert_rules(&convert_text(Source::Neutron, text, &create_options()).unwrap(), "default", &[]);
+    }
+    let text = r#"{"security_group_rules": []}"#;
+    assert_refused(Source::Neutron, text, &["no rule", "--id"]);
+    let options = Options { is_id_explicit: true, ..create_options() };
+    assert_rules(&convert_text(Source::Neutron, text, &options).unwrap(), "default", &[]);
+    assert_refused(Source::Aws, r#"{"SecurityGroups": []}"#, &["no group"]);
+}
+
+#[test]
 fn a_remote_group_wins_over_the_printed_ip_range() {
     let json = r#"[{"ID": "a", "IP Protocol": "tcp", "Ethertype": "IPv4", "IP Range": "0.0.0.0/0", "Port Range": "80:81",
         "Direction": "ingress", "Remote Security Group": "g2", "Remote Address Group": null, "Security Group": "g1"}]"#;
@@ -164,10 +209,10 @@ fn openstack_csv_survives_a_spreadsheet_but_not_truncation() {
 #[test]
 fn an_unprinted_icmp_value_needs_an_explicit_reading() {
     for (ports, reading, expected) in [
-        ("", AmbiguousIcmp::Any, ""),
-        ("", AmbiguousIcmp::Zero, " icmp_type:0 icmp_code:0"),
-        ("type=3", AmbiguousIcmp::Any, " icmp_type:3"),
-        ("type=3", AmbiguousIcmp::Zero, " icmp_type:3 icmp_code:0"),
+        ("", Reading::Any, ""),
+        ("", Reading::Zero, " icmp_type:0 icmp_code:0"),
+        ("type=3", Reading::Any, " icmp_type:3"),
+        ("type=3", Reading::Zero, " icmp_type:3 icmp_code:0"),
     ] {
         let header = OPENSTACK_CSV.lines().next().unwrap();
         let text = format!("{header}\nc,icmp,IPv4,0.0.0.0/0,{ports},ingress,,");

@@ -95,6 +95,26 @@ fn yaml_aliases_are_resolved_and_scalars_are_not_reinterpreted() {
 }
 
 #[test]
+fn a_protocol_that_no_packet_matches_is_refused() {
+    for number in [0, 43, 44, 51, 60] {
+        for (source, is_valid) in [("::/0", false), ("0.0.0.0/0", true), ("any", number == 51)] {
+            let text = format!("id,priority,direction,action,protocol,source\nx,1,ingress,deny,{number},{source}");
+            match read_file("a.csv", text) {
+                Ok(_) => assert!(is_valid, "protocol {number} from {source}"),
+                Err(error) => assert!(!is_valid && error.contains("extension header"), "{error}"),
+            }
+        }
+    }
+    let json = r#"[{"id": "x", "priority": 1, "direction": "egress", "action": "deny", "protocol": 44}]"#;
+    for name in ["a.json", "a.yaml"] {
+        assert_contains(&read_file(name, json).unwrap_err(), &["line 1", "rule \"x\"", "protocol 44"]);
+    }
+    // A stored policy with such a rule stays readable.
+    let stored_rules = epochwall_policy::rule_array::parse_json(json.as_bytes()).unwrap();
+    assert!(epochwall_policy::files::check_rules(&stored_rules).is_err());
+}
+
+#[test]
 fn an_error_names_the_file_line_field_and_fix() {
     let append_rule = |row: &str| format!("{CSV}{row}\n");
     for (name, text, expected) in [

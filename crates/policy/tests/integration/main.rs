@@ -1,5 +1,6 @@
 mod convert;
 mod files;
+mod limits;
 mod rule_set;
 mod validation;
 
