@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use epochwall_client::types::{
-    BulkLoad, BulkPolicy, BulkVm, CreatedToken, NewToken, Placement, PolicyFilter, Quota, Role, VmFilter, VmSpec,
+    BulkLoad, BulkPolicy, BulkVm, CreatedToken, NewToken, Placement, PolicyFilter, Role, VmFilter, VmSpec,
 };
 use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_policy::{Action, Direction, Id, Rule, RuleSet};
@@ -128,7 +128,7 @@ async fn load_vms(client: &Client, workload: &Workload) -> Result<()> {
     // One host's VMs arrive together, so that it fetches and indexes a shared policy once. The hosts are shuffled,
     // because neighbouring ones share a machine, whose cores would otherwise do the whole fleet's indexing in turn.
     puts.sort_by_cached_key(|vm| compute_hash(&vm.host));
-    let requests = puts.chunks(VMS_PER_REQUEST).map(|vms| BulkLoad { policies: Vec::new(), vms: vms.to_vec() });
+    let requests = puts.chunks(VMS_PER_REQUEST).map(|vms| BulkLoad { vms: vms.to_vec(), ..BulkLoad::default() });
     send_bulk_loads(client, requests.collect()).await?;
     run_concurrently(moves, CALL_CONCURRENCY, |(vm, placement)| {
         let client = client.clone();
@@ -210,11 +210,10 @@ async fn prepare_tenants(client: &Client, workload: &Workload, config: &BenchCon
         let client = client.clone();
         async move {
             let current = client.get_quota(&tenant).await?;
-            let quota = Quota {
-                max_policies: current.quota.max_policies.max(current.policy_count + policy_count),
-                max_rules: current.quota.max_rules.max(current.rule_count + rule_count),
-                changes_per_second: rate.unwrap_or(current.quota.changes_per_second),
-            };
+            let mut quota = current.quota;
+            quota.max_policies = quota.max_policies.max(current.policy_count + policy_count);
+            quota.max_rules = quota.max_rules.max(current.rule_count + rule_count);
+            quota.changes_per_second = rate.unwrap_or(quota.changes_per_second);
             if quota != current.quota {
                 retry_overload(|| client.set_quota(&tenant, &quota)).await?;
             }
