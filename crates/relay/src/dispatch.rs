@@ -4,63 +4,71 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
+use epochwall_clock::read_authority_clock;
 use epochwall_policy::Id;
-use epochwall_protocol::messages::{RelayToAgent, RelayToLeader};
+use epochwall_protocol::messages::{RelayToAgent, RelayToStore};
 use epochwall_protocol::relay::{Relay, RelayAction};
 use epochwall_protocol::{LinkId, Time};
-use epochwall_transport::Sender;
+use epochwall_transport::{Outbox, Sender};
 
+use crate::RelayNode;
 use crate::throttle::Throttle;
-use crate::witness_client::WitnessClients;
 use crate::workers::IdleWorkers;
-use crate::{RelayNode, read_clock};
 
 /// The number of updates, and of other messages, that a thread takes for each acquisition of the lock.
 const WRITE_BATCH_SIZE: usize = 8;
 
-type AgentMessages = Vec<(Sender, RelayToAgent)>;
+enum AgentMessage {
+    Control(RelayToAgent),
+    Body(Bytes),
+}
 
 pub(crate) struct Core {
     pub relay: Relay,
+    pub timer_deadline: Option<Time>,
     senders: HashMap<LinkId, Sender>,
     /// One for each host that has ever connected.
     throttles: HashMap<Id, Arc<Throttle>>,
     throttles_by_link: HashMap<LinkId, Arc<Throttle>>,
     next_link: LinkId,
     /// Messages for agents, apart from updates, which stay in the state machine until a thread is ready to write them.
-    outbox: VecDeque<(Sender, RelayToAgent)>,
-    witness_clients: WitnessClients,
+    agent_outbox: VecDeque<(Sender, AgentMessage)>,
+    store_outbox: Outbox<RelayToStore>,
     idle_workers: IdleWorkers,
 }
 
 impl Core {
     pub fn new(relay: Relay, worker_count: usize) -> Self {
-        let (senders, throttles, throttles_by_link, outbox, witness_clients) = Default::default();
         Self {
             relay,
-            senders,
-            throttles,
-            throttles_by_link,
+            timer_deadline: None,
+            senders: HashMap::new(),
+            throttles: HashMap::new(),
+            throttles_by_link: HashMap::new(),
             next_link: 0,
-            outbox,
-            witness_clients,
+            agent_outbox: VecDeque::new(),
+            store_outbox: Outbox::default(),
             idle_workers: IdleWorkers::new(worker_count),
         }
     }
 
     fn count_waiting_messages(&self) -> usize {
-        self.outbox.len() + self.relay.count_queued_updates()
+        self.agent_outbox.len() + self.relay.count_queued_updates()
     }
 
-    fn take_updates(&mut self, messages: &mut AgentMessages, now: Time) {
-        for (link, batch) in std::iter::from_fn(|| self.relay.poll_update(now)).take(WRITE_BATCH_SIZE) {
-            let Some(sender) = self.senders.get(&link) else { continue };
-            messages.extend(batch.into_iter().map(|message| (sender.clone(), message)));
+    /// Returns the next batch of writes, updates first.
+    fn take_messages(&mut self, now: Time) -> Vec<(Sender, AgentMessage)> {
+        let mut messages = Vec::new();
+        for (link, update) in std::iter::from_fn(|| self.relay.poll_update(now)).take(WRITE_BATCH_SIZE) {
+            messages.extend(self.senders.get(&link).map(|sender| (sender.clone(), AgentMessage::Control(update))));
         }
+        messages.extend(self.agent_outbox.drain(..self.agent_outbox.len().min(WRITE_BATCH_SIZE)));
+        messages
     }
 
-    fn take_outbox(&mut self, messages: &mut AgentMessages) {
-        messages.extend(self.outbox.drain(..self.outbox.len().min(WRITE_BATCH_SIZE)));
+    fn queue_agent_message(&mut self, link: LinkId, message: AgentMessage) {
+        self.agent_outbox.extend(self.senders.get(&link).map(|sender| (sender.clone(), message)));
     }
 }
 
@@ -77,54 +85,53 @@ impl RelayNode {
         handle_event: impl FnOnce(&mut Relay, Time) -> T,
     ) -> (T, bool) {
         let mut core = self.core.lock();
-        let (waiting_count, now) = (core.count_waiting_messages(), read_clock());
+        let (backlog_count, now) = (core.count_waiting_messages(), read_authority_clock());
         let result = handle_event(&mut core.relay, now);
-        let (mut messages, mut leader_messages) = (Vec::new(), Vec::new());
-        while let Some(action) = core.relay.poll_action() {
-            self.start_action(&mut core, action, &mut messages, &mut leader_messages);
+        while let Some(action) = core.relay.poll_action(now) {
+            self.start_action(&mut core, action);
         }
         // Work that was already waiting has its workers. Another thread helps only with what its event has added.
-        if worker.is_some() || core.count_waiting_messages() > waiting_count {
-            core.take_updates(&mut messages, now);
-            core.take_outbox(&mut messages);
+        let should_write = worker.is_some() || core.count_waiting_messages() > backlog_count;
+        let messages = if should_write { core.take_messages(now) } else { Vec::new() };
+        if let Some(deadline) = core.relay.get_next_deadline() {
+            self.timer.advance_deadline(&mut core.timer_deadline, deadline, now);
         }
         let waiting_count = core.count_waiting_messages();
-        worker.into_iter().for_each(|index| core.idle_workers.set_idle(index, waiting_count == 0));
+        if let Some(index) = worker {
+            core.idle_workers.set_idle(index, waiting_count == 0);
+        }
         let needed_workers = core.idle_workers.take_needed(waiting_count);
+        Outbox::write_messages(&mut core, |core| &mut core.store_outbox);
         drop(core);
         needed_workers.into_iter().for_each(|index| self.workers[index].wake());
-        leader_messages.into_iter().for_each(|(sender, message)| sender.send(&message));
-        write_messages(&mut messages);
+        for (sender, message) in messages {
+            match message {
+                AgentMessage::Control(message) => sender.send(&message),
+                AgentMessage::Body(encoded) => sender.send_bulk_encoded(encoded),
+            }
+        }
         (result, waiting_count > 0)
     }
 
-    fn start_action(
-        self: &Arc<Self>,
-        core: &mut Core,
-        action: RelayAction,
-        messages: &mut AgentMessages,
-        leader_messages: &mut Vec<(Sender, RelayToLeader)>,
-    ) {
+    fn start_action(&self, core: &mut Core, action: RelayAction) {
         match action {
-            // The worker that read the fetch encodes the reply before it reads on, so fetches cannot fill the outbox.
-            RelayAction::SendToAgent(link, RelayToAgent::Policy { history, id, version, rules }) => {
-                core.throttles_by_link.get(&link).inspect(|throttle| throttle.charge_policy(rules.get_encoded_size()));
-                let policy = RelayToAgent::Policy { history, id, version, rules };
-                messages.extend(core.senders.get(&link).map(|sender| (sender.clone(), policy)));
+            RelayAction::SendToAgent(link, message) => core.queue_agent_message(link, AgentMessage::Control(message)),
+            RelayAction::SendBodyToAgent(link, encoded) => {
+                if let Some(throttle) = core.throttles_by_link.get(&link) {
+                    throttle.charge_policy(encoded.len());
+                }
+                core.queue_agent_message(link, AgentMessage::Body(encoded));
             }
-            RelayAction::SendToAgent(link, message) => {
-                core.outbox.extend(core.senders.get(&link).map(|sender| (sender.clone(), message)));
+            RelayAction::CloseAgentLink(link) => {
+                if let Some(sender) = core.senders.get(&link) {
+                    sender.close();
+                }
             }
-            RelayAction::CloseAgentLink(link) => core.senders.get(&link).into_iter().for_each(Sender::close),
-            // Written under the lock, so that no other thread's message overtakes it.
-            RelayAction::SendToLeader(link, hello @ RelayToLeader::Hello(_)) => {
-                core.senders.get(&link).into_iter().for_each(|sender| sender.send(&hello));
+            RelayAction::SendToStore(link, message) => {
+                if let Some(sender) = core.senders.get(&link) {
+                    core.store_outbox.push_message(sender.clone(), message);
+                }
             }
-            RelayAction::SendToLeader(link, message) => {
-                leader_messages.extend(core.senders.get(&link).map(|sender| (sender.clone(), message)));
-            }
-            RelayAction::AskWitness(witness, request) => core.witness_clients.send_request(self, witness, request),
-            RelayAction::LoadSnapshot => drop(self.runtime.spawn(self.clone().load_snapshot())),
             RelayAction::SetRevokedSerials(serials) => self.endpoint.set_revoked_serials(serials.into_iter().collect()),
         }
     }
@@ -148,14 +155,5 @@ impl RelayNode {
         let mut core = self.core.lock();
         core.senders.remove(&link);
         core.throttles_by_link.remove(&link);
-    }
-}
-
-fn write_messages(messages: &mut AgentMessages) {
-    for (sender, message) in messages.drain(..) {
-        match message {
-            RelayToAgent::Policy { .. } => sender.send_bulk(&message),
-            _ => sender.send(&message),
-        }
     }
 }

@@ -1,91 +1,73 @@
 //! Runs the [relay state machine](epochwall_protocol::relay) on sockets and threads, alone or inside a store node.
 
+#![forbid(unsafe_code)]
+
 mod dispatch;
 mod links;
-mod snapshot;
 mod throttle;
-mod witness_client;
 mod workers;
 
 use std::collections::HashSet;
-use std::sync::{Arc, LazyLock};
-use std::time::Instant;
+use std::io;
+use std::sync::Arc;
 
-use epochwall_protocol::relay::{Relay, RelayConfig, TICK_INTERVAL};
-use epochwall_protocol::{Location, Time};
-use epochwall_transport::{Endpoint, Link, services};
+use epochwall_protocol::Location;
+use epochwall_protocol::relay::{BODY_CACHE_LIMIT_BYTES, Relay, RelayConfig};
+use epochwall_transport::{Endpoint, Link, Timer, services};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::time::MissedTickBehavior;
 
-pub use self::links::KEEPALIVE_INTERVAL;
 use self::workers::{WORKERS_PER_READER, Worker};
-
-/// Reads the clock of relays and store nodes. It stops during a suspend, which only lengthens their waits.
-pub fn read_clock() -> Time {
-    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-    START.elapsed()
-}
 
 pub struct RelayNode {
     endpoint: Endpoint,
     runtime: Handle,
     core: Mutex<dispatch::Core>,
+    timer: Timer,
     workers: Vec<Worker>,
     store_addresses: Mutex<HashSet<String>>,
-    snapshot_permits: tokio::sync::Semaphore,
 }
 
 impl RelayNode {
-    /// Starts as many workers as the current runtime has.
-    pub fn start(endpoint: Endpoint, location: Location, is_embedded: bool) -> Arc<Self> {
-        let Location { address, failure_domain, zone } = location;
-        let config = RelayConfig { nonce: rand::random(), address, failure_domain, zone, is_embedded };
+    /// Starts as many workers as the current runtime has. `capacity` is [`RelayConfig::capacity`].
+    pub fn start(endpoint: Endpoint, location: Location, capacity: u32) -> io::Result<Arc<Self>> {
+        let config = RelayConfig { location, capacity, body_cache_limit_bytes: BODY_CACHE_LIMIT_BYTES };
         let runtime = Handle::current();
         let worker_count = runtime.metrics().num_workers();
         let (workers, worker_runtimes): (Vec<_>, Vec<_>) = (0..worker_count).map(|_| Worker::new()).unzip();
         let readers =
             workers.iter().take(worker_count.div_ceil(WORKERS_PER_READER)).map(|worker| worker.runtime.clone());
         endpoint.set_service_runtimes(services::AGENT, readers.collect());
-        let core = Mutex::new(dispatch::Core::new(Relay::new(config, read_clock()), worker_count));
-        let store_addresses = Mutex::default();
-        let snapshot_permits = tokio::sync::Semaphore::new(snapshot::SNAPSHOT_LIMIT as usize);
-        let node = Arc::new(Self { endpoint, runtime, core, workers, store_addresses, snapshot_permits });
+        let core = Mutex::new(dispatch::Core::new(Relay::new(config), worker_count));
+        let timer = Timer::new()?;
+        let node = Arc::new(Self { endpoint, runtime, core, timer, workers, store_addresses: Mutex::default() });
         for (index, runtime) in worker_runtimes.into_iter().enumerate() {
             node.clone().start_worker(index, runtime);
         }
-        tokio::spawn(node.clone().run_ticks());
-        node
+        tokio::spawn(node.clone().run_timer());
+        Ok(node)
     }
 
     /// Keeps a link to the store node at `address` from now on.
     pub fn add_store(self: &Arc<Self>, address: &str) {
         if self.store_addresses.lock().insert(address.to_owned()) {
-            tokio::spawn(self.clone().follow_store(address.to_owned()));
+            self.runtime.spawn(self.clone().follow_store(address.to_owned()));
         }
     }
 
-    /// Takes a link of the [agent](services::AGENT), [snapshot](services::SNAPSHOT) or [witness](services::WITNESS) service.
+    /// Takes a link of the [agent](services::AGENT) service.
     pub fn accept_link(self: &Arc<Self>, link: Link) {
-        if link.service == services::AGENT.name {
-            self.workers[link.runtime_index].runtime.spawn(self.clone().serve_agent(link));
-        } else if link.service == services::SNAPSHOT.name {
-            tokio::spawn(self.clone().serve_snapshot(link, false, |node| node.read(Relay::copy_tables)));
-        } else {
-            tokio::spawn(self.clone().serve_witness_requests(link));
-        }
+        self.workers[link.runtime_index].runtime.spawn(self.clone().serve_agent(link));
     }
 
     pub fn read<T>(&self, read: impl FnOnce(&Relay) -> T) -> T {
         read(&self.core.lock().relay)
     }
 
-    async fn run_ticks(self: Arc<Self>) {
-        let mut interval = tokio::time::interval(TICK_INTERVAL);
-        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
-            interval.tick().await;
-            self.update(Relay::tick);
+    async fn run_timer(self: Arc<Self>) {
+        while self.timer.wait_for_expiry().await.is_ok() {
+            self.core.lock().timer_deadline = None;
+            self.update(Relay::handle_timeout);
         }
     }
 }

@@ -4,22 +4,21 @@
 
 use std::time::Duration;
 
+use epochwall_clock::read_authority_clock;
 use epochwall_protocol::budget::MessageBudget;
 use epochwall_protocol::messages::AgentToRelay;
 use epochwall_transport::Sender;
 use parking_lot::Mutex;
 
-use crate::read_clock;
-
 /// How far a host's spending may run ahead of the clock.
 const BURST: Duration = Duration::from_secs(2);
 const MESSAGE_COST: Duration = Duration::from_micros(100);
-/// An `Open` or an `End` can become a log entry, and a `Subscribe` compares all of the host's VMs.
+/// An `Open` or an `End` can become a log entry, and a `Subscribe` can make the leader send the host's whole state.
 const SESSION_MESSAGE_COST: Duration = Duration::from_millis(50);
-/// Reports are passed on to the leader, on the link that carries every host's renewals.
+/// A miss is passed on to a store node.
+const FETCH_COST: Duration = Duration::from_micros(500);
+/// Reports are passed on to the leader, on the link that carries every host's.
 const REQUEST_BYTE_COST: Duration = Duration::from_nanos(125);
-/// A subscription's lists are sorted under the relay's lock.
-const SUBSCRIPTION_BYTE_COST: Duration = Duration::from_micros(1);
 const POLICY_BYTE_COST: Duration = Duration::from_nanos(16);
 /// A link with more unsent replies than this is not read until they are sent.
 const UNSENT_LIMIT_BYTES: usize = 32 << 20;
@@ -34,12 +33,12 @@ pub(crate) struct Throttle {
 
 impl Throttle {
     pub fn charge_request(&self, message: &AgentToRelay, size_bytes: usize) {
-        let (message_cost, byte_cost) = match message {
-            AgentToRelay::Open(_) | AgentToRelay::End(_) => (SESSION_MESSAGE_COST, REQUEST_BYTE_COST),
-            AgentToRelay::Subscribe(_) => (SESSION_MESSAGE_COST, SUBSCRIPTION_BYTE_COST),
-            _ => (MESSAGE_COST, REQUEST_BYTE_COST),
+        let message_cost = match message {
+            AgentToRelay::Open(_) | AgentToRelay::End(_) | AgentToRelay::Subscribe { .. } => SESSION_MESSAGE_COST,
+            AgentToRelay::Fetch(_) => FETCH_COST,
+            AgentToRelay::Report { .. } | AgentToRelay::Ping => MESSAGE_COST,
         };
-        self.spend(message_cost + byte_cost * size_bytes as u32);
+        self.spend(message_cost + REQUEST_BYTE_COST * size_bytes as u32);
     }
 
     pub fn charge_policy(&self, size_bytes: usize) {
@@ -47,7 +46,7 @@ impl Throttle {
     }
 
     fn spend(&self, cost: Duration) {
-        self.budget.lock().spend(cost, read_clock());
+        self.budget.lock().spend(cost, read_authority_clock());
     }
 
     /// Waits until the link of `sender` may be read. Returns false if it closed during the wait.
@@ -65,6 +64,6 @@ impl Throttle {
     }
 
     fn get_delay(&self) -> Option<Duration> {
-        self.budget.lock().get_delay(BURST, read_clock())
+        self.budget.lock().get_delay(BURST, read_authority_clock())
     }
 }

@@ -91,7 +91,7 @@ impl RelayNode {
                 for (link, event) in events {
                     match event {
                         LinkEvent::Received(message) => relay.handle_agent_message(link, message, now),
-                        LinkEvent::Closed => relay.handle_agent_link_closed(link),
+                        LinkEvent::Closed => relay.handle_agent_link_closed(link, now),
                     }
                 }
             });

@@ -7,7 +7,6 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail};
 use epochwall_consensus::{CommittedEntry, StateMachine};
-use epochwall_protocol::messages::Entry;
 use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::{HistoryId, add_drift_margin};
 use parking_lot::Mutex;
@@ -29,7 +28,7 @@ pub fn create_tables(lease: Duration) -> Tables {
 ///
 /// Every store node and relay of the old history must be stopped. It refuses if a known witness accepts connections.
 pub fn restore_tables(tables: Tables, lease: Option<Duration>) -> anyhow::Result<Tables> {
-    for witness in tables.witness_sets.iter().flat_map(|set| &set.members) {
+    for witness in tables.leases.list_sets().iter().flat_map(|set| &set.members) {
         let mut addresses = witness.address.to_socket_addrs().into_iter().flatten();
         if addresses.any(|address| TcpStream::connect_timeout(&address, WITNESS_CONNECT_TIMEOUT).is_ok()) {
             bail!(
@@ -39,10 +38,12 @@ pub fn restore_tables(tables: Tables, lease: Option<Duration>) -> anyhow::Result
             );
         }
     }
-    std::thread::sleep(add_drift_margin(tables.lease));
+    std::thread::sleep(add_drift_margin(tables.leases.get_lease()));
     let history = generate_history_id().max(tables.revision + REVISION_JUMP).max(tables.history + 1);
     let mut tables = State::from(tables).start_history(history);
-    tables.lease = lease.unwrap_or(tables.lease);
+    if let Some(lease) = lease {
+        tables.leases.apply(history, &epochwall_protocol::lease::LeaseCommand::SetLease(lease));
+    }
     Ok(tables)
 }
 
@@ -64,7 +65,7 @@ impl StateMachine for OfflineMachine {
         let mut state = self.0.lock();
         let state = state.as_mut().expect("a snapshot is restored before any entry is applied");
         let apply_entry =
-            |CommittedEntry { term, data }| drop(state.apply(term, Entry { term, data }.decode_request()));
+            |CommittedEntry { term, data }| drop(state.apply(term, crate::machine::decode_request(data.as_deref())));
         entries.into_iter().map(apply_entry).collect()
     }
 

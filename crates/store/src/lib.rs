@@ -1,19 +1,24 @@
-//! A store node: it applies the replicated log, runs the [leader state machine](epochwall_protocol::leader) while Raft
-//! has elected it, and serves as a relay.
+//! Runs the [store node state machine](epochwall_protocol::store) on Raft, sockets and threads, with a relay and a witness.
+
+#![forbid(unsafe_code)]
 
 mod history;
-mod leadership;
+mod links;
 mod machine;
+mod monitoring;
 mod requests;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use epochwall_consensus::{Consensus, ConsensusConfig};
 use epochwall_policy::Id;
 use epochwall_protocol::Location;
 use epochwall_protocol::leader::LeaderConfig;
+use epochwall_protocol::lease::FencerConfig;
 use epochwall_relay::RelayNode;
 use epochwall_transport::{Endpoint, Link, Service, services};
+use epochwall_witness::{WitnessConfig, WitnessNode};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
@@ -23,8 +28,12 @@ pub use self::requests::StoreError;
 
 pub struct StoreConfig {
     pub consensus: ConsensusConfig,
-    pub leader: LeaderConfig,
+    pub fencer: FencerConfig,
+    /// The capacity of the embedded relay.
+    pub relay_capacity: u32,
     pub location: Location,
+    /// The embedded witness receives datagrams here.
+    pub listen_address: SocketAddr,
     pub api_url: String,
     pub store_addresses: Vec<String>,
 }
@@ -36,6 +45,8 @@ struct Shared {
     id: Id,
     machine: Arc<Machine>,
     consensus: Consensus<Machine>,
+    relay: Arc<RelayNode>,
+    witness: WitnessNode,
     registry: Mutex<Registry>,
     admission: requests::Admission,
 }
@@ -43,41 +54,46 @@ struct Shared {
 impl Store {
     /// Lists the services whose links [`Self::accept_link`] takes.
     pub fn list_services() -> Vec<Service> {
-        [epochwall_consensus::SERVICES, &[services::LEADER, services::LEADER_V1, services::SNAPSHOT, services::AGENT]]
-            .concat()
+        [epochwall_consensus::SERVICES, &[services::STORE, services::WITNESS_FEED, services::AGENT]].concat()
     }
 
     pub async fn start(config: StoreConfig, endpoint: Endpoint) -> anyhow::Result<Self> {
-        let relay = RelayNode::start(endpoint.clone(), config.location.clone(), true);
+        let relay = RelayNode::start(endpoint.clone(), config.location.clone(), config.relay_capacity)?;
         config.store_addresses.iter().for_each(|address| relay.add_store(address));
-        let machine = Arc::new(Machine::new(config.leader, relay));
+        let witness_config = WitnessConfig {
+            listen_address: config.listen_address,
+            advertised_address: config.location.address.clone(),
+            failure_domain: config.location.failure_domain,
+            store_addresses: config.store_addresses.clone(),
+        };
+        let witness = WitnessNode::start(witness_config, endpoint.clone())?;
+        let machine = Arc::new(Machine::new(LeaderConfig { fencer: config.fencer, secret: rand::random() })?);
         let (address, peers, api_url) = (config.location.address, config.store_addresses, config.api_url);
         let consensus =
             Consensus::start(config.consensus, endpoint.clone(), address, peers, api_url, machine.clone()).await?;
         machine.attach_consensus(consensus.clone());
         let mut registry = Registry::with_prefix("epochwall");
         consensus.register_metrics(&mut registry);
-        tokio::spawn(machine.clone().follow_status(consensus.watch_status()));
-        tokio::spawn(machine.clone().run_ticks(endpoint.clone()));
-        Ok(Self(Arc::new(Shared {
+        tokio::spawn(machine.clone().run_timer());
+        let store = Self(Arc::new(Shared {
             id: endpoint.get_identity().id,
             machine,
             consensus,
+            relay,
+            witness,
             registry: Mutex::new(registry),
             admission: requests::Admission::default(),
-        })))
+        }));
+        tokio::spawn(store.clone().follow_raft_status());
+        tokio::spawn(store.clone().watch_state(endpoint));
+        Ok(store)
     }
 
     pub fn accept_link(&self, link: Link) {
         match link.service {
-            name if name == services::AGENT.name => self.get_relay().accept_link(link),
-            name if name == services::LEADER.name || name == services::LEADER_V1.name => {
-                drop(tokio::spawn(self.0.machine.clone().serve_relay(link)))
-            }
-            name if name == services::SNAPSHOT.name => {
-                let (store, is_leader) = (self.clone(), self.0.consensus.watch_status().borrow().is_leader);
-                tokio::spawn(self.get_relay().clone().serve_snapshot(link, is_leader, move |_| store.get_tables()));
-            }
+            name if name == services::AGENT.name => self.0.relay.accept_link(link),
+            name if name == services::STORE.name => drop(tokio::spawn(self.0.machine.clone().serve_relay(link))),
+            name if name == services::WITNESS_FEED.name => drop(tokio::spawn(self.0.machine.clone().serve_witness(link))),
             _ => self.0.consensus.accept_link(link),
         }
     }
@@ -97,7 +113,11 @@ impl Store {
     }
 
     pub fn get_relay(&self) -> &Arc<RelayNode> {
-        &self.0.machine.relay
+        &self.0.relay
+    }
+
+    pub fn get_witness(&self) -> &WitnessNode {
+        &self.0.witness
     }
 
     pub fn get_registry(&self) -> &Mutex<Registry> {

@@ -1,104 +1,166 @@
-//! Applies committed entries, and carries out the leader's actions.
+//! Applies committed entries, and carries out the state machine's actions.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::sync::{Arc, OnceLock};
 
+use epochwall_clock::read_authority_clock;
 use epochwall_consensus::{CommittedEntry, Consensus, StateMachine};
+use epochwall_policy::Id;
 use epochwall_protocol::command::{Outcome, Refusal, Request};
-use epochwall_protocol::leader::{Leader, LeaderAction, LeaderConfig, WatchId};
-use epochwall_protocol::messages::{Entry, LeaderToRelay};
-use epochwall_protocol::replica::{BACKLOG_LIMIT_BYTES, Replica};
+use epochwall_protocol::leader::{LeaderConfig, Resolution, WatchId};
+use epochwall_protocol::lease::StoreToWitness;
+use epochwall_protocol::messages::StoreToRelay;
 use epochwall_protocol::state::{State, Tables};
-use epochwall_protocol::{LinkId, Term, Time};
-use epochwall_relay::{RelayNode, read_clock};
-use epochwall_transport::{Identity, Sender};
-use parking_lot::{Mutex, MutexGuard};
+use epochwall_protocol::store::{BodyJob, EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
+use epochwall_protocol::{LinkId, Time};
+use epochwall_transport::{Outbox, Sender, Timer};
+use parking_lot::Mutex;
+use serde::Serialize;
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
+
+/// The number of threads that encode and encrypt rule bodies.
+const BODY_THREAD_LIMIT: usize = 4;
 
 pub struct Machine {
-    pub(crate) config: LeaderConfig,
     pub(crate) core: Mutex<Core>,
-    pub(crate) relay: Arc<RelayNode>,
-    pub(crate) consensus: OnceLock<Consensus<Self>>,
+    consensus: OnceLock<Consensus<Self>>,
+    timer: Timer,
+    body_permits: Arc<Semaphore>,
     runtime: Handle,
 }
 
-#[derive(Default)]
 pub(crate) struct Core {
-    /// `None` until the first snapshot is restored.
-    pub replica: Option<Replica>,
-    pub leader: Option<Leader>,
-    /// The term of the last entry that was applied.
-    pub applied_term: Term,
-    /// The term in which Raft has elected this node, until its leader state machine starts.
-    pub elected_term: Option<Term>,
-    pub relay_links: BTreeMap<LinkId, (Identity, Sender)>,
-    /// The links from nodes that would stop at an entry with a predecessor. Store nodes link through their relays.
-    pub version_1_links: BTreeSet<LinkId>,
-    pub watchers: HashMap<WatchId, oneshot::Sender<bool>>,
+    pub node: StoreNode,
+    /// The links from relays and witnesses.
+    pub senders: HashMap<LinkId, Sender>,
+    pub watchers: HashMap<WatchId, oneshot::Sender<Resolution>>,
     /// Numbers links and watches.
-    pub next_id: u64,
-    /// The quorum rounds that the leader's last tick asked for.
-    pub started_rounds: Vec<u64>,
-    outbox: VecDeque<(Sender, LeaderToRelay)>,
-    /// One thread at a time writes the outbox, which keeps each link's messages in order.
-    is_writing: bool,
+    next_id: u64,
+    outbox: Outbox<PeerMessage>,
+    timer_deadline: Option<Time>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum PeerMessage {
+    Relay(StoreToRelay),
+    Witness(StoreToWitness),
+}
+
+impl Core {
+    pub fn allocate_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+
+    fn queue_message(&mut self, link: LinkId, message: PeerMessage) {
+        if let Some(sender) = self.senders.get(&link) {
+            self.outbox.push_message(sender.clone(), message);
+        }
+    }
 }
 
 impl Machine {
-    pub(crate) fn new(config: LeaderConfig, relay: Arc<RelayNode>) -> Self {
-        Self { config, core: Mutex::default(), relay, consensus: OnceLock::new(), runtime: Handle::current() }
+    pub(crate) fn new(config: LeaderConfig) -> io::Result<Self> {
+        let core = Core {
+            node: StoreNode::new(config, EFFECT_LOG_LIMIT_BYTES),
+            senders: HashMap::new(),
+            watchers: HashMap::new(),
+            next_id: 0,
+            outbox: Outbox::default(),
+            timer_deadline: None,
+        };
+        Ok(Self {
+            core: Mutex::new(core),
+            consensus: OnceLock::new(),
+            timer: Timer::new()?,
+            body_permits: Arc::new(Semaphore::new(BODY_THREAD_LIMIT)),
+            runtime: Handle::current(),
+        })
     }
 
     pub(crate) fn attach_consensus(&self, consensus: Consensus<Self>) {
         self.consensus.get_or_init(|| consensus);
     }
 
-    /// Passes an event to the leader state machine, if this node has one, and carries out what it decides.
-    pub(crate) fn update_leader<T>(&self, handle_event: impl FnOnce(&mut Leader, &Replica, Time) -> T) -> Option<T> {
-        let mut guard = self.core.lock();
-        let core = &mut *guard;
-        let result = handle_event(core.leader.as_mut()?, core.replica.as_ref()?, read_clock());
-        self.perform_actions(guard);
-        Some(result)
+    /// Passes an event to the state machine, and carries out what it decides.
+    pub(crate) fn update<T>(&self, handle_event: impl FnOnce(&mut Core, Time) -> T) -> T {
+        let mut core = self.core.lock();
+        let now = read_authority_clock();
+        let result = handle_event(&mut core, now);
+        while let Some(action) = core.node.poll_action(now) {
+            self.start_action(&mut core, action);
+        }
+        let deadline = core.node.get_next_deadline();
+        self.timer.advance_deadline(&mut core.timer_deadline, deadline, now);
+        Outbox::write_messages(&mut core, |core| &mut core.outbox);
+        result
     }
 
-    pub(crate) fn perform_actions(&self, mut core: MutexGuard<'_, Core>) {
-        let mut proposals = Vec::new();
-        while let Some(action) = core.leader.as_mut().and_then(Leader::poll_action) {
-            match action {
-                LeaderAction::Send(link, message) => {
-                    let sender = core.relay_links.get(&link).map(|(_, sender)| sender.clone());
-                    core.outbox.extend(sender.map(|sender| (sender, message)));
+    pub(crate) async fn run_timer(self: Arc<Self>) {
+        while self.timer.wait_for_expiry().await.is_ok() {
+            // Lets waiting reports go first, so that an effect whose confirmation has arrived is not sent again.
+            tokio::task::yield_now().await;
+            self.update(|core, now| {
+                core.timer_deadline = None;
+                core.node.handle_timeout(now);
+            });
+        }
+    }
+
+    fn start_action(&self, core: &mut Core, action: StoreAction) {
+        match action {
+            StoreAction::SendToRelay(link, message) => core.queue_message(link, PeerMessage::Relay(message)),
+            StoreAction::SendToWitness(link, message) => core.queue_message(link, PeerMessage::Witness(message)),
+            StoreAction::ServeBody(link, job) => {
+                if let Some(sender) = core.senders.get(&link) {
+                    self.runtime.spawn(serve_body(self.body_permits.clone(), sender.clone(), job));
                 }
-                LeaderAction::Propose(command) => proposals.push(Request::from(command)),
-                LeaderAction::StartQuorumRound(round) => core.started_rounds.push(round),
-                LeaderAction::Resolve { watch, is_met } => {
-                    core.watchers.remove(&watch).map(|watcher| watcher.send(is_met));
+            }
+            StoreAction::Propose(command) => {
+                if let Some(consensus) = self.consensus.get() {
+                    consensus.propose_detached(Request::from(command).encode());
+                }
+            }
+            StoreAction::Resolve(watch, resolution) => {
+                if let Some(watcher) = core.watchers.remove(&watch) {
+                    // The caller may have stopped waiting.
+                    let _ = watcher.send(resolution);
+                }
+            }
+            StoreAction::CancelWatches => core.watchers.clear(),
+            StoreAction::TransferLeadership(voter) => {
+                if let Some(consensus) = self.consensus.get() {
+                    self.runtime.spawn(transfer_leadership(consensus.clone(), voter));
                 }
             }
         }
-        if let Some(consensus) = self.consensus.get() {
-            proposals.iter().for_each(|request| consensus.propose_detached(request.encode()));
-        }
-        if std::mem::replace(&mut core.is_writing, true) {
-            return;
-        }
-        while !core.outbox.is_empty() {
-            let messages = std::mem::take(&mut core.outbox);
-            MutexGuard::unlocked(&mut core, || messages.into_iter().for_each(write_message));
-        }
-        core.is_writing = false;
     }
 }
 
-fn write_message((sender, message): (Sender, LeaderToRelay)) {
-    match message {
-        LeaderToRelay::Entries { .. } => sender.send_bulk(&Some(message)),
-        _ => sender.send(&Some(message)),
+async fn serve_body(permits: Arc<Semaphore>, sender: Sender, job: BodyJob) {
+    let permit = permits.acquire_owned().await;
+    tokio::task::spawn_blocking(move || {
+        sender.send_bulk(&job.build_message());
+        drop(permit);
+    });
+}
+
+async fn transfer_leadership(consensus: Consensus<Machine>, voter: Id) {
+    tracing::warn!(%voter, "another voter reaches far more relays; transferring the leadership to it");
+    if let Err(error) = consensus.transfer_leadership(&voter).await {
+        tracing::warn!(%voter, %error, "the leadership was not transferred");
     }
+}
+
+/// Returns `None` for one of Raft's own entries.
+///
+/// # Panics
+/// If the entry is not a request that this release knows. Skipping it would make the replicas diverge.
+pub(crate) fn decode_request(data: Option<&[u8]>) -> Option<Request> {
+    data.map(|data| Request::decode(data).unwrap_or_else(|error| panic!("a committed entry is undecodable: {error}")))
 }
 
 impl StateMachine for Machine {
@@ -106,45 +168,25 @@ impl StateMachine for Machine {
 
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Self::Output> {
         let _context = self.runtime.enter();
-        let entries: Vec<_> = entries.into_iter().map(|CommittedEntry { term, data }| Entry { term, data }).collect();
-        let requests: Vec<_> = entries.iter().map(|entry| (entry.term, entry.decode_request())).collect();
-        let mut outputs = Vec::with_capacity(entries.len());
-        let mut guard = self.core.lock();
-        for (entry, (term, request)) in entries.into_iter().zip(&requests) {
-            let core = &mut *guard;
-            let replica = core.replica.as_mut().expect("a snapshot is restored before any entry is applied");
-            let (output, effects) = replica.apply(entry, request.clone());
-            outputs.push(output);
-            match &mut core.leader {
-                Some(leader) if leader.get_term() == *term => leader.handle_applied(replica, &effects, read_clock()),
-                _ => core.stop_leading(),
-            }
-            core.applied_term = *term;
+        let requests: Vec<_> = entries.iter().map(|entry| (entry.term, decode_request(entry.data.as_deref()))).collect();
+        let (outputs, garbage): (Vec<_>, Vec<_>) = self.update(|core, now| {
+            requests.into_iter().map(|(term, request)| core.node.apply_entry(term, request, now)).unzip()
+        });
+        if garbage.iter().any(|values| !values.is_empty()) {
+            self.runtime.spawn_blocking(move || drop(garbage));
         }
-        guard.start_leading(self.config);
-        if let Core { leader: Some(leader), replica: Some(replica), .. } = &mut *guard {
-            leader.feed_urgent_relays(replica, read_clock());
-        }
-        self.perform_actions(guard);
-        self.relay.update(|relay, _| requests.into_iter().for_each(|(term, request)| relay.apply_entry(term, request)));
         outputs
     }
 
     fn capture_snapshot(&self) -> Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send> {
-        let tables = self.core.lock().replica.as_ref().map(|replica| Tables::clone(&replica.state));
+        let tables = self.core.lock().node.get_state().map(|state| Tables::clone(state));
         Box::new(move |writer| tables.ok_or_else(|| io::Error::other("no state is loaded"))?.write_snapshot(writer))
     }
 
     fn restore_snapshot(&self, reader: &mut dyn Read) -> io::Result<()> {
+        let _context = self.runtime.enter();
         let state = State::from(Tables::read_snapshot(reader).map_err(io::Error::other)?);
-        let relay_state = state.clone();
-        let previous = {
-            let mut core = self.core.lock();
-            core.stop_leading();
-            core.replica.replace(Replica::new(state, BACKLOG_LIMIT_BYTES))
-        };
-        self.relay.update(|relay, _| relay.handle_snapshot(relay_state));
-        drop(previous);
+        drop(self.update(|core, _| core.node.restore_state(state)));
         Ok(())
     }
 }

@@ -16,10 +16,12 @@ mod handshake;
 mod identity;
 mod link;
 mod listener;
+mod outbox;
 mod revocation;
 pub mod services;
 mod session;
 mod socket;
+mod timer;
 
 pub use backoff::Backoff;
 pub use descriptors::reserve_file_descriptors;
@@ -28,3 +30,5 @@ pub use error::TransportError;
 pub use identity::{ExpectedPeer, Identity, Role, normalize_serial};
 pub use link::{Link, Receiver, Sender, decode, encode};
 pub use listener::Listener;
+pub use outbox::Outbox;
+pub use timer::Timer;

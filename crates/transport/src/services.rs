@@ -9,7 +9,7 @@ const RELAY_ROLES: &[Role] = &[Role::Relay, Role::Store];
 /// The relays that an agent accepts. Every store node also serves as one.
 pub const ANY_RELAY: crate::ExpectedPeer = crate::ExpectedPeer::with_roles(RELAY_ROLES);
 
-/// From an agent to a relay: sessions, leases, updates and reports.
+/// From an agent to a relay: sessions, effects, reports and rule bodies.
 pub const AGENT: Service = Service {
     name: "epochwall/agent/2",
     client_roles: &[Role::Agent],
@@ -25,29 +25,10 @@ pub const HANDOFF: Service = Service {
     max_server_message_bytes: 64,
 };
 
-/// From a relay to a store node: entries, reports and renewals while that node leads, and keepalives otherwise.
-pub const LEADER: Service = Service {
-    name: "epochwall/leader/2",
+/// From a relay to a store node: rule bodies, and effects and reports while that node leads.
+pub const STORE: Service = Service {
+    name: "epochwall/store/1",
     client_roles: RELAY_ROLES,
     max_client_message_bytes: LARGE_MESSAGE_BYTES,
     max_server_message_bytes: LARGE_MESSAGE_BYTES,
-};
-
-/// The same messages, but the peer cannot read a log entry that has a predecessor.
-pub const LEADER_V1: Service = Service { name: "epochwall/leader/1", ..LEADER };
-
-/// From a relay to a store node or another relay, which streams its state in chunks.
-pub const SNAPSHOT: Service = Service {
-    name: "epochwall/snapshot/1",
-    client_roles: &[Role::Relay],
-    max_client_message_bytes: 64,
-    max_server_message_bytes: 1 << 20,
-};
-
-/// From a relay to a witness: renewals that the leader does not answer.
-pub const WITNESS: Service = Service {
-    name: "epochwall/witness/1",
-    client_roles: RELAY_ROLES,
-    max_client_message_bytes: 8 << 20,
-    max_server_message_bytes: 8 << 20,
 };

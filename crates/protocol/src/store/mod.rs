@@ -33,6 +33,14 @@ pub struct Replica {
     pub effects: EffectLog,
 }
 
+impl std::ops::Deref for Replica {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.state
+    }
+}
+
 /// The messages of each link must be sent in order.
 #[derive(Clone, Debug)]
 pub enum StoreAction {

@@ -1,0 +1,68 @@
+//! Follows Raft's status and the replicated state, for the parts of the node that depend on them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use epochwall_policy::Id;
+use epochwall_transport::Endpoint;
+use tokio::time::MissedTickBehavior;
+
+use crate::Store;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Store {
+    pub(crate) async fn follow_raft_status(self) {
+        let mut statuses = self.0.consensus.watch_status();
+        let mut elected_term = None;
+        loop {
+            let status = statuses.borrow_and_update().clone();
+            status.members.iter().for_each(|member| self.0.relay.add_store(&member.address));
+            if !status.members.is_empty() {
+                self.0.witness.set_store_addresses(status.members.iter().map(|member| member.address.clone()).collect());
+            }
+            let term = status.is_leader.then_some(status.term);
+            match std::mem::replace(&mut elected_term, term) {
+                previous if previous == term => {}
+                Some(term) => tracing::info!(term, "no longer leading"),
+                None => tracing::info!(term = status.term, "leading"),
+            }
+            let voters = status.members.into_iter().filter(|member| member.is_voter).map(|member| member.id).collect();
+            self.0.machine.update(|core, now| core.node.handle_raft_status(term, voters, now));
+            if statuses.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    pub(crate) async fn watch_state(self, endpoint: Endpoint) {
+        let mut interval = tokio::time::interval(CHECK_INTERVAL);
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut revoked_count = 0;
+        let mut healthy_relays = BTreeSet::new();
+        loop {
+            interval.tick().await;
+            self.log_relay_health(&mut healthy_relays);
+            // A node must refuse revoked certificates even while no leader publishes them.
+            if let Some(serials) = self.read_state(|state| state.revoked_serials.clone())
+                && std::mem::replace(&mut revoked_count, serials.len()) != serials.len()
+            {
+                endpoint.set_revoked_serials(serials.into_iter().collect());
+            }
+        }
+    }
+
+    /// Logs each relay whose health differs from `healthy_relays`, and updates that set.
+    fn log_relay_health(&self, healthy_relays: &mut BTreeSet<Id>) {
+        let Ok(relays) = self.read_leader(|leader, _, now| leader.list_relays(now)) else {
+            return healthy_relays.clear();
+        };
+        for relay in relays {
+            if relay.is_healthy && healthy_relays.insert(relay.id.clone()) {
+                tracing::info!(relay = %relay.id, "relay is healthy");
+            } else if !relay.is_healthy && healthy_relays.remove(&relay.id) {
+                tracing::warn!(relay = %relay.id, "relay is silent");
+            }
+        }
+    }
+}
