@@ -16,7 +16,7 @@ struct Arguments {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let mut failure_count = 0;
-    for rule in LeaseRule::ALL {
+    for &rule in LeaseRule::ALL {
         let counterexample = find_counterexample(rule);
         println!("without {rule:?}: {counterexample:?}");
         failure_count += usize::from(counterexample.is_none());
@@ -25,7 +25,7 @@ fn main() -> ExitCode {
         let start = Instant::now();
         let result = LeaseModel { bounds, removed_rule: None }.check_safety(arguments.threads);
         println!("{bounds:?}: {result:?} in {:.1?}", start.elapsed());
-        failure_count += usize::from(result.counterexample.is_some() || !result.reaches_expiry);
+        failure_count += usize::from(result.counterexample.is_some() || !result.reaches_fence);
     }
     if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

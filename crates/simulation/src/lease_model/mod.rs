@@ -1,10 +1,12 @@
-//! Exhaustive model of lease renewal by the leader or a witness majority, for one session.
+//! Exhaustive model of leases that witnesses grant and committed floors fence, for one session.
 //!
-//! Property: the agent holds no valid lease once its session's expiry is committed.
+//! Property: once a leader counts the host as enforcing a revision, the host enforces it or holds no valid lease.
 //!
-//! A sent message stays deliverable forever, which covers loss, delay and repetition. Floor tables, fences and
-//! confirmations are sent as soon as they may be, because sending one changes nothing at the sender. Terms and
-//! generations are numbered from 0.
+//! A request or reply stays deliverable forever, which covers loss, delay and repetition. A witness can be fed any
+//! prefix of the log. The leader reads any prefix too, so it also stands for a deposed one, and it can lose its soft
+//! state at any time. Sets are numbered in the order of [`Bounds`], and only set 0 is ever replaced or stopped.
+//!
+//! One request is in flight at a time. A violation needs only one grant, and other requests only prolong the waits.
 
 mod rules;
 mod state;
@@ -13,11 +15,11 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use rules::LeaseRule::*;
 pub use rules::{Bounds, LeaseRule};
-use state::{DRIFT_TICKS, FloorTable, LEASE_TICKS, Leader, Request, SLOWEST_LEASE_TICKS, Witness};
+use state::{DRIFT_TICKS, LONG_LEASE_TICKS, Leader, Log, Request, SHORT_LEASE_TICKS, Witness, is_applied};
 pub use state::{LeaseState, Step};
 
-const SAFETY_PROPERTY: &str = "no lease after expiry";
-const EXPIRY_PROPERTY: &str = "the session expires";
+const SAFETY_PROPERTY: &str = "no lease below a fenced floor";
+const FENCE_PROPERTY: &str = "a host that is behind is fenced";
 
 #[derive(Clone, Copy, Debug)]
 pub struct LeaseModel {
@@ -29,8 +31,8 @@ pub struct LeaseModel {
 pub struct CheckResult {
     pub state_count: usize,
     pub counterexample: Option<Vec<Step>>,
-    /// False if the bounds never let the session expire, in which case the property holds vacuously.
-    pub reaches_expiry: bool,
+    /// False if the bounds never let a fence complete, in which case the property holds vacuously.
+    pub reaches_fence: bool,
 }
 
 impl LeaseModel {
@@ -40,7 +42,7 @@ impl LeaseModel {
         CheckResult {
             state_count: checker.unique_state_count(),
             counterexample: checker.discovery(SAFETY_PROPERTY).map(|path| path.into_actions()),
-            reaches_expiry: checker.discovery(EXPIRY_PROPERTY).is_some(),
+            reaches_fence: checker.discovery(FENCE_PROPERTY).is_some(),
         }
     }
 
@@ -48,136 +50,147 @@ impl LeaseModel {
         self.removed_rule != Some(rule)
     }
 
-    fn get_witness_count(&self) -> usize {
-        (u8::BITS - self.bounds.witness_sets.iter().fold(0, |all, set| all | set).leading_zeros()) as usize
+    fn get_replacement(&self) -> u8 {
+        self.bounds.initial_sets.len() as u8
     }
 
-    fn get_wait_ticks(&self, wait_rule: LeaseRule, margin_rule: LeaseRule) -> u8 {
-        u8::from(self.has_rule(wait_rule)) * (LEASE_TICKS + u8::from(self.has_rule(margin_rule)) * DRIFT_TICKS)
+    fn get_members(&self, set: u8) -> u8 {
+        self.bounds.initial_sets.get(usize::from(set)).copied().unwrap_or(self.bounds.replacement_set)
     }
 
-    fn has_majority(&self, generation: u8, witnesses: u8, rule: LeaseRule) -> bool {
-        let set = self.bounds.witness_sets[usize::from(generation)];
-        (set & witnesses).count_ones() > if self.has_rule(rule) { set.count_ones() / 2 } else { 0 }
+    fn get_witness_count(&self) -> u8 {
+        (0..=self.get_replacement()).fold(0, |all, set| all | self.get_members(set)).ilog2() as u8 + 1
     }
 
-    fn may_renew(&self, leader: &Leader, term: u8, request: &Request) -> bool {
-        (term >= request.term || !self.has_rule(RenewalNeedsQuorumRound))
-            && (leader.has_applied_first_entry || !self.has_rule(RenewalNeedsFirstEntry))
-            && (!leader.applied.is_expired || !self.has_rule(RenewalNeedsLiveSession))
-            && (!leader.has_barred || !self.has_rule(RenewalChecksBar))
+    fn has_majority(&self, set: u8, witnesses: u8, rule: LeaseRule) -> bool {
+        let members = self.get_members(set);
+        (members & witnesses).count_ones() > if self.has_rule(rule) { members.count_ones() / 2 } else { 0 }
     }
 
-    fn may_approve(&self, witness: &Witness, generation: u8) -> bool {
-        witness.table.map_or(!self.has_rule(WitnessNeedsTable), |table| {
-            !table.refuses_session && (generation <= table.generation || !self.has_rule(WitnessRefusesNewerGeneration))
-        })
+    /// Returns a bit per set in the witness view at `revision`.
+    fn get_view(&self, log: &Log, revision: u8) -> u8 {
+        let is_replaced = is_applied(log.installation, revision);
+        let is_first_removed = is_replaced || is_applied(log.attestation, revision);
+        ((1 << self.get_replacement()) - 1 - u8::from(is_first_removed))
+            | u8::from(is_replaced) << self.get_replacement()
     }
 
-    fn is_fence_complete(&self, state: &LeaseState, leader: &Leader) -> bool {
-        let confirmations = match self.has_rule(ConfirmationNamesTerm) {
-            true => leader.confirmations,
-            false => state.leaders.iter().fold(0, |all, other| all | other.confirmations),
-        };
-        let (oldest, newest) = (leader.applied.session_generation, leader.applied.generation);
-        let first = if self.has_rule(FenceCoversOlderSets) { oldest } else { newest };
-        let last = if self.has_rule(FenceCoversNewerSets) { newest } else { oldest };
-        (first..=last).all(|generation| {
-            self.bounds.witness_sets[usize::from(generation)] == 0
-                || self.has_majority(generation, confirmations, FenceNeedsMajority)
-        })
+    /// Returns how long to wait for leases of unknown duration, given the table at `revision`.
+    fn get_longest_lease_ticks(&self, log: &Log, revision: u8, rule: LeaseRule) -> u8 {
+        if self.has_rule(rule) { LONG_LEASE_TICKS } else { log.get_lease_ticks(revision) }
     }
 
-    fn list_renewal_steps(&self, state: &LeaseState, age: u8, request: &Request, steps: &mut Vec<Step>) {
-        for (term, leader) in (0..=state.term).zip(&state.leaders) {
-            if self.may_renew(leader, term, request) {
-                steps.push(Step::GrantRenewal { term, age });
+    fn get_margin_ticks(&self, rule: LeaseRule) -> u8 {
+        u8::from(self.has_rule(rule)) * DRIFT_TICKS
+    }
+
+    fn may_approve(&self, log: &Log, witness: &Witness, set: u8, request: &Request) -> bool {
+        let Some(table) = witness.table else { return false };
+        // A set's id is the revision of the table that the leader read. The entry is void unless it is the next one.
+        let set_id = match log.installation {
+            Some(revision) if set == self.get_replacement() && self.has_rule(InstallationNeedsUnchangedTable) => {
+                revision - 1
             }
+            _ => 0,
+        };
+        let is_stopped = set == 0 && (is_applied(log.attestation, table) || is_applied(log.retirement, table));
+        (request.claim >= log.get_floor(table) || !self.has_rule(WitnessChecksFloor))
+            && (table >= set_id || !self.has_rule(WitnessNeedsTableOfSet))
+            && (!is_stopped || !self.has_rule(WitnessRefusesStoppedSet))
+    }
+
+    fn is_fence_complete(&self, state: &LeaseState) -> bool {
+        let Leader { applied, answer_ticks, .. } = state.leader;
+        let confirmations =
+            (0..).zip(answer_ticks).fold(0, |all, (index, ticks)| all | u8::from(ticks == Some(0)) << index);
+        let mut sets = self.get_view(&state.log, applied);
+        if !self.has_rule(FenceCoversEveryCurrentSet) {
+            sets &= sets.wrapping_neg();
         }
-        for generation in 0..=state.committed.generation {
-            let set = self.bounds.witness_sets[usize::from(generation)];
+        if !is_applied(state.log.retirement, applied) && self.has_rule(FenceCoversReplacedSets) {
+            sets |= 1;
+        }
+        (0..=self.get_replacement())
+            .all(|set| sets >> set & 1 == 0 || self.has_majority(set, confirmations, FenceNeedsMajority))
+    }
+
+    /// Returns the wait before the first set's retirement, or `None` if that wait cannot start yet.
+    fn get_retirement_ticks(&self, state: &LeaseState) -> Option<u8> {
+        let LeaseState { log, leader, .. } = state;
+        let ticks = self.get_longest_lease_ticks(log, leader.applied, RetirementWaitsLongestLease)
+            + self.get_margin_ticks(RetirementAddsDriftMargin);
+        if is_applied(log.attestation, leader.applied) {
+            return Some(u8::from(self.has_rule(StoppedSetWaits)) * ticks);
+        }
+        let is_acknowledged = is_applied(log.installation, state.enforced.max(state.fenced));
+        (is_applied(log.installation, leader.applied)
+            && (is_acknowledged || !self.has_rule(RetirementNeedsAcknowledgement)))
+        .then_some(u8::from(self.has_rule(RetirementWaits)) * ticks)
+    }
+
+    fn list_renewal_steps(&self, state: &LeaseState, request: &Request, steps: &mut Vec<Step>) {
+        for set in (0..=self.get_replacement()).filter(|set| request.sets >> set & 1 == 1) {
             for (index, witness) in (0..).zip(&state.witnesses) {
-                if set >> index & 1 == 1 && self.may_approve(witness, generation) {
-                    steps.push(Step::ApproveRenewal { witness: index, generation, age });
+                if self.get_members(set) >> index & 1 == 1 && self.may_approve(&state.log, witness, set, request) {
+                    steps.push(Step::ApproveRenewal { witness: index, set });
                 }
             }
-            if request.leader_grants >> generation & 1 == 1
-                || self.has_majority(generation, request.approvals[usize::from(generation)], RelayNeedsMajority)
-            {
-                steps.push(Step::AcceptGrant { generation, age });
+            if self.has_majority(set, request.approvals[usize::from(set)], AgentNeedsMajority) {
+                steps.push(Step::AcceptGrant { set });
             }
         }
     }
 
-    fn list_leader_steps(&self, state: &LeaseState, term: u8, leader: &Leader, steps: &mut Vec<Step>) {
-        if leader.has_applied_first_entry && leader.wait_ticks == 0 && !leader.applied.is_expired {
-            steps.push(Step::BarSession { term });
-        }
-        if leader.has_barred {
-            steps.extend((0..self.get_witness_count() as u8).map(|witness| Step::ReceiveFence { witness, term }));
-            if self.is_fence_complete(state, leader) {
-                steps.push(Step::ProposeExpiry { term });
-            }
-        }
-        // An entry of `term` can commit until the first entry of a later term does.
-        let is_superseded = state.leaders[usize::from(term) + 1..].iter().any(|later| later.has_applied_first_entry);
-        if leader.has_proposed_expiry && (!is_superseded || !self.has_rule(ExpiryIsVoidInOtherTerm)) {
-            steps.push(Step::CommitExpiry { term });
-        }
-    }
-
-    fn accept_grant(&self, state: &mut LeaseState, generation: u8, age: u8) {
-        let counted_age = match self.removed_rule {
-            Some(AgentCountsFromSending) => 0,
-            Some(AgentMatchesReplyToRequest) if state.requests[0].is_some() => 0,
-            _ => age,
+    fn list_witness_steps(&self, state: &LeaseState, index: u8, steps: &mut Vec<Step>) {
+        let witness = &state.witnesses[usize::from(index)];
+        let first_revision = match witness.table {
+            Some(table) if self.has_rule(WitnessIgnoresOlderTable) => table + 1,
+            _ if self.has_rule(WitnessNeedsCommittedIncarnation) => witness.start_revision,
+            _ => 0,
         };
-        let lease_ticks = SLOWEST_LEASE_TICKS - counted_age;
-        if (generation >= state.accepted_generation || !self.has_rule(AgentRefusesOlderGeneration))
-            && (lease_ticks > state.lease_ticks || !self.has_rule(AgentAcceptsOnlyExtensions))
+        steps.extend(
+            (first_revision..=state.log.length).map(|revision| Step::ReceiveTable { witness: index, revision }),
+        );
+        let floor = state.log.get_floor(state.leader.applied);
+        if floor > state.fenced
+            && state.leader.answer_ticks[usize::from(index)].is_none()
+            && witness.table.is_some_and(|table| table >= floor || !self.has_rule(WitnessAnswersOnlyForHeldFloor))
         {
-            state.lease_ticks = state.lease_ticks.max(lease_ticks);
-            state.accepted_generation = generation;
+            steps.push(Step::ReceiveAnswer { witness: index });
+        }
+        if state.restart_count < self.bounds.witness_restart_count {
+            steps.push(Step::RestartWitness { witness: index });
         }
     }
 
-    fn receive_table(&self, witness: &mut Witness, table: FloorTable) {
-        match &mut witness.table {
-            Some(held) if table.term < held.term && self.has_rule(TableOfLowerTermIsIgnored) => {}
-            Some(held) if table.term == held.term && self.has_rule(TableOfSameTermIsMerged) => {
-                held.generation = held.generation.max(table.generation);
-                held.refuses_session |= table.refuses_session;
-            }
-            held => *held = Some(table),
-        }
-    }
-
-    fn receive_fence(&self, state: &mut LeaseState, index: u8, term: u8) {
+    fn approve_renewal(&self, state: &mut LeaseState, index: u8, set: usize) -> Option<()> {
         let witness = &mut state.witnesses[usize::from(index)];
-        if let Some(table) = &mut witness.table
-            && (table.term == term || !self.has_rule(FenceNeedsTableOfSameTerm))
-        {
-            table.refuses_session |= self.has_rule(FenceRaisesFloor);
-            if witness.wait_ticks == 0 {
-                state.leaders[usize::from(term)].confirmations |= 1 << index;
-            }
-        }
+        let lease_ticks = state.log.get_lease_ticks(witness.table?);
+        let earlier_ticks = u8::from(self.has_rule(WitnessKeepsLongestApproval)) * witness.wait_ticks;
+        witness.wait_ticks = earlier_ticks.max(lease_ticks + self.get_margin_ticks(WitnessAddsDriftMargin));
+        let request = state.request.as_mut()?;
+        request.approvals[set] |= 1 << index;
+        request.long_approvals[set] |= u8::from(lease_ticks == LONG_LEASE_TICKS) << index;
+        Some(())
     }
 
-    fn send_tables(&self, state: &mut LeaseState) {
-        for (term, leader) in (0..=state.term).zip(&state.leaders) {
-            if !leader.has_applied_first_entry && self.has_rule(TableNeedsFirstEntry) {
-                continue;
-            }
-            let refuses_session = (leader.has_barred && self.has_rule(TableIncludesBars))
-                || (leader.applied.is_expired && self.has_rule(TableIncludesExpiries));
-            let table = FloorTable { term, generation: leader.applied.generation, refuses_session };
-            for witness in &mut state.witnesses[..self.get_witness_count()] {
-                if term >= witness.start_term || !self.has_rule(TableNeedsQuorumRound) {
-                    witness.tables_in_flight |= table.get_mask();
-                }
-            }
-        }
+    fn accept_grant(&self, state: &mut LeaseState, set: u8) -> Option<()> {
+        let Request { age, long_approvals, .. } = state.request?;
+        let long_approvals = long_approvals[usize::from(set)];
+        let is_long = self.has_majority(set, long_approvals, AgentUsesShortestLeaseOfMajority)
+            || !self.has_rule(AgentUsesGrantedLease);
+        let lease_ticks = if is_long { LONG_LEASE_TICKS } else { SHORT_LEASE_TICKS } + DRIFT_TICKS;
+        let counted_age = u8::from(self.has_rule(AgentCountsFromSending)) * age;
+        state.lease_ticks = lease_ticks - counted_age;
+        state.request = None;
+        Some(())
+    }
+
+    fn restart_witness(&self, state: &mut LeaseState, index: u8) {
+        let ticks = self.get_longest_lease_ticks(&state.log, state.log.length, WitnessAssumesLongestLease)
+            + self.get_margin_ticks(WitnessAddsDriftMargin);
+        let wait_ticks = u8::from(self.has_rule(WitnessWaitsAfterStart)) * ticks;
+        state.witnesses[usize::from(index)] = Witness { table: None, start_revision: state.log.length, wait_ticks };
     }
 }
 
@@ -186,121 +199,117 @@ impl Model for LeaseModel {
     type Action = Step;
 
     fn init_states(&self) -> Vec<LeaseState> {
-        // The session opens at each generation in turn.
-        let create_state = |generation| {
-            let mut state = LeaseState::default();
-            (state.committed.generation, state.committed.session_generation) = (generation, generation);
-            state.accepted_generation = if self.has_rule(SessionStartsAtCurrentGeneration) { generation } else { 0 };
-            state.leaders[0] = Leader { applied: state.committed, has_applied_first_entry: true, ..Leader::default() };
-            for witness in &mut state.witnesses[..self.get_witness_count()] {
-                witness.table = Some(FloorTable::default());
-            }
-            self.send_tables(&mut state);
-            state
-        };
-        (0..self.bounds.witness_sets.len() as u8).map(create_state).collect()
+        let mut state = LeaseState::default();
+        state.witnesses.fill(Witness { table: Some(0), ..Witness::default() });
+        vec![state]
     }
 
     fn actions(&self, state: &LeaseState, steps: &mut Vec<Step>) {
-        steps.extend([Step::Tick, Step::SendRenewal, Step::ApplyLog, Step::CommitSessionGeneration]);
-        for (age, request) in (0..).zip(&state.requests) {
-            request.inspect(|request| self.list_renewal_steps(state, age, request, steps));
+        let LeaseState { log, leader, .. } = state;
+        let enforceable = if self.has_rule(AgentAdoptsViewBeforeClaim) { state.received } else { log.length };
+        let candidates = [
+            (Step::Tick, true),
+            (Step::SendRenewal, state.request.is_none() && state.lease_ticks == 0),
+            (Step::ElectLeader, true),
+            (Step::ReceiveChange, state.received < log.length),
+            (Step::EnforceChange, state.enforced < enforceable),
+            (Step::RaiseFloor, log.floors.count_ones() < self.bounds.floor_count.into()),
+            (Step::ChangeLease, log.lease_changes.count_ones() < self.bounds.lease_change_count.into()),
+            (Step::InstallSet, self.bounds.replacement_set != 0 && log.installation.is_none()),
+            (Step::StopAndAttestSet, self.bounds.has_attestation && log.attestation.is_none()),
+            (Step::ApplyEntry, leader.applied < log.length),
+            (Step::CompleteFence, self.is_fence_complete(state)),
+            (Step::StartRetirement, leader.retirement_ticks.is_none() && log.retirement.is_none()),
+            (Step::RetireSet, leader.retirement_ticks == Some(0)),
+        ];
+        steps.extend(candidates.into_iter().filter(|&(_, is_enabled)| is_enabled).map(|(step, _)| step));
+        if let Some(request) = &state.request {
+            self.list_renewal_steps(state, request, steps);
         }
-        for (term, leader) in (0..=state.term).zip(&state.leaders) {
-            self.list_leader_steps(state, term, leader, steps);
-        }
-        for (index, witness) in (0..).zip(&state.witnesses[..self.get_witness_count()]) {
-            let tables = FloorTable::decode_mask(witness.tables_in_flight);
-            steps.extend(tables.map(|table| Step::ReceiveTable { witness: index, table }));
-            if state.restart_count < self.bounds.witness_restart_count {
-                steps.push(Step::RestartWitness { witness: index });
-            }
-        }
-        if state.term + 1 < self.bounds.term_count {
-            steps.push(Step::ElectLeader);
-        }
-        if usize::from(state.committed.generation) + 1 < self.bounds.witness_sets.len() {
-            steps.push(Step::CommitWitnessSet);
-        }
-        if !self.has_rule(RestartedLeaderTakesNewTerm) {
-            steps.push(Step::RestartLeaderInSameTerm);
+        for index in 0..self.get_witness_count() {
+            self.list_witness_steps(state, index, steps);
         }
     }
 
     fn next_state(&self, previous: &LeaseState, step: Step) -> Option<LeaseState> {
         let mut state = *previous;
-        let current_term = usize::from(state.term);
-        let election_wait_ticks = self.get_wait_ticks(LeaderWaitsAfterElection, LeaderAddsDriftMargin);
         match step {
             Step::Tick => {
-                let leader_timers = state.leaders.iter_mut().map(|leader| &mut leader.wait_ticks);
+                let Leader { answer_ticks, retirement_ticks, .. } = &mut state.leader;
+                let leader_timers = answer_ticks.iter_mut().chain([retirement_ticks]).flatten();
                 let witness_timers = state.witnesses.iter_mut().map(|witness| &mut witness.wait_ticks);
                 for ticks in leader_timers.chain(witness_timers).chain([&mut state.lease_ticks]) {
                     *ticks = ticks.saturating_sub(1);
                 }
-                state.requests.rotate_right(1);
-                state.requests[0] = None;
+                let request = state.request.map(|request| Request { age: request.age + 1, ..request });
+                state.request = request.filter(|request| request.age < LONG_LEASE_TICKS + DRIFT_TICKS);
             }
             Step::SendRenewal => {
-                // Requests of one tick have one deadline, so the first stands for all of them.
-                state.requests[0].get_or_insert(Request { term: state.term, ..Request::default() });
-                state.reported_generation = state.reported_generation.max(state.accepted_generation);
+                let claim =
+                    if self.has_rule(AgentClaimsOnlyEnforcedRevision) { state.enforced } else { state.received };
+                let sets =
+                    self.get_view(&state.log, state.received) | u8::from(!self.has_rule(AgentAsksOnlySetsInView));
+                state.request = Some(Request { claim, sets, ..Request::default() });
             }
-            Step::GrantRenewal { term, age } => {
-                let leader = &mut state.leaders[usize::from(term)];
-                leader.wait_ticks = self.get_wait_ticks(LeaderWaitsAfterRenewal, LeaderAddsDriftMargin);
-                state.requests[usize::from(age)].as_mut()?.leader_grants |= 1 << leader.applied.generation;
-            }
-            Step::ApproveRenewal { witness, generation, age } => {
-                state.witnesses[usize::from(witness)].wait_ticks =
-                    self.get_wait_ticks(WitnessWaitsAfterApproval, WitnessAddsDriftMargin);
-                state.requests[usize::from(age)].as_mut()?.approvals[usize::from(generation)] |= 1 << witness;
-            }
-            Step::AcceptGrant { generation, age } => self.accept_grant(&mut state, generation, age),
-            Step::ElectLeader => {
-                let applied = state.leaders[current_term].applied;
-                state.term += 1;
-                state.leaders[current_term + 1] =
-                    Leader { applied, wait_ticks: election_wait_ticks, ..Leader::default() };
-            }
-            Step::RestartLeaderInSameTerm => {
-                let leader = &mut state.leaders[current_term];
-                (leader.has_barred, leader.wait_ticks) = (false, election_wait_ticks);
-            }
-            Step::ApplyLog => {
-                let leader = &mut state.leaders[current_term];
-                (leader.applied, leader.has_applied_first_entry) = (state.committed, true);
-            }
-            Step::CommitWitnessSet => state.committed.generation += 1,
-            Step::CommitSessionGeneration => {
-                state.committed.session_generation = state.committed.session_generation.max(state.reported_generation);
-            }
-            Step::BarSession { term } => state.leaders[usize::from(term)].has_barred = true,
-            Step::ReceiveFence { witness, term } => self.receive_fence(&mut state, witness, term),
-            Step::ProposeExpiry { term } => state.leaders[usize::from(term)].has_proposed_expiry = true,
-            Step::CommitExpiry { .. } => state.committed.is_expired = true,
-            Step::ReceiveTable { witness, table } => {
-                self.receive_table(&mut state.witnesses[usize::from(witness)], table);
+            Step::ApproveRenewal { witness, set } => self.approve_renewal(&mut state, witness, set.into())?,
+            Step::AcceptGrant { set } => self.accept_grant(&mut state, set)?,
+            Step::ReceiveChange => state.received = state.log.find_next_change(state.received)?,
+            Step::EnforceChange => state.enforced = state.log.find_next_change(state.enforced)?,
+            Step::ReceiveTable { witness, revision } => {
+                let witness = &mut state.witnesses[usize::from(witness)];
+                *witness = Witness { table: Some(revision), start_revision: 0, ..*witness };
             }
             Step::RestartWitness { witness } => {
-                let witness = &mut state.witnesses[usize::from(witness)];
-                *witness = Witness {
-                    start_term: state.term,
-                    table: None,
-                    wait_ticks: self.get_wait_ticks(WitnessWaitsAfterStart, WitnessAddsDriftMargin),
-                    tables_in_flight: if self.has_rule(TableEchoesNonce) { 0 } else { witness.tables_in_flight },
-                };
+                self.restart_witness(&mut state, witness);
                 state.restart_count += 1;
             }
+            Step::RaiseFloor => state.log.floors |= 1 << state.log.append_entry(),
+            Step::ChangeLease => state.log.lease_changes |= 1 << state.log.append_entry(),
+            Step::InstallSet => state.log.installation = Some(state.log.append_entry()),
+            Step::StopAndAttestSet => {
+                // The members can be started again as soon as the attestation is committed.
+                state.log.attestation = Some(state.log.append_entry());
+                for index in (0..self.get_witness_count()).filter(|index| self.get_members(0) >> index & 1 == 1) {
+                    self.restart_witness(&mut state, index);
+                }
+            }
+            Step::ApplyEntry => {
+                state.leader.applied += 1;
+                if state.log.floors >> state.leader.applied & 1 == 1 && self.has_rule(AnswerNamesFloor) {
+                    state.leader.answer_ticks.fill(None);
+                }
+            }
+            Step::ElectLeader => {
+                let keeps_timer = !self.has_rule(RetirementWaitsAfterElection);
+                let retirement_ticks = state.leader.retirement_ticks.filter(|_| keeps_timer).map(|_| 0);
+                state.leader = Leader { applied: state.leader.applied, retirement_ticks, ..Leader::default() };
+            }
+            Step::ReceiveAnswer { witness } => {
+                let wait_ticks = state.witnesses[usize::from(witness)].wait_ticks;
+                state.leader.answer_ticks[usize::from(witness)] =
+                    Some(u8::from(self.has_rule(LeaderWaitsOutAnswer)) * wait_ticks);
+            }
+            Step::CompleteFence => state.fenced = state.fenced.max(state.log.get_floor(state.leader.applied)),
+            Step::StartRetirement => state.leader.retirement_ticks = self.get_retirement_ticks(previous),
+            Step::RetireSet => {
+                state.log.retirement = Some(state.log.append_entry());
+                state.leader.retirement_ticks = None;
+            }
         }
-        self.send_tables(&mut state);
         (state != *previous).then_some(state)
+    }
+
+    /// A host that enforces the last floor cannot violate the property.
+    fn within_boundary(&self, LeaseState { log, enforced, .. }: &LeaseState) -> bool {
+        log.floors.count_ones() < self.bounds.floor_count.into() || *enforced < log.get_floor(log.length)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always(SAFETY_PROPERTY, |_, state| !state.committed.is_expired || state.lease_ticks == 0),
-            Property::<Self>::sometimes(EXPIRY_PROPERTY, |_, state| state.committed.is_expired),
+            Property::<Self>::always(SAFETY_PROPERTY, |_, state| {
+                state.enforced >= state.fenced || state.lease_ticks == 0
+            }),
+            Property::<Self>::sometimes(FENCE_PROPERTY, |_, state| state.enforced < state.fenced),
         ]
     }
 }

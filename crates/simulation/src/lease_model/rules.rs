@@ -1,103 +1,92 @@
 //! The rules of the lease scheme, and the bounds at which they are checked.
 
 /// A rule that the model can remove, to show that the property depends on it.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, strum::VariantArray)]
 pub enum LeaseRule {
     AgentCountsFromSending,
-    AgentMatchesReplyToRequest,
-    AgentRefusesOlderGeneration,
-    AgentAcceptsOnlyExtensions,
-    SessionStartsAtCurrentGeneration,
-    RelayNeedsMajority,
-    RenewalNeedsQuorumRound,
-    RenewalNeedsFirstEntry,
-    RenewalNeedsLiveSession,
-    RenewalChecksBar,
-    LeaderWaitsAfterRenewal,
-    LeaderWaitsAfterElection,
-    LeaderAddsDriftMargin,
-    RestartedLeaderTakesNewTerm,
-    ExpiryIsVoidInOtherTerm,
-    FenceCoversOlderSets,
-    FenceCoversNewerSets,
-    FenceNeedsMajority,
-    FenceNeedsTableOfSameTerm,
-    FenceRaisesFloor,
-    ConfirmationNamesTerm,
-    WitnessNeedsTable,
-    WitnessRefusesNewerGeneration,
-    WitnessWaitsAfterApproval,
+    AgentNeedsMajority,
+    AgentUsesGrantedLease,
+    AgentUsesShortestLeaseOfMajority,
+    AgentAsksOnlySetsInView,
+    AgentAdoptsViewBeforeClaim,
+    AgentClaimsOnlyEnforcedRevision,
+    WitnessChecksFloor,
+    WitnessNeedsCommittedIncarnation,
+    WitnessNeedsTableOfSet,
+    WitnessRefusesStoppedSet,
+    WitnessIgnoresOlderTable,
     WitnessWaitsAfterStart,
+    WitnessAssumesLongestLease,
+    WitnessKeepsLongestApproval,
     WitnessAddsDriftMargin,
-    TableNeedsQuorumRound,
-    TableNeedsFirstEntry,
-    TableIncludesBars,
-    TableIncludesExpiries,
-    TableEchoesNonce,
-    TableOfSameTermIsMerged,
-    TableOfLowerTermIsIgnored,
+    WitnessAnswersOnlyForHeldFloor,
+    InstallationNeedsUnchangedTable,
+    LeaderWaitsOutAnswer,
+    AnswerNamesFloor,
+    FenceNeedsMajority,
+    FenceCoversEveryCurrentSet,
+    FenceCoversReplacedSets,
+    RetirementNeedsAcknowledgement,
+    RetirementWaits,
+    RetirementWaitsLongestLease,
+    RetirementAddsDriftMargin,
+    RetirementWaitsAfterElection,
+    StoppedSetWaits,
 }
 
 impl LeaseRule {
-    pub const ALL: [Self; 33] = [
-        Self::AgentCountsFromSending,
-        Self::AgentMatchesReplyToRequest,
-        Self::AgentRefusesOlderGeneration,
-        Self::AgentAcceptsOnlyExtensions,
-        Self::SessionStartsAtCurrentGeneration,
-        Self::RelayNeedsMajority,
-        Self::RenewalNeedsQuorumRound,
-        Self::RenewalNeedsFirstEntry,
-        Self::RenewalNeedsLiveSession,
-        Self::RenewalChecksBar,
-        Self::LeaderWaitsAfterRenewal,
-        Self::LeaderWaitsAfterElection,
-        Self::LeaderAddsDriftMargin,
-        Self::RestartedLeaderTakesNewTerm,
-        Self::ExpiryIsVoidInOtherTerm,
-        Self::FenceCoversOlderSets,
-        Self::FenceCoversNewerSets,
-        Self::FenceNeedsMajority,
-        Self::FenceNeedsTableOfSameTerm,
-        Self::FenceRaisesFloor,
-        Self::ConfirmationNamesTerm,
-        Self::WitnessNeedsTable,
-        Self::WitnessRefusesNewerGeneration,
-        Self::WitnessWaitsAfterApproval,
-        Self::WitnessWaitsAfterStart,
-        Self::WitnessAddsDriftMargin,
-        Self::TableNeedsQuorumRound,
-        Self::TableNeedsFirstEntry,
-        Self::TableIncludesBars,
-        Self::TableIncludesExpiries,
-        Self::TableEchoesNonce,
-        Self::TableOfSameTermIsMerged,
-        Self::TableOfLowerTermIsIgnored,
-    ];
+    pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
-    /// Per generation, a bit per member of the witness set.
-    pub witness_sets: &'static [u8],
-    pub term_count: u8,
+    /// The sets at the start, with a bit per member.
+    pub initial_sets: &'static [u8],
+    /// The set that can replace the first one, or 0.
+    pub replacement_set: u8,
+    pub floor_count: u8,
+    /// How often the granted lease changes between long and short, by configuration or by probation.
+    pub lease_change_count: u8,
     pub witness_restart_count: u8,
+    /// Whether an operator can stop the first set and attest to that.
+    pub has_attestation: bool,
 }
 
 impl Bounds {
+    const BASE: Self = Self {
+        initial_sets: &[0b1],
+        replacement_set: 0,
+        floor_count: 1,
+        lease_change_count: 0,
+        witness_restart_count: 0,
+        has_attestation: false,
+    };
+
     /// Small enough for `cargo test`, and sufficient for a counterexample to every removed rule.
-    pub const QUICK: [Self; 3] = [
-        Self { witness_sets: &[0b1], term_count: 2, witness_restart_count: 1 },
-        Self { witness_sets: &[0b01, 0b10], term_count: 1, witness_restart_count: 1 },
-        Self { witness_sets: &[0b111], term_count: 1, witness_restart_count: 0 },
+    pub const QUICK: [Self; 8] = [
+        Self { lease_change_count: 1, witness_restart_count: 1, ..Self::BASE },
+        Self { floor_count: 2, ..Self::BASE },
+        Self { initial_sets: &[0b01, 0b10], ..Self::BASE },
+        Self { has_attestation: true, ..Self::BASE },
+        Self { replacement_set: 0b10, ..Self::BASE },
+        Self { has_attestation: true, lease_change_count: 1, ..Self::BASE },
+        Self { initial_sets: &[0b111], ..Self::BASE },
+        Self { initial_sets: &[0b111], lease_change_count: 1, ..Self::BASE },
     ];
 
-    pub const FULL: [Self; 6] = [
-        Self { witness_sets: &[0b1], term_count: 3, witness_restart_count: 2 },
-        Self { witness_sets: &[0, 0b1, 0], term_count: 2, witness_restart_count: 1 },
-        Self { witness_sets: &[0b01, 0b10, 0b01], term_count: 1, witness_restart_count: 2 },
-        Self { witness_sets: &[0b01, 0b10], term_count: 2, witness_restart_count: 1 },
-        Self { witness_sets: &[0b111], term_count: 2, witness_restart_count: 1 },
-        Self { witness_sets: &[0b0111, 0b1110], term_count: 1, witness_restart_count: 0 },
+    pub const FULL: [Self; 7] = [
+        Self { floor_count: 3, lease_change_count: 2, witness_restart_count: 2, ..Self::BASE },
+        Self {
+            initial_sets: &[0b01, 0b10],
+            lease_change_count: 1,
+            witness_restart_count: 1,
+            has_attestation: true,
+            ..Self::BASE
+        },
+        Self { replacement_set: 0b10, floor_count: 2, witness_restart_count: 1, ..Self::BASE },
+        Self { initial_sets: &[0b001, 0b010], replacement_set: 0b100, lease_change_count: 1, ..Self::BASE },
+        Self { initial_sets: &[0b111], floor_count: 2, witness_restart_count: 2, ..Self::BASE },
+        Self { initial_sets: &[0b111], lease_change_count: 1, witness_restart_count: 1, ..Self::BASE },
+        Self { initial_sets: &[0b111], replacement_set: 0b1110, ..Self::BASE },
     ];
 }

@@ -1,106 +1,121 @@
 //! State of the lease model. Timers count the remaining ticks of real time, so time itself is unbounded.
 
-pub const LEASE_TICKS: u8 = 1;
+pub const SHORT_LEASE_TICKS: u8 = 1;
+pub const LONG_LEASE_TICKS: u8 = 2;
+/// What the slowest agent clock adds to a lease. A faster clock only shortens the lease.
 pub const DRIFT_TICKS: u8 = 1;
-/// Real duration of a lease on the slowest agent clock. A faster clock only shortens the lease.
-pub const SLOWEST_LEASE_TICKS: u8 = LEASE_TICKS + DRIFT_TICKS;
-pub const MAX_TERMS: usize = 3;
-pub const MAX_GENERATIONS: usize = 3;
+pub const MAX_SETS: usize = 3;
 pub const MAX_WITNESSES: usize = 4;
 
-/// The replicated state that concerns one session.
+/// The committed log. Each field holds the revision of an entry, or a bit per revision; the first entry has revision 1.
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
-pub struct LogState {
-    pub generation: u8,
-    /// The generation that the log records for the session.
-    pub session_generation: u8,
-    pub is_expired: bool,
+pub struct Log {
+    pub length: u8,
+    /// A floor requires the revision of its own entry. A bar is a floor that the agent never meets.
+    pub floors: u16,
+    pub lease_changes: u16,
+    pub installation: Option<u8>,
+    pub attestation: Option<u8>,
+    pub retirement: Option<u8>,
 }
 
-/// One renewal request, with every message about it that was ever sent.
+impl Log {
+    pub fn append_entry(&mut self) -> u8 {
+        self.length += 1;
+        self.length
+    }
+
+    /// Returns the first floor or change of the witness view after `revision`. Other entries do not concern the agent.
+    pub fn find_next_change(&self, revision: u8) -> Option<u8> {
+        let is_change =
+            |&next: &u8| self.floors >> next & 1 == 1 || [self.installation, self.attestation].contains(&Some(next));
+        (revision + 1..=self.length).find(is_change)
+    }
+
+    /// Returns the floor in the table at `revision`.
+    pub fn get_floor(&self, revision: u8) -> u8 {
+        (self.floors & ((2 << revision) - 1)).checked_ilog2().unwrap_or(0) as u8
+    }
+
+    /// Returns the lease in the table at `revision`.
+    pub fn get_lease_ticks(&self, revision: u8) -> u8 {
+        let change_count = (self.lease_changes & ((2 << revision) - 1)).count_ones();
+        if change_count.is_multiple_of(2) { LONG_LEASE_TICKS } else { SHORT_LEASE_TICKS }
+    }
+}
+
+/// Returns whether `entry` is committed at or before `revision`.
+pub fn is_applied(entry: Option<u8>, revision: u8) -> bool {
+    entry.is_some_and(|entry| entry <= revision)
+}
+
+/// One renewal request, with every reply to it that was ever sent.
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
 pub struct Request {
-    /// Term at sending. A quorum round for this request succeeds only in this term or a later one.
-    pub term: u8,
-    /// Bit per generation named by a leader's grant.
-    pub leader_grants: u8,
-    /// Per generation, a bit per approving witness.
-    pub approvals: [u8; MAX_GENERATIONS],
-}
-
-/// The leader of one term. It keeps acting after it is deposed.
-#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
-pub struct Leader {
-    pub applied: LogState,
-    pub has_applied_first_entry: bool,
-    pub wait_ticks: u8,
-    pub has_barred: bool,
-    /// Bit per witness that has sent a confirmation for this term's fence.
-    pub confirmations: u8,
-    pub has_proposed_expiry: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
-pub struct FloorTable {
-    pub term: u8,
-    pub generation: u8,
-    pub refuses_session: bool,
-}
-
-impl FloorTable {
-    pub fn get_mask(self) -> u32 {
-        1 << ((self.term * MAX_GENERATIONS as u8 + self.generation) * 2 + u8::from(self.refuses_session))
-    }
-
-    pub fn decode_mask(mask: u32) -> impl Iterator<Item = Self> {
-        (0..u32::BITS as u8).filter(move |bit| mask >> bit & 1 == 1).map(|bit| Self {
-            term: bit / 2 / MAX_GENERATIONS as u8,
-            generation: bit / 2 % MAX_GENERATIONS as u8,
-            refuses_session: bit % 2 == 1,
-        })
-    }
+    /// The ticks since it was sent. It is dropped once it can grant nothing.
+    pub age: u8,
+    pub claim: u8,
+    /// A bit per set that it was sent to.
+    pub sets: u8,
+    /// Per set, a bit per approving witness.
+    pub approvals: [u8; MAX_SETS],
+    /// The same, for the approvals of a long lease.
+    pub long_approvals: [u8; MAX_SETS],
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
 pub struct Witness {
-    /// Term at process start. A quorum round for its table request succeeds only in this term or a later one.
-    pub start_term: u8,
-    pub table: Option<FloorTable>,
+    /// The revision of its table. `None` from a restart until it has one.
+    pub table: Option<u8>,
+    /// The length of the log at the start of this process. Its incarnation is committed no earlier.
+    pub start_revision: u8,
+    /// How long its approvals can still last.
     pub wait_ticks: u8,
-    /// Every table that echoes this process's nonce, as a union of [`FloorTable::get_mask`].
-    pub tables_in_flight: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
+pub struct Leader {
+    /// The revision at which it last read the table.
+    pub applied: u8,
+    /// Per witness that has answered for the floor at `applied`, the time until its approvals have ended.
+    pub answer_ticks: [Option<u8>; MAX_WITNESSES],
+    /// The time until the first set can be retired.
+    pub retirement_ticks: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
 pub struct LeaseState {
-    pub committed: LogState,
-    pub term: u8,
-    pub leaders: [Leader; MAX_TERMS],
+    pub log: Log,
+    pub leader: Leader,
     pub witnesses: [Witness; MAX_WITNESSES],
-    /// Indexed by age in ticks. An older request grants nothing, so it is dropped.
-    pub requests: [Option<Request>; SLOWEST_LEASE_TICKS as usize],
-    pub lease_ticks: u8,
-    pub accepted_generation: u8,
-    pub reported_generation: u8,
     pub restart_count: u8,
+    /// The revision through which the agent has received changes, and so that of its witness view.
+    pub received: u8,
+    pub enforced: u8,
+    pub lease_ticks: u8,
+    pub request: Option<Request>,
+    /// The highest revision that any leader has counted the host as enforcing, by a fence.
+    pub fenced: u8,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Step {
     Tick,
     SendRenewal,
-    GrantRenewal { term: u8, age: u8 },
-    ApproveRenewal { witness: u8, generation: u8, age: u8 },
-    AcceptGrant { generation: u8, age: u8 },
-    ElectLeader,
-    RestartLeaderInSameTerm,
-    ApplyLog,
-    CommitWitnessSet,
-    CommitSessionGeneration,
-    BarSession { term: u8 },
-    ReceiveFence { witness: u8, term: u8 },
-    ProposeExpiry { term: u8 },
-    CommitExpiry { term: u8 },
-    ReceiveTable { witness: u8, table: FloorTable },
+    ApproveRenewal { witness: u8, set: u8 },
+    AcceptGrant { set: u8 },
+    ReceiveChange,
+    EnforceChange,
+    ReceiveTable { witness: u8, revision: u8 },
     RestartWitness { witness: u8 },
+    RaiseFloor,
+    ChangeLease,
+    InstallSet,
+    StopAndAttestSet,
+    ApplyEntry,
+    ElectLeader,
+    ReceiveAnswer { witness: u8 },
+    CompleteFence,
+    StartRetirement,
+    RetireSet,
 }
