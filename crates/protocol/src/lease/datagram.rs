@@ -1,0 +1,133 @@
+//! The authenticated datagrams between agents and witnesses, and their keys.
+//!
+//! Requests and replies have one size and one layout: nine little-endian 64-bit fields and a truncated HMAC-SHA256.
+
+use std::fmt;
+use std::ops::Deref;
+use std::time::Duration;
+
+use ring::hmac;
+use serde::{Deserialize, Serialize};
+
+use super::sets::{MemberTag, SetId};
+use super::table::Floor;
+use crate::{HistoryId, HostIndex, SessionId, Time};
+
+const FIELD_COUNT: usize = 9;
+const BODY_BYTES: usize = FIELD_COUNT * 8;
+const TAG_BYTES: usize = 16;
+pub const DATAGRAM_BYTES: usize = BODY_BYTES + TAG_BYTES;
+
+/// The kinds of datagram. A change to the layout needs new values.
+const REQUEST: u32 = u32::from_le_bytes(*b"EW1Q");
+const APPROVAL: u32 = u32::from_le_bytes(*b"EW1A");
+const REFUSAL: u32 = u32::from_le_bytes(*b"EW1R");
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Secret(pub [u8; 32]);
+
+impl Secret {
+    pub fn create_signer(&self) -> Signer {
+        Signer(hmac::Key::new(hmac::HMAC_SHA256, &self.0))
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Secret(..)")
+    }
+}
+
+/// What an agent needs to renew the lease of one session.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionTerms {
+    pub history: HistoryId,
+    pub host: HostIndex,
+    pub session: SessionId,
+    /// Paces the first requests. Each approval states its own lease.
+    pub lease: Duration,
+    pub(super) key: Secret,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Request {
+    pub history: HistoryId,
+    pub host: HostIndex,
+    pub claim: Floor,
+    pub set: SetId,
+    pub member: MemberTag,
+    /// On the agent's clock.
+    pub sent_at: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Approved { lease: Duration },
+    Refused { floor: Floor },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Datagram([u8; DATAGRAM_BYTES]);
+
+impl Deref for Datagram {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Datagram {
+    /// Returns the request and, for a reply, its verdict. Neither is authentic until [`Signer::verify_datagram`] says so.
+    pub(super) fn parse(bytes: &[u8]) -> Option<(Request, Option<Verdict>)> {
+        let (fields, _) = <&[u8; DATAGRAM_BYTES]>::try_from(bytes).ok()?.as_chunks::<8>();
+        let [head, history, session, revision, set, member, sent_at, first, second] =
+            std::array::from_fn(|index| u64::from_le_bytes(fields[index]));
+        let verdict = match head as u32 {
+            REQUEST => None,
+            APPROVAL => Some(Verdict::Approved { lease: Duration::from_nanos(first) }),
+            REFUSAL => Some(Verdict::Refused { floor: Floor { session: first, revision: second } }),
+            _ => return None,
+        };
+        let host = (head >> 32) as HostIndex;
+        let claim = Floor { session, revision };
+        Some((Request { history, host, claim, set, member, sent_at: Duration::from_nanos(sent_at) }, verdict))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Signer(hmac::Key);
+
+impl Signer {
+    pub fn compute_digest(&self, parts: &[&[u8]]) -> [u8; 32] {
+        let mut context = hmac::Context::with_key(&self.0);
+        parts.iter().for_each(|part| context.update(part));
+        context.sign().as_ref().try_into().expect("HMAC-SHA256 has 32 bytes")
+    }
+
+    pub fn derive_session_key(&self, host: HostIndex, session: SessionId) -> Secret {
+        Secret(self.compute_digest(&[&host.to_le_bytes(), &session.to_le_bytes()]))
+    }
+
+    pub fn sign_datagram(&self, request: &Request, verdict: Option<Verdict>) -> Datagram {
+        let (kind, first, second) = match verdict {
+            None => (REQUEST, 0, 0),
+            Some(Verdict::Approved { lease }) => (APPROVAL, lease.as_nanos() as u64, 0),
+            Some(Verdict::Refused { floor }) => (REFUSAL, floor.session, floor.revision),
+        };
+        let Request { history, host, claim, set, member, sent_at } = *request;
+        let head = u64::from(host) << 32 | u64::from(kind);
+        let fields: [u64; FIELD_COUNT] =
+            [head, history, claim.session, claim.revision, set, member, sent_at.as_nanos() as u64, first, second];
+        let mut bytes = [0; DATAGRAM_BYTES];
+        let (body, tag) = bytes.split_at_mut(BODY_BYTES);
+        body.copy_from_slice(fields.map(u64::to_le_bytes).as_flattened());
+        tag.copy_from_slice(&self.compute_digest(&[body])[..TAG_BYTES]);
+        Datagram(bytes)
+    }
+
+    pub fn verify_datagram(&self, bytes: &[u8]) -> bool {
+        let Some((body, tag)) = bytes.split_last_chunk::<TAG_BYTES>() else { return false };
+        subtle::ConstantTimeEq::ct_eq(&self.compute_digest(&[body])[..TAG_BYTES], tag).into()
+    }
+}

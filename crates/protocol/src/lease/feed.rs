@@ -1,0 +1,109 @@
+//! The link from a witness to a store node: its messages, and the store's end of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::table::{Floor, HostTerms, LeaseTable, Settings};
+use super::witness::WitnessPhase;
+use crate::{HistoryId, HostIndex, Revision};
+
+/// Most ages then encode in one byte.
+pub(super) const AGE_UNIT: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WitnessToStore {
+    /// The first message. It is repeated periodically, and after each update.
+    Status(WitnessStatus),
+    Answer(FenceAnswer),
+    ApprovalAges(ApprovalAges),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreToWitness {
+    Update(TableUpdate),
+    /// Asks for a [`FenceAnswer`] about these hosts.
+    Query(Arc<Vec<HostIndex>>),
+    Keepalive,
+    /// Asks for [`ApprovalAges`].
+    QueryApprovalAges,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessStatus {
+    pub address: String,
+    pub failure_domain: String,
+    /// Names the process.
+    pub nonce: u64,
+    /// The history and revision of its table.
+    pub table: Option<(HistoryId, Revision)>,
+    pub phase: WitnessPhase,
+    /// How long approvals from before this process or this history can still last, including the drift margin.
+    pub inherited_wait: Duration,
+}
+
+/// The committed changes of the lease table after `base`, through `revision`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableUpdate {
+    pub(super) history: HistoryId,
+    /// `None` for the whole table.
+    pub(super) base: Option<Revision>,
+    pub(super) revision: Revision,
+    pub(super) settings: Option<Arc<Settings>>,
+    pub(super) hosts: Vec<(HostIndex, HostTerms)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FenceAnswer {
+    pub history: HistoryId,
+    pub hosts: Vec<HostAnswer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostAnswer {
+    pub host: HostIndex,
+    /// Neither this process nor a successor approves a lower claim any more.
+    pub floor: Floor,
+    /// The highest claim that the host has made here.
+    pub claim: Floor,
+    /// How long its approvals, and its predecessors', for the floor's session can still last, including the drift margin.
+    pub wait: Duration,
+    /// The time since the host's last request, or since the start of the process.
+    pub silence: Duration,
+}
+
+/// The time since each host's last approval, for status only.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApprovalAges {
+    pub(super) history: HistoryId,
+    /// By host index, in units of [`AGE_UNIT`], rounded up. 0 if this process has never approved the host.
+    pub(super) ages: Arc<Vec<u32>>,
+}
+
+/// Keeps one witness's table current. The table is committed state, so any store node can do that, even a stale one.
+#[derive(Clone, Debug, Default)]
+pub struct WitnessFeed {
+    has_status: bool,
+    /// The table that the witness has once it has read everything sent on this link.
+    table: Option<(HistoryId, Revision)>,
+}
+
+impl WitnessFeed {
+    pub fn handle_message(&mut self, table: &LeaseTable, message: &WitnessToStore) -> Option<StoreToWitness> {
+        let WitnessToStore::Status(status) = message else { return None };
+        self.has_status = true;
+        self.table = self.table.max(status.table);
+        self.poll_update(table).or(Some(StoreToWitness::Keepalive))
+    }
+
+    /// Returns the changes that this link has not carried yet.
+    pub fn poll_update(&mut self, table: &LeaseTable) -> Option<StoreToWitness> {
+        let current = Some((table.get_history(), table.get_revision()));
+        if !self.has_status || self.table >= current {
+            return None;
+        }
+        let base = std::mem::replace(&mut self.table, current).filter(|&(history, _)| history == table.get_history());
+        Some(StoreToWitness::Update(table.build_update(base.map(|(_, revision)| revision))))
+    }
+}

@@ -1,0 +1,321 @@
+//! Raises the floors of late hosts, and finds out from the witnesses when their leases have ended.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Blame, Context, FenceStatus, FencerAction, FencerInput, LateHost, claim_proposal};
+use crate::lease::feed::HostAnswer;
+use crate::lease::sets::MemberTag;
+use crate::lease::table::{Floor, LeaseCommand, LeaseTable};
+use crate::{HostIndex, Revision, SessionId, Time, add_drift_margin};
+
+/// How long a host may lack a change before its floor rises.
+const FLOOR_DELAY: Duration = Duration::from_millis(200);
+const PROBATION_FLOOR_DELAY: Duration = Duration::from_millis(30);
+const QUERY_INTERVAL: Duration = Duration::from_millis(50);
+/// Lengthens the interval for each host in a query, so that a mass failure does not occupy the leader or the witnesses.
+const QUERY_INTERVAL_PER_HOST: Duration = Duration::from_micros(25);
+
+/// Returns how many hosts that still renew may have a floor before they are a whole lease late.
+///
+/// If more are late, the control plane may be failing unnoticed, and its floors would stop them for the whole outage.
+fn get_early_floor_limit(session_count: usize) -> usize {
+    (session_count / 100).max(4)
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Answer {
+    member: MemberTag,
+    received_at: Time,
+    silence: Duration,
+    /// When the member's approvals below the tracked floor have surely ended. `None` while it lacks that floor.
+    approvals_end_at: Option<Time>,
+}
+
+/// A committed floor that the host is not known to meet.
+#[derive(Clone, Copy, Debug)]
+struct UnmetFloor {
+    floor: Floor,
+    seen_at: Time,
+    /// The host's progress at that time.
+    progress: Revision,
+    /// No lease below the floor is valid any more.
+    is_fenced: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+struct HostTracker {
+    session: SessionId,
+    /// The highest revision that the host has reported or claimed.
+    progress: Revision,
+    /// The revision of the last `Enforced` action.
+    announced: Revision,
+    unmet: Option<UnmetFloor>,
+    /// Since when the host has been below a floor without progress.
+    stuck_since: Option<Time>,
+    /// When it last met a floor.
+    met_at: Time,
+    answers: Vec<Answer>,
+    is_late: bool,
+    is_forced: bool,
+    /// When the last floor or expiry was proposed.
+    proposed_at: Option<Time>,
+}
+
+impl HostTracker {
+    /// Returns the highest value that a majority of every set reaches. Without any set, no lease exists.
+    fn find_quorum_value<T: Ord>(
+        &self,
+        sets: &[Vec<MemberTag>],
+        unbounded: T,
+        get_value: impl Fn(&Answer) -> Option<T>,
+    ) -> Option<T> {
+        sets.iter().try_fold(unbounded, |lowest, members| {
+            let answers = self.answers.iter().filter(|answer| members.contains(&answer.member));
+            let mut values: Vec<T> = answers.filter_map(&get_value).collect();
+            values.sort_by(|left, right| right.cmp(left));
+            Some(lowest.min(values.into_iter().nth(members.len() / 2)?))
+        })
+    }
+
+    /// A granted renewal reaches a majority of some set, so it ends the silence.
+    fn get_silence(&self, sets: &[Vec<MemberTag>], lease: Duration, now: Time) -> Option<Duration> {
+        let get_silence = |answer: &Answer| (now < answer.received_at + lease).then_some(answer.silence);
+        self.find_quorum_value(sets, Duration::MAX, get_silence).filter(|_| !sets.is_empty())
+    }
+
+    fn have_approvals_ended(&self, sets: &[Vec<MemberTag>], now: Time) -> bool {
+        self.find_quorum_value(sets, (), |answer| answer.approvals_end_at.filter(|&end| now >= end).map(drop)).is_some()
+    }
+
+    fn record_progress(&mut self, revision: Revision) {
+        if revision > self.progress {
+            self.progress = revision;
+            self.stuck_since = None;
+        }
+    }
+
+    fn is_fenced(&self) -> bool {
+        self.unmet.is_some_and(|unmet| unmet.is_fenced)
+    }
+
+    /// Follows the table's floor, and announces what the answers prove. Returns whether the floor is new.
+    fn evaluate_fence(&mut self, context: &mut Context, host: HostIndex) -> bool {
+        let Context { table, sets, now, .. } = *context;
+        let session = self.session;
+        let floor = table.get_floor(host);
+        if floor <= (Floor { session, revision: self.progress }) {
+            if self.unmet.take().is_some() {
+                self.met_at = now;
+            }
+            self.stuck_since = None;
+            return false;
+        }
+        self.stuck_since.get_or_insert(now);
+        let is_new = self.unmet.is_none_or(|unmet| unmet.floor != floor);
+        if is_new {
+            self.unmet = Some(UnmetFloor { floor, seen_at: now, progress: self.progress, is_fenced: false });
+            self.answers.iter_mut().for_each(|answer| answer.approvals_end_at = None);
+            self.proposed_at = None;
+        }
+        let is_fenced = self.is_fenced() || self.have_approvals_ended(sets, now);
+        let Some(unmet) = &mut self.unmet else { return is_new };
+        unmet.is_fenced = is_fenced;
+        if floor.bars_session(session) {
+            let is_overruled =
+                self.is_forced && now >= unmet.seen_at + add_drift_margin(table.get_settings().longest_lease);
+            if (is_fenced || is_overruled) && claim_proposal(&mut self.proposed_at, now) {
+                context.actions.push_back(FencerAction::Expire { host, session });
+            }
+        } else if is_fenced {
+            self.announce_revision(context, host, floor.revision);
+        }
+        is_new
+    }
+
+    fn announce_revision(&mut self, context: &mut Context, host: HostIndex, revision: Revision) {
+        if revision > self.announced {
+            self.announced = revision;
+            context.actions.push_back(FencerAction::Enforced { host, session: self.session, revision });
+        }
+    }
+
+    /// Returns the floor that the host is due, and whether it is early: only the cap on such floors allows it.
+    fn choose_floor(&self, context: &Context, late: &LateHost, blame: Option<Blame>) -> Option<(Floor, bool)> {
+        let Context { table, sets, now, .. } = *context;
+        let lease = table.get_lease();
+        let silence = self.get_silence(sets, lease, now).unwrap_or_default();
+        let bar = (Floor::from_barred_session(late.session), false);
+        if silence >= lease {
+            return Some(bar);
+        }
+        let blame = blame?;
+        let is_stuck = self.is_fenced() && self.stuck_since.is_some_and(|since| now >= since.max(blame.since) + lease);
+        // A change needs no expiry, so a host that still asks for leases keeps its session.
+        if is_stuck && late.needs_expiry {
+            return Some(bar);
+        }
+        let awaited = late.awaited.filter(|awaited| awaited.newest > self.progress)?;
+        let floor = Floor { session: late.session, revision: awaited.newest };
+        if let Some(unmet) = self.unmet {
+            // A higher floor would end no lease sooner. It would outrun a host that is catching up.
+            let is_catching_up = self.progress > unmet.progress && now < unmet.seen_at + lease;
+            return (unmet.is_fenced && !is_catching_up).then_some((floor, false));
+        }
+        // A host that has just met a floor gets the time to renew.
+        let since = awaited.since.max(self.met_at).max(blame.since);
+        // A host that has missed two renewals loses nothing by a floor.
+        if now >= since + lease || silence >= lease * 2 / 3 {
+            return Some((floor, false));
+        }
+        let since = since.max(blame.steady_since);
+        if table.is_on_probation(late.host) {
+            return (now >= since + PROBATION_FLOOR_DELAY).then_some((floor, false));
+        }
+        (!awaited.has_received && now >= since + FLOOR_DELAY).then_some((floor, true))
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Floors {
+    hosts: BTreeMap<HostIndex, HostTracker>,
+    /// The hosts whose floors have risen since the last query.
+    raised_hosts: Vec<HostIndex>,
+    query_at: Time,
+}
+
+impl Floors {
+    pub fn update_hosts(&mut self, context: &mut Context, input: &FencerInput) {
+        self.hosts.values_mut().for_each(|tracker| tracker.is_late = false);
+        for late in input.late_hosts {
+            let tracker = self.track_session(late.host, late.session);
+            tracker.is_late = true;
+            tracker.record_progress(late.reported_revision);
+        }
+        let mut bars = Vec::new();
+        self.hosts.retain(|&host, tracker| {
+            let is_fenced = tracker.is_fenced();
+            if is_fenced
+                && !tracker.is_late
+                && !tracker.is_forced
+                && !context.table.get_floor(host).bars_session(tracker.session)
+            {
+                return true;
+            }
+            if tracker.evaluate_fence(context, host) {
+                self.raised_hosts.push(host);
+            }
+            let is_barred = context.table.get_floor(host).bars_session(tracker.session);
+            if tracker.is_forced && !is_barred && claim_proposal(&mut tracker.proposed_at, context.now) {
+                bars.push((host, Floor::from_barred_session(tracker.session)));
+            }
+            tracker.is_late || tracker.is_forced || is_barred || tracker.is_fenced()
+        });
+        if !bars.is_empty() {
+            context.propose(LeaseCommand::RaiseFloors(bars));
+        }
+    }
+
+    pub fn raise_floors(&mut self, context: &mut Context, input: &FencerInput, blame: Option<Blame>) {
+        let is_at_risk = |late: &&LateHost| {
+            late.awaited.is_some_and(|awaited| !awaited.has_received)
+                && !context.table.is_on_probation(late.host)
+                && self.hosts.get(&late.host).is_none_or(|tracker| !tracker.is_fenced())
+        };
+        let allows_early_floors =
+            input.late_hosts.iter().filter(is_at_risk).count() <= get_early_floor_limit(input.session_count);
+        let mut floors = Vec::new();
+        for late in input.late_hosts {
+            if let Some(tracker) = self.hosts.get_mut(&late.host)
+                && let Some((floor, is_early)) = tracker.choose_floor(context, late, blame)
+                && (allows_early_floors || !is_early)
+                && floor > context.table.get_floor(late.host)
+                && claim_proposal(&mut tracker.proposed_at, context.now)
+            {
+                floors.push((late.host, floor));
+            }
+        }
+        if !floors.is_empty() {
+            context.propose(LeaseCommand::RaiseFloors(floors));
+        }
+    }
+
+    /// Returns the hosts to ask the witnesses about.
+    pub fn poll_query(&mut self, now: Time) -> Option<Arc<Vec<HostIndex>>> {
+        let mut hosts = std::mem::take(&mut self.raised_hosts);
+        if now >= self.query_at {
+            let is_open = |tracker: &HostTracker| tracker.is_late || !tracker.is_fenced();
+            hosts = self.hosts.iter().filter(|(_, tracker)| is_open(tracker)).map(|(&host, _)| host).collect();
+            if !hosts.is_empty() {
+                self.query_at = now + QUERY_INTERVAL + QUERY_INTERVAL_PER_HOST * hosts.len() as u32;
+            }
+        }
+        (!hosts.is_empty()).then(|| Arc::new(hosts))
+    }
+
+    pub fn handle_answers(&mut self, context: &mut Context, member: MemberTag, answers: &[HostAnswer]) {
+        let now = context.now;
+        for &HostAnswer { host, floor, claim, wait, silence } in answers {
+            let Some(tracker) = self.hosts.get_mut(&host) else { continue };
+            // A claim is the host's own report, by another path.
+            if claim.session == tracker.session && claim.revision > tracker.progress {
+                tracker.record_progress(claim.revision);
+                tracker.announce_revision(context, host, claim.revision);
+            }
+            // The wait covers only the session of the witness's floor.
+            let holds_floor = |unmet: UnmetFloor| floor >= unmet.floor && floor.session == unmet.floor.session;
+            let approvals_end_at = tracker.unmet.is_some_and(holds_floor).then_some(now + wait);
+            tracker.answers.retain(|answer| answer.member != member);
+            tracker.answers.push(Answer { member, received_at: now, silence, approvals_end_at });
+            if tracker.evaluate_fence(context, host) {
+                self.raised_hosts.push(host);
+            }
+        }
+    }
+
+    pub fn forget_host(&mut self, host: HostIndex) {
+        self.hosts.remove(&host);
+    }
+
+    pub fn force_expiry(&mut self, host: HostIndex, session: SessionId) {
+        self.track_session(host, session).is_forced = true;
+    }
+
+    pub fn list_hosts_below_floor(&self) -> impl Iterator<Item = HostIndex> {
+        self.hosts.iter().filter(|(_, tracker)| tracker.unmet.is_some()).map(|(&host, _)| host)
+    }
+
+    pub fn get_status(
+        &self,
+        table: &LeaseTable,
+        sets: &[Vec<MemberTag>],
+        host: HostIndex,
+        now: Time,
+    ) -> Option<FenceStatus> {
+        let tracker = self.hosts.get(&host)?;
+        let has_answered = |tag: &MemberTag| {
+            let is_usable = |answer: &Answer| tracker.unmet.is_none() || answer.approvals_end_at.is_some();
+            tracker.answers.iter().any(|answer| answer.member == *tag && is_usable(answer))
+        };
+        let blocking_witnesses = (table.list_sets().iter().zip(sets))
+            .filter(|(set, tags)| tags.iter().filter(|tag| has_answered(tag)).count() < set.get_majority())
+            .flat_map(|(set, tags)| set.members.iter().zip(tags))
+            .filter(|(_, tag)| !has_answered(tag) && !tracker.is_fenced())
+            .map(|(member, _)| member.id.clone());
+        Some(FenceStatus {
+            silence: tracker.get_silence(sets, table.get_lease(), now),
+            is_barred: table.get_floor(host).bars_session(tracker.session),
+            is_fenced: tracker.is_fenced(),
+            blocking_witnesses: blocking_witnesses.collect(),
+        })
+    }
+
+    fn track_session(&mut self, host: HostIndex, session: SessionId) -> &mut HostTracker {
+        let tracker = self.hosts.entry(host).or_default();
+        if tracker.session != session {
+            *tracker = HostTracker { session, ..HostTracker::default() };
+        }
+        tracker
+    }
+}

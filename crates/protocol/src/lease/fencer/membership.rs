@@ -1,0 +1,277 @@
+//! Registers witnesses, chooses the witness sets, and retires old ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochwall_policy::Id;
+
+use super::{Context, FencerInput, PROPOSAL_TIMEOUT, claim_proposal, expire_proposals};
+use crate::lease::feed::WitnessStatus;
+use crate::lease::sets::{Member, MemberTag, SetId, SetKind, SetStatus, WitnessSet};
+use crate::lease::table::{LeaseCommand, LeaseTable};
+use crate::lease::witness::WitnessPhase;
+use crate::{LinkId, Time, add_drift_margin};
+
+/// A witness whose last status is older than this is unhealthy.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A dedicated witness that has been unhealthy for this long is replaced.
+const REPLACEMENT_DELAY: Duration = Duration::from_secs(10);
+/// A set that more witnesses could join is installed once its members have been the same for this long.
+const SETTLING_DELAY: Duration = Duration::from_millis(500);
+const SET_SIZES: [usize; 2] = [5, 3];
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WitnessHealth {
+    pub member: Member,
+    pub kind: SetKind,
+    /// It belongs to a set that fences must cover.
+    pub is_member: bool,
+    /// It is registered, and in contact with the leader.
+    pub is_healthy: bool,
+    /// The time since its last status. `None` without a link.
+    pub silence: Option<Duration>,
+}
+
+#[derive(Clone, Debug)]
+struct Peer {
+    member: Member,
+    tag: MemberTag,
+    kind: SetKind,
+    status: WitnessStatus,
+    heard_at: Time,
+}
+
+impl Peer {
+    fn is_healthy(&self, table: &LeaseTable, now: Time) -> bool {
+        let registration = table.get_settings().registrations.get(&self.member.id);
+        now < self.heard_at + STATUS_TIMEOUT
+            && self.status.phase == WitnessPhase::Active
+            && registration.is_some_and(|registration| registration.nonce == self.status.nonce)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Membership {
+    started_at: Time,
+    peers: BTreeMap<LinkId, Peer>,
+    registrations: BTreeMap<Id, Time>,
+    /// When each member of the current dedicated set was first found unhealthy.
+    missing_since: BTreeMap<Id, Time>,
+    /// The members that each kind of set is to get, and since when.
+    plans: BTreeMap<SetKind, (Vec<Member>, Time)>,
+    /// Since when an installation has been waiting for the table to stand still.
+    installing_since: Option<Time>,
+    /// The id and time of the last proposed installation.
+    installation: Option<(SetId, Time)>,
+    /// When each old set has surely granted its last lease, and when its retirement was last proposed.
+    retirements: BTreeMap<SetId, (Time, Option<Time>)>,
+}
+
+impl Membership {
+    pub fn new(now: Time) -> Self {
+        Self {
+            started_at: now,
+            peers: BTreeMap::new(),
+            registrations: BTreeMap::new(),
+            missing_since: BTreeMap::new(),
+            plans: BTreeMap::new(),
+            installing_since: None,
+            installation: None,
+            retirements: BTreeMap::new(),
+        }
+    }
+
+    pub fn handle_status(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        id: &Id,
+        kind: SetKind,
+        status: &WitnessStatus,
+    ) {
+        let Context { table, now, .. } = *context;
+        let member =
+            Member { id: id.clone(), address: status.address.clone(), failure_domain: status.failure_domain.clone() };
+        self.peers
+            .insert(link, Peer { tag: member.compute_tag(), member, kind, status: status.clone(), heard_at: now });
+        expire_proposals(&mut self.registrations, now);
+        if let WitnessPhase::Registering { replaces } = status.phase
+            && status.table.is_some_and(|(history, _)| history == table.get_history())
+            && table.get_settings().registrations.get(id).map(|registration| registration.revision) == replaces
+            && !self.registrations.contains_key(id)
+        {
+            self.registrations.insert(id.clone(), now);
+            context.propose(LeaseCommand::RegisterWitness { id: id.clone(), nonce: status.nonce, replaces });
+        }
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.peers.remove(&link);
+    }
+
+    pub fn get_tag(&self, link: LinkId) -> Option<MemberTag> {
+        self.peers.get(&link).map(|peer| peer.tag)
+    }
+
+    /// Returns the most recently heard link of each member of `sets`.
+    pub fn list_member_links(&self, sets: &[Vec<MemberTag>]) -> BTreeSet<LinkId> {
+        sets.iter().flatten().filter_map(|&tag| self.find_peer(tag)).map(|(link, _)| link).collect()
+    }
+
+    /// Returns whether floors should wait, because each one would void the installation that is under way.
+    pub fn is_installing(&self, now: Time) -> bool {
+        // An installation that cannot proceed holds floors back for only a part of the time.
+        self.installing_since.is_some_and(|since| (now - since).as_millis() % 1000 < PROPOSAL_TIMEOUT.as_millis())
+    }
+
+    pub fn update_sets(&mut self, context: &mut Context, input: &FencerInput, witness_limit: usize) {
+        let Context { table, now, .. } = *context;
+        self.retire_sets(context, input);
+        let store_plan = self.plan_store_set(table, input.voters, now);
+        let dedicated_plan = self.plan_dedicated_set(table, witness_limit, now);
+        let mut ready_plan = None;
+        for (kind, plan, full_size) in [
+            (SetKind::Dedicated, dedicated_plan, get_set_size(witness_limit)),
+            (SetKind::Store, store_plan, input.voters.len()),
+        ] {
+            let old_plan = self.plans.remove(&kind);
+            let Some(members) = plan else { continue };
+            let since = old_plan.filter(|(old_members, _)| *old_members == members).map_or(now, |(_, since)| since);
+            if members.len() == full_size || now >= since + SETTLING_DELAY {
+                ready_plan = Some((kind, members.clone()));
+            }
+            self.plans.insert(kind, (members, since));
+        }
+        self.installing_since = ready_plan.is_some().then(|| self.installing_since.unwrap_or(now));
+        if let Some((kind, members)) = ready_plan {
+            self.install_set(context, kind, members);
+        }
+    }
+
+    pub fn list_witnesses(&self, table: &LeaseTable, now: Time) -> Vec<WitnessHealth> {
+        let members =
+            table.list_sets().iter().flat_map(|set| set.members.iter().map(|member| (member, set.kind, true)));
+        let others = self.peers.values().map(|peer| (&peer.member, peer.kind, false));
+        let mut witnesses = BTreeMap::new();
+        for (member, kind, is_member) in members.chain(others) {
+            witnesses.entry((&member.id, &member.address)).or_insert_with(|| {
+                let peer = self.find_peer(member.compute_tag()).map(|(_, peer)| peer);
+                let is_healthy = peer.is_some_and(|peer| peer.is_healthy(table, now));
+                let silence = peer.map(|peer| now.saturating_sub(peer.heard_at));
+                WitnessHealth { member: member.clone(), kind, is_member, is_healthy, silence }
+            });
+        }
+        witnesses.into_values().collect()
+    }
+
+    fn find_peer(&self, tag: MemberTag) -> Option<(LinkId, &Peer)> {
+        let peers = self.peers.iter().filter(|(_, peer)| peer.tag == tag);
+        peers.max_by_key(|(_, peer)| peer.heard_at).map(|(&link, peer)| (link, peer))
+    }
+
+    fn list_candidates(&self, table: &LeaseTable, kind: SetKind, now: Time) -> BTreeMap<Id, Member> {
+        let peers = self.peers.values().filter(|peer| peer.kind == kind && peer.is_healthy(table, now));
+        peers.map(|peer| (peer.member.id.clone(), peer.member.clone())).collect()
+    }
+
+    /// Returns new members for the store set if the voters, or their addresses, have changed.
+    fn plan_store_set(&self, table: &LeaseTable, voters: &[Id], now: Time) -> Option<Vec<Member>> {
+        let current = get_current_members(table, SetKind::Store);
+        let candidates = self.list_candidates(table, SetKind::Store, now);
+        let voters: BTreeSet<_> = voters.iter().collect();
+        let find_member = |id: &&Id| candidates.get(*id).or(current.iter().find(|member| member.id == **id));
+        let members: Vec<_> = voters.iter().filter_map(find_member).cloned().collect();
+        let healthy_count = voters.iter().filter(|id| candidates.contains_key(**id)).count();
+        (healthy_count > voters.len() / 2 && members != current).then_some(members)
+    }
+
+    fn plan_dedicated_set(&mut self, table: &LeaseTable, limit: usize, now: Time) -> Option<Vec<Member>> {
+        let current = get_current_members(table, SetKind::Dedicated);
+        let candidates = self.list_candidates(table, SetKind::Dedicated, now);
+        let missing = current.iter().filter(|member| candidates.get(&member.id) != Some(*member));
+        self.missing_since = missing
+            .map(|member| (member.id.clone(), self.missing_since.get(&member.id).copied().unwrap_or(now)))
+            .collect();
+        let is_retained =
+            |member: &&Member| self.missing_since.get(&member.id).is_none_or(|&since| now < since + REPLACEMENT_DELAY);
+        let retained: Vec<_> = current.iter().filter(is_retained).cloned().collect();
+        let members = choose_members(candidates.into_values().collect(), &retained, limit);
+        // The witnesses take a moment to report to a new leader.
+        let has_heard_all = current.is_empty() || now >= self.started_at + STATUS_TIMEOUT;
+        let is_unusable = !current.is_empty() && retained.len() <= current.len() / 2;
+        (has_heard_all && (is_unusable || current.len() > limit || score_members(&members) > score_members(&retained)))
+            .then_some(members)
+    }
+
+    /// Proposes the set once a majority can approve for it, so that no agent depends on a later table reaching them.
+    fn install_set(&mut self, context: &mut Context, kind: SetKind, members: Vec<Member>) {
+        let Context { table, now, .. } = *context;
+        let id = table.get_revision();
+        let is_ready = |member: &&Member| {
+            self.find_peer(member.compute_tag())
+                .is_some_and(|(_, peer)| peer.status.table == Some((table.get_history(), id)))
+        };
+        let is_proposed = self.installation.is_some_and(|(other, time)| other == id && now < time + PROPOSAL_TIMEOUT);
+        if table.has_secret()
+            && !is_proposed
+            && (members.is_empty() || members.iter().filter(is_ready).count() > members.len() / 2)
+        {
+            self.installation = Some((id, now));
+            context.propose(LeaseCommand::InstallSet { id, kind, members });
+        }
+    }
+
+    fn retire_sets(&mut self, context: &mut Context, input: &FencerInput) {
+        let Context { table, sets, now, .. } = *context;
+        self.retirements.retain(|id, _| table.list_sets().iter().any(|set| set.id == *id));
+        for (set, tags) in table.list_sets().iter().zip(sets) {
+            let lease = add_drift_margin(table.get_settings().longest_lease);
+            let wait = match set.status {
+                SetStatus::Replaced { revision } if input.acknowledged_view_revision >= revision => lease,
+                SetStatus::Stopped => lease,
+                SetStatus::OtherHistory if self.has_left_other_history(table, set, tags) => Duration::ZERO,
+                _ => continue,
+            };
+            let (since, proposed_at) = self.retirements.entry(set.id).or_insert((now, None));
+            if now >= *since + wait && claim_proposal(proposed_at, now) {
+                context.propose(LeaseCommand::RetireSet { set: set.id });
+            }
+        }
+    }
+
+    fn has_left_other_history(&self, table: &LeaseTable, set: &WitnessSet, tags: &[MemberTag]) -> bool {
+        let statuses = tags.iter().filter_map(|&tag| self.find_peer(tag)).map(|(_, peer)| &peer.status);
+        let has_left = |status: &&WitnessStatus| {
+            status.table.is_some_and(|(history, _)| history == table.get_history()) && status.inherited_wait.is_zero()
+        };
+        statuses.filter(has_left).count() >= set.get_majority()
+    }
+}
+
+fn get_current_members(table: &LeaseTable, kind: SetKind) -> &[Member] {
+    let set = table.list_sets().iter().find(|set| set.kind == kind && set.status == SetStatus::Current);
+    set.map_or(&[], |set| &set.members)
+}
+
+fn get_set_size(limit: usize) -> usize {
+    SET_SIZES.into_iter().find(|&size| size <= limit).unwrap_or(0)
+}
+
+/// Picks the largest set that `candidates` allow, spread over failure domains, and keeps `retained` members on a tie.
+fn choose_members(mut candidates: Vec<Member>, retained: &[Member], limit: usize) -> Vec<Member> {
+    let size = get_set_size(limit.min(candidates.len()));
+    let mut members: Vec<Member> = Vec::new();
+    while members.len() < size {
+        candidates.sort_by_key(|candidate| {
+            let neighbor_count =
+                members.iter().filter(|other| other.failure_domain == candidate.failure_domain).count();
+            (neighbor_count, !retained.contains(candidate))
+        });
+        members.push(candidates.remove(0));
+    }
+    members
+}
+
+fn score_members(members: &[Member]) -> (usize, usize) {
+    (members.len(), members.iter().map(|member| &member.failure_domain).collect::<BTreeSet<_>>().len())
+}

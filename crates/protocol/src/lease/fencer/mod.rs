@@ -1,0 +1,297 @@
+//! The leader's part in leases: it raises floors, waits out fences, and manages probation and the witness sets.
+//!
+//! Its state is soft, and lasts one term. What it concludes follows from committed entries and stays true, so its
+//! commands and actions are safe in any term.
+
+mod floors;
+mod membership;
+mod probation;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_policy::Id;
+
+use super::feed::{AGE_UNIT, StoreToWitness, WitnessToStore};
+use super::sets::{Member, MemberTag, SetKind};
+use super::table::{LeaseCommand, LeaseTable};
+use super::witness::STATUS_INTERVAL;
+use crate::{HostIndex, LinkId, Revision, SessionId, Time};
+use floors::Floors;
+use membership::Membership;
+pub use membership::WitnessHealth;
+use probation::Probation;
+
+/// A host that has been awaited for this long belongs in [`FencerInput::late_hosts`].
+pub const LISTING_DELAY: Duration = Duration::from_millis(150);
+/// A proposal that has had no effect is repeated after this long.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(300);
+/// After a longer gap between ticks, the leader itself may have caused the lateness that it sees.
+const MAX_TICK_GAP: Duration = Duration::from_millis(200);
+
+const AGE_QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// A witness's approval ages are disregarded after this long.
+const AGE_LIFETIME: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug)]
+pub struct FencerConfig {
+    /// The most dedicated witnesses in a set. Below 3, only the store voters renew.
+    pub witness_limit: usize,
+    /// The lease of a host on probation. `None` turns probation off.
+    pub probation_lease: Option<Duration>,
+}
+
+impl Default for FencerConfig {
+    fn default() -> Self {
+        Self { witness_limit: 5, probation_lease: Some(Duration::from_millis(200)) }
+    }
+}
+
+/// A live session that something waits on.
+#[derive(Clone, Debug)]
+pub struct LateHost {
+    pub host: HostIndex,
+    pub session: SessionId,
+    pub failure_domain: Arc<str>,
+    /// The revision through which the host itself last reported that it enforces.
+    pub reported_revision: Revision,
+    /// `None` if only a new agent waits. A revocation is awaited until its grant is removed.
+    pub awaited: Option<AwaitedChanges>,
+    /// A revoked grant or a new agent waits. [`FencerAction::Enforced`] helps neither.
+    pub needs_expiry: bool,
+    /// One of the host's relays has answered the leader promptly throughout the wait.
+    pub is_path_healthy: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct AwaitedChanges {
+    pub oldest: Revision,
+    /// When the wait for `oldest` began.
+    pub since: Time,
+    pub newest: Revision,
+    /// The host has received `oldest`, and is building its indexes.
+    pub has_received: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct FencerInput<'a> {
+    /// The hosts awaited for [`LISTING_DELAY`], and at once those that need expiry or are in
+    /// [`Fencer::list_watched_hosts`].
+    pub late_hosts: &'a [LateHost],
+    /// False while the control plane may be what keeps changes from the hosts. Only silent hosts are fenced then.
+    pub can_blame_hosts: bool,
+    pub session_count: usize,
+    pub voters: &'a [Id],
+    /// Every change to the witness view at or below this revision is acknowledged.
+    pub acknowledged_view_revision: Revision,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FencerAction {
+    Propose(LeaseCommand),
+    Send(LinkId, StoreToWitness),
+    /// The session forwards nothing under state older than `revision`, now or later.
+    Enforced {
+        host: HostIndex,
+        session: SessionId,
+        revision: Revision,
+    },
+    /// The session holds no lease and gets none. Repeated until [`Fencer::handle_session_end`].
+    Expire {
+        host: HostIndex,
+        session: SessionId,
+    },
+}
+
+/// What the fencer knows of a late host.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FenceStatus {
+    /// How long a majority of every set has not heard from the host. `None` until they have answered.
+    pub silence: Option<Duration>,
+    pub is_barred: bool,
+    /// The host has an unmet floor, and no lease.
+    pub is_fenced: bool,
+    /// The members that have not answered, in the sets of which no majority has.
+    pub blocking_witnesses: BTreeSet<Id>,
+}
+
+/// What the fencer's parts share during one call.
+struct Context<'a> {
+    table: &'a LeaseTable,
+    /// The tags of the members of each of the table's sets.
+    sets: &'a [Vec<MemberTag>],
+    actions: &'a mut VecDeque<FencerAction>,
+    now: Time,
+}
+
+impl Context<'_> {
+    fn propose(&mut self, command: LeaseCommand) {
+        self.actions.push_back(FencerAction::Propose(command));
+    }
+}
+
+/// Since when lateness is the hosts' own.
+#[derive(Clone, Copy, Debug)]
+struct Blame {
+    /// Since when [`FencerInput::can_blame_hosts`] has held.
+    since: Time,
+    /// Since when the leader has also ticked without a gap.
+    steady_since: Time,
+}
+
+#[derive(Clone, Debug)]
+pub struct Fencer {
+    config: FencerConfig,
+    floors: Floors,
+    membership: Membership,
+    probation: Probation,
+    blame: Option<Blame>,
+    ticked_at: Time,
+    /// Each witness's latest approval ages, with their arrival time.
+    approval_ages: BTreeMap<MemberTag, (Time, Arc<Vec<u32>>)>,
+    age_query_at: Time,
+    /// The members of the table's sets, and their tags.
+    sets: (Vec<Vec<Member>>, Vec<Vec<MemberTag>>),
+    actions: VecDeque<FencerAction>,
+}
+
+impl Fencer {
+    /// The caller has applied the first entry of its term.
+    pub fn new(config: FencerConfig, now: Time) -> Self {
+        Self {
+            config,
+            floors: Floors::default(),
+            membership: Membership::new(now),
+            probation: Probation::default(),
+            blame: None,
+            ticked_at: now,
+            approval_ages: BTreeMap::new(),
+            age_query_at: now,
+            sets: Default::default(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Call this every 10 to 20 ms, and after a lease command is applied.
+    pub fn handle_tick(&mut self, table: &LeaseTable, input: &FencerInput, now: Time) {
+        let mut blame = self.blame.unwrap_or(Blame { since: now, steady_since: now });
+        if now > std::mem::replace(&mut self.ticked_at, now) + MAX_TICK_GAP {
+            blame.steady_since = now;
+        }
+        self.blame = input.can_blame_hosts.then_some(blame);
+        self.update_tags(table);
+        let context = &mut Context { table, sets: &self.sets.1, actions: &mut self.actions, now };
+        self.membership.update_sets(context, input, self.config.witness_limit);
+        self.floors.update_hosts(context, input);
+        if !self.membership.is_installing(now) {
+            self.floors.raise_floors(context, input, self.blame);
+        }
+        let mut queries = Vec::from_iter(self.floors.poll_query(now).map(StoreToWitness::Query));
+        if now >= self.age_query_at {
+            self.approval_ages.retain(|_, (received_at, _)| now < *received_at + AGE_LIFETIME);
+            // A new leader asks again as soon as more witnesses may have reported to it.
+            let has_ages = !self.approval_ages.is_empty();
+            self.age_query_at = now + if has_ages { AGE_QUERY_INTERVAL } else { STATUS_INTERVAL };
+            queries.push(StoreToWitness::QueryApprovalAges);
+        }
+        for query in queries {
+            for link in self.membership.list_member_links(context.sets) {
+                context.actions.push_back(FencerAction::Send(link, query.clone()));
+            }
+        }
+        self.probation.update_hosts(context, input, self.blame, self.config.probation_lease);
+    }
+
+    /// `id` and `kind` follow from the peer's certificate.
+    pub fn handle_message(
+        &mut self,
+        table: &LeaseTable,
+        link: LinkId,
+        id: &Id,
+        kind: SetKind,
+        message: &WitnessToStore,
+        now: Time,
+    ) {
+        self.update_tags(table);
+        let context = &mut Context { table, sets: &self.sets.1, actions: &mut self.actions, now };
+        match message {
+            WitnessToStore::Status(status) => self.membership.handle_status(context, link, id, kind, status),
+            WitnessToStore::ApprovalAges(report) => {
+                if let Some(tag) = self.membership.get_tag(link).filter(|_| report.history == table.get_history()) {
+                    self.approval_ages.insert(tag, (now, report.ages.clone()));
+                }
+            }
+            WitnessToStore::Answer(answer) => {
+                if let Some(tag) = self.membership.get_tag(link).filter(|_| answer.history == table.get_history()) {
+                    self.floors.handle_answers(context, tag, &answer.hosts);
+                }
+            }
+        }
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId) {
+        self.membership.remove_link(link);
+    }
+
+    pub fn handle_session_end(&mut self, host: HostIndex) {
+        self.floors.forget_host(host);
+    }
+
+    /// Bars the session, and expires it after the longest lease even without the witnesses' confirmation.
+    ///
+    /// This is safe only if the host is stopped, or the witnesses that do not confirm are.
+    pub fn force_expiry(&mut self, host: HostIndex, session: SessionId) {
+        self.floors.force_expiry(host, session);
+    }
+
+    /// Returns the hosts whose floors rise before [`LISTING_DELAY`]: those on probation, and those below a floor.
+    pub fn list_watched_hosts(&self, table: &LeaseTable) -> BTreeSet<HostIndex> {
+        table.list_probation_hosts().chain(self.floors.list_hosts_below_floor()).collect()
+    }
+
+    pub fn poll_action(&mut self) -> Option<FencerAction> {
+        self.actions.pop_front()
+    }
+
+    /// Returns the time since the host's last approval as of about a second ago, or `None` if no witness knows of one.
+    pub fn get_silence(&self, host: HostIndex, now: Time) -> Option<Duration> {
+        let reports = self.approval_ages.values().filter(|(received_at, _)| now < *received_at + AGE_LIFETIME);
+        reports.filter_map(|(_, ages)| ages.get(host as usize)?.checked_sub(1)).min().map(|age| AGE_UNIT * age)
+    }
+
+    /// Returns `None` unless the host is late or fenced.
+    pub fn get_host_status(&self, table: &LeaseTable, host: HostIndex, now: Time) -> Option<FenceStatus> {
+        self.floors.get_status(table, &compute_tags(table), host, now)
+    }
+
+    /// Returns the members of every set, and the other witnesses that have a link.
+    pub fn list_witnesses(&self, table: &LeaseTable, now: Time) -> Vec<WitnessHealth> {
+        self.membership.list_witnesses(table, now)
+    }
+
+    fn update_tags(&mut self, table: &LeaseTable) {
+        let members = table.list_sets().iter().map(|set| &set.members);
+        if !members.clone().eq(&self.sets.0) {
+            self.sets = (members.cloned().collect(), compute_tags(table));
+        }
+    }
+}
+
+fn compute_tags(table: &LeaseTable) -> Vec<Vec<MemberTag>> {
+    table.list_sets().iter().map(|set| set.members.iter().map(Member::compute_tag).collect()).collect()
+}
+
+/// Returns whether a proposal is due, and if so records it.
+fn claim_proposal(proposed_at: &mut Option<Time>, now: Time) -> bool {
+    let is_due = proposed_at.is_none_or(|time| now >= time + PROPOSAL_TIMEOUT);
+    if is_due {
+        *proposed_at = Some(now);
+    }
+    is_due
+}
+
+/// Removes the entries whose proposals may be repeated.
+fn expire_proposals<K: Ord>(proposals: &mut BTreeMap<K, Time>, now: Time) {
+    proposals.retain(|_, time| now < *time + PROPOSAL_TIMEOUT);
+}

@@ -1,0 +1,161 @@
+//! Gives short leases to a host that delays changes again and again, so that only its own VMs pay for its stalls.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Blame, Context, FencerInput, LateHost, expire_proposals};
+use crate::lease::table::LeaseCommand;
+use crate::{HostIndex, Revision, SessionId, Time};
+
+/// A shorter delay is not held against a host.
+const MIN_DELAY: Duration = Duration::from_millis(300);
+/// The most that one delay counts for, so that a single failure never leads to probation.
+const MAX_DELAY: Duration = Duration::from_millis(1500);
+/// A host goes on probation once its delays within `DELAY_WINDOW` add up to this.
+const DELAY_LIMIT: Duration = Duration::from_secs(3);
+const DELAY_WINDOW: Duration = Duration::from_secs(30);
+/// Probation ends once the host has been prompt for this long.
+const QUIET_PERIOD: Duration = Duration::from_secs(60);
+/// When no more hosts may go on probation, one that has been prompt for this long makes room.
+const EVICTION_QUIET_PERIOD: Duration = Duration::from_secs(10);
+
+/// Returns how many hosts may be on probation: 1% of a large fleet, and up to three of a small one.
+fn get_probation_limit(session_count: usize) -> usize {
+    (session_count / 100).max((session_count / 4).clamp(1, 3))
+}
+
+/// Returns how many hosts can be late at once by coincidence. More than that indicates a common cause.
+fn get_coincidence_limit(session_count: usize) -> usize {
+    (session_count / 200).max(2)
+}
+
+/// A time in which a host lacked a change and made no progress.
+#[derive(Clone, Copy, Debug)]
+struct Delay {
+    /// The host's session and reported revision.
+    position: (SessionId, Revision),
+    start: Time,
+    end: Time,
+    /// Something other than the host may have caused it.
+    is_excused: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Probation {
+    delays: BTreeMap<HostIndex, Vec<Delay>>,
+    /// Since when each host on probation has been prompt, in this term.
+    quiet_since: BTreeMap<HostIndex, Time>,
+    proposals: BTreeMap<HostIndex, Time>,
+    /// The last time that too many hosts were late.
+    overloaded_at: Time,
+}
+
+impl Probation {
+    pub fn update_hosts(
+        &mut self,
+        context: &mut Context,
+        input: &FencerInput,
+        blame: Option<Blame>,
+        lease: Option<Duration>,
+    ) {
+        let Context { table, now, .. } = *context;
+        expire_proposals(&mut self.proposals, now);
+        self.delays.retain(|&host, delays| {
+            delays.retain(|delay| now < delay.end + DELAY_WINDOW);
+            !delays.is_empty() && !table.is_on_probation(host)
+        });
+        self.update_quiet_times(context, input, lease.unwrap_or_default());
+        let quiet_period = if lease.is_some() { QUIET_PERIOD } else { Duration::ZERO };
+        while let Some(host) = self.find_quiet_host(quiet_period, now) {
+            self.propose_change(context, host, None);
+        }
+        if lease.is_none() {
+            return;
+        }
+        for host in self.record_delays(context, input, blame) {
+            let admission_count = self.proposals.keys().filter(|&&host| !table.is_on_probation(host)).count();
+            if self.proposals.contains_key(&host) {
+                continue;
+            }
+            if self.quiet_since.len() + admission_count < get_probation_limit(input.session_count) {
+                self.propose_change(context, host, lease);
+            } else if self.proposals.is_empty()
+                && let Some(quiet_host) = self.find_quiet_host(EVICTION_QUIET_PERIOD, now)
+            {
+                self.propose_change(context, quiet_host, None);
+            }
+        }
+    }
+
+    fn update_quiet_times(&mut self, context: &Context, input: &FencerInput, lease: Duration) {
+        let Context { table, now, .. } = *context;
+        self.quiet_since.retain(|&host, _| table.is_on_probation(host));
+        for host in table.list_probation_hosts() {
+            self.quiet_since.entry(host).or_insert(now);
+        }
+        for late in input.late_hosts {
+            if let Some(since) = self.quiet_since.get_mut(&late.host)
+                && late.awaited.is_some_and(|awaited| !awaited.has_received && now >= awaited.since + lease / 2)
+            {
+                *since = now;
+            }
+        }
+    }
+
+    /// Returns the host that has been prompt the longest, if for `period` or more, unless its release is under way.
+    fn find_quiet_host(&self, period: Duration, now: Time) -> Option<HostIndex> {
+        let hosts = self
+            .quiet_since
+            .iter()
+            .filter(|&(host, &since)| now >= since + period && !self.proposals.contains_key(host));
+        hosts.min_by_key(|&(_, since)| since).map(|(&host, _)| host)
+    }
+
+    fn propose_change(&mut self, context: &mut Context, host: HostIndex, lease: Option<Duration>) {
+        self.proposals.insert(host, context.now);
+        context.propose(LeaseCommand::SetProbation { host, lease });
+    }
+
+    /// Returns the late hosts whose delays have reached the limit.
+    fn record_delays(&mut self, context: &Context, input: &FencerInput, blame: Option<Blame>) -> Vec<HostIndex> {
+        let Context { table, now, .. } = *context;
+        // A host that has received the change is building a tenant's rules, which is not its fault.
+        let get_start = |late: &LateHost| Some(late.awaited.filter(|awaited| !awaited.has_received)?.since);
+        let late_hosts = input.late_hosts.iter().filter(|late| !table.is_on_probation(late.host));
+        let late_hosts: Vec<_> = late_hosts.filter_map(|late| Some((late, get_start(late)?))).collect();
+        let overdue_hosts: Vec<_> = late_hosts.into_iter().filter(|&(_, start)| now >= start + MIN_DELAY).collect();
+        if overdue_hosts.len() > get_coincidence_limit(input.session_count) {
+            self.overloaded_at = now;
+        }
+        let mut domain_counts: BTreeMap<&str, usize> = BTreeMap::new();
+        for (late, _) in &overdue_hosts {
+            *domain_counts.entry(&late.failure_domain).or_default() += 1;
+        }
+        let mut offenders = Vec::new();
+        for &(late, start) in &overdue_hosts {
+            let is_excused = !late.is_path_healthy
+                || domain_counts[&*late.failure_domain] > 1
+                || blame.is_none_or(|blame| start < blame.steady_since.max(self.overloaded_at));
+            if is_excused && !self.delays.contains_key(&late.host) && self.overloaded_at >= start {
+                continue;
+            }
+            let position = (late.session, late.reported_revision);
+            let delays = self.delays.entry(late.host).or_default();
+            match delays.last_mut() {
+                Some(delay) if delay.position == position => {
+                    delay.end = now;
+                    delay.is_excused |= is_excused;
+                }
+                last => {
+                    let start = last.map_or(start, |last| start.max(last.end));
+                    delays.push(Delay { position, start, end: now, is_excused });
+                }
+            }
+            let counted = delays.iter().filter(|delay| !delay.is_excused);
+            if counted.map(|delay| (delay.end - delay.start).min(MAX_DELAY)).sum::<Duration>() >= DELAY_LIMIT {
+                offenders.push(late.host);
+            }
+        }
+        offenders
+    }
+}

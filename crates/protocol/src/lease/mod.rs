@@ -1,0 +1,29 @@
+//! Leases: hosts renew them at witnesses, and the leader fences them with committed floors.
+//!
+//! An agent's [`Renewer`] claims a revision that its host enforces. A [`Witness`] approves the claim unless it is below
+//! the host's [`Floor`] in the replicated [`LeaseTable`], which any store node supplies through a [`WitnessFeed`]. A
+//! majority of any one witness set grants a lease. The leader's [`Fencer`] raises the floor of a late host, and counts
+//! the host as enforcing it once the earlier approvals of a majority of every set have ended.
+//!
+//! Besides the bound on clock drift, safety assumes that a witness's id and address belong to one process at a time.
+
+mod datagram;
+mod feed;
+mod fencer;
+mod renewer;
+mod sets;
+mod table;
+mod witness;
+
+pub use datagram::{DATAGRAM_BYTES, Datagram, SessionTerms};
+pub use feed::{
+    ApprovalAges, FenceAnswer, HostAnswer, StoreToWitness, TableUpdate, WitnessFeed, WitnessStatus, WitnessToStore,
+};
+pub use fencer::{
+    AwaitedChanges, FenceStatus, Fencer, FencerAction, FencerConfig, FencerInput, LISTING_DELAY, LateHost,
+    WitnessHealth,
+};
+pub use renewer::{Renewer, RenewerAction};
+pub use sets::{Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
+pub use table::{ClusterSecret, Floor, LeaseCommand, LeaseTable, MAX_LEASE, MIN_LEASE};
+pub use witness::{STATUS_INTERVAL, Witness, WitnessCounters, WitnessPhase};

@@ -1,0 +1,283 @@
+//! Renews one session's lease at the witnesses.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::datagram::{Datagram, Request, SessionTerms, Verdict};
+use super::sets::{MemberTag, SetId, WitnessView};
+use super::table::Floor;
+use crate::{Revision, Time, compute_digest};
+
+const RENEWALS_PER_LEASE: u32 = 3;
+/// The first two attempts of a renewal time out after this fraction of a lease, and later ones after twice that.
+const TIMEOUTS_PER_LEASE: u32 = 16;
+const MIN_TIMEOUT: Duration = Duration::from_millis(20);
+const MAX_TIMEOUT: Duration = Duration::from_secs(1);
+/// One in this many renewals also goes to the members that have failed to answer.
+const PROBE_PERIOD: u64 = 4;
+/// Replies to this many of the latest attempts count.
+const ATTEMPT_LIMIT: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RenewerAction {
+    Send {
+        address: Arc<str>,
+        datagram: Datagram,
+    },
+    ExtendLease(Time),
+    /// The lease is not renewed until the host enforces this revision.
+    RequireRevision(Revision),
+    /// The session is never renewed again.
+    SessionBarred,
+}
+
+/// One member of one set.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Target {
+    tag: MemberTag,
+    address: Arc<str>,
+    /// It has been asked, and has not replied since.
+    is_awaited: bool,
+    /// It has let an attempt time out, and has not replied since.
+    is_suspect: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct TargetSet {
+    id: SetId,
+    majority: usize,
+    /// Rotated by the host's index, which spreads the fleet over the members.
+    targets: Vec<Target>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Attempt {
+    sent_at: Time,
+    approvals: Vec<(SetId, MemberTag, Duration)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renewer {
+    terms: SessionTerms,
+    view: WitnessView,
+    sets: Vec<TargetSet>,
+    deadline: Time,
+    /// The duration of the latest grant.
+    lease: Duration,
+    /// The attempts since the latest granted one, oldest first.
+    attempts: VecDeque<Attempt>,
+    next_attempt_at: Time,
+    grant_count: u64,
+    /// The revision in the latest request.
+    claimed: Revision,
+    /// The highest floor that a witness has stated.
+    floor: Floor,
+    #[serde(skip)]
+    actions: VecDeque<RenewerAction>,
+}
+
+impl Renewer {
+    /// `view` is from at or after the session's opening. `deadline` ends a lease that the session already holds.
+    pub fn new(terms: SessionTerms, view: WitnessView, deadline: Time) -> Self {
+        let mut renewer = Self {
+            lease: terms.lease,
+            terms,
+            view: WitnessView::default(),
+            sets: Vec::new(),
+            deadline,
+            attempts: VecDeque::new(),
+            next_attempt_at: Time::ZERO,
+            grant_count: 0,
+            claimed: 0,
+            floor: Floor::default(),
+            actions: VecDeque::new(),
+        };
+        renewer.set_view(view);
+        renewer
+    }
+
+    /// Must be called before the host claims or reports `view.revision`. An older view is ignored.
+    pub fn set_view(&mut self, view: WitnessView) {
+        if view.revision <= self.view.revision {
+            return;
+        }
+        let old_sets = std::mem::take(&mut self.sets);
+        for set in view.sets.iter() {
+            let mut targets: Vec<_> = (set.members.iter())
+                .map(|member| Target {
+                    tag: member.compute_tag(),
+                    address: member.address.as_str().into(),
+                    is_awaited: false,
+                    is_suspect: false,
+                })
+                .collect();
+            targets.rotate_left((self.terms.host as usize).checked_rem(set.members.len()).unwrap_or(0));
+            let old_set = old_sets.iter().find(|old_set| old_set.id == set.id).cloned();
+            self.sets.push(old_set.unwrap_or(TargetSet { id: set.id, majority: set.get_majority(), targets }));
+        }
+        self.view = view;
+        // In the steady state the schedule stays, or the whole fleet would renew at once.
+        if old_sets.is_empty() || self.attempts.len() > 1 {
+            self.next_attempt_at = Time::ZERO;
+        }
+    }
+
+    /// Sends the requests that are due. Call it at the next deadline, and whenever `enforced_revision` rises.
+    ///
+    /// From now on, no packet of this session may pass under state older than `enforced_revision`.
+    pub fn handle_timeout(&mut self, enforced_revision: Revision, now: Time) {
+        let meets_floor = self.get_required_revision().is_some_and(|required| enforced_revision >= required);
+        if self.is_barred() || now < self.next_attempt_at && !meets_floor {
+            return;
+        }
+        if !meets_floor {
+            let targets = self.sets.iter_mut().flat_map(|set| &mut set.targets);
+            targets.for_each(|target| target.is_suspect |= target.is_awaited);
+        }
+        self.claimed = self.claimed.max(enforced_revision);
+        self.send_requests(now);
+        if self.attempts.len() == ATTEMPT_LIMIT {
+            self.attempts.pop_front();
+        }
+        self.attempts.push_back(Attempt { sent_at: now, approvals: Vec::new() });
+        let factor = match self.attempts.len() {
+            ..=2 => 1,
+            3..=8 => 2,
+            _ => 4,
+        };
+        let timeout = (self.lease / TIMEOUTS_PER_LEASE * factor).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
+        self.next_attempt_at = now + timeout;
+    }
+
+    pub fn handle_datagram(&mut self, datagram: &[u8], _now: Time) {
+        let Some((request, Some(verdict))) = Datagram::parse(datagram) else { return };
+        // The key is this session's own, so an authentic reply is to one of its requests.
+        if self.is_barred() || !self.terms.key.create_signer().verify_datagram(datagram) {
+            return;
+        }
+        let Some(set) = self.sets.iter_mut().find(|set| set.id == request.set) else { return };
+        let Some(target) = set.targets.iter_mut().find(|target| target.tag == request.member) else { return };
+        target.is_awaited = false;
+        target.is_suspect = false;
+        let majority = set.majority;
+        match verdict {
+            Verdict::Approved { lease } => self.handle_approval(&request, lease, majority),
+            Verdict::Refused { floor } if floor > self.floor => {
+                self.floor = floor;
+                if self.is_barred() {
+                    self.actions.push_back(RenewerAction::SessionBarred);
+                } else if let Some(revision) = self.get_required_revision() {
+                    self.actions.push_back(RenewerAction::RequireRevision(revision));
+                    // The host may have reached the floor since it sent the request.
+                    self.next_attempt_at = Time::ZERO;
+                }
+            }
+            Verdict::Refused { .. } => {}
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<RenewerAction> {
+        self.actions.pop_front()
+    }
+
+    pub fn get_next_deadline(&self) -> Time {
+        if self.is_barred() { Time::MAX } else { self.next_attempt_at }
+    }
+
+    /// Returns false while replies can wait for the next deadline, which spares a wake-up for each.
+    pub fn needs_prompt_replies(&self, now: Time) -> bool {
+        !self.is_barred()
+            && (self.attempts.len() > 1 || self.attempts.len() == 1 && self.deadline < now + self.lease / 3)
+    }
+
+    pub fn get_lease_deadline(&self) -> Time {
+        self.deadline
+    }
+
+    /// Returns the duration of the latest grant: the cluster's lease, or the shorter one of probation.
+    pub fn get_lease_duration(&self) -> Duration {
+        self.lease
+    }
+
+    /// Returns the revision of a floor that no request has met yet.
+    pub fn get_required_revision(&self) -> Option<Revision> {
+        (self.floor > self.get_claim() && !self.is_barred()).then_some(self.floor.revision)
+    }
+
+    pub fn get_terms(&self) -> &SessionTerms {
+        &self.terms
+    }
+
+    pub fn get_view(&self) -> &WitnessView {
+        &self.view
+    }
+
+    fn is_barred(&self) -> bool {
+        self.floor.bars_session(self.terms.session)
+    }
+
+    fn get_claim(&self) -> Floor {
+        Floor { session: self.terms.session, revision: self.claimed }
+    }
+
+    /// Asks a bare majority of the first set that has a responsive one. Each retry asks more members.
+    fn send_requests(&mut self, now: Time) {
+        let retry_count = if self.get_required_revision().is_some() { 0 } else { self.attempts.len() };
+        let is_probe = (self.grant_count + u64::from(self.terms.host)).is_multiple_of(PROBE_PERIOD);
+        let signer = self.terms.key.create_signer();
+        let claim = self.get_claim();
+        let SessionTerms { history, host, .. } = self.terms;
+        for set in &mut self.sets {
+            let is_responsive = set.targets.iter().filter(|target| !target.is_suspect).count() >= set.majority;
+            let mut quota = if is_responsive { set.majority } else { 0 };
+            for target in &mut set.targets {
+                let is_chosen = quota > 0 && !target.is_suspect;
+                quota -= usize::from(is_chosen);
+                // While a set lacks a responsive majority, a probe has to find a whole one.
+                let is_probed = is_probe && (target.is_suspect || !is_responsive);
+                if is_chosen || is_probed || retry_count > 0 {
+                    target.is_awaited = true;
+                    let request = Request { history, host, claim, set: set.id, member: target.tag, sent_at: now };
+                    let datagram = signer.sign_datagram(&request, None);
+                    self.actions.push_back(RenewerAction::Send { address: target.address.clone(), datagram });
+                }
+            }
+            if is_responsive && retry_count < 2 {
+                return;
+            }
+        }
+    }
+
+    fn handle_approval(&mut self, request: &Request, lease: Duration, majority: usize) {
+        let &Request { set, member, sent_at, .. } = request;
+        let Some(index) = self.attempts.iter().rposition(|attempt| attempt.sent_at == sent_at) else { return };
+        let approvals = &mut self.attempts[index].approvals;
+        if !approvals.iter().any(|&(other_set, other, _)| (other_set, other) == (set, member)) {
+            approvals.push((set, member, lease));
+        }
+        let leases = approvals.iter().filter(|&&(other_set, ..)| other_set == set).map(|&(.., lease)| lease);
+        if leases.clone().count() < majority {
+            return;
+        }
+        self.lease = leases.fold(lease, Duration::min);
+        self.attempts.drain(..=index);
+        self.grant_count += 1;
+        self.next_attempt_at = sent_at + self.choose_interval();
+        if sent_at + self.lease > self.deadline {
+            self.deadline = sent_at + self.lease;
+            self.actions.push_back(RenewerAction::ExtendLease(self.deadline));
+        }
+    }
+
+    /// Returns 90 to 100% of the renewal interval, so that hosts that start or recover together drift apart. The first
+    /// interval spreads them at once.
+    fn choose_interval(&self) -> Duration {
+        let seed = [self.terms.host.into(), self.terms.session, self.grant_count].map(u64::to_le_bytes);
+        let random = u32::from(compute_digest(seed.as_flattened())[0]);
+        let interval = self.lease / RENEWALS_PER_LEASE;
+        interval - interval * random / if self.grant_count == 1 { 256 } else { 2560 }
+    }
+}

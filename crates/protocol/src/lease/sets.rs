@@ -1,0 +1,72 @@
+//! Witness sets, and the agents' view of them.
+
+use std::sync::Arc;
+
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
+
+use crate::{Revision, compute_digest};
+
+/// The revision of the lease table just before the set was installed.
+pub type SetId = Revision;
+/// Stands for a member's id and address in datagrams and answers.
+pub(super) type MemberTag = u64;
+
+/// In the order in which agents prefer them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SetKind {
+    Dedicated,
+    Store,
+    /// The relays of a release that renewed through relays. They answer no fence.
+    Inherited,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: Id,
+    pub address: String,
+    pub failure_domain: String,
+}
+
+impl Member {
+    /// A witness at a new address is another member, because its predecessor may still serve the old address.
+    pub(super) fn compute_tag(&self) -> MemberTag {
+        let digest = compute_digest(format!("{} {}", self.id, self.address).as_bytes());
+        u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SetStatus {
+    /// It is in the witness view.
+    Current,
+    /// It left the view at `revision`. Agents that lack that change still renew there.
+    Replaced { revision: Revision },
+    /// It may still renew the sessions of an earlier history.
+    OtherHistory,
+    /// It approves nothing more, but its last approvals may not have ended.
+    Stopped,
+}
+
+/// A set from which some host may hold a lease. A fence needs a majority of each.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessSet {
+    pub id: SetId,
+    pub kind: SetKind,
+    pub members: Vec<Member>,
+    pub status: SetStatus,
+}
+
+impl WitnessSet {
+    pub fn get_majority(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+}
+
+/// The sets at which agents renew, in order of preference.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessView {
+    /// The revision that last changed the view.
+    pub revision: Revision,
+    pub sets: Arc<Vec<WitnessSet>>,
+}

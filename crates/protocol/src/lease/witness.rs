@@ -1,0 +1,258 @@
+//! Approves renewals at or above each host's floor, and tells the leader how long its approvals can last.
+//!
+//! Its state is in memory only. Once it is registered it needs no store to go on approving.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::datagram::{Datagram, Request, Signer, Verdict};
+use super::feed::{
+    AGE_UNIT, ApprovalAges, FenceAnswer, HostAnswer, StoreToWitness, TableUpdate, WitnessStatus, WitnessToStore,
+};
+use super::sets::{Member, MemberTag, SetId, SetKind, SetStatus};
+use super::table::{Floor, HostTerms, Settings};
+use crate::{HistoryId, HostIndex, Revision, Time, add_drift_margin};
+
+/// The interval between a witness's status messages on each link.
+pub const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the memory that a host index can claim.
+const HOST_LIMIT: usize = 1 << 22;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WitnessPhase {
+    /// No store node has sent a table.
+    Starting,
+    /// The table names no process of this witness, or an earlier one, which was registered at `replaces`.
+    Registering { replaces: Option<Revision> },
+    /// The table names this process, so it has every floor that a predecessor confirmed.
+    Active,
+    /// Another process has registered under this id.
+    Superseded,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WitnessCounters {
+    pub approved: u64,
+    pub refused: u64,
+    /// Datagrams that were malformed, unauthentic, repeated or not for this witness.
+    pub ignored: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct HostRecord {
+    terms: HostTerms,
+    /// The claim and the send time of the newest request.
+    newest_request: (Floor, Time),
+    heard_at: Time,
+    approved_at: Option<Time>,
+    /// When the approvals for the session of the newest request have surely ended.
+    approvals_end_at: Time,
+}
+
+#[derive(Clone, Debug)]
+struct Table {
+    history: HistoryId,
+    revision: Revision,
+    settings: Arc<Settings>,
+    signer: Option<Signer>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Witness {
+    member: Member,
+    tag: MemberTag,
+    nonce: u64,
+    started_at: Time,
+    /// When the approvals of a predecessor, or of an earlier history, have surely ended.
+    inherited_end_at: Time,
+    phase: WitnessPhase,
+    table: Option<Table>,
+    hosts: Vec<HostRecord>,
+    counters: WitnessCounters,
+}
+
+impl Witness {
+    /// `nonce` is random. At `now`, this process must already own the member's address.
+    pub fn new(member: Member, nonce: u64, now: Time) -> Self {
+        Self {
+            tag: member.compute_tag(),
+            member,
+            nonce,
+            started_at: now,
+            inherited_end_at: now,
+            phase: WitnessPhase::Starting,
+            table: None,
+            hosts: Vec::new(),
+            counters: WitnessCounters::default(),
+        }
+    }
+
+    /// Returns the reply to an agent's datagram. `now` must have been read after the datagram arrived.
+    pub fn handle_datagram(&mut self, datagram: &[u8], now: Time) -> Option<Datagram> {
+        let reply = self.judge_request(datagram, now);
+        self.counters.ignored += u64::from(reply.is_none());
+        reply
+    }
+
+    /// Returns the reply for the link that carried `message`.
+    pub fn handle_message(&mut self, message: &StoreToWitness, now: Time) -> Option<WitnessToStore> {
+        match message {
+            StoreToWitness::Update(update) => {
+                self.apply_update(update, now);
+                Some(WitnessToStore::Status(self.get_status(now)))
+            }
+            StoreToWitness::Query(hosts) => {
+                let history = self.get_active_table()?.history;
+                let hosts = hosts.iter().map(|&host| self.build_answer(host, now)).collect();
+                Some(WitnessToStore::Answer(FenceAnswer { history, hosts }))
+            }
+            StoreToWitness::QueryApprovalAges => {
+                let history = self.get_active_table()?.history;
+                let get_age =
+                    |time| (now.saturating_sub(time).as_millis() as u64 / AGE_UNIT.as_millis() as u64) as u32 + 1;
+                let ages = self.hosts.iter().map(|record| record.approved_at.map_or(0, get_age)).collect();
+                Some(WitnessToStore::ApprovalAges(ApprovalAges { history, ages: Arc::new(ages) }))
+            }
+            StoreToWitness::Keepalive => None,
+        }
+    }
+
+    pub fn get_status(&self, now: Time) -> WitnessStatus {
+        WitnessStatus {
+            address: self.member.address.clone(),
+            failure_domain: self.member.failure_domain.clone(),
+            nonce: self.nonce,
+            table: self.table.as_ref().map(|table| (table.history, table.revision)),
+            phase: self.phase,
+            inherited_wait: self.inherited_end_at.saturating_sub(now),
+        }
+    }
+
+    pub fn get_counters(&self) -> WitnessCounters {
+        self.counters
+    }
+
+    /// Returns whether agents may be renewing here.
+    pub fn is_member(&self) -> bool {
+        let mut sets = self.get_active_table().into_iter().flat_map(|table| &table.settings.sets);
+        sets.any(|set| set.members.contains(&self.member))
+    }
+
+    /// Returns the addresses of the store voters that the table names.
+    pub fn list_store_addresses(&self) -> impl Iterator<Item = &str> {
+        let sets = self.table.iter().flat_map(|table| &table.settings.sets);
+        let sets = sets.filter(|set| set.kind == SetKind::Store && set.status == SetStatus::Current);
+        sets.flat_map(|set| &set.members).map(|member| member.address.as_str())
+    }
+
+    fn get_active_table(&self) -> Option<&Table> {
+        self.table.as_ref().filter(|_| self.phase == WitnessPhase::Active)
+    }
+
+    fn judge_request(&mut self, datagram: &[u8], now: Time) -> Option<Datagram> {
+        let (request, None) = Datagram::parse(datagram)? else { return None };
+        let Request { history, host, claim, set, member, sent_at } = request;
+        let table = self.get_active_table()?;
+        if member != self.tag || history != table.history || !table.may_approve_for(set) {
+            return None;
+        }
+        let signer = table.signer.as_ref()?.derive_session_key(host, claim.session).create_signer();
+        if !signer.verify_datagram(datagram) {
+            return None;
+        }
+        let lease = table.settings.lease;
+        let record = self.get_record_mut(host)?;
+        // A replay must not make a host seem alive, or prolong the wait for it.
+        if (claim, sent_at) <= record.newest_request {
+            return None;
+        }
+        // Only a committed session has a key, so the host's earlier sessions have ended.
+        if claim.session > record.newest_request.0.session {
+            record.approvals_end_at = Time::ZERO;
+        }
+        record.newest_request = (claim, sent_at);
+        record.heard_at = now;
+        let verdict = if claim < record.terms.floor {
+            let floor = record.terms.floor;
+            self.counters.refused += 1;
+            Verdict::Refused { floor }
+        } else {
+            let lease = record.terms.probation_lease.map_or(lease, |short_lease| short_lease.min(lease));
+            record.approvals_end_at = record.approvals_end_at.max(now + add_drift_margin(lease));
+            record.approved_at = Some(now);
+            self.counters.approved += 1;
+            Verdict::Approved { lease }
+        };
+        Some(signer.sign_datagram(&request, Some(verdict)))
+    }
+
+    fn build_answer(&self, host: HostIndex, now: Time) -> HostAnswer {
+        let record = self.hosts.get(host as usize).copied().unwrap_or_default();
+        let (claim, _) = record.newest_request;
+        let floor = record.terms.floor;
+        let approvals_end_at = if claim.session < floor.session { Time::ZERO } else { record.approvals_end_at };
+        let wait = approvals_end_at.max(self.inherited_end_at).saturating_sub(now);
+        HostAnswer { host, floor, claim, wait, silence: now.saturating_sub(record.heard_at.max(self.started_at)) }
+    }
+
+    fn apply_update(&mut self, update: &TableUpdate, now: Time) {
+        let &TableUpdate { history, base, revision, .. } = update;
+        let held = self.table.as_ref().map(|table| (table.history, table.revision));
+        let same_history = self.table.as_ref().filter(|table| table.history == history);
+        if held >= Some((history, revision)) || base > same_history.map(|table| table.revision) {
+            return;
+        }
+        let Some(settings) = update.settings.as_ref().or(same_history.map(|table| &table.settings)).cloned() else {
+            return;
+        };
+        if same_history.is_none() {
+            if held.is_some() {
+                self.started_at = now;
+            }
+            let ends = std::mem::take(&mut self.hosts).into_iter().map(|record| record.approvals_end_at);
+            self.inherited_end_at = ends.fold(self.inherited_end_at, Time::max);
+            self.phase = WitnessPhase::Starting;
+        }
+        for &(host, terms) in &update.hosts {
+            if let Some(record) = self.get_record_mut(host) {
+                record.terms = terms;
+            }
+        }
+        self.update_phase(&settings);
+        let signer = settings.lease_secret.map(|secret| secret.create_signer());
+        self.table = Some(Table { history, revision, settings, signer });
+    }
+
+    fn update_phase(&mut self, settings: &Settings) {
+        let registration = settings.registrations.get(&self.member.id);
+        let is_registered = registration.is_some_and(|registration| registration.nonce == self.nonce);
+        if matches!(self.phase, WitnessPhase::Active | WitnessPhase::Superseded) {
+            self.phase = if is_registered { self.phase } else { WitnessPhase::Superseded };
+            return;
+        }
+        // The predecessor may have approved every host just before this process started.
+        self.inherited_end_at = self.inherited_end_at.max(self.started_at + add_drift_margin(settings.longest_lease));
+        self.phase = match is_registered {
+            true => WitnessPhase::Active,
+            false => WitnessPhase::Registering { replaces: registration.map(|registration| registration.revision) },
+        };
+    }
+
+    fn get_record_mut(&mut self, host: HostIndex) -> Option<&mut HostRecord> {
+        let index = host as usize;
+        if (self.hosts.len()..HOST_LIMIT).contains(&index) {
+            self.hosts.resize(index + 1, HostRecord::default());
+        }
+        self.hosts.get_mut(index)
+    }
+}
+
+impl Table {
+    /// Fences from before a set's installation did not cover it, so its members need the table at its id or later.
+    fn may_approve_for(&self, set: SetId) -> bool {
+        self.revision == set
+            || self.settings.sets.iter().any(|other| other.id == set && other.status != SetStatus::Stopped)
+    }
+}
