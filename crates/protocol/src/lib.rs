@@ -8,6 +8,7 @@ pub mod agent;
 pub mod budget;
 pub mod command;
 pub mod leader;
+pub mod lease;
 pub mod messages;
 pub mod relay;
 pub mod replica;

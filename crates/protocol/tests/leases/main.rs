@@ -1,0 +1,6 @@
+//! Tests of the lease components, alone and together.
+
+mod random_runs;
+mod scenarios;
+mod units;
+mod world;
