@@ -1,7 +1,7 @@
 //! Filters the Ethernet frames of a host's VMs.
 //!
 //! The agent publishes the open [`Gate`]s and a lease deadline to a [`Datapath`]. Its workers take batches of frames
-//! from ports, and pass each batch through the pipeline: gate, parser, source check, control protocols, connection
+//! from ports, and pass each batch through the pipeline: gate, parser, address check, control protocols, connection
 //! table, policies, lease check. `docs/packets.md` describes the semantics.
 
 pub mod benchmark;
@@ -30,6 +30,7 @@ pub use clock::read_clock;
 pub use config::{ConnectionConfig, DatapathConfig};
 pub use connections::{ConnectionTable, ImportError};
 pub use datapath::{Datapath, Descriptors};
+pub use filter::{Decision, Prediction, is_identity_declared, predict_verdict};
 pub use gate::{Gate, IndexReplacement};
 pub use ports::device::{DeviceKind, PortDevice};
 pub use ports::replay::{CaptureError, read_capture};

@@ -89,13 +89,15 @@ define_drop_reasons! {
     ExtensionChainTooLong = 13, "extension_chain_too_long";
     /// The segment has SYN with FIN, SYN with RST, or no flags.
     InvalidTcpFlags = 14, "invalid_tcp_flags";
-    /// The Ethernet source, ARP sender or link-layer address option is not the VM's `mac`.
+    /// An egress frame's Ethernet source, ARP sender or link-layer address option, or an ingress frame's unicast
+    /// destination, is not the VM's `mac` or one of its `additional_macs`.
     SpoofedMac = 15, "spoofed_mac";
-    /// The IP source, ARP sender or advertised target is not one of the VM's `addresses`.
+    /// An egress packet's IP source, ARP sender or advertised target, or an ingress packet's unicast destination, is
+    /// not one of the VM's `addresses`.
     SpoofedAddress = 16, "spoofed_address";
     /// A real port's VM lacks `mac` or `addresses`, and its `source_check` is true.
     IdentityUndeclared = 17, "identity_undeclared";
-    /// The VM sent a DHCP reply, a router advertisement or an ICMPv6 redirect.
+    /// The VM sent a DHCP reply, a router advertisement or an ICMPv6 redirect, and the operator has not allowed that.
     GuestServerMessage = 18, "guest_server_message";
     /// A first fragment lacks part of the transport header, or a fragment has an invalid size or content.
     InvalidFragment = 19, "invalid_fragment";

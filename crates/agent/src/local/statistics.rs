@@ -98,13 +98,13 @@ pub(super) async fn replay_capture(
     let refuse = |detail: String| LocalError::new(StatusCode::UNPROCESSABLE_ENTITY, detail);
     let gate = node.datapath.get_gate(vm.as_str());
     let gate = gate.ok_or_else(|| LocalError::new(StatusCode::NOT_FOUND, format!("VM {vm} has no open gate here")))?;
-    let mac = gate.identity.mac;
-    if direction.is_none() && mac.is_none() {
+    if direction.is_none() && gate.identity.mac.is_none() {
         return Err(refuse(format!("VM {vm} has no mac by which to tell its own frames; give a direction")));
     }
     let replay_frames = move || {
         let frames = read_capture(&capture[..]).map_err(|error| refuse(error.to_string()))?;
-        let is_from_vm = |frame: &Bytes| mac.is_some_and(|mac| frame.get(6..12) == Some(&mac.0));
+        let own_macs = gate.identity.mac.iter().chain(&gate.identity.additional_macs);
+        let is_from_vm = |frame: &Bytes| own_macs.clone().any(|mac| frame.get(6..12) == Some(&mac.0));
         let get_direction =
             |frame| direction.unwrap_or(if is_from_vm(frame) { Direction::Egress } else { Direction::Ingress });
         let directions: Vec<_> = frames.iter().map(get_direction).collect();

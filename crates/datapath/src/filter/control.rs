@@ -1,151 +1,210 @@
-//! The egress source check, and the control protocols that pass without a rule.
+//! The address check of the packets that are decided one at a time, and the control messages that pass without a rule.
+//!
+//! A message is exempt only if it is whole and well-formed, and stays on the VM's link or involves a declared server.
 
-use epochwall_policy::{Direction, VmIdentity, protocol};
+use std::net::IpAddr;
 
+use epochwall_policy::{Direction, protocol};
+
+use super::addresses::{AddressCheck, is_link_local};
+use super::link_history::LinkHistory;
 use crate::DropReason;
-use crate::flow::{to_address, to_bits};
-use crate::frame::{Datagram, read_array};
+use crate::flow::{orient_pair, reverse_direction, to_address, to_bits};
+use crate::frame::control::icmpv6_type::*;
+use crate::frame::control::{IGMP, get_dhcp_ports, is_dhcpv6, is_membership_message, parse_dhcpv4, parse_discovery};
+use crate::frame::{Datagram, read_u16};
 
-const LINK_LOCAL_PREFIX: u128 = 0xfe80 << 112;
+/// A DHCPv4 server or relay on the link shares at least this prefix with its client.
+const DHCP_SUBNET_PREFIX_LENGTH: u32 = 16;
 
-const LISTENER_QUERY: u8 = 130;
-const LISTENER_DONE: u8 = 132;
-const ROUTER_SOLICITATION: u8 = 133;
-const ROUTER_ADVERTISEMENT: u8 = 134;
-const NEIGHBOR_SOLICITATION: u8 = 135;
-const NEIGHBOR_ADVERTISEMENT: u8 = 136;
-const REDIRECT: u8 = 137;
-const LISTENER_REPORT_V2: u8 = 143;
-
-/// The addresses that a batch's frames may use as their source. `None` accepts any.
-#[derive(Clone, Copy)]
-pub(super) struct SourceCheck<'a> {
-    mac: Option<[u8; 6]>,
-    identity_with_addresses: Option<&'a VmIdentity>,
-    /// The network and mask of the VM's first IPv4 and first IPv6 prefix, which most packets use.
-    first_prefixes: [[u128; 2]; 2],
-}
-
-impl<'a> SourceCheck<'a> {
-    pub const DISABLED: Self = Self { mac: None, identity_with_addresses: None, first_prefixes: [[0; 2]; 2] };
-
-    /// Checks what `identity` declares.
-    pub fn new(identity: &'a VmIdentity) -> Self {
-        // No address has a bit outside its mask.
-        let mut first_prefixes = [[u128::from(!identity.addresses.is_empty()), 0]; 2];
-        for prefix in identity.addresses.iter().rev() {
-            first_prefixes[usize::from(prefix.addr().is_ipv6())] = [prefix.network(), prefix.netmask()].map(to_bits);
-        }
-        Self {
-            first_prefixes,
-            mac: identity.mac.map(|mac| mac.0),
-            identity_with_addresses: (!identity.addresses.is_empty()).then_some(identity),
-        }
-    }
-
-    #[inline(always)]
-    pub fn check_mac(&self, mac: [u8; 6]) -> Result<(), DropReason> {
-        if self.mac.is_none_or(|own_mac| own_mac == mac) { Ok(()) } else { Err(DropReason::SpoofedMac) }
-    }
-
-    #[inline(always)]
-    pub fn check_address(&self, bits: u128, is_ipv6: bool) -> Result<(), DropReason> {
-        let [network, mask] = self.first_prefixes[usize::from(is_ipv6)];
-        if bits & mask == network { Ok(()) } else { self.search_addresses(bits, is_ipv6) }
-    }
-
-    #[inline(never)]
-    fn search_addresses(&self, bits: u128, is_ipv6: bool) -> Result<(), DropReason> {
-        let Some(identity) = self.identity_with_addresses else { return Ok(()) };
-        let address = to_address(bits, is_ipv6);
-        let is_own = identity.addresses.iter().any(|prefix| prefix.contains(&address))
-            || (is_ipv6 && self.mac.map_or(is_link_local(bits), |mac| bits == derive_link_local_address(mac)));
-        if is_own { Ok(()) } else { Err(DropReason::SpoofedAddress) }
-    }
-
-    /// Also accepts `0.0.0.0` and `::`, which a guest uses before it has an address.
-    pub fn check_control_address(&self, bits: u128, is_ipv6: bool) -> Result<(), DropReason> {
-        if bits == 0 { Ok(()) } else { self.check_address(bits, is_ipv6) }
-    }
-}
-
-fn is_link_local(address: u128) -> bool {
-    address >> 118 == LINK_LOCAL_PREFIX >> 118
-}
-
-/// The modified EUI-64 address of RFC 4291.
-fn derive_link_local_address(mac: [u8; 6]) -> u128 {
-    LINK_LOCAL_PREFIX | u128::from(u64::from_be_bytes([mac[0] ^ 2, mac[1], mac[2], 0xff, 0xfe, mac[3], mac[4], mac[5]]))
-}
-
-/// Returns the client's and the server's port.
+/// Whether `datagram` is ICMP, IGMP, or UDP to a DHCP port.
 #[inline(always)]
-fn get_dhcp_ports(is_ipv6: bool) -> [u16; 2] {
-    if is_ipv6 { [546, 547] } else { [68, 67] }
+pub(super) fn may_be_control_message(datagram: &Datagram<'_>) -> bool {
+    datagram.is_icmp() | (datagram.protocol == IGMP) | has_dhcp_port(datagram)
 }
 
-/// Whether `datagram` is UDP to a DHCP port.
 #[inline(always)]
-pub(super) fn may_be_dhcp(datagram: &Datagram<'_>) -> bool {
-    let port = datagram.payload.first_chunk::<4>().map_or(0, |ports| u16::from_be_bytes([ports[2], ports[3]]));
+fn has_dhcp_port(datagram: &Datagram<'_>) -> bool {
+    let port = datagram.payload.first_chunk::<4>().map_or(0, |ports| read_u16(ports, 2));
     let [client_port, server_port] = get_dhcp_ports(datagram.is_ipv6);
     (datagram.protocol == protocol::UDP) & ((port == client_port) | (port == server_port))
 }
 
-/// Returns whether `datagram` is a control message that passes without a rule. Its transport header must be valid.
-pub(super) fn check_control_message(
-    datagram: &Datagram<'_>,
-    direction: Direction,
-    source_check: &SourceCheck<'_>,
-) -> Result<bool, DropReason> {
-    let is_egress = direction == Direction::Egress;
-    if may_be_dhcp(datagram) {
-        let ports = [0, 2].map(|offset| u16::from_be_bytes(read_array(datagram.payload, offset)));
-        let [client_port, server_port] = get_dhcp_ports(datagram.is_ipv6);
-        return match direction {
-            // A client accepts a reply from any source port.
-            Direction::Egress if ports[1] == client_port => Err(DropReason::GuestServerMessage),
-            Direction::Egress => Ok(ports == [client_port, server_port]),
-            Direction::Ingress => Ok(ports == [server_port, client_port]),
-        };
-    }
-    if !datagram.is_ipv6 || !datagram.is_icmp() {
-        return Ok(false);
-    }
-    let [source, destination] = datagram.addresses;
-    match datagram.payload[0] {
-        ROUTER_ADVERTISEMENT | REDIRECT if is_egress => Err(DropReason::GuestServerMessage),
-        // RFC 6980. The options in other fragments could not be checked.
-        ROUTER_SOLICITATION..=NEIGHBOR_ADVERTISEMENT if datagram.fragment.is_some() => Err(DropReason::InvalidFragment),
-        ROUTER_SOLICITATION..=NEIGHBOR_ADVERTISEMENT => {
-            if is_egress {
-                check_neighbor_discovery(datagram.payload, source_check)?;
-            }
-            // A lower hop limit means that the message has crossed a router.
-            Ok(datagram.hop_limit == u8::MAX)
+/// Whether no router forwards a packet to `address`.
+fn has_link_scope(address: IpAddr) -> bool {
+    match address {
+        IpAddr::V4(address) => {
+            address.is_broadcast() || address.is_link_local() || address.octets()[..3] == [224, 0, 0]
         }
-        LISTENER_QUERY..=LISTENER_DONE | LISTENER_REPORT_V2 => {
-            Ok(is_link_local(source) || (destination >> 120 == 0xff && (source == 0 || datagram.hop_limit == 1)))
-        }
-        _ => Ok(false),
+        IpAddr::V6(address) => address.is_unicast_link_local() || address.segments()[0] & 0xff0f == 0xff02,
     }
 }
 
-/// Checks the advertised target and the link-layer address options of a solicitation or advertisement.
-fn check_neighbor_discovery(message: &[u8], source_check: &SourceCheck<'_>) -> Result<(), DropReason> {
-    const SOURCE_LINK_LAYER_ADDRESS: u8 = 1;
-    const TARGET_LINK_LAYER_ADDRESS: u8 = 2;
-    let has_target = matches!(message[0], NEIGHBOR_SOLICITATION | NEIGHBOR_ADVERTISEMENT);
-    let mut options = message.get(if has_target { 24 } else { 8 }..).ok_or(DropReason::Truncated)?;
-    if message[0] == NEIGHBOR_ADVERTISEMENT {
-        source_check.check_address(u128::from_be_bytes(read_array(message, 8)), true)?;
-    }
-    while !options.is_empty() {
-        let option = options.first_chunk::<8>().filter(|option| option[1] > 0).ok_or(DropReason::MalformedHeader)?;
-        if matches!(option[0], SOURCE_LINK_LAYER_ADDRESS | TARGET_LINK_LAYER_ADDRESS) {
-            source_check.check_mac(read_array(option, 2))?;
+/// One packet with its VM's state. Unless it is a later fragment, its transport header must be valid.
+pub(super) struct ControlCheck<'a> {
+    pub addresses: &'a AddressCheck<'a>,
+    pub history: &'a mut LinkHistory,
+    pub datagram: &'a Datagram<'a>,
+    pub direction: Direction,
+    /// The frame's source or destination, whichever is the VM's end.
+    pub local_mac: [u8; 6],
+    /// In milliseconds of the clock.
+    pub now: u64,
+}
+
+impl ControlCheck<'_> {
+    /// Returns whether the packet passes without a rule.
+    pub fn check_packet(mut self) -> Result<bool, DropReason> {
+        let Self { datagram, direction, .. } = self;
+        let [local, _] = orient_pair(direction, datagram.addresses);
+        let address_result = self.addresses.check_packet_address(direction, local, datagram.is_ipv6, self.local_mac);
+        if datagram.is_later_fragment() {
+            return address_result.map(|()| false);
         }
-        options = options.get(usize::from(option[1]) * 8..).ok_or(DropReason::MalformedHeader)?;
+        // A guest that configures itself sends from `0.0.0.0`, `::`, or a link-local address of its own choice.
+        let is_provisional = self.is_egress() && (local == 0 || self.may_use_random_link_local(local));
+        if !is_provisional {
+            address_result?;
+        }
+        let has_own_address = address_result.is_ok();
+        let is_exempt = if has_dhcp_port(datagram) {
+            self.check_dhcp(has_own_address)?
+        } else if datagram.is_ipv6 && datagram.is_icmp() {
+            self.check_icmpv6(has_own_address)?
+        } else {
+            !datagram.is_ipv6 && datagram.protocol == IGMP && self.is_membership_exempt()
+        };
+        let is_dhcpv6_client = datagram.is_ipv6 && local != 0 && has_dhcp_port(datagram) && self.has_link_scope();
+        if is_exempt || is_dhcpv6_client { Ok(is_exempt) } else { address_result.map(|()| false) }
     }
-    Ok(())
+
+    fn is_egress(&self) -> bool {
+        self.direction == Direction::Egress
+    }
+
+    fn has_link_scope(&self) -> bool {
+        has_link_scope(to_address(self.datagram.addresses[1], self.datagram.is_ipv6))
+    }
+
+    fn is_dhcp_server(&self, bits: u128) -> bool {
+        self.addresses.identity.dhcp_servers.contains(&to_address(bits, self.datagram.is_ipv6))
+    }
+
+    fn is_router_or_server(&self, bits: u128) -> bool {
+        self.history.routers.contains(bits, self.now) || self.is_dhcp_server(bits)
+    }
+
+    fn may_use_random_link_local(&self, bits: u128) -> bool {
+        self.addresses.may_be_random_link_local(bits) && !self.is_router_or_server(bits)
+    }
+
+    fn check_dhcp(&mut self, has_own_address: bool) -> Result<bool, DropReason> {
+        let Self { datagram, direction, now, .. } = *self;
+        let ports = [0, 2].map(|offset| read_u16(datagram.payload, offset));
+        let [client_port, server_port] = get_dhcp_ports(datagram.is_ipv6);
+        let is_request = ports[1] == server_port;
+        let is_client = is_request == self.is_egress();
+        let may_serve = self.addresses.identity.serves_dhcp && has_own_address;
+        if !is_client && !may_serve {
+            // A client accepts a reply from any source port.
+            return if is_request { Ok(false) } else { Err(DropReason::GuestServerMessage) };
+        }
+        if ports[0] != (if is_request { client_port } else { server_port }) || datagram.fragment.is_some() {
+            return Ok(false);
+        }
+        let (message, [local, remote]) = (&datagram.payload[8..], orient_pair(direction, datagram.addresses));
+        let is_in_scope = self.has_link_scope() || (is_client && self.is_dhcp_server(remote));
+        if datagram.is_ipv6 {
+            return Ok(is_in_scope && is_dhcpv6(message, is_request));
+        }
+        let message = parse_dhcpv4(message, is_request);
+        let Some(message) =
+            message.filter(|message| !is_client || self.addresses.check_mac(message.client_mac).is_ok())
+        else {
+            return Ok(false);
+        };
+        if is_request {
+            if is_in_scope {
+                self.history.dhcp_requests.insert((direction, message.transaction_id), now);
+            }
+            return Ok(is_in_scope);
+        }
+        // A server may answer a broadcast request at the address that it offers.
+        let is_nearby =
+            (local ^ remote) >> (32 - DHCP_SUBNET_PREFIX_LENGTH) == 0 || has_link_scope(to_address(remote, false));
+        let request = (reverse_direction(direction), message.transaction_id);
+        Ok(is_in_scope || (is_nearby && self.history.dhcp_requests.contains(request, now)))
+    }
+
+    fn check_icmpv6(&mut self, has_own_address: bool) -> Result<bool, DropReason> {
+        let may_route = self.addresses.identity.advertises_routers && has_own_address;
+        match self.datagram.payload[0] {
+            ROUTER_ADVERTISEMENT | REDIRECT if self.is_egress() && !may_route => Err(DropReason::GuestServerMessage),
+            // RFC 6980. The options in other fragments could not be checked.
+            ROUTER_SOLICITATION..=NEIGHBOR_ADVERTISEMENT if self.datagram.fragment.is_some() => {
+                Err(DropReason::InvalidFragment)
+            }
+            ROUTER_SOLICITATION..=NEIGHBOR_ADVERTISEMENT if self.is_egress() => {
+                self.check_own_discovery(has_own_address)
+            }
+            ROUTER_SOLICITATION..=NEIGHBOR_ADVERTISEMENT => Ok(self.accept_discovery()),
+            _ => Ok(self.is_membership_exempt()),
+        }
+    }
+
+    /// A lower hop limit means that the message has crossed a router.
+    fn has_discovery_header(&self) -> bool {
+        let Datagram { hop_limit, payload, addresses: [source, _], .. } = *self.datagram;
+        hop_limit == u8::MAX && payload[1] == 0 && (payload[0] != ROUTER_ADVERTISEMENT || is_link_local(source))
+    }
+
+    fn check_own_discovery(&self, has_own_address: bool) -> Result<bool, DropReason> {
+        let Datagram { payload, addresses: [source, destination], .. } = *self.datagram;
+        if let Some(target) = parse_discovery(payload, |mac| self.addresses.check_mac(mac))? {
+            // These messages write their receiver's neighbor cache. Nothing proves that a random link-local address is
+            // the guest's, so it may tell that only to routers and servers, and cannot pose as one.
+            let is_advertisement = payload[0] == NEIGHBOR_ADVERTISEMENT;
+            let is_for_router = self.is_router_or_server(if is_advertisement { destination } else { target });
+            if is_advertisement && !(is_for_router && self.may_use_random_link_local(target)) {
+                self.addresses.check_address(target, true)?;
+            }
+            if !(has_own_address || source == 0 || is_for_router) {
+                return Err(DropReason::SpoofedAddress);
+            }
+        }
+        Ok(self.has_discovery_header() && self.is_on_link(destination))
+    }
+
+    /// Returns whether an ingress message is exempt, and remembers its sender if so.
+    fn accept_discovery(&mut self) -> bool {
+        let Datagram { payload, addresses: [source, _], .. } = *self.datagram;
+        if !self.has_discovery_header() || parse_discovery(payload, |_| Ok(())).is_err() {
+            return false;
+        }
+        if payload[0] == ROUTER_ADVERTISEMENT {
+            self.history.routers.insert(source, self.now);
+        } else if source != 0 && !self.is_in_link_prefix(source) {
+            self.history.neighbors.insert(source, self.now);
+        }
+        true
+    }
+
+    fn is_on_link(&self, bits: u128) -> bool {
+        self.is_in_link_prefix(bits) || self.history.neighbors.contains(bits, self.now)
+    }
+
+    /// Whether an IPv6 address has link scope, or shares 64 bits with one of the VM's.
+    fn is_in_link_prefix(&self, bits: u128) -> bool {
+        let mut own_addresses = self.addresses.identity.addresses.iter().map(|prefix| prefix.addr());
+        has_link_scope(to_address(bits, true))
+            || own_addresses.any(|own| own.is_ipv6() && to_bits(own) >> 64 == bits >> 64)
+    }
+
+    /// A report may go to its group's address, and its hop limit keeps it on the link.
+    fn is_membership_exempt(&self) -> bool {
+        let Datagram { payload, is_ipv6, hop_limit, fragment, addresses: [_, destination], .. } = *self.datagram;
+        let stays_on_link =
+            self.has_link_scope() || (hop_limit == 1 && to_address(destination, is_ipv6).is_multicast());
+        stays_on_link && fragment.is_none() && is_membership_message(payload, is_ipv6)
+    }
 }

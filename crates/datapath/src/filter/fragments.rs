@@ -31,13 +31,12 @@ impl DatagramKey {
     }
 }
 
-/// What decides a packet that has passed the source check.
+/// What decides a packet that has passed the address check and is not exempt.
 #[derive(Clone, Copy)]
-pub(super) enum Subject {
-    /// A control message.
-    Exempt,
-    /// `quoted_key` is the connection that an ICMP error reports on.
-    Flow { flow: Flow, quoted_key: Option<FlowKey> },
+pub(super) struct Subject {
+    pub flow: Flow,
+    /// The connection that an ICMP error reports on.
+    pub quoted_key: Option<FlowKey>,
 }
 
 #[derive(Clone, Copy)]

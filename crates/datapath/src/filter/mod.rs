@@ -1,22 +1,30 @@
 //! Decides a batch of one VM's frames under one gate. It does no I/O, and takes the time as a parameter.
 
+mod addresses;
 mod control;
+mod explain;
 mod first_packets;
 mod fragments;
+mod link_history;
 mod policies;
 mod tracking;
 
+use addresses::AddressCheck;
+pub use addresses::is_identity_declared;
 use arrayvec::ArrayVec;
-use control::{SourceCheck, check_control_message, may_be_dhcp};
+use control::{ControlCheck, may_be_control_message};
 use epochwall_policy::Direction;
+pub use explain::{Decision, Prediction, predict_verdict};
 use fragments::{DatagramKey, FirstFragment, FragmentTracker, Subject};
+use link_history::LinkHistory;
 use policies::{PolicyTracker, Query};
-
 use tracking::Packet;
 
 use crate::connections::ConnectionStore;
+use crate::flow::orient_pair;
 use crate::frame::{
-    Content, Datagram, ETHER_TYPE_OFFSET, Fragment, ether_type, parse_flow, parse_frame, parse_quoted_key, virtio,
+    Content, Datagram, ETHER_TYPE_OFFSET, Fragment, Frame, ether_type, parse_flow, parse_frame, parse_quoted_key,
+    virtio,
 };
 use crate::mask::iter_bits;
 use crate::statistics::{DropLog, VerdictCounters};
@@ -39,7 +47,7 @@ pub(crate) struct Batch<'a> {
 pub(crate) enum PortKind {
     /// Each frame starts with a virtio header, and the VM must declare its identity.
     Real,
-    /// The source check covers what the VM declares.
+    /// The address check covers what the VM declares.
     Test,
 }
 
@@ -55,7 +63,7 @@ struct Context<'a> {
     gate: &'a Gate,
     direction: Direction,
     port_kind: PortKind,
-    source_check: SourceCheck<'a>,
+    addresses: AddressCheck<'a>,
     /// In milliseconds of the clock.
     now: u64,
 }
@@ -66,6 +74,7 @@ pub(crate) struct VmState {
     pub policies: PolicyTracker,
     pub drop_log: DropLog,
     fragments: FragmentTracker,
+    link_history: LinkHistory,
     /// How many more entries the current batch may check for revocation.
     revocation_budget: usize,
     /// Indexed by [`Direction`].
@@ -79,6 +88,7 @@ impl VmState {
             policies: PolicyTracker::default(),
             drop_log: DropLog::default(),
             fragments: FragmentTracker::default(),
+            link_history: LinkHistory::default(),
             revocation_budget: 0,
             counters: Default::default(),
         }
@@ -88,17 +98,11 @@ impl VmState {
     pub fn filter_batch(&mut self, gate: &Gate, batch: &Batch<'_>, now: u64, result: &mut BatchResult) {
         let BatchResult { verdicts, has_first_fragment, frame_limit, .. } = result;
         let Batch { direction, port_kind, .. } = *batch;
-        let identity = &*gate.identity;
-        if port_kind == PortKind::Real
-            && identity.source_check
-            && (identity.mac.is_none() || identity.addresses.is_empty())
-        {
+        if port_kind == PortKind::Real && !is_identity_declared(&gate.identity) {
             verdicts.fill(Verdict::Drop(DropReason::IdentityUndeclared));
             return;
         }
-        let is_checked = direction == Direction::Egress && identity.source_check;
-        let source_check = if is_checked { SourceCheck::new(identity) } else { SourceCheck::DISABLED };
-        let context = Context { gate, direction, port_kind, source_check, now };
+        let context = Context { gate, direction, port_kind, addresses: AddressCheck::new(&gate.identity), now };
         *frame_limit = self.policies.adopt_gate(gate, &mut self.connections);
         self.revocation_budget = self.policies.get_search_limit();
         verdicts.truncate(*frame_limit);
@@ -107,12 +111,9 @@ impl VmState {
         let mut packets = ArrayVec::new();
         // Each arm is compiled with a constant direction.
         let exceptional = match direction {
-            Direction::Ingress => self.parse_frames(
-                &Context { direction: Direction::Ingress, source_check: SourceCheck::DISABLED, ..context },
-                frames,
-                &mut packets,
-                verdicts,
-            ),
+            Direction::Ingress => {
+                self.parse_frames(&Context { direction: Direction::Ingress, ..context }, frames, &mut packets, verdicts)
+            }
             Direction::Egress => {
                 self.parse_frames(&Context { direction: Direction::Egress, ..context }, frames, &mut packets, verdicts)
             }
@@ -159,7 +160,7 @@ impl VmState {
         exceptional
     }
 
-    /// Returns false for the packets that are decided one at a time: fragments, ICMP and DHCP.
+    /// Returns false for the packets that are decided one at a time: fragments and control messages.
     #[inline(always)]
     fn add_packet(
         &self,
@@ -169,12 +170,14 @@ impl VmState {
         frame_index: u8,
         packets: &mut ArrayVec<Packet, BATCH_SIZE>,
     ) -> Result<bool, DropReason> {
-        let Content::Ip(datagram) = parse_content(context, bytes, Some(ether_type))? else { return Ok(false) };
-        if datagram.fragment.is_some() || datagram.is_icmp() || may_be_dhcp(&datagram) {
+        let Frame { local_mac, content } = check_frame(context, bytes, Some(ether_type))?;
+        let Content::Ip(datagram) = content else { return Ok(false) };
+        if datagram.fragment.is_some() || may_be_control_message(&datagram) {
             return Ok(false);
         }
         let flow = parse_flow(&datagram, context.direction)?;
-        context.source_check.check_address(datagram.addresses[0], datagram.is_ipv6)?;
+        let [local, _] = orient_pair(context.direction, datagram.addresses);
+        context.addresses.check_packet_address(context.direction, local, datagram.is_ipv6, local_mac)?;
         packets.push(Packet { flow, hash: self.connections.hash_key(&flow.key), frame_index });
         Ok(true)
     }
@@ -186,28 +189,27 @@ impl VmState {
         frame: &[u8],
         has_first_fragment: &mut bool,
     ) -> Result<Verdict, DropReason> {
-        let Context { direction, source_check, .. } = *context;
-        let datagram = match parse_content(context, frame, None)? {
+        let &Context { direction, ref addresses, now, .. } = context;
+        let Frame { local_mac, content } = check_frame(context, frame, None)?;
+        let datagram = match content {
             Content::Ip(datagram) => datagram,
             Content::Arp { sender_mac, sender_address } => {
-                source_check.check_mac(sender_mac)?;
-                source_check.check_control_address(sender_address.into(), false)?;
+                if direction == Direction::Egress {
+                    addresses.check_mac(sender_mac)?;
+                    // A probe or a reverse request has no sender address.
+                    if sender_address != 0 {
+                        addresses.check_address(sender_address.into(), false)?;
+                    }
+                }
                 return Ok(Verdict::Forward);
             }
         };
-        let subject = if datagram.is_later_fragment() {
-            source_check.check_address(datagram.addresses[0], datagram.is_ipv6)?;
-            None
-        } else {
-            let flow = parse_flow(&datagram, direction)?;
-            source_check.check_control_address(datagram.addresses[0], datagram.is_ipv6)?;
-            if check_control_message(&datagram, direction, &source_check)? {
-                Some(Subject::Exempt)
-            } else {
-                source_check.check_address(datagram.addresses[0], datagram.is_ipv6)?;
-                Some(Subject::Flow { flow, quoted_key: parse_quoted_key(&datagram, direction) })
-            }
-        };
+        let flow = (!datagram.is_later_fragment()).then(|| parse_flow(&datagram, direction)).transpose()?;
+        let history = &mut self.link_history;
+        if (ControlCheck { addresses, history, datagram: &datagram, direction, local_mac, now }).check_packet()? {
+            return Ok(Verdict::Forward);
+        }
+        let subject = flow.map(|flow| Subject { flow, quoted_key: parse_quoted_key(&datagram, direction) });
         match (datagram.fragment, subject) {
             (Some(fragment), _) => {
                 *has_first_fragment |= subject.is_some();
@@ -249,8 +251,7 @@ impl VmState {
         }
     }
 
-    fn decide_subject(&mut self, context: &Context<'_>, subject: Subject) -> Verdict {
-        let Subject::Flow { flow, quoted_key } = subject else { return Verdict::Forward };
+    fn decide_subject(&mut self, context: &Context<'_>, Subject { flow, quoted_key }: Subject) -> Verdict {
         if quoted_key.is_some_and(|key| self.is_connection_permitted(context, &key)) {
             return Verdict::Forward;
         }
@@ -315,19 +316,15 @@ impl VmState {
     }
 }
 
-/// Parses a frame up to its transport header, and checks its virtio header and Ethernet source.
+/// Parses a frame up to its transport header, and checks its virtio header and the VM's Ethernet address.
 #[inline(always)]
-fn parse_content<'a>(
-    context: &Context<'_>,
-    bytes: &'a [u8],
-    ether_type: Option<u16>,
-) -> Result<Content<'a>, DropReason> {
+fn check_frame<'a>(context: &Context<'_>, bytes: &'a [u8], ether_type: Option<u16>) -> Result<Frame<'a>, DropReason> {
     let (virtio_header, bytes) = match context.port_kind {
         PortKind::Real => bytes.split_first_chunk().ok_or(DropReason::Truncated)?,
         PortKind::Test => (&[0; virtio::HEADER_LENGTH], bytes),
     };
     let frame = parse_frame(bytes, context.direction, ether_type)?;
     virtio::check_header(virtio_header, &frame.content)?;
-    context.source_check.check_mac(frame.source_mac)?;
-    Ok(frame.content)
+    context.addresses.check_frame_mac(context.direction, frame.local_mac)?;
+    Ok(frame)
 }

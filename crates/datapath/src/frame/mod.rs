@@ -1,5 +1,6 @@
 //! Parses Ethernet frames. Nothing here has state, and no input panics.
 
+pub(crate) mod control;
 mod network;
 mod transport;
 pub(crate) mod tunnel;
@@ -7,7 +8,7 @@ pub(crate) mod virtio;
 
 use epochwall_policy::Direction;
 pub(crate) use network::{Datagram, Fragment};
-pub(crate) use transport::{parse_flow, parse_quoted_key};
+pub(crate) use transport::{is_icmp_error, parse_flow, parse_quoted_key};
 
 use crate::DropReason;
 
@@ -15,6 +16,8 @@ pub(crate) const ETHERNET_HEADER_LENGTH: usize = 14;
 pub(crate) const ETHER_TYPE_OFFSET: usize = 12;
 /// The length of an ARP or RARP message for IPv4 over Ethernet.
 const ARP_LENGTH: usize = 28;
+/// With the padding of any Ethernet device.
+const MAX_PADDED_ARP_LENGTH: usize = 64;
 
 pub(crate) mod ether_type {
     pub const IPV4: u16 = 0x0800;
@@ -25,7 +28,8 @@ pub(crate) mod ether_type {
 }
 
 pub(crate) struct Frame<'a> {
-    pub source_mac: [u8; 6],
+    /// The source of an egress frame, or the destination of an ingress one.
+    pub local_mac: [u8; 6],
     pub content: Content<'a>,
 }
 
@@ -54,15 +58,19 @@ pub(crate) fn parse_frame(
         other if ether_type::VLAN_TAGS.contains(&other) => return Err(DropReason::VlanTag),
         _ => return Err(DropReason::UnknownEtherType),
     };
-    Ok(Frame { source_mac: read_array(header, 6), content })
+    Ok(Frame { local_mac: read_array(header, if direction == Direction::Egress { 6 } else { 0 }), content })
 }
 
 #[inline(always)]
 fn parse_arp(payload: &[u8]) -> Result<Content<'_>, DropReason> {
     const ETHERNET_AND_IPV4: [u8; 6] = [0, 1, 0x08, 0x00, 6, 4];
     let message = payload.first_chunk::<ARP_LENGTH>().ok_or(DropReason::Truncated)?;
-    if !message.starts_with(&ETHERNET_AND_IPV4) {
+    // A request, a reply or a reverse request.
+    if !message.starts_with(&ETHERNET_AND_IPV4) || !(1..=3).contains(&read_u16(message, 6)) {
         return Err(DropReason::MalformedHeader);
+    }
+    if payload.len() > MAX_PADDED_ARP_LENGTH {
+        return Err(DropReason::InconsistentLength);
     }
     Ok(Content::Arp { sender_mac: read_array(message, 8), sender_address: read_u32(message, 14) })
 }
@@ -74,7 +82,7 @@ pub(crate) fn read_array<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N]
 }
 
 #[inline(always)]
-fn read_u16(bytes: &[u8], offset: usize) -> u16 {
+pub(crate) fn read_u16(bytes: &[u8], offset: usize) -> u16 {
     u16::from_be_bytes(read_array(bytes, offset))
 }
 

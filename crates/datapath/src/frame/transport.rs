@@ -68,16 +68,18 @@ fn parse_key(datagram: &Datagram<'_>, direction: Direction) -> Option<(FlowKey, 
     Some((key.into_echo(request_direction, read_u16(header, 4), code), is_request))
 }
 
+/// Destination unreachable, time exceeded, parameter problem; for IPv6 also packet too big. A redirect is not an error.
+pub(crate) fn is_icmp_error(is_ipv6: bool, protocol: u8, icmp_type: u8) -> bool {
+    matches!((is_ipv6, protocol, icmp_type), (false, protocol::ICMP, 3 | 11 | 12) | (true, protocol::ICMPV6, 1..=4))
+}
+
 /// Returns the connection that `datagram` reports on, if it is an ICMP error addressed to the quoted packet's sender.
-/// A redirect is not an error.
 pub(crate) fn parse_quoted_key(datagram: &Datagram<'_>, direction: Direction) -> Option<FlowKey> {
     let (header, quotation) = datagram.payload.split_first_chunk::<SHORT_HEADER_LENGTH>()?;
-    let quoted = match (datagram.is_ipv6, datagram.protocol, header[0]) {
-        // Destination unreachable, time exceeded, parameter problem; for IPv6 also packet too big.
-        (false, protocol::ICMP, 3 | 11 | 12) => parse_ipv4(quotation, true).ok()?,
-        (true, protocol::ICMPV6, 1..=4) => parse_ipv6(quotation, true).ok()?,
-        _ => return None,
-    };
+    if !is_icmp_error(datagram.is_ipv6, datagram.protocol, header[0]) {
+        return None;
+    }
+    let quoted = if datagram.is_ipv6 { parse_ipv6(quotation, true) } else { parse_ipv4(quotation, true) }.ok()?;
     if quoted.is_later_fragment() || quoted.addresses[0] != datagram.addresses[1] {
         return None;
     }

@@ -14,18 +14,19 @@ use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
 use crate::memory::prefetch;
 use crate::pipeline::Pipeline;
 
-/// The source MAC of a VM that declares none.
+/// The MAC of a VM that declares none.
 pub(crate) const DEFAULT_MAC: [u8; 6] = [0x02, 0, 0, 0, 0, 1];
 /// The shortest Ethernet frame, without its check sequence.
 const MIN_FRAME_LENGTH: usize = 60;
 
-/// Appends a frame without payload to `output`. `tcp_flags` applies only to TCP.
+/// Appends a frame without payload to `output`. It has `mac` at both ends, so it suits either direction.
+/// `tcp_flags` applies only to TCP.
 ///
 /// # Panics
 /// If the addresses of `header` are of different families.
 pub(crate) fn write_frame(output: &mut Vec<u8>, mac: [u8; 6], header: &PacketHeader, tcp_flags: u8) {
     let start = output.len();
-    let builder = PacketBuilder::ethernet2(mac, [0x02, 0, 0, 0, 0, 2]);
+    let builder = PacketBuilder::ethernet2(mac, mac);
     let builder = match (header.source, header.destination) {
         (IpAddr::V4(source), IpAddr::V4(destination)) => builder.ipv4(source.octets(), destination.octets(), 64),
         (IpAddr::V6(source), IpAddr::V6(destination)) => builder.ipv6(source.octets(), destination.octets(), 64),

@@ -1,6 +1,6 @@
 //! One VM behind a pipeline that the test's thread runs.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use epochwall_classifier::PolicyIndex;
@@ -81,6 +81,14 @@ impl TestVm {
 
     pub fn set_identity(&mut self, identity: VmIdentity) {
         self.gate.identity = Arc::new(identity);
+        self.publish_gate();
+    }
+
+    /// Replaces the table, and everything else that packets have changed, by a small empty one.
+    pub fn clear_state(&mut self) {
+        static CONFIG: LazyLock<DatapathConfig> = LazyLock::new(DatapathConfig::default);
+        self.gate.connections =
+            Arc::new(ConnectionTable::new(ConnectionConfig { max_connections: 1, ..CONFIG.connections }));
         self.publish_gate();
     }
 

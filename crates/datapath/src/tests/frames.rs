@@ -18,11 +18,11 @@ pub fn get_octets(address: &str) -> Vec<u8> {
 }
 
 pub fn build_ethernet(ether_type: u16, payload: &[u8]) -> Vec<u8> {
-    [&[2, 0, 0, 0, 0, 2], &VM_MAC[..], &ether_type.to_be_bytes(), payload].concat()
+    [&VM_MAC[..], &VM_MAC, &ether_type.to_be_bytes(), payload].concat()
 }
 
 /// An IP packet with its direction.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Packet {
     pub direction: Direction,
     pub source: &'static str,

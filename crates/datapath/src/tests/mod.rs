@@ -1,9 +1,11 @@
 //! The packet semantics, tested through the pipeline with a controlled clock.
 
+mod addresses;
 mod changes;
 mod control;
 mod deltas;
 mod eviction;
+mod explain;
 mod fixture;
 mod fragments;
 mod frames;
