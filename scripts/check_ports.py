@@ -1,9 +1,14 @@
 #!/usr/bin/env python3
-"""Checks that an agent is the only path to a VM, and that ports survive restarts and refuse misuse. Needs root."""
+"""Checks that ports are the only path to a VM, carry tunnels, count losses, survive restarts and refuse misuse.
+
+Needs root.
+"""
 
 import argparse
 import os
+import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 
 from testbed.cluster import Cluster, Host, add_binary_option, create_rule
 from testbed.filters import CLIENT_ADDRESSES, VM_ADDRESSES, VM_ID, VM_MAC, FilteredLink, create_agent_link
@@ -50,6 +55,10 @@ def attach_port(host: Host, uplink: str) -> None:
     host.run_local_command("port", "attach", VM_ID, "--tap", "tap0", "--uplink", uplink)
 
 
+def read_counters(host: Host) -> dict[str, int]:
+    return {name: value for name, value in host.run_local_command("port", "list")[0].items() if isinstance(value, int)}
+
+
 def check_host_stack_is_disconnected(link: FilteredLink, host: Host) -> None:
     link.host.run_ip(
         f"address add {HOST_ADDRESS}/32 dev lo",
@@ -90,6 +99,56 @@ def check_refusals(link: FilteredLink, host: Host) -> None:
     check_condition(is_forwarding(link), "a refused or repeated attachment broke the port")
 
 
+def transfer_stream(sender: Namespace, receiver: Namespace, address: str) -> None:
+    payload = os.urandom(8 << 20)
+    with (
+        ThreadPoolExecutor() as executor,
+        sender.create_socket(socket.AF_INET, socket.SOCK_STREAM) as client,
+        receiver.create_socket(socket.AF_INET, socket.SOCK_STREAM) as listener,
+    ):
+        listener.bind((address, 0))
+        listener.listen()
+        client.settimeout(20)
+        client.connect(listener.getsockname())
+        with listener.accept()[0] as server, server.makefile("rb") as reader:
+            server.settimeout(20)
+            executor.submit(client.sendall, payload)
+            check_condition(reader.read(len(payload)) == payload, f"the stream to {address} was damaged")
+
+
+def check_tcp_inside_vxlan(link: FilteredLink, host: Host) -> None:
+    variants = ((4, "udpcsum"), (4, "noudpcsum"), (6, ""))
+    for network, (family, checksum) in enumerate(variants, start=1):
+        for index, namespace, remote in ((1, link.client, VM_ADDRESSES), (2, link.vm, CLIENT_ADDRESSES)):
+            options = f"id {network} remote {remote[family]} dstport {4788 + network} dev eth0 {checksum}"
+            namespace.run_ip(
+                f"link add vxlan{network} up type vxlan {options}",
+                f"address add 10.{network}.0.{index}/24 dev vxlan{network}",
+            )
+        transfer_stream(link.client, link.vm, f"10.{network}.0.2")
+        transfer_stream(link.vm, link.client, f"10.{network}.0.1")
+    check_condition(read_counters(host)["transmit_errors"] == 0, f"an interface refused frames: {read_counters(host)}")
+
+
+def check_queue_overflow_is_counted(link: FilteredLink, host: Host) -> None:
+    def count_frames() -> int:
+        port = read_counters(host)
+        return port["received"] + port["receive_errors"] + port["discarded"]
+
+    check_condition(is_forwarding(link), "the port does not forward")
+    frame_count, previous_count = 20_000, count_frames()
+    process_id = host.run_local_command("local", "status")["process_id"]
+    with link.client.create_socket(socket.AF_INET, socket.SOCK_DGRAM) as client:
+        os.kill(process_id, signal.SIGSTOP)
+        try:
+            for _ in range(frame_count):
+                client.sendto(bytes(1000), (VM_ADDRESSES[4], UDP_PORT))
+        finally:
+            os.kill(process_id, signal.SIGCONT)
+    wait_until(lambda: count_frames() - previous_count >= frame_count, "every frame is counted")
+    check_condition(read_counters(host)["receive_errors"] > 0, "the queue did not overflow")
+
+
 def check_bridged_tap_as_uplink(link: FilteredLink, host: Host) -> None:
     host.run_local_command("port", "detach", VM_ID)
     check_condition(not is_forwarding(link), "a detached port forwards")
@@ -121,6 +180,8 @@ def main() -> None:
         for run_check in (
             check_host_stack_is_disconnected,
             check_refusals,
+            check_tcp_inside_vxlan,
+            check_queue_overflow_is_counted,
             check_bridged_tap_as_uplink,
             check_replaced_interface_is_not_attached_again,
         ):

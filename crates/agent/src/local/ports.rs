@@ -9,7 +9,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use epochwall_client::local::{Port, PortSpec};
-use epochwall_datapath::{Datapath, PortCounters, PortDevices};
+use epochwall_datapath::{Datapath, DropReason, PortCounters, PortDevices, is_identity_declared};
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -90,6 +90,11 @@ impl PortRegistry {
     }
 
     async fn attach_port(&self, datapath: &Datapath, vm: &Id, spec: PortSpec) -> anyhow::Result<()> {
+        ensure!(
+            find_drop_reason(datapath, vm) != Some(DropReason::IdentityUndeclared),
+            "VM {vm} lacks mac or addresses, so its port would drop every frame; run `epochwall vm update {vm} --mac MAC \
+             --addresses ADDRESS`, or `--source-check false` to accept any"
+        );
         let mut file = self.file.lock().await;
         let (record, interfaces) = inspect_interfaces(spec, &[]).await?;
         let is_shared =
@@ -173,10 +178,20 @@ pub(crate) fn close_ports(datapath: &Datapath) {
     }
 }
 
+/// Returns the reason for which a port of `vm` drops every frame, even under a valid lease.
+fn find_drop_reason(datapath: &Datapath, vm: &Id) -> Option<DropReason> {
+    match datapath.get_gate(vm.as_str()) {
+        Some(gate) => (!is_identity_declared(&gate.identity)).then_some(DropReason::IdentityUndeclared),
+        None => Some(DropReason::GateClosed),
+    }
+}
+
 fn describe_port(datapath: &Datapath, vm: Id, PortSpec { tap, uplink }: PortSpec) -> Port {
     let counters = datapath.list_ports().into_iter().find_map(|(id, counters)| (id == vm).then_some(counters));
-    let PortCounters { received, transmitted, transmit_errors, .. } = counters.unwrap_or_default();
-    Port { vm, tap, uplink, received, transmitted, transmit_errors }
+    let PortCounters { received, transmitted, receive_errors, transmit_errors, discarded } =
+        counters.unwrap_or_default();
+    let drop_reason = find_drop_reason(datapath, &vm).map(|reason| reason.to_string());
+    Port { vm, tap, uplink, received, transmitted, transmit_errors, receive_errors, discarded, drop_reason }
 }
 
 fn describe_refusal(error: anyhow::Error) -> LocalError {

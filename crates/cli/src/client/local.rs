@@ -151,11 +151,21 @@ fn read_capture_file(path: &Path) -> Result<Vec<u8>> {
 
 fn format_ports(ports: &[Port]) -> String {
     let rows = ports.iter().map(|port| {
-        let [received, transmitted, errors] =
-            [port.received, port.transmitted, port.transmit_errors].map(|count| count.to_string());
-        [port.vm.to_string(), port.tap.clone(), port.uplink.clone(), received, transmitted, errors]
+        let state = port.drop_reason.as_ref().map_or("open".to_owned(), |reason| format!("drops all: {reason}"));
+        let [received, transmitted, receive_errors, transmit_errors] =
+            [port.received, port.transmitted, port.receive_errors, port.transmit_errors].map(|count| count.to_string());
+        [
+            port.vm.to_string(),
+            port.tap.clone(),
+            port.uplink.clone(),
+            received,
+            transmitted,
+            transmit_errors,
+            receive_errors,
+            state,
+        ]
     });
-    format_table(["VM", "TAP", "UPLINK", "RECEIVED", "TRANSMITTED", "TRANSMIT ERRORS"], rows)
+    format_table(["VM", "TAP", "UPLINK", "RECEIVED", "TRANSMITTED", "TRANSMIT ERRORS", "RECEIVE ERRORS", "STATE"], rows)
 }
 
 /// Frames are numbered from 1, as in Wireshark.

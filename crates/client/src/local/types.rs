@@ -67,6 +67,12 @@ pub struct Port {
     pub transmitted: u64,
     /// Frames that passed the filter, and that an interface refused because it was down or full.
     pub transmit_errors: u64,
+    /// Frames that were lost before the filter, mostly because the port's queue was full.
+    pub receive_errors: u64,
+    /// Frames that were still queued when the gate opened.
+    pub discarded: u64,
+    /// `gate_closed` or `identity_undeclared` while the VM's state makes the port drop every frame.
+    pub drop_reason: Option<String>,
 }
 
 /// What this agent process has counted for one VM since its epoch began.

@@ -76,7 +76,12 @@ fn sockets_are_private_and_a_refused_port_is_not_recorded() {
         let mode = fs::metadata(fixture.get_data_directory("host-0").join(name)).unwrap().permissions().mode();
         assert_eq!(mode & 0o777, 0o600, "{name}");
     }
-    assert_failure(fixture.run_command("host-0", "port attach vm --tap ew-absent0 --uplink ew-absent1"), 4, "ip");
+    let attach_port = || fixture.run_command("host-0", "port attach vm --tap ew-absent0 --uplink ew-absent1");
+    for field in ["--mac 52:54:00:00:00:05", "--addresses 10.0.0.5"] {
+        assert_failure(attach_port(), 4, "VM vm lacks mac or addresses");
+        fixture.read_json("host-0", &format!("vm update vm {field}"));
+    }
+    assert_failure(attach_port(), 4, "ip");
     assert_eq!(fixture.read_json("host-0", "port list"), json!([]));
     assert_failure(fixture.run_command("host-0", "port detach vm"), 3, "VM vm has no port");
     fixture.cluster.kill_node("host-0").unwrap();
