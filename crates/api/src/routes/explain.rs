@@ -1,9 +1,10 @@
-//! The verdict of a VM's committed rules for one packet.
+//! The verdict of a VM's port for one packet, under the committed rules.
 
 use axum::Extension;
 use axum::response::Response;
 use epochwall_client::types::{Explanation, PacketQuery, Verdict};
-use epochwall_policy::{Action, PacketHeader, PolicyMatch, find_policy_match, protocol};
+use epochwall_datapath::{Decision, DropReason, Prediction, is_identity_declared, predict_verdict};
+use epochwall_policy::{Action, Direction, PacketHeader, PolicyMatch, find_policy_match, protocol};
 
 use crate::call::{CallExtension, encode_json};
 use crate::error::{ApiError, Result};
@@ -11,7 +12,7 @@ use crate::parameters::{PathId, parse_query};
 
 const DEFAULT_SOURCE_PORT: u16 = 49_152;
 
-/// Returns the policy and rule that decide the first packet of a connection.
+/// Returns the verdict on the first packet of a connection, and the check or rule that decides it.
 #[utoipa::path(get, path = "/v1/vms/{id}/explain", tag = "vms", params(PathId, PacketQuery),
     responses((status = 200, description = "The verdict.", body = Explanation)))]
 pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
@@ -22,19 +23,35 @@ pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) 
     let caller = call.caller.clone();
     call.run_blocking(move || {
         let vm = caller.find_vm(&tables, &id)?;
-        let policies = vm.spec.list_policies().map(|id| (id, &tables.policies[id].rules));
-        let found = find_policy_match(policies, packet.direction, &header);
-        let (verdict, reason) = match &found {
-            None => (Verdict::Drop, "no rule matches".to_owned()),
-            Some(PolicyMatch { policy, rule }) if rule.action == Action::Deny => {
-                (Verdict::Drop, format!("policy {policy} denies the packet"))
-            }
-            Some(PolicyMatch { policy, .. }) => (Verdict::Forward, format!("policy {policy} allows the packet")),
+        let (identity, placement) = (&vm.spec.identity, vm.get_placement());
+        let find_match = |direction, header: &PacketHeader| {
+            find_policy_match(vm.spec.list_policies().map(|id| (id, &tables.policies[id].rules)), direction, header)
         };
-        let placement = vm.get_placement();
+        let found = find_match(packet.direction, &header);
+        let action = found.as_ref().map(|found| found.rule.action);
+        let find_action = |direction, header: &PacketHeader| Some(find_match(direction, header)?.rule.action);
+        let Prediction { decision, mut exceptions } =
+            predict_verdict(identity, packet.direction, &header, action, find_action);
+        let found = found.filter(|_| matches!(decision, Decision::Rule(_)));
+        let mut reason = describe_decision(decision, packet.direction, found.as_ref());
+        let mut drop_reason = decision.get_drop_reason();
+        if !is_identity_declared(identity) {
+            reason = format!(
+                "a port drops every frame until the VM has mac and addresses, or source_check false; then {reason}"
+            );
+            exceptions = Vec::from_iter(drop_reason.is_none().then_some("it comes through the probe port or a replay"));
+            drop_reason = Some(DropReason::IdentityUndeclared);
+        } else if drop_reason.is_none() {
+            exceptions.push(match placement {
+                Some(_) => "the VM's gate is closed, or its connection table is full",
+                None => "the VM is still not placed",
+            });
+        }
         Ok(encode_json(&Explanation {
-            verdict,
+            verdict: if drop_reason.is_some() { Verdict::Drop } else { Verdict::Forward },
             reason,
+            drop_reason: drop_reason.map(|reason| reason.to_string()),
+            exceptions: exceptions.into_iter().map(str::to_owned).collect(),
             policy: found.as_ref().map(|found| found.policy.clone()),
             rule: found.filter(|found| caller.can_access_policy(&found.policy)).map(|found| found.rule),
             version: tables.get_vm_version(vm),
@@ -43,6 +60,26 @@ pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) 
         }))
     })
     .await
+}
+
+/// `found` is the rule that decides, if one does.
+fn describe_decision(decision: Decision, direction: Direction, found: Option<&PolicyMatch>) -> String {
+    match (decision, found) {
+        (_, Some(PolicyMatch { policy, rule })) => {
+            format!("policy {policy} {} the packet", if rule.action == Action::Deny { "denies" } else { "allows" })
+        }
+        (Decision::Rule(_), None) => "no rule matches".to_owned(),
+        (Decision::Exempt, None) => "a control message passes without a rule".to_owned(),
+        (Decision::Refused(DropReason::SpoofedAddress), None) => {
+            let field = if direction == Direction::Egress { "source" } else { "destination" };
+            format!("the {field} is not one of the VM's addresses")
+        }
+        (Decision::Refused(DropReason::GuestServerMessage), None) => {
+            "the VM may send DHCP replies only with serves_dhcp, and router messages only with advertises_routers"
+                .to_owned()
+        }
+        (Decision::Refused(reason), None) => format!("the port drops it as {reason}"),
+    }
 }
 
 fn build_header(packet: &PacketQuery) -> Result<PacketHeader> {

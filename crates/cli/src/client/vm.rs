@@ -69,7 +69,7 @@ pub enum VmCommand {
         #[command(flatten)]
         wait: WaitArgs,
     },
-    /// Show which rule decides the first packet of a connection
+    /// Show what the VM's port does with the first packet of a connection, and why
     #[command(after_help = "Example:\n  epochwall vm explain web-1 --source 203.0.113.9 --destination 10.0.0.5 \
         --destination-port 22")]
     Explain(ExplainArgs),
@@ -273,6 +273,7 @@ fn format_explanation(explanation: &Explanation) -> String {
     format_fields([
         ("Verdict", if explanation.verdict == Verdict::Forward { "forward" } else { "drop" }.to_owned()),
         ("Reason", explanation.reason.clone()),
+        ("Unless", format_optional((!explanation.exceptions.is_empty()).then(|| explanation.exceptions.join("; or ")))),
         ("Policy", format_optional(explanation.policy.as_ref())),
         ("Rule", format_optional(explanation.rule.as_ref().map(format_rule))),
         ("Version", explanation.version.to_string()),

@@ -215,14 +215,18 @@ pub enum Verdict {
     Drop,
 }
 
-/// What the VM's committed rules decide for a packet.
+/// What the VM's port decides for a packet outside any tracked connection, under the committed rules.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
     pub verdict: Verdict,
     pub reason: String,
-    /// Null if no rule matches.
+    /// The counter of a dropped packet, such as `denied_by_rule`.
+    pub drop_reason: Option<String>,
+    /// The conditions under which the verdict is the opposite. Each depends on the payload or on the host's state.
+    pub exceptions: Vec<String>,
+    /// Null if no rule matches, or if the packet is decided before the rules.
     pub policy: Option<Id>,
-    /// Null if no rule matches, or if the caller cannot read the policy.
+    /// Null if `policy` is, or if the caller cannot read the policy.
     pub rule: Option<Rule>,
     pub version: u64,
     pub epoch: u64,

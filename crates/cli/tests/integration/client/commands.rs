@@ -8,6 +8,29 @@ use serde_json::json;
 use super::fixture::{BINARY, SHARED, assert_contains, create_rule, list_fields, run_command};
 
 #[test]
+fn explain_applies_the_ports_checks_before_the_rules() {
+    SHARED.create_vm("explain", "host-1");
+    let operator = SHARED.get_operator();
+    operator.run("vm update explain-vm --mac 52:54:00:00:00:05 --addresses 10.0.0.5").expect(0, "enforced");
+    let dhcp = "--direction egress --protocol udp --source-port 68 --destination-port 67";
+    let reply = "--direction egress --source-port 80 --destination-port 50000";
+    for (addresses, fields, drop_reason, expected_text) in [
+        (["203.0.113.9", "10.0.0.5"], "--destination-port 80", None, "opened under earlier rules"),
+        (["203.0.113.9", "10.0.0.6"], "--destination-port 80", Some("spoofed_address"), "destination is not"),
+        (["10.0.0.5", "203.0.113.9"], reply, Some("no_matching_rule"), "its destination opened"),
+        (["0.0.0.0", "255.255.255.255"], dhcp, None, "not a well-formed"),
+        (["10.0.0.5", "203.0.113.9"], dhcp, Some("no_matching_rule"), "no rule matches"),
+    ] {
+        let command =
+            format!("vm explain explain-vm --source {} --destination {} {fields}", addresses[0], addresses[1]);
+        operator.run(&command).expect(0, expected_text);
+        let explanation = operator.run(&format!("{command} --json")).expect_json();
+        assert_eq!(explanation["drop_reason"], json!(drop_reason), "{command}");
+        assert_eq!(explanation["verdict"], drop_reason.map_or("forward", |_| "drop"), "{command}");
+    }
+}
+
+#[test]
 fn policy_is_applied_explained_and_rolled_back() {
     SHARED.create_vm("apply", "host-1");
     let tenant = SHARED.create_tenant("apply");
@@ -35,8 +58,9 @@ fn policy_is_applied_explained_and_rolled_back() {
     let epoch = &tenant.get("/v1/vms/apply-vm")["epoch"];
     assert_eq!(
         ["verdict", "policy", "version", "epoch", "host"].map(|field| &explanation[field]),
-        [&json!("forward"), &json!("apply.web"), &applied["revision"], epoch, &json!("host-1")]
+        [&json!("drop"), &json!("apply.web"), &applied["revision"], epoch, &json!("host-1")]
     );
+    assert_eq!(explanation["drop_reason"], "identity_undeclared");
     tenant
         .run("vm explain apply-vm --source 192.0.2.1 --destination 10.0.0.5 --destination-port 22")
         .expect(0, "no rule matches");
