@@ -41,3 +41,15 @@ register with one on the disk, so a case needs no Linux boot.
 
 In 135 of the 1,358, the copy needed fewer polls than in the run that listed the steps, so the fault was not injected. Every other kind of step
 must be reached, or the case fails.
+
+## libvirt
+
+Two libvirt 9.0 daemons ran the same guest, with a proxy between `virsh migrate --live --suspend` and each of them. Each of the five
+migration calls (begin, prepare, perform, finish, confirm) had its request lost, its reply lost or delayed, or `virsh` killed: 20 cases, without
+the firewall. The target never ran by itself. Two cases changed the recipe:
+
+- With the confirm request lost, `virsh` exits 0 and both domains stay paused. The old recipe resumed the target and left a stale source that
+  any `virsh resume` would start. The recipe now checks that the source is gone.
+- With the finish reply lost, the source runs and a stale target stays paused. The old recipe did not say to destroy it.
+
+Deciding by whether the source's domain is still active left one running copy that agreed with the disk in all 20.
