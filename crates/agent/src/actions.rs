@@ -22,8 +22,11 @@ impl AgentNode {
             self.perform_action(&mut core, action);
         }
         let deadline = core.agent.get_next_deadline();
-        if std::mem::replace(&mut core.deadline, deadline) != deadline {
-            self.timer.set_deadline(deadline);
+        if core.deadline.replace(deadline) != Some(deadline) {
+            self.timer.set_delay(deadline.saturating_sub(now));
+        }
+        if core.agent.needs_prompt_datagrams(now) {
+            self.prompt_datagrams_needed.notify_one();
         }
         before.log_changes(&core.agent, now);
         self.state_changed.notify_waiters();
@@ -39,6 +42,8 @@ impl AgentNode {
             AgentAction::Send(link, message) => {
                 core.relay_links.get(&link).into_iter().for_each(|to| to.send(&message))
             }
+            AgentAction::SendToWitness { address, datagram } => self.lease_socket.send(&address, &datagram),
+            AgentAction::SetWitnesses(view) => self.lease_socket.set_view(&view),
             AgentAction::StoreSecrets(secrets) => self.resources.lock.write_secrets(secrets),
             AgentAction::SetRevokedSerials(serials) => self.endpoint.set_revoked_serials(serials.into_iter().collect()),
             AgentAction::BuildIndex { build, rules, base, priority } => {

@@ -5,13 +5,13 @@
 mod actions;
 mod descriptor_store;
 mod indexing;
+mod lease_socket;
 mod local;
 mod lock;
 mod logging;
 mod relay_links;
 mod saved_tables;
 mod takeover;
-mod timer;
 mod transfer_source;
 mod transfer_target;
 
@@ -28,7 +28,8 @@ use epochwall_datapath::{ConnectionTable, Datapath, DatapathConfig, read_clock};
 use epochwall_policy::Id;
 use epochwall_protocol::agent::{Agent, AgentConfig};
 use epochwall_protocol::{LinkId, Time};
-use epochwall_transport::{Endpoint, Listener, Sender};
+use epochwall_transport::{Endpoint, Listener, Sender, Timer};
+use epochwall_witness::LeaseSocket;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -81,7 +82,9 @@ pub struct AgentNode {
     launcher: takeover::SuccessorLauncher,
     fixed_settings: String,
     core: Mutex<Core>,
-    timer: timer::Timer,
+    timer: Timer,
+    lease_socket: LeaseSocket,
+    prompt_datagrams_needed: Notify,
     state_changed: Notify,
 }
 
@@ -136,6 +139,8 @@ impl AgentNode {
     ) -> anyhow::Result<Arc<Self>> {
         let (tables, relay_links, source_links, transfers, saved_tables) = Default::default();
         Ok(Arc::new(Self {
+            lease_socket: LeaseSocket::new(endpoint.get_source_address()).context("cannot open the lease socket")?,
+            prompt_datagrams_needed: Notify::new(),
             endpoint,
             datapath,
             ports: local::PortRegistry::load(&config.data_directory, resources.lock.get_boot_id())?,
@@ -152,7 +157,7 @@ impl AgentNode {
                 saved_tables,
                 deadline: None,
             }),
-            timer: timer::Timer::new().context("cannot create a timer")?,
+            timer: Timer::new().context("cannot create a timer")?,
             state_changed: Notify::new(),
         }))
     }
@@ -160,6 +165,7 @@ impl AgentNode {
     fn spawn_tasks(self: &Arc<Self>) {
         let node = self.clone();
         tokio::spawn(self.clone().run_timer());
+        tokio::spawn(self.clone().read_prompt_datagrams());
         tokio::spawn(async move {
             if let Err(error) = tokio::try_join!(node.clone().serve_local_api(), node.accept_successors()) {
                 tracing::error!(%error, "the local sockets are no longer served");
@@ -199,15 +205,6 @@ impl AgentNode {
                 Some(result) => return result,
                 None => state_changed.await,
             }
-        }
-    }
-
-    async fn run_timer(self: Arc<Self>) {
-        while self.timer.wait_for_expiry().await.is_ok() {
-            // Lets waiting messages go first, so that a link whose answer has arrived does not time out.
-            tokio::task::yield_now().await;
-            self.core.lock().deadline = None;
-            self.update(Agent::handle_timeout);
         }
     }
 }

@@ -15,7 +15,7 @@ pub(crate) struct LoggedState {
 impl LoggedState {
     pub fn read(agent: &Agent<Index>) -> Self {
         let (session, lease_deadline) = (agent.get_session_key(), agent.get_lease_deadline());
-        Self { session, lease_deadline, primary_link: agent.get_primary_link() }
+        Self { session, lease_deadline, primary_link: agent.get_primary_link().map(|(link, _)| link) }
     }
 
     pub fn log_changes(self, agent: &Agent<Index>, now: Time) {
@@ -27,8 +27,9 @@ impl LoggedState {
         if !self.lease_deadline.is_zero() && self.lease_deadline < now && agent.has_lease(now) {
             tracing::warn!(outage = ?now - self.lease_deadline, "lease renewed after it had run out");
         }
-        if agent.get_primary_link() != self.primary_link {
-            tracing::info!(address = agent.get_primary_address().unwrap_or("none"), "primary relay changed");
+        let (primary_link, address) = agent.get_primary_link().unzip();
+        if primary_link != self.primary_link {
+            tracing::info!(address = address.unwrap_or("none"), "primary relay changed");
         }
     }
 }

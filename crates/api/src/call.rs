@@ -6,7 +6,7 @@ use axum::http::header::{CONTENT_TYPE, ETAG};
 use axum::http::{HeaderValue, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use epochwall_protocol::leader::Condition;
+use epochwall_protocol::leader::{Condition, Resolution};
 use epochwall_protocol::state::{State, Tables};
 use epochwall_store::StoreError;
 use serde::Serialize;
@@ -68,6 +68,11 @@ impl Call {
 
     /// Returns whether `condition` was met, or `None` at the deadline.
     pub async fn wait_for(&self, condition: Condition) -> Result<Option<bool>> {
+        Ok(self.wait_for_resolution(condition).await?.map(|resolution| resolution.is_met))
+    }
+
+    /// Like [`Self::wait_for`], with the trace.
+    pub async fn wait_for_resolution(&self, condition: Condition) -> Result<Option<Resolution>> {
         Ok(timeout_at(self.deadline, self.api.store.wait_for(condition)).await.ok().transpose()?)
     }
 

@@ -84,6 +84,11 @@ impl Endpoint {
         self.credentials.get_loaded().identity.clone()
     }
 
+    /// Returns the local address of outbound traffic, if one is configured.
+    pub fn get_source_address(&self) -> Option<IpAddr> {
+        self.source_address
+    }
+
     /// Connects to `host:port` and returns once each side has accepted the other, or fails within 5 s.
     pub async fn connect(
         &self,

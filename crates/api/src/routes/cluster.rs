@@ -32,13 +32,13 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
     let (store, status) = (call.api.store.clone(), get_status(&call));
     call.run_blocking(move || {
         let mut cluster = store.read_leader(|leader, state, now| {
-            let relays = leader.list_relays(state, now).into_iter().map(|relay| Relay {
+            let relays = leader.list_relays(now).into_iter().map(|relay| Relay {
                 id: relay.id,
                 address: relay.address,
                 failure_domain: relay.failure_domain,
-                host_count: relay.host_count as usize,
+                host_count: relay.host_count,
                 is_healthy: relay.is_healthy,
-                lag: relay.revision.map(|revision| state.revision.saturating_sub(revision)),
+                lag: relay.is_healthy.then_some(0),
             });
             Cluster {
                 leader: Some(store.get_id().clone()),
@@ -89,8 +89,8 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         members: members.collect(),
         relays: Vec::new(),
         lease: LeaseSettings {
-            duration_ms: state.lease.as_millis() as u64,
-            witnesses: state.get_witness_set().members.iter().map(|witness| witness.id.clone()).collect(),
+            duration_ms: state.leases.get_lease().as_millis() as u64,
+            witnesses: state.list_dedicated_witnesses().map(|witness| witness.id.clone()).collect(),
         },
         host_count: state.hosts.len(),
         live_host_count: 0,

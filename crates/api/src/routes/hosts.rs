@@ -9,6 +9,7 @@ use epochwall_client::types::{Change, ChangeState, Fence, Host, HostFilter, Host
 use epochwall_policy::Id;
 use epochwall_protocol::leader::Leader;
 use epochwall_protocol::state::State;
+use epochwall_protocol::store::Replica;
 use epochwall_protocol::{HostIndex, Time};
 use epochwall_store::Store;
 use tokio::time::Instant;
@@ -100,7 +101,7 @@ pub async fn fence_host(Extension(call): CallExtension, PathId(id): PathId) -> R
             let detail = format!("host {id} is still renewing its lease, so it is not stopped");
             return Err(ApiError::new(StatusCode::CONFLICT, "host-live", detail));
         }
-        Some(_) => store.force_expiry(host)?,
+        Some(_) => store.force_expiry(host, session)?,
         None => {}
     }
     loop {
@@ -127,12 +128,12 @@ fn find_host(state: &State, id: &Id) -> Result<HostIndex> {
 fn get_host_state(leader: &Leader, state: &State, index: HostIndex, now: Time) -> HostState {
     match leader.get_silence(state, index, now) {
         None => HostState::Down,
-        Some(silence) if silence < state.lease / 2 && leader.is_session_active(state, index) => HostState::Live,
+        Some(silence) if silence < state.leases.get_lease() && leader.is_session_active(state, index) => HostState::Live,
         Some(_) => HostState::Silent,
     }
 }
 
-fn describe_host(leader: &Leader, state: &State, index: HostIndex, now: Time) -> Host {
+fn describe_host(leader: &Leader, state: &Replica, index: HostIndex, now: Time) -> Host {
     let host = state.get_host(index);
     let status = leader.get_host_status(state, index);
     Host {

@@ -9,7 +9,8 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgMatches, Args, Command, FromArgMatches};
 use epochwall_consensus::ConsensusConfig;
 use epochwall_protocol::HostIndex;
-use epochwall_protocol::leader::LeaderConfig;
+use epochwall_protocol::lease::{FencerConfig, SetKind};
+use epochwall_protocol::relay::EMBEDDED_CAPACITY;
 use epochwall_store::{Store, StoreConfig};
 use epochwall_transport::Role;
 
@@ -35,10 +36,13 @@ pub struct StoreArgs {
     /// URL at which clients and other store nodes reach the API [default: from the API's listen address]
     #[arg(long, env = "EPOCHWALL_API_ADVERTISE", value_name = "URL")]
     api_advertise: Option<String>,
-    /// Largest number of relays that renew leases while the store is down. With 0, a store outage of one lease stops all traffic
+    /// Largest number of dedicated witnesses in use. With 0, only store nodes renew leases, and their outage stops all traffic
     #[arg(long, env = "EPOCHWALL_WITNESSES", default_value = "5")]
     #[arg(value_parser = PossibleValuesParser::new(["0", "3", "5"]).try_map(|text| text.parse::<usize>()))]
     witnesses: usize,
+    /// Largest number of hosts that use this node as their primary relay, and as their secondary
+    #[arg(long, env = "EPOCHWALL_MAX_HOSTS", default_value_t = EMBEDDED_CAPACITY)]
+    max_hosts: u32,
     #[command(flatten)]
     server: ServerArgs,
     #[command(flatten)]
@@ -90,7 +94,7 @@ impl StoreCommand {
 }
 
 async fn run_store(arguments: StoreArgs) -> Result<()> {
-    let StoreArgs { api_listen, api_advertise, witnesses, server, consensus, common } = arguments;
+    let StoreArgs { api_listen, api_advertise, witnesses, max_hosts, server, consensus, common } = arguments;
     let stop_signal = watch_stop_signals()?;
     let Node { endpoint, mut listener, location } = common.start_node(Role::Store, &Store::list_services()).await?;
     let api_listener = tokio::net::TcpListener::bind(api_listen).await;
@@ -101,7 +105,9 @@ async fn run_store(arguments: StoreArgs) -> Result<()> {
     };
     let config = StoreConfig {
         consensus,
-        leader: LeaderConfig { witness_limit: witnesses },
+        fencer: FencerConfig { witness_limit: witnesses, ..FencerConfig::default() },
+        relay_capacity: max_hosts,
+        listen_address: listener.get_local_address(),
         location,
         api_url,
         store_addresses: server.stores,
@@ -137,32 +143,34 @@ fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result 
         writer.write_gauge("store_hosts", "Hosts that have ever connected", tables.hosts.len() as f64)?;
         writer.write_gauge(
             "store_witnesses",
-            "Members of the witness set",
-            tables.get_witness_set().members.len() as f64,
+            "Members of the dedicated witness set",
+            tables.list_dedicated_witnesses().count() as f64,
         )?;
+        writer.write_gauge("store_probation_hosts", "Hosts on probation", tables.leases.list_probation_hosts().count() as f64)?;
     }
     let gauges = store.read_leader(|leader, state, now| {
         let silences = (0..state.hosts.len() as HostIndex).filter_map(|host| leader.get_silence(state, host, now));
-        let silent_count = silences.clone().filter(|&silence| silence > state.lease / 2).count();
-        let relays = leader.list_relays(state, now);
+        let silent_count = silences.clone().filter(|&silence| silence > state.leases.get_lease()).count();
+        let relays = leader.list_relays(now);
         let healthy_relays = relays.iter().filter(|relay| relay.is_healthy && !relay.is_store);
-        let lag =
-            relays.iter().filter_map(|relay| relay.revision).map(|revision| state.revision.saturating_sub(revision));
-        let witness_count = healthy_relays.clone().filter(|relay| relay.is_witness).count();
+        let witnesses = leader.list_witnesses(state, now).into_iter();
+        let witness_count = witnesses.filter(|witness| witness.kind == SetKind::Dedicated && witness.is_member && witness.is_healthy).count();
+        let deliveries = leader.get_delivery_statistics();
         [
             ("leader_sessions", "Hosts with a session", silences.count() as f64),
             (
                 "leader_silent_hosts",
-                "Hosts whose lease the leader has not renewed for half its duration",
+                "Hosts that no witness has renewed for a lease",
                 silent_count as f64,
             ),
             (
                 "leader_healthy_relays",
-                "Dedicated relays that are responsive and current",
+                "Dedicated relays that are responsive",
                 healthy_relays.count() as f64,
             ),
-            ("leader_healthy_witnesses", "Witnesses that are responsive and current", witness_count as f64),
-            ("leader_relay_lag_revisions", "Lag of the slowest relay", lag.max().unwrap_or(0) as f64),
+            ("leader_healthy_witnesses", "Dedicated witnesses that are responsive and current", witness_count as f64),
+            ("leader_retransmissions", "Times in this term that a host was sent its effects again", deliveries.retransmission_count as f64),
+            ("leader_host_states", "Times in this term that a host was sent its whole state", deliveries.state_count as f64),
             (
                 "leader_waiting_changes",
                 "Changes that are not yet enforced",

@@ -6,7 +6,7 @@ use epochwall_policy::Id;
 
 use super::{Host, Session, State, Tables, Vm};
 use crate::command::{Outcome, Refusal, SessionRequest};
-use crate::lease::{LeaseCommand, LeaseTable, Member};
+use crate::lease::{LeaseCommand, LeaseTable, Member, SetKind, SetStatus, WitnessSet};
 use crate::messages::SessionKey;
 use crate::{HistoryId, HostIndex, Revision, SessionId, compute_digest};
 
@@ -18,6 +18,12 @@ impl Session {
 }
 
 impl Tables {
+    /// Returns the members of the current set of dedicated witnesses.
+    pub fn list_dedicated_witnesses(&self) -> impl Iterator<Item = &Member> {
+        let is_current = |set: &&WitnessSet| set.kind == SetKind::Dedicated && set.status == SetStatus::Current;
+        self.leases.list_sets().iter().filter(is_current).flat_map(|set| &set.members)
+    }
+
     /// Gives the same result whether a replica read `sets` from a snapshot or from the log.
     pub(crate) fn inherit_witness_sets(&mut self, sets: Vec<(Revision, Vec<Member>)>) {
         let revision = sets.last().map_or(0, |(generation, _)| *generation);

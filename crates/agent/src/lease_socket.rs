@@ -1,0 +1,35 @@
+//! Drives the state machine's timer, and reads the witnesses' datagrams.
+//!
+//! In the steady state the answers to a renewal wait in the socket until the next deadline, which saves their wake-ups.
+
+use std::sync::Arc;
+
+use crate::AgentNode;
+
+impl AgentNode {
+    pub(crate) async fn run_timer(self: Arc<Self>) {
+        while self.timer.wait_for_expiry().await.is_ok() {
+            // Lets waiting messages go first, so that a link whose answer has arrived does not time out.
+            tokio::task::yield_now().await;
+            self.core.lock().deadline = None;
+            self.handle_timeout();
+        }
+    }
+
+    pub(crate) async fn read_prompt_datagrams(self: Arc<Self>) {
+        loop {
+            self.prompt_datagrams_needed.notified().await;
+            while self.read(|agent, now| agent.needs_prompt_datagrams(now)) {
+                self.lease_socket.wait_readable().await;
+                self.handle_timeout();
+            }
+        }
+    }
+
+    fn handle_timeout(self: &Arc<Self>) {
+        self.update(|agent, now| {
+            self.lease_socket.receive_all(|datagram| agent.handle_lease_datagram(datagram, now));
+            agent.handle_timeout(now);
+        });
+    }
+}
