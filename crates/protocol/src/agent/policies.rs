@@ -131,11 +131,6 @@ impl<I: RuleIndex> PolicyCache<I> {
         self.has_work = true;
     }
 
-    /// Whether an announced version is being fetched.
-    pub fn has_fetches(&self) -> bool {
-        self.fetches.iter().any(|(task, version)| task.key.is_none() || version.is_some())
-    }
-
     /// A new session gets no answer to the fetches of the previous one.
     pub fn forget_fetches(&mut self) {
         self.fetches.clear();
@@ -183,10 +178,6 @@ impl<I: RuleIndex> PolicyCache<I> {
         self.fetches.retain(|(task, _)| task.policy != *id || task.key.is_some());
         self.has_work = true;
         policy.replace_rules(version, rules);
-    }
-
-    pub fn mark_work(&mut self) {
-        self.has_work = true;
     }
 
     pub fn take_has_work(&mut self) -> bool {
