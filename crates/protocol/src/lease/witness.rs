@@ -130,6 +130,10 @@ impl Witness {
         }
     }
 
+    pub fn get_phase(&self) -> WitnessPhase {
+        self.phase
+    }
+
     pub fn get_counters(&self) -> WitnessCounters {
         self.counters
     }
@@ -155,7 +159,12 @@ impl Witness {
         let (request, None) = Datagram::parse(datagram)? else { return None };
         let Request { history, host, claim, set, member, sent_at } = request;
         let table = self.get_active_table()?;
-        if member != self.tag || history != table.history || !table.may_approve_for(set) {
+        // The highest revision would meet a bar.
+        if claim.revision == Revision::MAX
+            || member != self.tag
+            || history != table.history
+            || !table.may_approve_for(set)
+        {
             return None;
         }
         let signer = table.signer.as_ref()?.derive_session_key(host, claim.session).create_signer();

@@ -108,6 +108,7 @@ fn a_refused_renewer_retries_as_soon_as_it_meets_the_floor_and_stops_when_barred
     assert_eq!(fixture.renew_lease(&mut renewer, 9, LEASE), Some(RenewerAction::ExtendLease(2 * LEASE)));
     fixture.apply_command(LeaseCommand::RaiseFloors(vec![(0, Floor::from_barred_session(SESSION))]));
     fixture.apply_command(LeaseCommand::RaiseFloors(vec![(0, Floor { session: SESSION, revision: 9 })]));
+    assert_eq!(fixture.renew_lease(&mut renewer.clone(), u64::MAX, 2 * LEASE), None);
     assert_eq!(fixture.renew_lease(&mut renewer, 10, 2 * LEASE), Some(RenewerAction::SessionBarred));
     renewer.handle_timeout(11, 9 * LEASE);
     assert_eq!(renewer.poll_action(), None);

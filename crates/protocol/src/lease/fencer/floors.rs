@@ -90,6 +90,8 @@ impl HostTracker {
     }
 
     fn record_progress(&mut self, revision: Revision) {
+        // No report meets a bar.
+        let revision = revision.min(Revision::MAX - 1);
         if revision > self.progress {
             self.progress = revision;
             self.stuck_since = None;
@@ -265,7 +267,7 @@ impl Floors {
             }
             // The wait covers only the session of the witness's floor.
             let holds_floor = |unmet: UnmetFloor| floor >= unmet.floor && floor.session == unmet.floor.session;
-            let approvals_end_at = tracker.unmet.is_some_and(holds_floor).then_some(now + wait);
+            let approvals_end_at = tracker.unmet.is_some_and(holds_floor).then_some(now.saturating_add(wait));
             tracker.answers.retain(|answer| answer.member != member);
             tracker.answers.push(Answer { member, received_at: now, silence, approvals_end_at });
             if tracker.evaluate_fence(context, host) {
