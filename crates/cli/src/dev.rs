@@ -9,6 +9,7 @@ use epochwall_harness::cluster::{
     ClusterConfig, MachinePlan, Manifest, NodeOptions, StopMode, UsageMeter, plan_cluster, start_cluster,
     start_machine, stop_cluster,
 };
+use epochwall_transport::Role;
 
 #[derive(Subcommand)]
 pub enum DevCommand {
@@ -139,5 +140,6 @@ pub fn run(command: DevCommand) -> Result<()> {
 
 fn describe_nodes(manifest: &Manifest) -> String {
     let [stores, relays, hosts] = manifest.count_nodes();
-    format!("{stores} stores, {relays} relays, {hosts} hosts")
+    let witnesses = manifest.iter_nodes(Role::Witness).count();
+    format!("{stores} stores, {relays} relays, {witnesses} witnesses, {hosts} hosts")
 }

@@ -18,6 +18,7 @@ pub enum Role {
     Store,
     Relay,
     Agent,
+    Witness,
 }
 
 impl Role {
@@ -26,6 +27,7 @@ impl Role {
             Self::Store => "store",
             Self::Relay => "relay",
             Self::Agent => "agent",
+            Self::Witness => "witness",
         }
     }
 }
@@ -99,6 +101,7 @@ impl ExpectedPeer {
             Role::Store => &[Role::Store],
             Role::Relay => &[Role::Relay],
             Role::Agent => &[Role::Agent],
+            Role::Witness => &[Role::Witness],
         };
         Self { roles, id: Some(id) }
     }

@@ -17,6 +17,14 @@ pub const AGENT: Service = Service {
     max_server_message_bytes: LARGE_MESSAGE_BYTES,
 };
 
+/// From a witness to each store node: the lease table, and fences while that node leads.
+pub const WITNESS_FEED: Service = Service {
+    name: "epochwall/witness-feed/1",
+    client_roles: &[Role::Witness, Role::Store],
+    max_client_message_bytes: 64 << 20,
+    max_server_message_bytes: 64 << 20,
+};
+
 /// From a migration's source to its target: the connection table and the handoff.
 pub const HANDOFF: Service = Service {
     name: "epochwall/handoff/1",

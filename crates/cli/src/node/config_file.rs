@@ -8,8 +8,9 @@ use toml::{Table, Value};
 
 /// Appends a flag for each key of the `--config` file that neither `arguments` nor the environment sets.
 pub fn expand_config_file(mut arguments: Vec<OsString>) -> Result<Vec<OsString>> {
-    let is_node =
-        arguments.get(1).is_some_and(|command| ["store", "relay", "agent"].map(OsStr::new).contains(&&**command));
+    let is_node = arguments
+        .get(1)
+        .is_some_and(|command| ["store", "relay", "witness", "agent"].map(OsStr::new).contains(&&**command));
     let path =
         find_value(&arguments, "config").filter(|_| is_node && arguments.get(2).is_none_or(|word| word != "init"));
     let Some(path) = path.map(PathBuf::from) else { return Ok(arguments) };

@@ -6,6 +6,7 @@ mod monitoring;
 mod relay;
 mod store;
 mod store_init;
+mod witness;
 
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -30,6 +31,8 @@ pub enum NodeCommand {
     Store(Box<store::StoreCommand>),
     /// Run a relay, which serves about 1,000 hosts and keeps nothing on disk
     Relay(Box<relay::RelayArgs>),
+    /// Run a witness, which renews leases over UDP and keeps nothing on disk
+    Witness(Box<witness::WitnessArgs>),
     /// Run a host's agent, which filters the traffic of its VMs
     Agent(Box<agent::AgentArgs>),
 }
@@ -39,6 +42,7 @@ impl NodeCommand {
         match self {
             Self::Store(command) => command.run(),
             Self::Relay(arguments) => relay::run_relay(*arguments),
+            Self::Witness(arguments) => witness::run_witness(*arguments),
             Self::Agent(arguments) => agent::run_agent(*arguments),
         }
     }
@@ -112,14 +116,20 @@ impl CommonArgs {
 
     async fn start_listening(&self, endpoint: Endpoint, services: &[Service]) -> Result<Node> {
         let listener = endpoint.listen(self.listen, services).await?;
+        let location = self.announce_location(&endpoint, listener.get_local_address())?;
+        Ok(Node { endpoint, listener, location })
+    }
+
+    /// Logs the start of the node that listens on `local_address`, and returns its location.
+    fn announce_location(&self, endpoint: &Endpoint, local_address: SocketAddr) -> Result<Location> {
         let advertised_address = match &self.advertise {
             Some(address) => address.clone(),
-            None => require_reachable(listener.get_local_address(), "--advertise")?.to_string(),
+            None => require_reachable(local_address, "--advertise")?.to_string(),
         };
         let (identity, version) = (endpoint.get_identity(), env!("CARGO_PKG_VERSION"));
         tracing::info!(role = %identity.role, id = %identity.id, address = advertised_address, version, "starting");
         let (failure_domain, zone) = (self.failure_domain.clone(), self.zone.clone());
-        Ok(Node { endpoint, listener, location: Location { address: advertised_address, failure_domain, zone } })
+        Ok(Location { address: advertised_address, failure_domain, zone })
     }
 
     fn start_logging(&self) {

@@ -21,7 +21,7 @@ pub struct NodeOptions {
     /// Lease duration in milliseconds [default: the store's]
     #[arg(long, value_name = "MILLISECONDS")]
     pub lease_ms: Option<u64>,
-    /// Number of relays that renew leases during a store outage [default: the store's]
+    /// Number of dedicated witnesses, which renew leases during a store outage: 0, 3 or 5 [default: 3]
     #[arg(long, value_name = "COUNT")]
     pub witnesses: Option<usize>,
     /// Make each machine of a plan a zone, so that its agents use its own relays
@@ -36,6 +36,12 @@ pub struct NodeOptions {
     /// Extra argument for every agent; repeatable
     #[arg(long = "agent-argument", value_name = "ARGUMENT", allow_hyphen_values = true)]
     pub agent_arguments: Vec<String>,
+}
+
+impl NodeOptions {
+    pub fn get_witness_count(&self) -> usize {
+        self.witnesses.unwrap_or(3)
+    }
 }
 
 impl ClusterConfig {
@@ -56,11 +62,13 @@ impl ClusterConfig {
 
     pub(super) fn validate(&self) -> Result<()> {
         ensure!((1..=7).contains(&self.store_count), "a cluster has 1 to 7 stores, not {}", self.store_count);
+        let witness_count = self.options.get_witness_count();
+        ensure!([0, 3, 5].contains(&witness_count), "a cluster has 0, 3 or 5 witnesses, not {witness_count}");
         for host in &self.hosts {
             let is_indexed =
                 |prefix| host.id.as_str().strip_prefix(prefix).is_some_and(|rest| rest.parse::<u8>().is_ok());
             ensure!(
-                !is_indexed("store-") && !is_indexed("relay-"),
+                !["store-", "relay-", "witness-"].into_iter().any(is_indexed),
                 "host id \"{}\" is reserved for another role",
                 host.id
             );

@@ -63,7 +63,7 @@ pub fn stop_cluster(directory: &Path, mode: StopMode) -> Result<usize> {
 /// Fills the absolute path `directory` with everything that a cluster on this machine needs. Starts no node.
 pub(super) fn create_cluster(binary: &Path, directory: &Path, config: &ClusterConfig) -> Result<Manifest> {
     config.validate()?;
-    let node_count = config.store_count + config.relay_count + config.hosts.len();
+    let node_count = config.store_count + config.relay_count + config.options.get_witness_count() + config.hosts.len();
     ensure!(node_count <= MAX_LOCAL_NODE_COUNT, "{node_count} nodes exceed one machine's {MAX_LOCAL_NODE_COUNT}");
     ensure_empty(directory)?;
     let (network, port, runtime_directory) = reserve_addresses(directory)?;
@@ -194,22 +194,23 @@ pub(super) fn prepare_nodes(
         ];
         flags.extend(options.has_machine_zones.then(|| ("--zone", node.machine.clone())));
         flags.extend(node.get_loopback_address().map(|address| ("--source-address", address.to_string())));
-        if node.role != Role::Relay {
+        if matches!(node.role, Role::Store | Role::Agent) {
             flags.push(("--data-directory", format_path(&node.data_directory)?));
         }
         if node.role != Role::Agent {
             flags.push(("--stores", stores.join(",")));
             flags.push(("--metrics-listen", node.get_metrics_listen_address().to_string()));
         }
-        let extra_arguments = match node.role {
+        let extra_arguments: &[String] = match node.role {
             Role::Store => {
                 flags.push(("--runtime-directory", format_path(&runtime_directory.join(node.id.as_str()))?));
                 flags.push(("--api-listen", node.get_service_listen_address().to_string()));
                 flags.push(("--api-advertise", node.get_api_url()));
-                flags.extend(options.witnesses.map(|count| ("--witnesses", count.to_string())));
+                flags.push(("--witnesses", options.get_witness_count().to_string()));
                 &options.store_arguments
             }
             Role::Relay => &options.relay_arguments,
+            Role::Witness => &[],
             Role::Agent => {
                 let own_seeds =
                     (0..seeds.len().min(MAX_SEED_COUNT)).map(|offset| &*seeds[(index + offset) % seeds.len()]);

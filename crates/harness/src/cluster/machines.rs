@@ -1,6 +1,6 @@
 //! Clusters over several machines: one plan directory is copied to all, and each starts its own nodes from it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::time::Duration;
 
@@ -32,6 +32,9 @@ pub struct MachinePlan {
     /// Machines that each run a relay; repeat a name for several relays
     #[arg(long, value_delimiter = ',', num_args = 1.., value_name = "MACHINE")]
     pub relay_machines: Vec<String>,
+    /// Machines that each run a witness [default: the first relay machines, then the store machines]
+    #[arg(long, value_delimiter = ',', num_args = 1.., value_name = "MACHINE", conflicts_with = "witnesses")]
+    pub witness_machines: Vec<String>,
     /// Machines that run equal shares of the agents
     #[arg(long, required = true, value_delimiter = ',', num_args = 1.., value_name = "MACHINE")]
     pub agent_machines: Vec<String>,
@@ -49,11 +52,20 @@ pub struct MachinePlan {
 pub fn plan_cluster(binary: &Path, directory: &Path, plan: &MachinePlan) -> Result<Manifest> {
     let mut config = ClusterConfig::new(plan.store_machines.len(), plan.relay_machines.len(), plan.hosts as usize);
     config.options = plan.options.clone();
+    let mut witness_machines = Vec::from_iter(&plan.witness_machines);
+    if witness_machines.is_empty() {
+        let mut seen = HashSet::new();
+        witness_machines
+            .extend(plan.relay_machines.iter().chain(&plan.store_machines).filter(|machine| seen.insert(*machine)));
+    } else {
+        config.options.witnesses = Some(witness_machines.len());
+    }
     let mut next_ports = HashMap::new();
     let mut manifest = Manifest::lay_out(&config, |role, index| {
         let machine = match role {
             Role::Store => &plan.store_machines[index],
             Role::Relay => &plan.relay_machines[index],
+            Role::Witness => witness_machines[index % witness_machines.len()],
             Role::Agent => &plan.agent_machines[index * plan.agent_machines.len() / config.hosts.len()],
         };
         let is_valid = !machine.is_empty()

@@ -163,7 +163,7 @@ pub(super) fn find_processes(nodes: &[Node]) -> Result<Vec<(usize, ProcessIdenti
 pub(super) fn stop_processes(nodes: &[Node], mode: StopMode) -> Result<usize> {
     let processes = find_processes(nodes)?;
     if mode == StopMode::Graceful {
-        for role in [Role::Agent, Role::Relay, Role::Store] {
+        for role in [Role::Agent, Role::Relay, Role::Witness, Role::Store] {
             let group = processes.iter().filter(|(index, _)| nodes[*index].role == role).map(|(_, process)| *process);
             signal_and_wait(group.collect(), &[Signal::TERM, Signal::CONT], GRACEFUL_STOP_TIMEOUT);
         }

@@ -1,17 +1,20 @@
-//! Partitions without root: each node advertises a TCP proxy, which knows the connecting node by its source address.
+//! Partitions without root: each node advertises a proxy, which knows the connecting node by its source address.
 //!
-//! A partition delays bytes and closes instead of dropping them, as TCP retransmission does on a real network.
+//! A partition delays bytes and closes instead of dropping them, as TCP retransmission does on a real network. It drops
+//! datagrams.
 
-use std::collections::HashSet;
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use epochwall_transport::Role;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
@@ -20,6 +23,7 @@ use crate::workload::PartitionDirection;
 
 const WORKER_THREAD_COUNT: usize = 4;
 const BUFFER_BYTES: usize = 16 << 10;
+const DATAGRAM_BUFFER_BYTES: usize = 256;
 
 struct PartitionRule {
     members: HashSet<IpAddr>,
@@ -75,6 +79,11 @@ impl Proxies {
             let listener =
                 listen().with_context(|| format!("cannot listen on {address} for the proxy of {}", node.id))?;
             handle.spawn(accept_connections(listener, node.get_listen_address(), proxies.rules.subscribe()));
+            if matches!(node.role, Role::Store | Role::Witness) {
+                let socket = bind_datagram_socket(address)
+                    .with_context(|| format!("cannot listen on UDP {address} for the proxy of {}", node.id))?;
+                handle.spawn(forward_requests(socket, node.get_listen_address(), proxies.rules.subscribe()));
+            }
         }
         Ok(proxies)
     }
@@ -127,6 +136,50 @@ async fn proxy_connection(
     results.0.and(results.1)
 }
 
+fn bind_datagram_socket(address: SocketAddr) -> io::Result<Arc<UdpSocket>> {
+    let socket = std::net::UdpSocket::bind(address)?;
+    socket.set_nonblocking(true)?;
+    Ok(Arc::new(UdpSocket::from_std(socket)?))
+}
+
+/// Gives each client a socket of its own toward `server`, which tells whom a reply is for.
+async fn forward_requests(socket: Arc<UdpSocket>, server: SocketAddr, rules: watch::Receiver<PartitionRules>) {
+    let mut upstream_sockets = HashMap::new();
+    let mut buffer = [0; DATAGRAM_BUFFER_BYTES];
+    while let Ok((byte_count, client)) = socket.recv_from(&mut buffer).await {
+        let upstream = match upstream_sockets.entry(client) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => match bind_datagram_socket(SocketAddr::new(client.ip(), 0)) {
+                Ok(upstream) => {
+                    let route = Route { sender: server.ip(), receiver: client.ip(), rules: rules.clone() };
+                    tokio::spawn(forward_replies(upstream.clone(), socket.clone(), client, route));
+                    entry.insert(upstream)
+                }
+                Err(error) => {
+                    eprintln!("the proxy of {server} cannot open a socket for {client}: {error}");
+                    continue;
+                }
+            },
+        };
+        if is_route_open(&rules.borrow(), client.ip(), server.ip()) {
+            let _ = upstream.send_to(&buffer[..byte_count], server).await;
+        }
+    }
+}
+
+async fn forward_replies(upstream: Arc<UdpSocket>, socket: Arc<UdpSocket>, client: SocketAddr, route: Route) {
+    let mut buffer = [0; DATAGRAM_BUFFER_BYTES];
+    while let Ok(byte_count) = upstream.recv(&mut buffer).await {
+        if is_route_open(&route.rules.borrow(), route.sender, route.receiver) {
+            let _ = socket.send_to(&buffer[..byte_count], client).await;
+        }
+    }
+}
+
+fn is_route_open(rules: &PartitionRules, sender: IpAddr, receiver: IpAddr) -> bool {
+    !rules.iter().any(|rule| rule.is_blocked(sender, receiver))
+}
+
 /// One direction of a connection.
 struct Route {
     sender: IpAddr,
@@ -136,7 +189,7 @@ struct Route {
 
 impl Route {
     async fn wait_until_open(&mut self) -> io::Result<()> {
-        let is_open = |rules: &PartitionRules| !rules.iter().any(|rule| rule.is_blocked(self.sender, self.receiver));
+        let is_open = |rules: &PartitionRules| is_route_open(rules, self.sender, self.receiver);
         self.rules.wait_for(is_open).await.map(drop).map_err(io::Error::other)
     }
 
@@ -157,6 +210,31 @@ impl Route {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_partition_drops_datagrams_in_its_direction() {
+        let bind_socket = |octet| bind_datagram_socket(([127, 0, 0, octet], 0).into()).unwrap();
+        let [client, proxy, server] = [1, 2, 2].map(bind_socket);
+        let rules = watch::Sender::default();
+        let proxy_address = proxy.local_addr().unwrap();
+        tokio::spawn(forward_requests(proxy, server.local_addr().unwrap(), rules.subscribe()));
+        let set_direction = |direction| {
+            let members = [client.local_addr().unwrap().ip()].into();
+            rules.send_replace(vec![Arc::new(PartitionRule { members, direction })]);
+        };
+        let timeout = Duration::from_millis(50);
+        let mut buffer = [0];
+        set_direction(PartitionDirection::Inbound);
+        client.send_to(&[1], proxy_address).await.unwrap();
+        let (_, upstream_address) = server.recv_from(&mut buffer).await.unwrap();
+        server.send_to(&[2], upstream_address).await.unwrap();
+        assert!(tokio::time::timeout(timeout, client.recv(&mut buffer)).await.is_err());
+        set_direction(PartitionDirection::Outbound);
+        client.send_to(&[3], proxy_address).await.unwrap();
+        assert!(tokio::time::timeout(timeout, server.recv(&mut buffer)).await.is_err());
+        server.send_to(&[4], upstream_address).await.unwrap();
+        assert_eq!(client.recv_from(&mut buffer).await.unwrap(), (1, proxy_address));
+    }
 
     #[test]
     fn a_partition_blocks_only_its_direction_across_its_boundary() {

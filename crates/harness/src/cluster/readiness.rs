@@ -49,7 +49,7 @@ pub(super) fn wait_for_processes(manifest: &Manifest, processes: &mut Processes)
 async fn check_readiness(manifest: &Manifest, clients: &[Client]) -> Result<()> {
     let cluster = clients[0].get_cluster().await?;
     ensure!(cluster.leader.is_some(), "the stores have no leader");
-    for node in manifest.nodes.iter().filter(|node| node.role != Role::Agent) {
+    for node in manifest.nodes.iter().filter(|node| matches!(node.role, Role::Store | Role::Relay)) {
         ensure!(cluster.relays.iter().any(|relay| relay.id == node.id), "{} has not connected to the leader", node.id);
         let is_voter = cluster.members.iter().any(|member| member.id == node.id && member.is_voter);
         ensure!(is_voter || node.role == Role::Relay, "{} is not a voter", node.id);

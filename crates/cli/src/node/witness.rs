@@ -1,0 +1,66 @@
+//! `epochwall witness`
+
+use std::fmt;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use epochwall_protocol::lease::WitnessPhase;
+use epochwall_transport::Role;
+use epochwall_witness::{WitnessConfig, WitnessNode};
+
+use super::monitoring::{MetricWriter, create_renderer, serve_monitoring};
+use super::{CommonArgs, parse_address, watch_stop_signals};
+
+#[derive(Args)]
+pub struct WitnessArgs {
+    /// Addresses of the store nodes
+    #[arg(long, env = "EPOCHWALL_STORES", required = true, value_delimiter = ',', value_name = "HOST:PORT")]
+    #[arg(value_parser = parse_address)]
+    stores: Vec<String>,
+    #[command(flatten)]
+    common: CommonArgs,
+}
+
+pub fn run_witness(WitnessArgs { stores, common }: WitnessArgs) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let stop_signal = watch_stop_signals()?;
+        let endpoint = common.create_endpoint(Role::Witness)?;
+        ensure!(common.listen.port() != 0, "--listen has port 0; a witness needs the same port after each restart");
+        let location = common.announce_location(&endpoint, common.listen)?;
+        let config = WitnessConfig {
+            listen_address: common.listen,
+            advertised_address: location.address,
+            failure_domain: location.failure_domain,
+            store_addresses: stores,
+        };
+        let node = Arc::new(WitnessNode::start(config, endpoint)?);
+        let measured = node.clone();
+        let render = create_renderer(move |writer| write_witness_metrics(&measured, writer));
+        let checked = node.clone();
+        serve_monitoring(common.metrics_listen, render, move || checked.get_statistics().phase == WitnessPhase::Active)
+            .await?;
+        stop_signal.await;
+        Ok(())
+    })
+}
+
+pub fn write_witness_metrics(node: &WitnessNode, writer: &mut MetricWriter) -> fmt::Result {
+    let statistics = node.get_statistics();
+    let is_active = statistics.phase == WitnessPhase::Active;
+    writer.write_gauge(
+        "witness_is_active",
+        "1 if this process is registered, so that it can approve",
+        is_active.into(),
+    )?;
+    writer.write_gauge("witness_is_member", "1 if it is active and in a witness set", statistics.is_member.into())?;
+    writer.write_gauge("witness_revision", "Revision of its lease table", statistics.table_revision as f64)?;
+    writer.write_gauge("witness_store_links", "Open links to store nodes", statistics.store_link_count as f64)?;
+    let counters = statistics.counters;
+    let counts = [("approved", counters.approved), ("refused", counters.refused), ("ignored", counters.ignored)];
+    writer.write_counters(
+        ("witness_renewals", "Datagrams received, by result"),
+        "result",
+        counts.map(|(result, count)| (result.to_owned(), count)),
+    )
+}

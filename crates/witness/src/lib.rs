@@ -1,0 +1,119 @@
+//! Runs a [`Witness`] on a UDP socket and on links to the store nodes, and gives agents a [`LeaseSocket`] to reach it.
+//!
+//! Datagrams and links each have a thread of their own, so a witness inside a store node waits for none of its work.
+
+mod datagrams;
+mod lease_socket;
+mod store_links;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{Builder, JoinHandle};
+
+use epochwall_clock::read_authority_clock;
+use epochwall_protocol::Revision;
+use epochwall_protocol::lease::{Member, Witness, WitnessCounters, WitnessPhase};
+use epochwall_transport::Endpoint;
+use parking_lot::Mutex;
+
+pub use lease_socket::LeaseSocket;
+
+#[derive(Clone, Debug)]
+pub struct WitnessConfig {
+    /// The UDP address for renewals.
+    pub listen_address: SocketAddr,
+    /// Where agents reach it. It must never lead to two running processes with this witness's id.
+    pub advertised_address: String,
+    pub failure_domain: String,
+    /// The witness also connects to the voters that its table names.
+    pub store_addresses: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct WitnessStatistics {
+    pub phase: WitnessPhase,
+    /// It is active, and belongs to a witness set.
+    pub is_member: bool,
+    pub table_revision: Revision,
+    pub store_link_count: usize,
+    pub counters: WitnessCounters,
+}
+
+/// What the node's threads share.
+struct Shared {
+    witness: Mutex<Witness>,
+    store_addresses: Mutex<Vec<String>>,
+    /// Each open link holds a clone.
+    link_token: Arc<()>,
+    is_stopping: AtomicBool,
+}
+
+impl Shared {
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+}
+
+/// A running witness. Dropping it stops its threads and frees its port.
+pub struct WitnessNode {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl WitnessNode {
+    /// The witness takes its id from the certificate of `endpoint`.
+    pub fn start(config: WitnessConfig, endpoint: Endpoint) -> io::Result<Self> {
+        let WitnessConfig { listen_address, advertised_address, failure_domain, store_addresses } = config;
+        let socket = datagrams::bind_socket(listen_address)
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on UDP {listen_address}: {error}")))?;
+        let member = Member { id: endpoint.get_identity().id, address: advertised_address, failure_domain };
+        // Owning the port proves that a predecessor on this machine has sent its last approval.
+        let witness = Witness::new(member, rand::random(), read_authority_clock());
+        let shared = Arc::new(Shared {
+            witness: Mutex::new(witness),
+            store_addresses: Mutex::new(store_addresses),
+            link_token: Arc::default(),
+            is_stopping: AtomicBool::new(false),
+        });
+        let mut node = Self { shared: shared.clone(), threads: Vec::new() };
+        let serve_datagrams = {
+            let shared = shared.clone();
+            move || datagrams::serve_datagrams(&socket, &shared)
+        };
+        node.threads.push(Builder::new().name("witness".into()).spawn(serve_datagrams)?);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        node.threads.push(Builder::new().name("witness-links".into()).spawn(move || {
+            runtime.block_on(store_links::maintain_links(shared, endpoint));
+            runtime.shutdown_background();
+        })?);
+        Ok(node)
+    }
+
+    /// Replaces [`WitnessConfig::store_addresses`].
+    pub fn set_store_addresses(&self, addresses: Vec<String>) {
+        *self.shared.store_addresses.lock() = addresses;
+    }
+
+    pub fn get_statistics(&self) -> WitnessStatistics {
+        let witness = self.shared.witness.lock();
+        let status = witness.get_status(read_authority_clock());
+        WitnessStatistics {
+            phase: status.phase,
+            is_member: witness.is_member(),
+            table_revision: status.table.map_or(0, |(_, revision)| revision),
+            store_link_count: Arc::strong_count(&self.shared.link_token) - 1,
+            counters: witness.get_counters(),
+        }
+    }
+}
+
+impl Drop for WitnessNode {
+    fn drop(&mut self) {
+        self.shared.is_stopping.store(true, Ordering::Relaxed);
+        for thread in self.threads.drain(..) {
+            let _ = thread.join();
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Keeps a link to every store node. Nothing that happens on a link stops the witness from approving.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwall_clock::read_authority_clock;
+use epochwall_protocol::lease::{STATUS_INTERVAL, WitnessPhase, WitnessToStore};
+use epochwall_transport::{Backoff, Endpoint, ExpectedPeer, Link, Role, services};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, MissedTickBehavior, interval};
+
+use crate::Shared;
+
+/// A store node answers every status, so a link that is silent for this long is replaced.
+const LINK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Fences wait for the link to a restarted leader.
+const MAX_RECONNECTION_DELAY: Duration = Duration::from_millis(200);
+
+pub(crate) async fn maintain_links(shared: Arc<Shared>, endpoint: Endpoint) {
+    let mut tasks: BTreeMap<String, JoinHandle<()>> = BTreeMap::new();
+    while !shared.is_stopping() {
+        let mut addresses = BTreeSet::from_iter(shared.store_addresses.lock().clone());
+        addresses.extend(shared.witness.lock().list_store_addresses().map(str::to_owned));
+        tasks.extract_if(.., |address, _| !addresses.contains(address)).for_each(|(_, task)| task.abort());
+        for address in addresses {
+            let start_task =
+                |address: &String| tokio::spawn(connect_to_store(shared.clone(), endpoint.clone(), address.clone()));
+            tasks.entry(address).or_insert_with_key(start_task);
+        }
+        tokio::time::sleep(STATUS_INTERVAL).await;
+    }
+}
+
+async fn connect_to_store(shared: Arc<Shared>, endpoint: Endpoint, address: String) {
+    let mut backoff = Backoff::new(Duration::from_millis(20), MAX_RECONNECTION_DELAY);
+    let mut logged_reason = String::new();
+    loop {
+        let attempted_at = Instant::now();
+        let reason =
+            match endpoint.connect(&address, services::WITNESS_FEED, ExpectedPeer::with_roles(&[Role::Store])).await {
+                Ok(link) => {
+                    let reason = serve_link(&shared, link).await;
+                    if attempted_at.elapsed() > LINK_TIMEOUT {
+                        backoff.reset();
+                        logged_reason.clear();
+                    }
+                    reason
+                }
+                Err(error) => error.to_string(),
+            };
+        if reason != logged_reason {
+            tracing::warn!(address, reason, "the witness has no link to a store node");
+            logged_reason = reason;
+        }
+        backoff.wait().await;
+    }
+}
+
+/// Returns why the link ended.
+async fn serve_link(shared: &Shared, Link { sender, mut receiver, .. }: Link) -> String {
+    let _token = shared.link_token.clone();
+    let mut ticks = interval(STATUS_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut silence = Duration::ZERO;
+    // The store node sends nothing before the first status.
+    while silence < LINK_TIMEOUT {
+        let reply = tokio::select! {
+            _ = ticks.tick() => {
+                silence += STATUS_INTERVAL;
+                Some(WitnessToStore::Status(shared.witness.lock().get_status(read_authority_clock())))
+            }
+            message = receiver.receive() => {
+                let message = match message {
+                    Ok(message) => message,
+                    Err(error) => return error.to_string(),
+                };
+                silence = Duration::ZERO;
+                let mut witness = shared.witness.lock();
+                let old_phase = witness.get_phase();
+                let reply = witness.handle_message(&message, read_authority_clock());
+                let phase = witness.get_phase();
+                drop(witness);
+                if phase != old_phase {
+                    log_phase(phase);
+                }
+                reply
+            }
+        };
+        if let Some(reply) = reply {
+            sender.send(&reply);
+        }
+    }
+    format!("no message for {LINK_TIMEOUT:?}")
+}
+
+fn log_phase(phase: WitnessPhase) {
+    match phase {
+        WitnessPhase::Active => tracing::info!("the witness is registered"),
+        WitnessPhase::Superseded => {
+            tracing::error!(
+                "another process has registered with this witness's id; this one approves no more renewals"
+            );
+        }
+        WitnessPhase::Starting | WitnessPhase::Registering { .. } => {}
+    }
+}
