@@ -93,7 +93,9 @@ impl Store {
         match link.service {
             name if name == services::AGENT.name => self.0.relay.accept_link(link),
             name if name == services::STORE.name => drop(tokio::spawn(self.0.machine.clone().serve_relay(link))),
-            name if name == services::WITNESS_FEED.name => drop(tokio::spawn(self.0.machine.clone().serve_witness(link))),
+            name if name == services::WITNESS_FEED.name => {
+                drop(tokio::spawn(self.0.machine.clone().serve_witness(link)))
+            }
             _ => self.0.consensus.accept_link(link),
         }
     }

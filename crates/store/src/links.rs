@@ -21,7 +21,8 @@ impl Machine {
         let id = link.peer.id.clone();
         let kind = if link.peer.role == Role::Store { SetKind::Store } else { SetKind::Dedicated };
         let open_link = |node: &mut StoreNode, link, _| node.handle_witness_link_opened(link, id, kind);
-        self.serve_link(link, open_link, |node, link, message, now| node.handle_witness_message(link, &message, now)).await;
+        self.serve_link(link, open_link, |node, link, message, now| node.handle_witness_message(link, &message, now))
+            .await;
     }
 
     async fn serve_link<M: DeserializeOwned>(

@@ -168,7 +168,8 @@ impl StateMachine for Machine {
 
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Self::Output> {
         let _context = self.runtime.enter();
-        let requests: Vec<_> = entries.iter().map(|entry| (entry.term, decode_request(entry.data.as_deref()))).collect();
+        let requests: Vec<_> =
+            entries.iter().map(|entry| (entry.term, decode_request(entry.data.as_deref()))).collect();
         let (outputs, garbage): (Vec<_>, Vec<_>) = self.update(|core, now| {
             requests.into_iter().map(|(term, request)| core.node.apply_entry(term, request, now)).unzip()
         });

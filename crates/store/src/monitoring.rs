@@ -19,7 +19,9 @@ impl Store {
             let status = statuses.borrow_and_update().clone();
             status.members.iter().for_each(|member| self.0.relay.add_store(&member.address));
             if !status.members.is_empty() {
-                self.0.witness.set_store_addresses(status.members.iter().map(|member| member.address.clone()).collect());
+                self.0
+                    .witness
+                    .set_store_addresses(status.members.iter().map(|member| member.address.clone()).collect());
             }
             let term = status.is_leader.then_some(status.term);
             match std::mem::replace(&mut elected_term, term) {

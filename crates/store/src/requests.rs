@@ -94,7 +94,10 @@ impl Store {
 
     /// See [`Leader::force_expiry`].
     pub fn force_expiry(&self, host: HostIndex, session: SessionId) -> Result<(), StoreError> {
-        let result = self.0.machine.update(|core, _| core.node.get_leader_mut().map(|(leader, _)| leader.force_expiry(host, session)));
+        let result = self
+            .0
+            .machine
+            .update(|core, _| core.node.get_leader_mut().map(|(leader, _)| leader.force_expiry(host, session)));
         result.ok_or(StoreError::NotLeader)
     }
 

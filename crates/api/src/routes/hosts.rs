@@ -128,7 +128,9 @@ fn find_host(state: &State, id: &Id) -> Result<HostIndex> {
 fn get_host_state(leader: &Leader, state: &State, index: HostIndex, now: Time) -> HostState {
     match leader.get_silence(state, index, now) {
         None => HostState::Down,
-        Some(silence) if silence < state.leases.get_lease() && leader.is_session_active(state, index) => HostState::Live,
+        Some(silence) if silence < state.leases.get_lease() && leader.is_session_active(state, index) => {
+            HostState::Live
+        }
         Some(_) => HostState::Silent,
     }
 }

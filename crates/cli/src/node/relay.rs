@@ -26,8 +26,7 @@ pub fn run_relay(RelayArgs { max_hosts, server, common }: RelayArgs) -> Result<(
     let runtime = server.create_runtime()?;
     let result = runtime.block_on(async {
         let stop_signal = watch_stop_signals()?;
-        let Node { endpoint, mut listener, location } =
-            common.start_node(Role::Relay, &[services::AGENT]).await?;
+        let Node { endpoint, mut listener, location } = common.start_node(Role::Relay, &[services::AGENT]).await?;
         let relay = RelayNode::start(endpoint, location, max_hosts)?;
         server.stores.iter().for_each(|address| relay.add_store(address));
         let (measured, checked) = (relay.clone(), relay.clone());
@@ -47,8 +46,13 @@ pub fn run_relay(RelayArgs { max_hosts, server, common }: RelayArgs) -> Result<(
 }
 
 pub fn write_relay_metrics(relay: &RelayNode, writer: &mut MetricWriter) -> fmt::Result {
-    let ((primary_count, secondary_count), cached_bytes) = relay.read(|relay| (relay.count_hosts(), relay.get_cached_bytes()));
-    writer.write_gauge("relay_has_leader", "1 while the relay has a link to the leader", relay.read(Relay::has_leader).into())?;
+    let ((primary_count, secondary_count), cached_bytes) =
+        relay.read(|relay| (relay.count_hosts(), relay.get_cached_bytes()));
+    writer.write_gauge(
+        "relay_has_leader",
+        "1 while the relay has a link to the leader",
+        relay.read(Relay::has_leader).into(),
+    )?;
     writer.write_gauge("relay_hosts", "Hosts whose primary relay this is", primary_count as f64)?;
     writer.write_gauge("relay_secondary_hosts", "Hosts whose secondary relay this is", secondary_count as f64)?;
     writer.write_gauge("relay_cached_bytes", "Size of the cached rule bodies", cached_bytes as f64)

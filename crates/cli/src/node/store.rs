@@ -146,7 +146,11 @@ fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result 
             "Members of the dedicated witness set",
             tables.list_dedicated_witnesses().count() as f64,
         )?;
-        writer.write_gauge("store_probation_hosts", "Hosts on probation", tables.leases.list_probation_hosts().count() as f64)?;
+        writer.write_gauge(
+            "store_probation_hosts",
+            "Hosts on probation",
+            tables.leases.list_probation_hosts().count() as f64,
+        )?;
     }
     let gauges = store.read_leader(|leader, state, now| {
         let silences = (0..state.hosts.len() as HostIndex).filter_map(|host| leader.get_silence(state, host, now));
@@ -154,23 +158,25 @@ fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result 
         let relays = leader.list_relays(now);
         let healthy_relays = relays.iter().filter(|relay| relay.is_healthy && !relay.is_store);
         let witnesses = leader.list_witnesses(state, now).into_iter();
-        let witness_count = witnesses.filter(|witness| witness.kind == SetKind::Dedicated && witness.is_member && witness.is_healthy).count();
+        let witness_count = witnesses
+            .filter(|witness| witness.kind == SetKind::Dedicated && witness.is_member && witness.is_healthy)
+            .count();
         let deliveries = leader.get_delivery_statistics();
         [
             ("leader_sessions", "Hosts with a session", silences.count() as f64),
-            (
-                "leader_silent_hosts",
-                "Hosts that no witness has renewed for a lease",
-                silent_count as f64,
-            ),
-            (
-                "leader_healthy_relays",
-                "Dedicated relays that are responsive",
-                healthy_relays.count() as f64,
-            ),
+            ("leader_silent_hosts", "Hosts that no witness has renewed for a lease", silent_count as f64),
+            ("leader_healthy_relays", "Dedicated relays that are responsive", healthy_relays.count() as f64),
             ("leader_healthy_witnesses", "Dedicated witnesses that are responsive and current", witness_count as f64),
-            ("leader_retransmissions", "Times in this term that a host was sent its effects again", deliveries.retransmission_count as f64),
-            ("leader_host_states", "Times in this term that a host was sent its whole state", deliveries.state_count as f64),
+            (
+                "leader_retransmissions",
+                "Times in this term that a host was sent its effects again",
+                deliveries.retransmission_count as f64,
+            ),
+            (
+                "leader_host_states",
+                "Times in this term that a host was sent its whole state",
+                deliveries.state_count as f64,
+            ),
             (
                 "leader_waiting_changes",
                 "Changes that are not yet enforced",

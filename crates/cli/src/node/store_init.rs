@@ -102,7 +102,11 @@ fn load_tables(arguments: &InitArgs) -> Result<Tables> {
         (_, Some(directory)) => read_stopped_node(directory)?,
         (None, None) => return Ok(create_tables(lease.unwrap_or(DEFAULT_LEASE))),
     };
-    eprintln!("Read revision {}. Waiting {:?} for the old cluster's leases to end.", tables.revision, tables.leases.get_lease());
+    eprintln!(
+        "Read revision {}. Waiting {:?} for the old cluster's leases to end.",
+        tables.revision,
+        tables.leases.get_lease()
+    );
     restore_tables(tables, lease)
 }
 

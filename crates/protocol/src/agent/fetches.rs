@@ -54,10 +54,20 @@ impl Fetches {
         self.in_flight.retain(|fetch| fetch.is_prepared || ids.contains(&fetch.key.policy));
     }
 
-    pub fn prepare_bodies<I: RuleIndex>(&mut self, cache: &mut PolicyCache<I>, revision: Revision, keys: &[BodyKey], now: Time) {
+    pub fn prepare_bodies<I: RuleIndex>(
+        &mut self,
+        cache: &mut PolicyCache<I>,
+        revision: Revision,
+        keys: &[BodyKey],
+        now: Time,
+    ) {
         for key in keys {
             if cache.get_current(&key.policy).0 != key.revision && cache.prepare(&key.policy, key.revision) {
-                self.preparations.push(Preparation { revision, key: key.clone(), expires_at: now + 2 * PREPARATION_TIMEOUT });
+                self.preparations.push(Preparation {
+                    revision,
+                    key: key.clone(),
+                    expires_at: now + 2 * PREPARATION_TIMEOUT,
+                });
             }
         }
     }
@@ -69,7 +79,8 @@ impl Fetches {
 
     /// Returns the revisions of the preparations that still lack an index.
     pub fn list_unfinished_preparations<I: RuleIndex>(&self, cache: &PolicyCache<I>) -> Vec<Revision> {
-        let unfinished = self.preparations.iter().filter(|other| !cache.is_prepared(&other.key.policy, other.key.revision));
+        let unfinished =
+            self.preparations.iter().filter(|other| !cache.is_prepared(&other.key.policy, other.key.revision));
         let mut revisions: Vec<_> = unfinished.map(|preparation| preparation.revision).collect();
         revisions.dedup();
         revisions
@@ -83,10 +94,21 @@ impl Fetches {
             None => self.keys.get(policy),
         };
         let is_prepared = prepared_key.is_some();
-        self.in_flight.extend(key.cloned().map(|key| Fetch { key, is_prepared, link: None, check_at: Time::ZERO, check_count: 0 }));
+        self.in_flight.extend(key.cloned().map(|key| Fetch {
+            key,
+            is_prepared,
+            link: None,
+            check_at: Time::ZERO,
+            check_count: 0,
+        }));
     }
 
-    pub fn handle_body<I: RuleIndex>(&mut self, cache: &mut PolicyCache<I>, history: HistoryId, Body { key, rules }: Body) {
+    pub fn handle_body<I: RuleIndex>(
+        &mut self,
+        cache: &mut PolicyCache<I>,
+        history: HistoryId,
+        Body { key, rules }: Body,
+    ) {
         let answered: Vec<_> = self.in_flight.extract_if(.., |fetch| fetch.key == key).collect();
         for fetch in answered {
             match (rules.clone(), fetch.is_prepared) {
@@ -136,7 +158,8 @@ impl Fetches {
                 Some(link) => actions.extend(uplinks.start_ping(link, now)),
                 None => {
                     fetch.link = uplinks.choose_fetch_link(fetch.link);
-                    actions.extend(fetch.link.map(|link| AgentAction::Send(link, AgentToRelay::Fetch(fetch.key.clone()))));
+                    actions
+                        .extend(fetch.link.map(|link| AgentAction::Send(link, AgentToRelay::Fetch(fetch.key.clone()))));
                 }
             }
         }

@@ -82,7 +82,8 @@ impl<I: RuleIndex> Agent<I> {
         }
         let report = self.session.as_ref().and_then(|session| session.report.as_ref());
         for (link, update_count) in self.uplinks.take_report_links() {
-            self.actions.push_back(AgentAction::Send(link, AgentToRelay::Report { update_count, report: report.cloned() }));
+            self.actions
+                .push_back(AgentAction::Send(link, AgentToRelay::Report { update_count, report: report.cloned() }));
         }
     }
 
@@ -90,7 +91,8 @@ impl<I: RuleIndex> Agent<I> {
     fn update_report(&mut self, now: Time) -> bool {
         let has_lease = self.has_lease(now);
         let Some(session) = &mut self.session else { return false };
-        let lagging = merge_ranges(self.vms.list_unsettled().flat_map(|(_, vm)| vm.versions.list_lagging_ranges()).collect());
+        let lagging =
+            merge_ranges(self.vms.list_unsettled().flat_map(|(_, vm)| vm.versions.list_lagging_ranges()).collect());
         let preparing = self.fetches.list_unfinished_preparations(&self.policies);
         let statuses: Vec<_> = if has_lease {
             self.vms.list_unsettled().filter(|(_, vm)| !vm.is_routine()).map(|(id, vm)| vm.describe(id, true)).collect()
@@ -102,14 +104,16 @@ impl<I: RuleIndex> Agent<I> {
         if !std::mem::take(&mut self.has_new_view)
             && let Some(old) = &mut session.report
             && (&old.lagging, &old.preparing, &old.statuses) == (&lagging, &preparing, &statuses)
-            && (dropped_vm_ms == old.dropped_vm_ms || !statuses.is_empty() && dropped_vm_ms < old.dropped_vm_ms + outage_step_ms)
+            && (dropped_vm_ms == old.dropped_vm_ms
+                || !statuses.is_empty() && dropped_vm_ms < old.dropped_vm_ms + outage_step_ms)
         {
             old.received = session.received;
             return false;
         }
         let sequence = session.report.as_ref().map_or(0, |old| old.sequence) + 1;
         let received = session.received;
-        session.report = Some(Report { session: session.key, sequence, received, lagging, preparing, statuses, dropped_vm_ms });
+        session.report =
+            Some(Report { session: session.key, sequence, received, lagging, preparing, statuses, dropped_vm_ms });
         true
     }
 }

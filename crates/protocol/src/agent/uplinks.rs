@@ -147,7 +147,12 @@ impl Uplinks {
     }
 
     /// Returns the revoked serial numbers if they have changed.
-    pub fn adopt_directory(&mut self, config: &AgentConfig, directory: Arc<Directory>, now: Time) -> Option<Vec<String>> {
+    pub fn adopt_directory(
+        &mut self,
+        config: &AgentConfig,
+        directory: Arc<Directory>,
+        now: Time,
+    ) -> Option<Vec<String>> {
         if directory.stamp <= self.directory.stamp {
             return None;
         }
@@ -216,9 +221,17 @@ impl Uplinks {
         self.assign_roles(actions);
         let connect_at = self.open_link(now, actions);
 
-        let list_times = |link: &Uplink| [link.suspect_until, link.pinged_at.map_or(now, |time| time + RELAY_REMOVAL_TIMEOUT)];
+        let list_times =
+            |link: &Uplink| [link.suspect_until, link.pinged_at.map_or(now, |time| time + RELAY_REMOVAL_TIMEOUT)];
         let retry_times = self.failures.values().map(|&(_, time)| time);
-        let urgent_at = self.links.iter().flat_map(list_times).chain(retry_times).filter(|&time| time > now).chain(connect_at).min();
+        let urgent_at = self
+            .links
+            .iter()
+            .flat_map(list_times)
+            .chain(retry_times)
+            .filter(|&time| time > now)
+            .chain(connect_at)
+            .min();
         let get_ping_time = |link: &Uplink| match link.pinged_at {
             Some(time) => Some(time + AGENT_PING_TIMEOUT),
             None => Some(link.heard_at? + AGENT_PING_INTERVAL),
@@ -235,9 +248,12 @@ impl Uplinks {
 
     /// Sorts the links. With enough working ones, closes all others but attempts to reach a better relay.
     fn close_surplus_links<I>(&mut self, now: Time, actions: &mut VecDeque<AgentAction<I>>) {
-        let get_rank = |link: &Uplink| self.ranking.iter().position(|other| *other == link.address).unwrap_or(usize::MAX);
+        let get_rank =
+            |link: &Uplink| self.ranking.iter().position(|other| *other == link.address).unwrap_or(usize::MAX);
         self.links.sort_by_key(|link| (!link.is_working(now), get_rank(link)));
-        let Some(worst_rank) = self.links.get(LINK_COUNT - 1).filter(|link| link.is_working(now)).map(get_rank) else { return };
+        let Some(worst_rank) = self.links.get(LINK_COUNT - 1).filter(|link| link.is_working(now)).map(get_rank) else {
+            return;
+        };
         let is_surplus = |link: &mut Uplink| link.heard_at.is_some() || get_rank(link) > worst_rank;
         for link in self.links.extract_if(LINK_COUNT.., is_surplus) {
             if !link.is_working(now) && link.heard_at.is_some() {
@@ -266,7 +282,9 @@ impl Uplinks {
         let planned_at = self.second_link_at.take();
         let address = self.choose_address(has_working_link, now).filter(|_| attempt_count < ATTEMPT_LIMIT)?.clone();
         let due_at = match has_working_link {
-            true => *self.second_link_at.insert(planned_at.unwrap_or_else(|| now + self.add_jitter(SECOND_LINK_DELAY, now))),
+            true => {
+                *self.second_link_at.insert(planned_at.unwrap_or_else(|| now + self.add_jitter(SECOND_LINK_DELAY, now)))
+            }
             // A lost packet stalls an attempt for a second, so the next one does not wait for its timeout.
             false if attempt_count > 0 => self.next_attempt_at + CONNECT_INTERVAL * attempt_count as u32,
             false => self.next_attempt_at,
@@ -309,7 +327,11 @@ impl Uplinks {
             let handicap = if rank < listed_count { 0 } else { UNLISTED_FAILURE_COUNT };
             self.failures.get(address).map_or(0, |&(count, _)| count).saturating_add(handicap)
         };
-        let candidates = self.ranking.iter().enumerate().filter(|(_, address)| find_link(address).is_none() && is_available(address));
+        let candidates = self
+            .ranking
+            .iter()
+            .enumerate()
+            .filter(|(_, address)| find_link(address).is_none() && is_available(address));
         candidates.min_by_key(count_failures).map(|(_, address)| address)
     }
 

@@ -62,7 +62,13 @@ impl DirectoryPublisher {
     }
 
     /// Returns the directory if it has changed.
-    pub fn update_directory(&mut self, state: &State, links: &RelayLinks, term: Term, now: Time) -> Option<Arc<Directory>> {
+    pub fn update_directory(
+        &mut self,
+        state: &State,
+        links: &RelayLinks,
+        term: Term,
+        now: Time,
+    ) -> Option<Arc<Directory>> {
         for relay in self.relays.values_mut().filter(|relay| links.is_connected(relay.link, now)) {
             relay.responsive_at = now;
         }
@@ -70,9 +76,11 @@ impl DirectoryPublisher {
         let host_count = state.count_sessions();
         let has_dedicated_relay = self.relays.values().any(|relay| !relay.is_embedded);
         // Hosts that outnumber the store nodes' capacity would overwhelm them with handshakes.
-        let embedded_capacity: usize = self.relays.values().filter(|relay| relay.is_embedded).map(|relay| relay.capacity).sum();
+        let embedded_capacity: usize =
+            self.relays.values().filter(|relay| relay.is_embedded).map(|relay| relay.capacity).sum();
         let listed = self.relays.values().filter(|relay| !relay.is_embedded || embedded_capacity >= host_count);
-        let capacity: usize = listed.clone().filter(|relay| relay.responsive_at == now).map(|relay| relay.capacity).sum();
+        let capacity: usize =
+            listed.clone().filter(|relay| relay.responsive_at == now).map(|relay| relay.capacity).sum();
         self.sufficient_since = (capacity >= host_count).then(|| self.sufficient_since.unwrap_or(now));
 
         let create_entry = |relay: &ListedRelay| {
@@ -81,7 +89,8 @@ impl DirectoryPublisher {
         };
         let relays: Vec<_> = listed.map(create_entry).collect();
         let current = self.current.as_deref();
-        let is_unchanged = |old: &Directory| old.relays == relays && old.revoked_serials.len() == state.revoked_serials.len();
+        let is_unchanged =
+            |old: &Directory| old.relays == relays && old.revoked_serials.len() == state.revoked_serials.len();
         if now < self.publish_at || current.is_some_and(is_unchanged) {
             return None;
         }

@@ -61,9 +61,14 @@ impl Fencing {
         self.open_requests.retain(|_, time| now < *time + SESSION_RETRY_INTERVAL * MISSED_OPEN_REQUEST_LIMIT);
         self.update_revocations(state, now);
         let mut hosts: BTreeSet<_> = self.fencer.list_watched_hosts(&state.leases);
-        hosts.extend(now.checked_sub(LISTING_DELAY).into_iter().flat_map(|cutoff| progress.acknowledgements.list_late_hosts(cutoff)));
+        hosts.extend(
+            now.checked_sub(LISTING_DELAY)
+                .into_iter()
+                .flat_map(|cutoff| progress.acknowledgements.list_late_hosts(cutoff)),
+        );
         hosts.extend(self.open_requests.keys().chain(self.revocations.keys()));
-        let late_hosts: Vec<_> = hosts.into_iter().filter_map(|host| self.describe_host(state, progress, host)).collect();
+        let late_hosts: Vec<_> =
+            hosts.into_iter().filter_map(|host| self.describe_host(state, progress, host)).collect();
         let pending_views = state.leases.list_sets().iter().filter_map(|set| match set.status {
             SetStatus::Replaced { revision } if progress.acknowledgements.is_pending(revision) => Some(revision - 1),
             _ => None,
@@ -94,8 +99,9 @@ impl Fencing {
         let session = state.get_session_id(host)?;
         let revisions = progress.acknowledgements.get_awaited_revisions(host);
         let revocation = self.revocations.get(&host).copied();
-        let oldest_change =
-            revisions.first().and_then(|&revision| Some((revision, progress.acknowledgements.get_start_time(revision)?)));
+        let oldest_change = revisions
+            .first()
+            .and_then(|&revision| Some((revision, progress.acknowledgements.get_start_time(revision)?)));
         let awaited = oldest_change.into_iter().chain(revocation).min().map(|(oldest, since)| AwaitedChanges {
             oldest,
             since,
@@ -108,7 +114,9 @@ impl Fencing {
             session,
             failure_domain: state.get_host(host).failure_domain.as_str().into(),
             reported_revision: progress.get_enforced_revision(state, host),
-            is_path_healthy: awaited.as_ref().is_some_and(|awaited| progress.routes.was_reachable_since(host, awaited.since)),
+            is_path_healthy: awaited
+                .as_ref()
+                .is_some_and(|awaited| progress.routes.was_reachable_since(host, awaited.since)),
             awaited,
             needs_expiry,
         })

@@ -404,7 +404,10 @@ impl Leader {
                 self.watches.resolve_revision(revision, last_hop.map(|last_hop| ChangeTrace { duration, last_hop }));
             }
         }
-        self.preparations.take_completed().into_iter().for_each(|revision| self.watches.resolve_revision(revision, None));
+        self.preparations
+            .take_completed()
+            .into_iter()
+            .for_each(|revision| self.watches.resolve_revision(revision, None));
     }
 
     fn get_progress(&self) -> Progress<'_> {

@@ -24,7 +24,8 @@ impl Preparations {
 
     /// Stops waiting for `host` in every preparation up to `received` that is not in `preparing`.
     pub fn confirm_host(&mut self, host: HostIndex, received: Revision, preparing: &[Revision]) {
-        for (_, (hosts, _)) in self.pending.range_mut(..=received).filter(|(revision, _)| !preparing.contains(revision)) {
+        for (_, (hosts, _)) in self.pending.range_mut(..=received).filter(|(revision, _)| !preparing.contains(revision))
+        {
             hosts.remove(&host);
         }
     }

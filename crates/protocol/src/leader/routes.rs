@@ -66,8 +66,13 @@ impl Routes {
     pub fn add_relay(&mut self, link: LinkId, now: Time) {
         let index = self.relays.iter().position(Option::is_none).unwrap_or(self.relays.len());
         self.relays.resize_with(self.relays.len().max(index + 1), || None);
-        let relay =
-            RelayRoutes { link, responsive_since: Some(now), hosts: Vec::new(), unknown_hosts: BTreeMap::new(), primary_count: 0 };
+        let relay = RelayRoutes {
+            link,
+            responsive_since: Some(now),
+            hosts: Vec::new(),
+            unknown_hosts: BTreeMap::new(),
+            primary_count: 0,
+        };
         self.relays[index] = Some(relay);
         self.relays_by_link.insert(link, index as RelayIndex);
     }
@@ -109,7 +114,9 @@ impl Routes {
         let is_steady = |relay: &RelayRoutes| relay.responsive_since.is_some_and(|since| since <= time);
         match self.list_routes(host).next() {
             Some(_) => self.list_routes(host).any(|route| is_steady(self.get_relay(route.relay))),
-            None => self.relay_removed_at + RELAY_REMOVAL_TIMEOUT <= time && self.relays.iter().flatten().all(is_steady),
+            None => {
+                self.relay_removed_at + RELAY_REMOVAL_TIMEOUT <= time && self.relays.iter().flatten().all(is_steady)
+            }
         }
     }
 
@@ -202,7 +209,9 @@ impl Routes {
     pub fn choose_route(&mut self, host: HostIndex, has_effects_in_flight: bool) -> Option<Route> {
         match *self.selections.get(host as usize)? {
             Some(Selection { route, .. }) if has_effects_in_flight => Some(route),
-            Some(Selection { route, is_best: true }) if self.get_relay(route.relay).responsive_since.is_some() => Some(route),
+            Some(Selection { route, is_best: true }) if self.get_relay(route.relay).responsive_since.is_some() => {
+                Some(route)
+            }
             _ => self.select_route(host, None),
         }
     }
@@ -219,7 +228,8 @@ impl Routes {
             (candidate.session, is_responsive, Some(candidate.route) != avoided, candidate.is_primary)
         };
         let chosen = candidates.iter().max_by_key(get_rank)?;
-        let is_best = candidates.iter().all(|other| (other.session, other.is_primary) <= (chosen.session, chosen.is_primary));
+        let is_best =
+            candidates.iter().all(|other| (other.session, other.is_primary) <= (chosen.session, chosen.is_primary));
         self.selections[host as usize] = Some(Selection { route: chosen.route, is_best });
         Some(chosen.route)
     }

@@ -68,7 +68,12 @@ impl Leader {
         let enforced = self.get_progress().get_enforced_revision(state, host);
         let is_current = enforced >= replica.effects.get_last_revision(host);
         HostStatus {
-            relay: self.directory.get_relays().iter().find(|(_, relay)| Some(relay.link) == link).map(|(id, _)| id.clone()),
+            relay: self
+                .directory
+                .get_relays()
+                .iter()
+                .find(|(_, relay)| Some(relay.link) == link)
+                .map(|(id, _)| id.clone()),
             applied_revision: report.map(|_| if is_current { state.revision } else { enforced }),
             closed_gate_count: count_closed_gates(state, host, report),
             dropped_vm_ms: self.reports.find_report(host).map_or(0, |report| report.dropped_vm_ms),
@@ -89,7 +94,8 @@ impl Leader {
 
     /// Returns the age of the oldest change that is not yet acknowledged.
     pub fn get_longest_wait(&self, now: Time) -> Duration {
-        let oldest = self.list_pending_revisions().next().and_then(|revision| self.acknowledgements.get_start_time(revision));
+        let oldest =
+            self.list_pending_revisions().next().and_then(|revision| self.acknowledgements.get_start_time(revision));
         oldest.map_or(Duration::ZERO, |time| now.saturating_sub(time))
     }
 

@@ -51,7 +51,12 @@ pub struct ChangeTrace {
 /// What completed a change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LastHop {
-    Report { host: HostIndex, relay: LinkId, timing: RelayTiming, is_retransmitted: bool },
+    Report {
+        host: HostIndex,
+        relay: LinkId,
+        timing: RelayTiming,
+        is_retransmitted: bool,
+    },
     /// The host's leases below the change ran out.
     Fence(HostIndex),
     SessionEnd(HostIndex),

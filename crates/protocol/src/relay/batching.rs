@@ -48,7 +48,8 @@ impl ReportBatcher {
     pub fn take_due_batch(&mut self, relay_count: usize, now: Time) -> Option<HostBatch> {
         self.due_at.take_if(|due_at| now >= *due_at && self.budget.is_available(now))?;
         self.budget.spend(LEADER_MESSAGE_COST * relay_count as u32, now);
-        self.batch.timing.batch_us = self.answered_at.take().map_or(0, |time| to_microseconds(now.saturating_sub(time)));
+        self.batch.timing.batch_us =
+            self.answered_at.take().map_or(0, |time| to_microseconds(now.saturating_sub(time)));
         Some(std::mem::take(&mut self.batch))
     }
 

@@ -89,7 +89,14 @@ impl BodyCache {
         self.start_fetches(stores, now);
     }
 
-    pub fn handle_answer(&mut self, stores: &StoreLinks, store: LinkId, key: BodyKey, answer: (bool, Bytes), now: Time) {
+    pub fn handle_answer(
+        &mut self,
+        stores: &StoreLinks,
+        store: LinkId,
+        key: BodyKey,
+        answer: (bool, Bytes),
+        now: Time,
+    ) {
         let (is_found, message) = answer;
         let was_in_flight = self.in_flight.iter().any(|(other, link, _)| *other == key && *link == store);
         self.in_flight.retain(|(other, link, _)| *other != key || *link != store);

@@ -163,7 +163,8 @@ impl Fanout {
         for (slot, distance) in targets {
             let links = self.slots.get_mut(slot as usize).into_iter().flatten();
             for link in links.filter(|link| link.is_primary.is_some()) {
-                let chained = ChainedEffect { previous: effect.revision.saturating_sub(distance), effect: effect.clone() };
+                let chained =
+                    ChainedEffect { previous: effect.revision.saturating_sub(distance), effect: effect.clone() };
                 // A retransmission, or a whole state, replaces the queued effects that it covers.
                 let covered = link.effects.extract_if(.., |queued| queued.effect.revision > chained.previous);
                 self.outstanding.count_down(covered.map(|queued| queued.effect.revision));
@@ -177,7 +178,8 @@ impl Fanout {
                 let priority = if is_wide && !has_migration { Priority::Paced } else { Priority::Urgent };
                 let previous_priority = link.get_due_priority();
                 link.waiting = Some(link.waiting.map_or((priority, now), |(other, time)| (other.min(priority), time)));
-                if let Some(priority) = link.get_due_priority().filter(|&priority| Some(priority) != previous_priority) {
+                if let Some(priority) = link.get_due_priority().filter(|&priority| Some(priority) != previous_priority)
+                {
                     self.queues[priority as usize].push_back((slot, link.id));
                 }
             }
@@ -197,7 +199,8 @@ impl Fanout {
         };
         for &priority in priorities {
             while let Some((slot, id)) = self.queues[priority as usize].pop_front() {
-                let link = find_link(&mut self.slots, slot, id).filter(|link| link.get_due_priority() == Some(priority));
+                let link =
+                    find_link(&mut self.slots, slot, id).filter(|link| link.get_due_priority() == Some(priority));
                 let Some(link) = link else { continue };
                 link.in_flight.push_back(SentUpdate {
                     revisions: link.effects.iter().map(|chained| chained.effect.revision).collect(),

@@ -124,10 +124,15 @@ impl Relay {
     pub fn get_next_deadline(&self) -> Option<Time> {
         let (stale_links, directory_at) = &self.stale_links;
         let directory_at = (!stale_links.is_empty()).then_some(*directory_at);
-        [self.batcher.get_next_deadline(), self.fanout.get_next_deadline(), self.bodies.get_next_deadline(), directory_at]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.batcher.get_next_deadline(),
+            self.fanout.get_next_deadline(),
+            self.bodies.get_next_deadline(),
+            directory_at,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -286,8 +291,11 @@ impl Relay {
         }
         *due_at = now + RELAY_PING_INTERVAL;
         let step_count = DIRECTORY_SPREAD.div_duration_f32(RELAY_PING_INTERVAL) as usize;
-        let due_links = links.drain(links.len().saturating_sub(self.slots_by_link.len().div_ceil(step_count).max(16))..);
-        self.actions.extend(due_links.map(|link| RelayAction::SendToAgent(link, RelayToAgent::Directory(self.directory.clone()))));
+        let due_links =
+            links.drain(links.len().saturating_sub(self.slots_by_link.len().div_ceil(step_count).max(16))..);
+        self.actions.extend(
+            due_links.map(|link| RelayAction::SendToAgent(link, RelayToAgent::Directory(self.directory.clone()))),
+        );
     }
 }
 

@@ -156,13 +156,16 @@ impl State {
         self.check_base(&id, base)?;
         self.check_replacement_quota(&id, rule_count, author)?;
         let rules = self.policies.get(&id).map(|policy| policy.rules.clone()).unwrap_or_default();
-        let upload = Upload { policy: id, base, term, rules, delta: RuleDelta::default(), digest: [0; 32], prepared_at: None };
+        let upload =
+            Upload { policy: id, base, term, rules, delta: RuleDelta::default(), digest: [0; 32], prepared_at: None };
         self.tables.uploads.insert(self.tables.revision, Arc::new(upload));
         self.accept()
     }
 
     pub(super) fn extend_upload(&mut self, id: UploadId, chunk: UploadChunk) -> Result<Outcome, Refusal> {
-        let mut upload = Upload::clone(self.uploads.get(&id).filter(|upload| upload.prepared_at.is_none()).ok_or(Refusal::UploadIncomplete)?);
+        let mut upload = Upload::clone(
+            self.uploads.get(&id).filter(|upload| upload.prepared_at.is_none()).ok_or(Refusal::UploadIncomplete)?,
+        );
         upload.digest = chunk.extend_digest(upload.digest);
         match chunk {
             UploadChunk::Remove(_) if !upload.delta.added.is_empty() => return Err(Refusal::UploadIncomplete),

@@ -39,7 +39,8 @@ impl BodyJob {
         }
         // A policy that changes faster than it can be fetched must not starve a host, but an old key must not read it.
         let may_substitute = key.revision > replica.effects.get_start_revision();
-        let find_policy = || Some(BodySource::Policy { policy: state.policies.get(&key.policy)?.clone(), may_substitute });
+        let find_policy =
+            || Some(BodySource::Policy { policy: state.policies.get(&key.policy)?.clone(), may_substitute });
         let source = state.find_prepared_rules(&key.policy, key.revision).map(BodySource::Upload).or_else(find_policy);
         Some(Self { key: key.clone(), source })
     }
@@ -60,7 +61,8 @@ impl BodySource {
             Self::Upload(rules) => Some((revision, rules)),
             Self::Policy { policy, may_substitute } => match policy.reconstruct_rules(&key.policy, revision).ok() {
                 Some(rules) => Some((revision, rules)),
-                None => (may_substitute && policy.get_version() > revision).then(|| (policy.get_version(), policy.rules.clone())),
+                None => (may_substitute && policy.get_version() > revision)
+                    .then(|| (policy.get_version(), policy.rules.clone())),
             },
         }
     }

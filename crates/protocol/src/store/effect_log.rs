@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use epochwall_policy::Id;
 
-use super::views::{build_body_key, announce_policy, build_rule_changes};
+use super::views::{announce_policy, build_body_key, build_rule_changes};
 use crate::messages::{ChainedEffect, Effect, EffectKind, PolicySource, RuleChanges};
 use crate::state::{Effects, State};
 use crate::{HostIndex, Revision};

@@ -13,8 +13,8 @@ use epochwall_policy::Id;
 pub use self::bodies::BodyJob;
 pub use self::effect_log::{EFFECT_LOG_LIMIT_BYTES, EffectLog};
 pub use self::relay_links::RelayLinks;
-pub(crate) use self::views::build_host_state;
 pub use self::views::INLINE_EDIT_LIMIT_BYTES;
+pub(crate) use self::views::build_host_state;
 use crate::command::{Command, Outcome, Refusal, Request};
 use crate::leader::{Leader, LeaderConfig, Resolution, WatchId};
 use crate::lease::{SetKind, StoreToWitness, WitnessFeed, WitnessToStore};
@@ -153,7 +153,12 @@ impl StoreNode {
     ///
     /// # Panics
     /// If no state has been restored.
-    pub fn apply_entry(&mut self, term: Term, request: Option<Request>, now: Time) -> (Result<Outcome, Refusal>, Garbage) {
+    pub fn apply_entry(
+        &mut self,
+        term: Term,
+        request: Option<Request>,
+        now: Time,
+    ) -> (Result<Outcome, Refusal>, Garbage) {
         if self.leader.as_ref().is_some_and(|leader| leader.get_term() != term) {
             self.stop_leading();
         }

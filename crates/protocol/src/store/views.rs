@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use epochwall_policy::Id;
 
 use crate::messages::{
-    BodyKey, Effect, EffectKind, GrantView, HostState, Peer, PolicySource, PolicyAnnouncement, RuleChanges, SessionOffer,
-    VmView,
+    BodyKey, Effect, EffectKind, GrantView, HostState, Peer, PolicyAnnouncement, PolicySource, RuleChanges,
+    SessionOffer, VmView,
 };
 use crate::state::{Grant, State, Tables, Vm};
 use crate::{HostIndex, Revision};
@@ -58,14 +58,21 @@ pub fn announce_policy(tables: &Tables, id: &Id) -> PolicyAnnouncement {
     let version = policy.get_version();
     let edit = (version == tables.revision).then(|| policy.history.last()?.edit.clone()).flatten();
     let edit = edit.filter(|edit| edit.get_size_bytes() <= INLINE_EDIT_LIMIT_BYTES);
-    PolicyAnnouncement { body: build_body_key(tables, id, version), source: edit.map_or(PolicySource::Body, PolicySource::Edit) }
+    PolicyAnnouncement {
+        body: build_body_key(tables, id, version),
+        source: edit.map_or(PolicySource::Body, PolicySource::Edit),
+    }
 }
 
 pub fn build_body_key(tables: &Tables, policy: &Id, revision: Revision) -> BodyKey {
     let message = [&tables.history.to_le_bytes(), &revision.to_le_bytes(), policy.as_str().as_bytes()].concat();
     // Installing the secret ends every chain, so no host receives a key from before it.
     let digest = tables.leases.compute_keyed_digest("body", &message).unwrap_or_default();
-    BodyKey { policy: policy.clone(), revision, token: *digest.first_chunk().expect("a token is shorter than a digest") }
+    BodyKey {
+        policy: policy.clone(),
+        revision,
+        token: *digest.first_chunk().expect("a token is shorter than a digest"),
+    }
 }
 
 fn build_vm_view(tables: &Tables, host: HostIndex, vm: &Vm) -> VmView {

@@ -2,8 +2,8 @@
 
 use epochwall_policy::{Id, RuleSet};
 
-use super::{PolicyCache, PolicyUpdate};
 use super::tasks::{Build, BuildTarget};
+use super::{PolicyCache, PolicyUpdate};
 use crate::agent::builds::Task;
 use crate::agent::{BuildPriority, RuleIndex};
 use crate::state::get_policy_owner;
