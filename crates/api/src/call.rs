@@ -1,14 +1,14 @@
 //! An accepted request, and the ways in which a handler reads its input and the state.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use axum::http::header::{CONTENT_TYPE, ETAG};
-use axum::http::{HeaderValue, Method, StatusCode, Uri};
+use axum::http::{HeaderValue, Method, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use epochwall_protocol::leader::Condition;
 use epochwall_protocol::state::{State, Tables};
-use epochwall_store::StoreError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
@@ -19,8 +19,10 @@ use crate::error::{ApiError, Result};
 use crate::limits::Admission;
 use crate::parameters::CommonParameters;
 
-/// A larger body is parsed and hashed on a blocking thread.
+/// A larger body is parsed and hashed on a job thread.
 const INLINE_BODY_BYTES: usize = 16 << 10;
+/// Unmapping a larger body takes over 100 µs.
+const INLINE_DROP_BYTES: usize = 1 << 20;
 
 /// The extractor through which a handler gets its [`Call`].
 pub type CallExtension = axum::Extension<Arc<Call>>;
@@ -35,6 +37,15 @@ pub struct Call {
     pub method: Method,
     pub uri: Uri,
     pub body: Bytes,
+    pub has_run_job: AtomicBool,
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        if self.body.len() > INLINE_DROP_BYTES {
+            crate::jobs::drop_in_background(std::mem::take(&mut self.body));
+        }
+    }
 }
 
 impl Call {
@@ -52,18 +63,6 @@ impl Call {
         }
         let body = self.body.clone();
         self.run_blocking(move || Ok(process(&body))).await
-    }
-
-    /// Runs `job` off the async threads, which also carry lease renewals and other callers' writes.
-    pub async fn run_blocking<T: Send + 'static>(&self, job: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-        let permits = timeout_at(self.deadline, self.api.limits.acquire_job_permits(self.admission.as_ref())).await;
-        let permits = permits.map_err(|_| ApiError::from(StoreError::Overloaded))?;
-        let run_job = move || {
-            let _permits = permits;
-            job()
-        };
-        let result = tokio::task::spawn_blocking(run_job).await;
-        result.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", error))?
     }
 
     /// Returns whether `condition` was met, or `None` at the deadline.

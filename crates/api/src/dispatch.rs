@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::Api;
 use crate::call::Call;
 use crate::error::{ApiError, Result};
+use crate::responses::Streamed;
 use crate::routes;
 
 /// Marks a forwarded request, and holds the term of the leader that it is meant for. A node that receives it late, after
@@ -86,7 +87,7 @@ pub async fn dispatch_call(call: Arc<Call>, mut request: Parts, next: Next) -> R
             // A refusal must not be the answer to a write that may already have taken effect.
             429 if may_have_effect => failure,
             // These did not consult the log, which alone knows whether an earlier attempt took effect.
-            401 | 504 => return error.with_state_of(&failure).into_response(),
+            401 | 500 | 504 => return error.with_state_of(&failure).into_response(),
             _ => return error.into_response(),
         };
         let now = Instant::now();
@@ -145,7 +146,9 @@ async fn forward_call(call: &Call, request: &Parts, leader_url: &str, term: u64)
         })?;
         let status = response.status();
         if status.is_success() || call.method == axum::http::Method::HEAD && status != StatusCode::SERVICE_UNAVAILABLE {
-            return Ok(response.map(Body::new));
+            let mut response = response.map(Body::new);
+            response.extensions_mut().insert(Streamed);
+            return Ok(response);
         }
         let body = response.into_body().collect().await.map_err(|_| describe_lost_attempt(call))?.to_bytes();
         Err(serde_json::from_slice(&body).map_or_else(|_| describe_lost_attempt(call), ApiError))

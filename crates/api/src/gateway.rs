@@ -11,6 +11,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use epochwall_client::{LEADER_HEADER, MAX_BODY_BYTES};
+use epochwall_protocol::state::Quota;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -22,6 +23,7 @@ use crate::error::{ApiError, Result};
 use crate::limits::Admission;
 use crate::openapi::Operation;
 use crate::parameters::CommonParameters;
+use crate::responses::charge_response;
 use crate::server::Connection;
 
 /// How long a client may take to send a body, and to send each part of it.
@@ -35,7 +37,11 @@ pub async fn handle_request(State(api): State<Arc<Api>>, route: MatchedPath, req
     let start = Instant::now();
     let (request, mut body) = request.into_parts();
     let mut response = match accept_call(&api, operation, &request, &mut body).await {
-        Ok(call) => dispatch_call(Arc::new(call), request, next).await,
+        Ok(call) => {
+            let call = Arc::new(call);
+            let response = dispatch_call(call.clone(), request, next).await;
+            charge_response(call, response).into_response()
+        }
         Err(error) => {
             discard_body(body);
             error.into_response()
@@ -53,27 +59,27 @@ async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, bod
     let parameters = CommonParameters::parse(request, operation)?;
     let deadline = Instant::now() + parameters.timeout;
     let refusal_time = Instant::now() + dispatch::get_election_allowance(&request.headers);
-    let (caller, changes_per_second) = authenticate(api, digest, deadline.min(refusal_time)).await?;
+    let (caller, quota) = authenticate(api, digest, deadline.min(refusal_time)).await?;
     request
         .extensions
         .get::<Arc<Connection>>()
         .inspect(|connection| connection.protect_from_eviction(caller.get_tenant()));
-    let admit = |tenant| api.limits.admit(tenant, changes_per_second, !request.method.is_safe());
+    let admit = |tenant| api.limits.admit(tenant, quota, !request.method.is_safe());
     let mut admission = caller.get_tenant().map(admit).transpose()?;
     let body = timeout(BODY_TIMEOUT, read_body(body, admission.as_mut()))
         .await
         .unwrap_or_else(|_| Err(describe_body_timeout()))?;
     let (method, uri) = (request.method.clone(), request.uri.clone());
-    Ok(Call { api: api.clone(), caller, admission, parameters, deadline, method, uri, body })
+    Ok(Call { api: api.clone(), caller, admission, parameters, deadline, method, uri, body, has_run_job: false.into() })
 }
 
-/// Returns the caller and its tenant's write rate. The local state may be stale, so a handler checks the token again.
-async fn authenticate(api: &Api, digest: [u8; 32], deadline: Instant) -> Result<(Caller, u32)> {
+/// Returns the caller and its tenant's quota. The local state may be stale, so a handler checks the token again.
+async fn authenticate(api: &Api, digest: [u8; 32], deadline: Instant) -> Result<(Caller, Quota)> {
     let find_caller = || {
         let result = api.store.read_state(|state| {
             let caller = Caller::find(state, digest)?;
-            let rate = caller.get_tenant().map_or(0, |tenant| state.get_quota(tenant.as_str()).changes_per_second);
-            Ok((caller, rate))
+            let quota = caller.get_tenant().map(|tenant| state.get_quota(tenant.as_str())).unwrap_or_default();
+            Ok((caller, quota))
         });
         result.unwrap_or_else(|| Err(ApiError::no_leader()))
     };

@@ -3,16 +3,22 @@
 //! A request passes through the modules in this order: [`server`] owns the connection; [`gateway`] authenticates the
 //! caller, applies its [`limits`] and reads the body; [`dispatch`] runs the request on the leader, again after each leader
 //! change; a handler in [`routes`] checks permissions and builds the command; [`write`] commits it and awaits the hosts.
+//! Long computations run as [`jobs`], large policy writes become uploads in [`policy_writes`], and large [`responses`] stream.
 
 mod access;
 mod call;
 mod dispatch;
 mod error;
 mod gateway;
+mod index_work;
+mod jobs;
 mod limits;
 mod metrics;
 mod openapi;
 mod parameters;
+mod policy_writes;
+mod rate_limiter;
+mod responses;
 mod routes;
 mod sequencing;
 mod server;
@@ -36,6 +42,8 @@ struct Api {
     /// Connections to the other store nodes.
     peers: HttpClient,
     limits: limits::Limits,
+    /// The jobs of operators and orchestrators.
+    operator_jobs: Arc<jobs::JobQueue>,
     sequencer: sequencing::Sequencer,
     metrics: metrics::Metrics,
     operations: openapi::Operations,
@@ -47,7 +55,8 @@ pub async fn serve(listener: TcpListener, store: Store, endpoint: &Endpoint, ca_
     let metrics = metrics::Metrics::register(&mut store.get_registry().lock());
     let api = Arc::new(Api {
         peers: create_http_client(load_tls_config(ca_file)?),
-        limits: limits::Limits::new(),
+        limits: limits::Limits::default(),
+        operator_jobs: Arc::new(jobs::JobQueue::new(jobs::count_job_threads())),
         sequencer: sequencing::Sequencer::default(),
         operations: openapi::Operations::from_document(openapi::build_document()),
         openapi_json: generate_openapi_json().into(),

@@ -1,16 +1,19 @@
-//! Per-tenant limits on request rate, outstanding requests, buffered bodies and blocking work.
+//! Per-tenant limits on request rate, and on the memory of requests and responses.
 
 use std::collections::HashMap;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwall_client::MAX_BODY_BYTES;
 use epochwall_policy::Id;
+use epochwall_protocol::state::Quota;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{ApiError, Result};
+use crate::index_work::IndexBudget;
+use crate::jobs::JobQueue;
+use crate::rate_limiter::RateLimiter;
 
 /// A tenant may spend this much of its rate at once.
 const BURST: Duration = Duration::from_secs(1);
@@ -22,63 +25,72 @@ const UNPACED_BURST: Duration = Duration::from_millis(50);
 const READS_PER_CHANGE: u32 = 2;
 const MIN_READS_PER_SECOND: u32 = 200;
 /// Each outstanding request holds its body's size, and at least [`MIN_REQUEST_BYTES`], of this budget.
-const OUTSTANDING_BYTES: usize = 2 * MAX_BODY_BYTES;
-const MIN_REQUEST_BYTES: usize = 64 << 10;
-/// The rate of body bytes beyond each request's first [`MIN_REQUEST_BYTES`]. A large write delays every other write
-/// while it is replicated. The burst, 256 MiB, holds the default quota of rules.
+const REQUEST_BUDGET_BYTES: usize = 2 * MAX_BODY_BYTES;
+pub const MIN_REQUEST_BYTES: usize = 64 << 10;
+/// Each larger response holds its memory's size of this budget until it is sent.
+const RESPONSE_BUDGET_BYTES: usize = 256 << 20;
+/// The rate of body bytes beyond each request's first [`MIN_REQUEST_BYTES`]. The burst, 256 MiB, holds the default quota
+/// of rules.
 const UPLOAD_BYTES_PER_SECOND: u32 = 4 << 20;
 const UPLOAD_BURST: Duration = Duration::from_secs(64);
+/// Each upload holds up to three copies of its policy's rules on every replica. Further ones wait.
+const CONCURRENT_UPLOAD_LIMIT: usize = 4;
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(250);
 
-pub struct Limits {
-    tenants: Mutex<HashMap<Id, TenantLimits>>,
-    /// Blocking jobs of all tenants. Operators have their own, so that tenants cannot delay them.
-    tenant_jobs: Arc<Semaphore>,
-    operator_jobs: Arc<Semaphore>,
+#[derive(Default)]
+pub struct Limits(Mutex<HashMap<Id, Arc<TenantLimits>>>);
+
+pub struct TenantLimits {
+    id: Id,
+    reads: Mutex<RateLimiter>,
+    writes: Mutex<RateLimiter>,
+    proposals: Mutex<RateLimiter>,
+    uploaded_bytes: Mutex<RateLimiter>,
+    request_bytes: Arc<Semaphore>,
+    response_bytes: Arc<Semaphore>,
+    pub upload_slots: Semaphore,
+    pub jobs: Arc<JobQueue>,
+    pub index_budget: Mutex<IndexBudget>,
 }
 
-struct TenantLimits {
-    reads: RateLimiter,
-    writes: RateLimiter,
-    proposals: Arc<Mutex<RateLimiter>>,
-    uploads: Arc<Mutex<RateLimiter>>,
-    outstanding_bytes: Arc<Semaphore>,
-    /// One permit, so that a tenant's jobs queue behind each other and not in front of other tenants' jobs.
-    job: Arc<Semaphore>,
-}
-
-/// Held by a tenant's request until it is answered.
+/// Held by a tenant's request until its response is sent.
 pub struct Admission {
-    outstanding_bytes: OwnedSemaphorePermit,
-    proposals: Arc<Mutex<RateLimiter>>,
-    proposal_cost: Duration,
-    uploads: Arc<Mutex<RateLimiter>>,
-    job: Arc<Semaphore>,
+    pub tenant: Arc<TenantLimits>,
+    pub quota: Quota,
+    request_bytes: OwnedSemaphorePermit,
+    response_bytes: Mutex<Vec<OwnedSemaphorePermit>>,
 }
 
 impl Admission {
     /// Grows the request's reservation to `body_bytes`, which is at most [`MAX_BODY_BYTES`].
     pub fn reserve_body(&mut self, body_bytes: usize) -> Result<()> {
-        let extra_bytes = body_bytes.saturating_sub(self.outstanding_bytes.num_permits());
+        let extra_bytes = body_bytes.saturating_sub(self.request_bytes.num_permits());
         if extra_bytes == 0 {
             return Ok(());
         }
-        self.outstanding_bytes.merge(reserve_bytes(self.outstanding_bytes.semaphore(), extra_bytes)?);
+        self.request_bytes.merge(self.tenant.reserve_request_bytes(extra_bytes)?);
         self.charge_upload(extra_bytes)
+    }
+
+    /// Adds `size_bytes` to the memory that the response holds.
+    pub fn reserve_response(&self, size_bytes: usize) -> Result<()> {
+        let permit_count = size_bytes.min(RESPONSE_BUDGET_BYTES) as u32;
+        let permit = self.tenant.response_bytes.clone().try_acquire_many_owned(permit_count).map_err(|_| {
+            self.tenant.describe_limit(BUSY_RETRY_DELAY, RESPONSE_BUDGET_BYTES, "bytes of unread responses")
+        })?;
+        self.response_bytes.lock().push(permit);
+        Ok(())
     }
 
     /// Delays a write that is part of a burst. Refuses it if that would take until `deadline`.
     pub async fn pace_write(&self, deadline: tokio::time::Instant) -> Result<()> {
         let now = Instant::now();
         let max_delay = deadline.into_std().saturating_duration_since(now);
-        let result =
-            self.proposals.lock().reserve(self.proposal_cost, UNPACED_BURST.max(self.proposal_cost), max_delay, now);
+        let cost = Duration::from_secs(1) / self.quota.changes_per_second.max(1) / PACED_RATE_FACTOR;
+        let result = self.tenant.proposals.lock().reserve(cost, UNPACED_BURST.max(cost), max_delay, now);
         let delay = result.map_err(|delay| {
-            ApiError::too_many_requests(
-                "rate-limited",
-                delay,
-                "the tenant's earlier writes would delay this one past its timeout",
-            )
+            let detail = "the tenant's earlier writes would delay this one past its timeout (quota changes_per_second)";
+            ApiError::too_many_requests("rate-limited", delay, detail)
         })?;
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
@@ -86,112 +98,64 @@ impl Admission {
         Ok(())
     }
 
-    /// Charges a request that rewrites `size_bytes` of stored rules as if it had uploaded them.
+    /// Charges a request whose small body makes the log carry `size_bytes` as if it had uploaded them.
     pub fn charge_rewrite(&self, size_bytes: usize) -> Result<()> {
-        self.charge_upload(size_bytes.saturating_sub(MIN_REQUEST_BYTES))
+        self.charge_upload(size_bytes.saturating_sub(self.request_bytes.num_permits()))
     }
 
     fn charge_upload(&self, size_bytes: usize) -> Result<()> {
         let cost = Duration::from_secs(size_bytes as u64) / UPLOAD_BYTES_PER_SECOND;
-        self.uploads.lock().acquire(cost, UPLOAD_BURST, Instant::now()).map_err(|delay| {
-            let detail = format!("a tenant's large requests are limited to {UPLOAD_BYTES_PER_SECOND} bytes per second");
-            ApiError::too_many_requests("rate-limited", delay, detail)
-        })
+        let result = self.tenant.uploaded_bytes.lock().acquire(cost, UPLOAD_BURST, Instant::now());
+        let unit = "bytes per second of large requests";
+        result.map_err(|delay| self.tenant.describe_limit(delay, UPLOAD_BYTES_PER_SECOND, unit))
     }
 }
 
-fn reserve_bytes(budget: &Arc<Semaphore>, size_bytes: usize) -> Result<OwnedSemaphorePermit> {
-    budget.clone().try_acquire_many_owned(size_bytes as u32).map_err(|_| {
-        let detail = "the tenant has too many or too large requests outstanding";
-        ApiError::too_many_requests("rate-limited", BUSY_RETRY_DELAY, detail)
-    })
+impl TenantLimits {
+    fn new(id: Id, now: Instant) -> Self {
+        let create_limiter = || Mutex::new(RateLimiter::new(now));
+        Self {
+            id,
+            reads: create_limiter(),
+            writes: create_limiter(),
+            proposals: create_limiter(),
+            uploaded_bytes: create_limiter(),
+            request_bytes: Arc::new(Semaphore::new(REQUEST_BUDGET_BYTES)),
+            response_bytes: Arc::new(Semaphore::new(RESPONSE_BUDGET_BYTES)),
+            upload_slots: Semaphore::new(CONCURRENT_UPLOAD_LIMIT),
+            jobs: Arc::new(JobQueue::new(1)),
+            index_budget: Mutex::default(),
+        }
+    }
+
+    pub fn describe_limit(&self, retry_after: Duration, limit: impl std::fmt::Display, unit: &str) -> ApiError {
+        ApiError::too_many_requests(
+            "rate-limited",
+            retry_after,
+            format!("tenant {} is limited to {limit} {unit}", self.id),
+        )
+    }
+
+    fn reserve_request_bytes(&self, size_bytes: usize) -> Result<OwnedSemaphorePermit> {
+        let permit = self.request_bytes.clone().try_acquire_many_owned(size_bytes as u32);
+        permit.map_err(|_| self.describe_limit(BUSY_RETRY_DELAY, REQUEST_BUDGET_BYTES, "bytes of outstanding requests"))
+    }
 }
 
 impl Limits {
-    pub fn new() -> Self {
-        let job_limit = (std::thread::available_parallelism().map_or(1, NonZeroUsize::get) / 4).max(2);
-        let create_jobs = || Arc::new(Semaphore::new(job_limit));
-        Self { tenants: Mutex::default(), tenant_jobs: create_jobs(), operator_jobs: create_jobs() }
-    }
-
-    pub fn admit(&self, tenant: &Id, changes_per_second: u32, is_write: bool) -> Result<Admission> {
+    pub fn admit(&self, tenant: &Id, quota: Quota, is_write: bool) -> Result<Admission> {
         let now = Instant::now();
-        let mut tenants = self.tenants.lock();
-        let limits = tenants.entry(tenant.clone()).or_insert_with(|| TenantLimits {
-            reads: RateLimiter::new(now),
-            writes: RateLimiter::new(now),
-            proposals: Arc::new(Mutex::new(RateLimiter::new(now))),
-            uploads: Arc::new(Mutex::new(RateLimiter::new(now))),
-            outstanding_bytes: Arc::new(Semaphore::new(OUTSTANDING_BYTES)),
-            job: Arc::new(Semaphore::new(1)),
-        });
-        let (limiter, rate, noun) = match is_write {
-            true => (&mut limits.writes, changes_per_second, "changes"),
-            false => (
-                &mut limits.reads,
-                changes_per_second.saturating_mul(READS_PER_CHANGE).max(MIN_READS_PER_SECOND),
-                "reads",
-            ),
+        let create_limits = || Arc::new(TenantLimits::new(tenant.clone(), now));
+        let tenant = self.0.lock().entry(tenant.clone()).or_insert_with(create_limits).clone();
+        let read_rate = quota.changes_per_second.saturating_mul(READS_PER_CHANGE).max(MIN_READS_PER_SECOND);
+        let (limiter, rate, unit) = match is_write {
+            true => (&tenant.writes, quota.changes_per_second, "changes per second (quota changes_per_second)"),
+            false => (&tenant.reads, read_rate, "reads per second (derived from quota changes_per_second)"),
         };
-        let cost = Duration::from_secs(1) / rate.max(1);
-        limiter.acquire(cost, BURST, now).map_err(|delay| {
-            ApiError::too_many_requests(
-                "rate-limited",
-                delay,
-                format!("tenant {tenant} is limited to {rate} {noun} per second"),
-            )
-        })?;
-        let outstanding_bytes = reserve_bytes(&limits.outstanding_bytes, MIN_REQUEST_BYTES)?;
-        Ok(Admission {
-            outstanding_bytes,
-            proposals: limits.proposals.clone(),
-            proposal_cost: cost / PACED_RATE_FACTOR,
-            uploads: limits.uploads.clone(),
-            job: limits.job.clone(),
-        })
-    }
-
-    /// Waits for the caller's turn to run a blocking job, which must hold the result until it ends.
-    pub async fn acquire_job_permits(&self, admission: Option<&Admission>) -> impl Send + use<> {
-        let acquire = async |semaphore: &Arc<Semaphore>| semaphore.clone().acquire_owned().await.ok();
-        match admission {
-            Some(admission) => (acquire(&admission.job).await, acquire(&self.tenant_jobs).await),
-            None => (None, acquire(&self.operator_jobs).await),
-        }
-    }
-}
-
-/// The generic cell rate algorithm.
-struct RateLimiter {
-    /// When the requests admitted so far would have been sent at exactly the permitted rate.
-    paid_until: Instant,
-}
-
-impl RateLimiter {
-    fn new(now: Instant) -> Self {
-        Self { paid_until: now }
-    }
-
-    /// Admits a request that uses `cost` of the rate, or returns how long until it would be admitted.
-    fn acquire(&mut self, cost: Duration, burst: Duration, now: Instant) -> std::result::Result<(), Duration> {
-        self.reserve(cost, burst, Duration::ZERO, now).map(drop)
-    }
-
-    /// Like [`Self::acquire`], but also admits a request that must first wait for up to `max_delay`, and returns its delay.
-    fn reserve(
-        &mut self,
-        cost: Duration,
-        burst: Duration,
-        max_delay: Duration,
-        now: Instant,
-    ) -> std::result::Result<Duration, Duration> {
-        let paid_until = self.paid_until.max(now) + cost;
-        let delay = paid_until.saturating_duration_since(now + burst);
-        if delay > max_delay {
-            return Err(delay);
-        }
-        self.paid_until = paid_until;
-        Ok(delay)
+        let result = limiter.lock().acquire(Duration::from_secs(1) / rate.max(1), BURST, now);
+        result.map_err(|delay| tenant.describe_limit(delay, rate, unit))?;
+        let request_bytes = tenant.reserve_request_bytes(MIN_REQUEST_BYTES)?;
+        Ok(Admission { tenant, quota, request_bytes, response_bytes: Mutex::default() })
     }
 }
 
@@ -200,30 +164,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rate_limiter_spaces_reservations_beyond_the_burst() {
-        let (start, millisecond) = (Instant::now(), Duration::from_millis(1));
-        let mut limiter = RateLimiter::new(start);
-        let mut reserve = || limiter.reserve(10 * millisecond, 20 * millisecond, 25 * millisecond, start);
-        let expected = [Ok(0), Ok(0), Ok(10), Ok(20), Err(30), Err(30)];
-        let to_milliseconds = |delay: Duration| delay.as_millis();
-        assert_eq!(expected.map(|_| reserve().map(to_milliseconds).map_err(to_milliseconds)), expected);
-    }
-
-    #[test]
-    fn rate_limiter_admits_one_burst_and_then_the_rate() {
-        let start = Instant::now();
-        let (mut limiter, cost) = (RateLimiter::new(start), Duration::from_secs(1) / 200);
-        assert_eq!((0..500).filter(|_| limiter.acquire(cost, BURST, start).is_ok()).count(), 200);
-        assert_eq!(limiter.acquire(cost, BURST, start), Err(Duration::from_millis(5)));
-        let times = (1..=3000).map(|index| start + Duration::from_secs(1) * index / 3000);
-        assert_eq!(times.filter(|&now| limiter.acquire(cost, BURST, now).is_ok()).count(), 200);
-    }
-
-    #[test]
     fn large_bodies_limit_only_large_bodies_of_their_own_tenant() {
-        let limits = Limits::new();
+        let limits = Limits::default();
         let admit = |tenant: &str, body_bytes| {
-            let mut admission = limits.admit(&tenant.parse().unwrap(), 100, true)?;
+            let mut admission = limits.admit(&tenant.parse().unwrap(), Quota::default(), true)?;
             admission.reserve_body(body_bytes).map(|()| admission)
         };
         let get_refusal = || admit("acme", MAX_BODY_BYTES).err().unwrap().0.detail;

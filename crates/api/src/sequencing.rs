@@ -6,13 +6,21 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
 #[derive(Default)]
+struct Progress {
+    queued: SetOnce<()>,
+    /// The number of attempts that are uploading chunks, which can take long.
+    upload_count: AtomicUsize,
+}
+
+#[derive(Default)]
 struct SlotState {
-    queued: Arc<SetOnce<()>>,
+    progress: Arc<Progress>,
     reference_count: usize,
 }
 
@@ -24,15 +32,16 @@ pub struct Sequencer(Mutex<HashMap<u128, SlotState>>);
 pub struct Slot<'a> {
     sequencer: &'a Sequencer,
     key: u128,
-    queued: Arc<SetOnce<()>>,
+    is_uploader: AtomicBool,
+    progress: Arc<Progress>,
 }
 
 impl Sequencer {
     pub fn acquire_slot(&self, key: u128) -> Slot<'_> {
         let mut slots = self.0.lock();
-        let SlotState { queued, reference_count } = slots.entry(key).or_default();
+        let SlotState { progress, reference_count } = slots.entry(key).or_default();
         *reference_count += 1;
-        Slot { sequencer: self, key, queued: queued.clone() }
+        Slot { sequencer: self, key, is_uploader: false.into(), progress: progress.clone() }
     }
 }
 
@@ -40,16 +49,28 @@ impl Slot<'_> {
     /// Records that any later proposal follows this write in the log. Keep the slot until the write is applied.
     pub fn mark_queued(&self) {
         // A concurrent repeat may have set it.
-        let _ = self.queued.set(());
+        let _ = self.progress.queued.set(());
+    }
+
+    /// Records, until the slot is dropped, that the write has arrived and will be queued after its upload.
+    pub fn mark_uploading(&self) {
+        if !self.is_uploader.swap(true, Ordering::Relaxed) {
+            self.progress.upload_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    pub fn is_uploading(&self) -> bool {
+        self.progress.upload_count.load(Ordering::Relaxed) > 0
     }
 
     pub async fn wait_until_queued(&self) {
-        self.queued.wait().await;
+        self.progress.queued.wait().await;
     }
 }
 
 impl Drop for Slot<'_> {
     fn drop(&mut self) {
+        self.progress.upload_count.fetch_sub(usize::from(*self.is_uploader.get_mut()), Ordering::Relaxed);
         if let Entry::Occupied(mut entry) = self.sequencer.0.lock().entry(self.key) {
             entry.get_mut().reference_count -= 1;
             if entry.get().reference_count == 0 {

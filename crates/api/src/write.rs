@@ -9,7 +9,7 @@ use epochwall_client::types::{Change, ChangeState};
 use epochwall_policy::Id;
 use epochwall_protocol::command::{Author, Command, Idempotency, Outcome, Refusal, Request};
 use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::Tables;
+use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::{Revision, compute_digest};
 use epochwall_store::{Store, StoreError};
 use ring::digest::{Context, SHA256};
@@ -18,13 +18,14 @@ use tokio::time::{Instant, timeout_at};
 use crate::access::read_unix_time_ms;
 use crate::call::{Call, encode_json};
 use crate::error::{ApiError, Result};
+use crate::index_work::IndexWork;
 use crate::sequencing::Slot;
 
 /// The greatest number of awaited hosts that a response names.
 const NAMED_HOST_LIMIT: usize = 100;
 /// The greatest number of hosts or witnesses that an error message names.
 const DETAIL_NAME_LIMIT: usize = 5;
-/// How long a write is held for its predecessor to be proposed.
+/// How long a write is held for its predecessor to be proposed, unless that is being uploaded.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// What a successful response says, besides that the change is committed.
@@ -37,9 +38,73 @@ pub enum Completion {
     Open(Id),
 }
 
+/// The answer of the log, or of this node's attempt to reach it.
+pub type LogResult = std::result::Result<Outcome, StoreError>;
+
+/// A write on the leader, whose turn has come.
+pub struct Attempt<'a> {
+    call: &'a Call,
+    idempotency: Option<Idempotency>,
+    predecessor: Option<u128>,
+    slot: Option<Slot<'a>>,
+}
+
+impl Attempt<'_> {
+    /// Returns the result of an earlier attempt that took effect.
+    pub fn find_repeated_result(&self) -> Result<Option<LogResult>> {
+        // The token may have been revoked while the body arrived, or while the write waited.
+        let result =
+            self.call.read_local_state(|state| Ok(self.idempotency.and_then(|key| state.find_repeated_result(key))));
+        Ok(result?.map(|result| result.map_err(StoreError::from)))
+    }
+
+    pub fn build_request(&self, command: Command) -> Request {
+        let Call { caller, parameters, .. } = self.call;
+        let (name, is_tenant) = (caller.token.id.clone(), caller.get_tenant().is_some());
+        Request {
+            author: Some(Author { name, is_tenant, unix_time_ms: read_unix_time_ms() }),
+            idempotency: self.idempotency,
+            predecessor: self.predecessor,
+            expected_version: parameters.expected_version.as_ref().map(|version| version.0),
+            ..command.into()
+        }
+    }
+
+    pub async fn submit(&self, command: Command) -> LogResult {
+        self.call.api.store.submit(self.build_request(command), || self.mark_queued()).await
+    }
+
+    pub fn mark_queued(&self) {
+        self.slot.iter().for_each(Slot::mark_queued);
+    }
+
+    pub fn mark_uploading(&self) {
+        self.slot.iter().for_each(Slot::mark_uploading);
+    }
+
+    /// Runs a future that may propose the write.
+    pub async fn run_until_deadline<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        timeout_at(self.call.deadline, future).await.map_err(|_| {
+            ApiError::timeout("a majority of the voters did not store the change in time; it may yet be committed")
+                .with_unknown_state()
+        })
+    }
+
+    pub fn finish(&self, result: LogResult) -> Result<Outcome> {
+        let outcome = result?;
+        // A no-op can depend on a revision before a restore, which `/v1/changes` no longer vouches for.
+        let first_revision = self.call.api.store.read_state(|state| get_first_revision(state)).unwrap_or_default();
+        Ok(Outcome { revision: outcome.revision.max(first_revision), ..outcome })
+    }
+}
+
 impl Call {
     pub async fn write(&self, command: Command, completion: Completion) -> Result<Response> {
-        let outcome = self.commit(command).await?;
+        self.await_completion(self.commit(command).await?, completion).await
+    }
+
+    /// Answers a write whose change is committed.
+    pub async fn await_completion(&self, outcome: Outcome, completion: Completion) -> Result<Response> {
         let mut change = Change { epoch: outcome.epoch, ..Change::new(outcome.revision, ChangeState::Committed) };
         if !self.parameters.should_wait {
             return Ok(encode_change(&change));
@@ -71,6 +136,30 @@ impl Call {
 
     /// Returns once the command is stored on a majority and applied here.
     pub async fn commit(&self, command: Command) -> Result<Outcome> {
+        self.commit_with_work(command, IndexWork::default()).await
+    }
+
+    /// Like [`Self::commit`], and charges `work` to the tenant unless the request is a repeat.
+    pub async fn commit_with_work(&self, command: Command, mut work: IndexWork) -> Result<Outcome> {
+        let attempt = self.begin_attempt().await?;
+        loop {
+            let result = match attempt.find_repeated_result()? {
+                Some(result) => result,
+                None => {
+                    self.charge_index_work(&std::mem::take(&mut work))?;
+                    attempt.run_until_deadline(attempt.submit(command.clone())).await?
+                }
+            };
+            let Err(StoreError::Refused(refusal @ (Refusal::Settling(vm) | Refusal::VmBeingDeleted(vm)))) = &result
+            else {
+                return attempt.finish(result);
+            };
+            self.wait_for(Condition::Settled { vm: vm.clone() }).await?.ok_or_else(|| refusal.clone())?;
+        }
+    }
+
+    /// Waits for the tenant's pace and for the predecessor.
+    pub async fn begin_attempt(&self) -> Result<Attempt<'_>> {
         let idempotency = self.compute_idempotency().await?;
         let slot = idempotency.map(|idempotency| self.api.sequencer.acquire_slot(idempotency.key));
         if let Some(admission) = &self.admission {
@@ -81,42 +170,26 @@ impl Call {
             let barrier = timeout_at(self.deadline, self.api.store.get_consensus().wait_for_read_barrier()).await;
             barrier.ok().and_then(|result| result.ok()).ok_or_else(ApiError::no_leader)?;
         }
-        let request = Request {
-            feature_level: epochwall_protocol::command::FEATURE_LEVEL,
-            command,
-            predecessor: self.wait_for_predecessor().await?,
-            author: Some(Author {
-                name: self.caller.token.id.clone(),
-                is_tenant: self.caller.get_tenant().is_some(),
-                unix_time_ms: read_unix_time_ms(),
-            }),
-            idempotency,
-            expected_version: self.parameters.expected_version.as_ref().map(|version| version.0),
+        Ok(Attempt { call: self, idempotency, predecessor: self.wait_for_predecessor().await?, slot })
+    }
+
+    /// Commits a deletion. If its subject is already deleted, and `find_deletion` names a change that is not yet enforced,
+    /// the request repeats that change: 404 would tell the caller that no host forwards under the subject any more.
+    pub async fn write_deletion(
+        &self,
+        command: Command,
+        find_deletion: impl FnOnce(&State) -> Option<Revision>,
+    ) -> Result<Response> {
+        let outcome = match self.commit(command).await {
+            Err(error) if matches!(error.0.get_code(), "not-found" | "version-mismatch") => {
+                let revision = self.api.store.read_leader(|leader, state, _| {
+                    find_deletion(state).filter(|&revision| !leader.is_acknowledged(state, revision))
+                })?;
+                Outcome { revision: revision.ok_or(error)?, epoch: None }
+            }
+            result => result?,
         };
-        loop {
-            // The token may have been revoked while the body arrived, or while the VM settled.
-            let (first_revision, repeated_result) = self.read_local_state(|state| {
-                Ok((get_first_revision(state), idempotency.and_then(|key| state.find_repeated_result(key))))
-            })?;
-            let result = match repeated_result {
-                Some(result) => result.map_err(StoreError::from),
-                None => {
-                    let submit = self.api.store.submit(request.clone(), || slot.iter().for_each(Slot::mark_queued));
-                    timeout_at(self.deadline, submit).await.map_err(|_| {
-                        ApiError::timeout(
-                            "a majority of the voters did not store the change in time; it may yet be committed",
-                        )
-                        .with_unknown_state()
-                    })?
-                }
-            };
-            let Err(StoreError::Refused(refusal @ (Refusal::Settling(vm) | Refusal::VmBeingDeleted(vm)))) = &result
-            else {
-                // A no-op can depend on a revision before a restore, which `/v1/changes` no longer vouches for.
-                return Ok(result.map(|outcome| Outcome { revision: outcome.revision.max(first_revision), ..outcome })?);
-            };
-            self.wait_for(Condition::Settled { vm: vm.clone() }).await?.ok_or_else(|| refusal.clone())?;
-        }
+        self.await_completion(outcome, Completion::Acknowledged).await
     }
 
     /// Returns the predecessor's key, unless there is none or it is already applied.
@@ -131,7 +204,9 @@ impl Call {
         if self.read_local_state(|state| Ok(state.is_request_accepted(key)))? {
             return Ok(None);
         }
-        let _ = timeout_at(self.deadline.min(Instant::now() + PREDECESSOR_TIMEOUT), slot.wait_until_queued()).await;
+        let wait_until_queued =
+            || timeout_at(self.deadline.min(Instant::now() + PREDECESSOR_TIMEOUT), slot.wait_until_queued());
+        while wait_until_queued().await.is_err() && slot.is_uploading() && Instant::now() < self.deadline {}
         Ok(Some(key))
     }
 

@@ -5,6 +5,7 @@ mod history;
 mod leadership;
 mod machine;
 mod requests;
+mod uploads;
 
 use std::sync::Arc;
 

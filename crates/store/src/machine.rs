@@ -108,7 +108,7 @@ impl StateMachine for Machine {
         let _context = self.runtime.enter();
         let entries: Vec<_> = entries.into_iter().map(|CommittedEntry { term, data }| Entry { term, data }).collect();
         let requests: Vec<_> = entries.iter().map(|entry| (entry.term, entry.decode_request())).collect();
-        let mut outputs = Vec::with_capacity(entries.len());
+        let (mut outputs, mut garbage) = (Vec::with_capacity(entries.len()), Vec::new());
         let mut guard = self.core.lock();
         for (entry, (term, request)) in entries.into_iter().zip(&requests) {
             let core = &mut *guard;
@@ -120,6 +120,7 @@ impl StateMachine for Machine {
                 _ => core.stop_leading(),
             }
             core.applied_term = *term;
+            garbage.extend(effects.garbage);
         }
         guard.start_leading(self.config);
         if let Core { leader: Some(leader), replica: Some(replica), .. } = &mut *guard {
@@ -127,6 +128,9 @@ impl StateMachine for Machine {
         }
         self.perform_actions(guard);
         self.relay.update(|relay, _| requests.into_iter().for_each(|(term, request)| relay.apply_entry(term, request)));
+        if !garbage.is_empty() {
+            self.runtime.spawn_blocking(move || drop(garbage));
+        }
         outputs
     }
 

@@ -39,6 +39,7 @@ pub(crate) struct Admission {
     large_writes: Semaphore,
     /// A relay renews no lease while it applies an entry, so it gets one long entry at a time.
     bulk_loads: Semaphore,
+    pub(crate) uploads: crate::uploads::Uploads,
 }
 
 impl Default for Admission {
@@ -47,6 +48,7 @@ impl Default for Admission {
             writes: Semaphore::new(UNCOMMITTED_WRITE_LIMIT),
             large_writes: Semaphore::new(CONCURRENT_LARGE_WRITE_LIMIT),
             bulk_loads: Semaphore::new(1),
+            uploads: Default::default(),
         }
     }
 }
@@ -79,8 +81,10 @@ impl Store {
         let _permit = admission.writes.try_acquire().map_err(|_| StoreError::Overloaded)?;
         let is_bulk = match &request.command {
             Command::BulkLoad { policies, vms } => policies.len() + vms.len() >= BULK_ITEM_COUNT,
+            Command::EditBulk(bulk) => bulk.policies.len() + bulk.vms.len() >= BULK_ITEM_COUNT,
             _ => false,
         };
+        let is_chunk = matches!(request.command, Command::ExtendUpload { .. });
         let data = request.encode();
         drop(request);
         let (mut _bulk_permit, mut _large_permit) = (None, None);
@@ -88,13 +92,9 @@ impl Store {
             _bulk_permit = admission.bulk_loads.acquire().await.ok();
             self.poll_leader(|leader, replica, now| leader.is_ready_for_bulk_entry(&replica.state, now)).await?;
         }
-        if data.len() >= LARGE_WRITE_BYTES {
+        if data.len() >= LARGE_WRITE_BYTES && !is_chunk {
             _large_permit = admission.large_writes.acquire().await.ok();
-            self.poll_leader(|leader, replica, now| {
-                let relayed_revision = leader.get_relayed_revision(&replica.state, now);
-                replica.count_bytes_after(relayed_revision) <= Some(RELAY_LAG_LIMIT_BYTES)
-            })
-            .await?;
+            self.wait_for_relays().await?;
         }
         match self.0.consensus.propose_and_notify(data, on_queued).await {
             Ok(output) => Ok(output?),
@@ -129,6 +129,15 @@ impl Store {
     pub fn force_expiry(&self, host: HostIndex) -> Result<(), StoreError> {
         let result = self.0.machine.update_leader(|leader, replica, _| leader.force_expiry(&replica.state, host));
         result.ok_or(StoreError::NotLeader)
+    }
+
+    /// Waits until the relays lag by at most [`RELAY_LAG_LIMIT_BYTES`] of the log.
+    pub(crate) async fn wait_for_relays(&self) -> Result<(), StoreError> {
+        self.poll_leader(|leader, replica, now| {
+            let relayed_revision = leader.get_relayed_revision(&replica.state, now);
+            replica.count_bytes_after(relayed_revision) <= Some(RELAY_LAG_LIMIT_BYTES)
+        })
+        .await
     }
 
     /// Waits until `is_ready` returns true.

@@ -84,7 +84,9 @@ pub async fn revoke_certificate(Extension(call): CallExtension) -> Result<Respon
     let serial = normalize_serial(&serial).ok_or_else(|| {
         ApiError::invalid(format!("serial {serial:.80?}: use a positive hexadecimal number of at most 20 bytes"))
     })?;
-    commit_setting(&call, Command::RevokeCertificate { serial }).await
+    // No node confirms a revocation, so the answer cannot say that it is enforced.
+    let revision = call.commit(Command::RevokeCertificate { serial }).await?.revision;
+    Ok(encode_json(&Change::new(revision, ChangeState::Committed)))
 }
 
 /// Lists the serial numbers of revoked certificates.
@@ -133,12 +135,23 @@ pub async fn list_quotas(Extension(call): CallExtension) -> Result<Response> {
 pub async fn set_quota(Extension(call): CallExtension, PathId(tenant): PathId) -> Result<Response> {
     call.caller.require_operator()?;
     check_tenant_id(&tenant)?;
-    let Quota { max_policies, max_rules, changes_per_second } = call.parse_body().await?;
-    if changes_per_second == 0 {
-        return Err(ApiError::invalid("changes_per_second 0: use at least 1, or revoke the tenant's tokens"));
+    let (requested, default) = (call.parse_body::<Quota>().await?, state::Quota::default());
+    let quota = state::Quota {
+        max_policies: requested.max_policies,
+        max_rules: requested.max_rules,
+        changes_per_second: requested.changes_per_second,
+        indexed_rules_per_second: requested.indexed_rules_per_second.unwrap_or(default.indexed_rules_per_second),
+        cpu_ms_per_second: requested.cpu_ms_per_second.unwrap_or(default.cpu_ms_per_second),
+    };
+    let rates = [
+        ("changes_per_second", quota.changes_per_second),
+        ("indexed_rules_per_second", quota.indexed_rules_per_second),
+        ("cpu_ms_per_second", quota.cpu_ms_per_second),
+    ];
+    if let Some((name, _)) = rates.into_iter().find(|&(_, rate)| rate == 0) {
+        return Err(ApiError::invalid(format!("{name} 0: use at least 1, or revoke the tenant's tokens")));
     }
-    let quota = Some(state::Quota { max_policies, max_rules, changes_per_second, ..Default::default() });
-    commit_setting(&call, Command::SetQuota { tenant, quota }).await
+    commit_setting(&call, Command::SetQuota { tenant, quota: Some(quota) }).await
 }
 
 /// Restores a tenant's default limits.
@@ -164,11 +177,18 @@ fn describe_token(token: &state::Token) -> Token {
 }
 
 fn describe_quota(state: &State, tenant: &Id) -> TenantQuota {
-    let state::Quota { max_policies, max_rules, changes_per_second, .. } = state.get_quota(tenant.as_str());
+    let state::Quota { max_policies, max_rules, changes_per_second, indexed_rules_per_second, cpu_ms_per_second } =
+        state.get_quota(tenant.as_str());
     let state::Usage { policy_count, rule_count, .. } = state.get_usage(tenant.as_str());
     TenantQuota {
         tenant: tenant.clone(),
-        quota: Quota { max_policies, max_rules, changes_per_second },
+        quota: Quota {
+            max_policies,
+            max_rules,
+            changes_per_second,
+            indexed_rules_per_second: Some(indexed_rules_per_second),
+            cpu_ms_per_second: Some(cpu_ms_per_second),
+        },
         policy_count,
         rule_count,
     }

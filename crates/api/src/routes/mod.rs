@@ -33,7 +33,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(policies::get_policy_history))
         .routes(routes!(policies::roll_back_policy))
         .routes(routes!(vms::list_vms))
-        .routes(routes!(vms::get_vm, vms::put_vm, vms::delete_vm))
+        .routes(routes!(vms::get_vm, vms::put_vm, vms::patch_vm, vms::delete_vm))
         .routes(routes!(vms::load_bulk))
         .routes(routes!(explain::explain_packet))
         .routes(routes!(migrations::place_vm))

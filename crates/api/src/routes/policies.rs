@@ -9,18 +9,17 @@ use epochwall_client::types::{
     PolicyVersion, Rollback,
 };
 use epochwall_policy::{Id, RulePatch};
+use epochwall_protocol::Revision;
 use epochwall_protocol::command::{Command, Refusal};
-use epochwall_protocol::state::{self, Tables};
+use epochwall_protocol::state::{self, HISTORY_LIMIT, PolicyWrite, State, Tables};
 
 use super::ROWS_PER_LOCK;
-use crate::call::{CallExtension, encode_json, encode_versioned_json};
+use crate::call::{Call, CallExtension, encode_json};
 use crate::error::Result;
 use crate::openapi::ChangeResponses;
 use crate::parameters::{ExpectedVersion, Paging, PathId, WaitQuery, parse_query};
+use crate::responses::encode_policy;
 use crate::write::Completion;
-
-/// A policy with more rules is encoded on a blocking thread.
-const INLINE_RULE_COUNT: usize = 100;
 
 /// Creates a policy or replaces its rules.
 #[utoipa::path(put, path = "/v1/policies/{id}", tag = "policies", params(PathId, WaitQuery, ExpectedVersion),
@@ -28,7 +27,7 @@ const INLINE_RULE_COUNT: usize = 100;
 pub async fn put_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
     let PolicyRules { rules } = call.parse_body().await?;
-    call.write(Command::PutPolicy { id, rules }, Completion::Acknowledged).await
+    write_policy(&call, &id, PolicyWrite::Put(rules)).await
 }
 
 /// Removes and then adds rules, atomically.
@@ -37,7 +36,7 @@ pub async fn put_policy(Extension(call): CallExtension, PathId(id): PathId) -> R
 pub async fn patch_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
     let PolicyPatch { add, remove } = call.parse_body().await?;
-    call.write(Command::PatchPolicy { id, patch: RulePatch { add, remove } }, Completion::Acknowledged).await
+    write_policy(&call, &id, PolicyWrite::Patch(RulePatch { add, remove })).await
 }
 
 /// Deletes a policy that no VM uses.
@@ -50,7 +49,21 @@ pub async fn patch_policy(Extension(call): CallExtension, PathId(id): PathId) ->
 )]
 pub async fn delete_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
-    call.write(Command::DeletePolicy { id }, Completion::Acknowledged).await
+    call.write_deletion(Command::DeletePolicy { id: id.clone() }, |state| find_deletion(state, &id)).await
+}
+
+/// Returns a change that waits for every unacknowledged detachment of the deleted policy `id`, as its deletion does.
+fn find_deletion(state: &State, id: &Id) -> Option<Revision> {
+    let detachments = state.get_detachments(id);
+    let last_detachment = *detachments.last().filter(|_| !state.policies.contains_key(id))?;
+    if detachments.len() == 1 {
+        return Some(last_detachment);
+    }
+    let mut changes = state.unacknowledged.range(last_detachment..);
+    let covers_detachments = |change: &state::Change| {
+        detachments.iter().all(|detachment| change.prerequisites.binary_search(detachment).is_ok())
+    };
+    changes.find(|(_, change)| change.holders.is_empty() && covers_detachments(change)).map(|(&revision, _)| revision)
 }
 
 /// Restores the rules of an earlier version as a new version.
@@ -59,14 +72,11 @@ pub async fn delete_policy(Extension(call): CallExtension, PathId(id): PathId) -
 pub async fn roll_back_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
     let Rollback { version } = call.parse_body().await?;
-    if let Some(admission) = &call.admission {
-        // Every replica undoes the edits while it applies nothing else. Concurrent rollbacks can change which edits
-        // those are, so the whole history is charged.
-        let policy = call.read_local_state(|state| Ok(state.policies.get(&id).cloned()))?;
-        let edits = policy.iter().flat_map(|policy| &policy.history).flat_map(|entry| &entry.edit);
-        admission.charge_rewrite(edits.map(|edit| edit.get_size_bytes()).sum())?;
-    }
-    call.write(Command::RollbackPolicy { id, version }, Completion::Acknowledged).await
+    write_policy(&call, &id, PolicyWrite::Rollback(version)).await
+}
+
+async fn write_policy(call: &Call, id: &Id, write: PolicyWrite) -> Result<Response> {
+    call.await_completion(call.commit_policy_write(id, write).await?, Completion::Acknowledged).await
 }
 
 /// Returns a policy with its rules.
@@ -84,15 +94,14 @@ pub async fn get_policy(Extension(call): CallExtension, PathId(id): PathId) -> R
             ))
         })
         .await?;
-    let is_small = query.version.is_none() && policy.rules.len() <= INLINE_RULE_COUNT;
-    let encode_policy = move || {
-        let version = query.version.unwrap_or(policy.get_version());
-        let edits = policy.get_edits_since(version).ok_or(Refusal::UnknownVersion { policy: id.clone(), version })?;
-        let rules = edits.rev().try_fold(policy.rules.clone(), |rules, edit| rules.apply_delta(&edit.delta.invert()));
-        let rules = rules.map_err(Refusal::from)?;
-        Ok(encode_versioned_json(&Policy { id, version, vm_count, host_count, rules }, version))
+    let version = query.version.unwrap_or(policy.get_version());
+    let rules = if version == policy.get_version() {
+        policy.rules.clone()
+    } else {
+        let id = id.clone();
+        call.run_blocking(move || Ok(policy.reconstruct_rules(&id, version)?)).await?
     };
-    if is_small { encode_policy() } else { call.run_blocking(encode_policy).await }
+    encode_policy(call, Policy { id, version, vm_count, host_count, rules }).await
 }
 
 /// Lists the retained versions of a policy, with author and time.
@@ -117,6 +126,17 @@ pub async fn get_policy_history(Extension(call): CallExtension, PathId(id): Path
         });
         rule_count = rule_count + removed_rule_count - added_rule_count;
     }
+    // The oldest edit still leads back to its base, whose own edit and author are no longer retained.
+    if let Some(edit) = policy.history[0].edit.as_ref().filter(|_| versions.len() < HISTORY_LIMIT) {
+        versions.push(PolicyVersion {
+            version: edit.base,
+            author: None,
+            unix_time_ms: None,
+            rule_count,
+            added_rule_count: rule_count,
+            removed_rule_count: 0,
+        });
+    }
     Ok(encode_json(&PolicyHistory { versions }))
 }
 
@@ -130,23 +150,24 @@ pub async fn list_policies(Extension(call): CallExtension) -> Result<Response> {
     let prefix = tenant.as_ref().or(call.caller.get_tenant()).map_or_else(String::new, |tenant| format!("{tenant}."));
     let paging = Paging::parse(call.get_query())?;
     let tables = call.read_tables().await?;
-    let store = call.api.store.clone();
-    call.run_blocking(move || {
+    let collect_page = move || {
         let policies = list_policies_by_prefix(&tables, &prefix, &paging.after).map(|(id, policy)| PolicySummary {
             id: id.clone(),
             version: policy.get_version(),
             rule_count: policy.rules.len(),
             vm_count: 0,
         });
-        let mut page = paging.collect_page(policies, |policy| policy.id.to_string());
-        for policies in page.items.chunks_mut(ROWS_PER_LOCK) {
-            store.read_state(|state| {
-                policies.iter_mut().for_each(|policy| policy.vm_count = state.count_policy_vms(policy.id.as_str()));
-            });
-        }
-        Ok(encode_json(&page))
-    })
-    .await
+        Ok(paging.collect_page(policies, |policy| policy.id.to_string()))
+    };
+    let mut page = call.run_blocking(collect_page).await?;
+    // A tenant's job may have a low priority, so it must not take the apply lock.
+    for policies in page.items.chunks_mut(ROWS_PER_LOCK) {
+        call.api.store.read_state(|state| {
+            policies.iter_mut().for_each(|policy| policy.vm_count = state.count_policy_vms(policy.id.as_str()));
+        });
+        tokio::task::yield_now().await;
+    }
+    call.run_blocking(move || Ok(encode_json(&page))).await
 }
 
 /// Returns the policies whose id starts with `prefix` and is greater than `after`.

@@ -2,37 +2,50 @@
 
 use axum::Extension;
 use axum::response::Response;
-use epochwall_client::types::{BulkLoad, Cutover, Migration, MigrationState, Page, PageQuery, Vm, VmFilter, VmSpec};
+use epochwall_client::MAX_BULK_VM_COUNT;
+use epochwall_client::types::{
+    BulkLoad, Cutover, ItemVersion, Migration, MigrationState, Page, PageQuery, Vm, VmFilter, VmPatch, VmSpec,
+};
 use epochwall_policy::{Id, VmIdentity};
-use epochwall_protocol::command::{BulkVm, Command};
-use epochwall_protocol::state::{self, Decision, GrantState, Tables};
+use epochwall_protocol::command::Command;
+use epochwall_protocol::state::{self, BulkEdit, Decision, GrantState, Tables, VmEdit};
 use imbl::OrdSet;
 
 use crate::access::check_tenant_id;
-use crate::call::{CallExtension, encode_json, encode_versioned_json};
+use crate::call::{Call, CallExtension, encode_json, encode_versioned_json};
 use crate::error::{ApiError, Result};
+use crate::index_work::IndexWork;
 use crate::openapi::ChangeResponses;
 use crate::parameters::{ExpectedVersion, Paging, PathId, WaitQuery, parse_query};
 use crate::write::Completion;
 
-/// Creates a VM or changes its specification.
+/// Creates a VM or replaces its specification. An omitted `operator_policies` keeps its value.
 #[utoipa::path(put, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
     request_body = VmSpec, responses(ChangeResponses))]
 pub async fn put_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator_or_tenant()?;
-    let spec: VmSpec = call.parse_body().await?;
-    check_tenant_id(&spec.tenant)?;
-    if call.caller.is_operator() {
-        return call.write(Command::PutVm { id, spec: convert_spec(spec) }, Completion::Acknowledged).await;
-    }
-    call.caller.require_tenant_access(&spec.tenant)?;
-    let check_edit = |state: &state::State| check_operator_fields(&spec, &call.caller.find_vm(state, &id)?.spec);
-    // The command checks ownership again, so only a refusal needs to be linearizable.
-    if call.read_local_state(check_edit).is_err() {
-        call.read_state(check_edit).await?;
-    }
-    call.write(Command::SetVmPolicies { id, tenant: spec.tenant, policies: spec.policies }, Completion::Acknowledged)
-        .await
+    let edit = convert_patch(call.parse_body::<VmSpec>().await?.into())?;
+    edit_vm(&call, id, if call.caller.is_operator() { add_defaults(edit) } else { edit }).await
+}
+
+/// Changes only the given fields of an existing VM.
+#[utoipa::path(patch, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
+    request_body = VmPatch, responses(ChangeResponses))]
+pub async fn patch_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    call.caller.require_operator_or_tenant()?;
+    edit_vm(&call, id, convert_patch(call.parse_body().await?)?).await
+}
+
+/// Only the log may refuse the edit for the VM's state, because only the log knows whether it is a repeat.
+async fn edit_vm(call: &Call, id: Id, edit: VmEdit) -> Result<Response> {
+    edit.tenant.iter().try_for_each(|tenant| call.caller.require_tenant_access(tenant))?;
+    let work = call.read_local_state(|state| {
+        let policies = edit.policies.iter().flatten().filter(|policy| call.caller.can_access_policy(policy));
+        let vm = call.caller.find_vm(state, &id);
+        Ok(vm.map(|vm| IndexWork::of_attachment(state, vm, policies)).unwrap_or_default())
+    })?;
+    let command = Command::EditVm { id, edit: Box::new(edit), tenant: call.caller.get_tenant().cloned() };
+    call.await_completion(call.commit_with_work(command, work).await?, Completion::Acknowledged).await
 }
 
 /// Deletes a VM, and waits until no host forwards for it.
@@ -45,21 +58,34 @@ pub async fn put_vm(Extension(call): CallExtension, PathId(id): PathId) -> Resul
 )]
 pub async fn delete_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator()?;
-    call.write(Command::DeleteVm { id }, Completion::Acknowledged).await
+    let find_deletion = |state: &state::State| state.vms.get(&id).filter(|vm| vm.is_deleted).map(|vm| vm.spec_version);
+    call.write_deletion(Command::DeleteVm { id: id.clone() }, find_deletion).await
 }
 
-/// Puts all policies, then all VMs, or nothing.
+/// Puts all policies, then puts and patches all VMs, or changes nothing.
 #[utoipa::path(post, path = "/v1/bulk", tag = "vms", params(WaitQuery), request_body = BulkLoad, responses(ChangeResponses))]
 pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
-    let BulkLoad { policies, vms } = call.parse_body().await?;
-    let vms = vms.into_iter().map(|vm| {
+    let bulk: BulkLoad = call.parse_body().await?;
+    let vm_count = bulk.vms.len() + bulk.vm_patches.len();
+    if vm_count > MAX_BULK_VM_COUNT {
+        return Err(ApiError::invalid(format!(
+            "vms and vm_patches have {vm_count} items; the limit is {MAX_BULK_VM_COUNT}"
+        )));
+    }
+    let puts = bulk.vms.into_iter().map(|vm| {
         let (id, host, spec) = vm.into_parts();
-        check_tenant_id(&spec.tenant)?;
-        Ok(BulkVm { id, spec: convert_spec(spec), host })
+        Ok((id, add_defaults(convert_patch(spec.into())?), host))
     });
-    let policies = policies.into_iter().map(|policy| (policy.id, policy.rules)).collect();
-    call.write(Command::BulkLoad { policies, vms: vms.collect::<Result<_>>()? }, Completion::Acknowledged).await
+    let patches = bulk.vm_patches.into_iter().map(|vm| Ok((vm.id, convert_patch(vm.patch)?, None)));
+    let convert_versions = |items: Vec<ItemVersion>| items.into_iter().map(|item| (item.id, item.version)).collect();
+    let edit = BulkEdit {
+        policies: bulk.policies.into_iter().map(|policy| (policy.id, policy.rules)).collect(),
+        vms: puts.chain(patches).collect::<Result<_>>()?,
+        expected_policy_versions: convert_versions(bulk.expected_policies),
+        expected_vm_versions: convert_versions(bulk.expected_vms),
+    };
+    call.write(Command::EditBulk(edit), Completion::Acknowledged).await
 }
 
 /// Returns a VM with its placement.
@@ -150,38 +176,35 @@ fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm) -> Vm {
     }
 }
 
-/// Refuses a tenant's request that gives a different value for a field that only the operator sets.
-fn check_operator_fields(requested: &VmSpec, current: &state::VmSpec) -> Result<()> {
-    fn is_changed<T: PartialEq>(requested: &Option<T>, current: &T) -> bool {
-        requested.as_ref().is_some_and(|value| value != current)
-    }
-    let identity = &current.identity;
-    let differences = [
-        ("operator_policies", is_changed(&requested.operator_policies, &current.operator_policies)),
-        ("mac", is_changed(&requested.mac.map(Some), &identity.mac)),
-        ("addresses", is_changed(&requested.addresses, &identity.addresses)),
-        ("source_check", is_changed(&requested.source_check, &identity.source_check)),
-        ("additional_macs", is_changed(&requested.additional_macs, &identity.additional_macs)),
-        ("dhcp_servers", is_changed(&requested.dhcp_servers, &identity.dhcp_servers)),
-        ("serves_dhcp", is_changed(&requested.serves_dhcp, &identity.serves_dhcp)),
-        ("advertises_routers", is_changed(&requested.advertises_routers, &identity.advertises_routers)),
-    ];
-    match differences.iter().find(|(_, is_different)| *is_different) {
-        Some((field, _)) => Err(ApiError::forbidden(format!("only an operator token can change {field}"))),
-        None => Ok(()),
-    }
+fn convert_patch(patch: VmPatch) -> Result<VmEdit> {
+    patch.tenant.iter().try_for_each(check_tenant_id)?;
+    Ok(VmEdit {
+        can_create: false,
+        tenant: patch.tenant,
+        operator_policies: patch.operator_policies,
+        policies: patch.policies,
+        mac: patch.mac,
+        addresses: patch.addresses,
+        source_check: patch.source_check,
+        additional_macs: patch.additional_macs,
+        dhcp_servers: patch.dhcp_servers,
+        serves_dhcp: patch.serves_dhcp,
+        advertises_routers: patch.advertises_routers,
+    })
 }
 
-fn convert_spec(spec: VmSpec) -> state::VmSpec {
-    let identity = VmIdentity {
-        mac: spec.mac,
-        addresses: spec.addresses.unwrap_or_default(),
-        source_check: spec.source_check.unwrap_or(true),
-        additional_macs: spec.additional_macs.unwrap_or_default(),
-        dhcp_servers: spec.dhcp_servers.unwrap_or_default(),
-        serves_dhcp: spec.serves_dhcp.unwrap_or_default(),
-        advertises_routers: spec.advertises_routers.unwrap_or_default(),
-    };
-    let operator_policies = spec.operator_policies.unwrap_or_default();
-    state::VmSpec { tenant: spec.tenant, operator_policies, policies: spec.policies, identity }
+/// Turns an edit into an operator's PUT. Omitting `operator_policies` must not lift a restriction, so it has no default.
+fn add_defaults(edit: VmEdit) -> VmEdit {
+    let default = VmIdentity::default();
+    VmEdit {
+        can_create: true,
+        mac: edit.mac.or(Some(default.mac)),
+        addresses: edit.addresses.or(Some(default.addresses)),
+        source_check: edit.source_check.or(Some(default.source_check)),
+        additional_macs: edit.additional_macs.or(Some(default.additional_macs)),
+        dhcp_servers: edit.dhcp_servers.or(Some(default.dhcp_servers)),
+        serves_dhcp: edit.serves_dhcp.or(Some(default.serves_dhcp)),
+        advertises_routers: edit.advertises_routers.or(Some(default.advertises_routers)),
+        ..edit
+    }
 }

@@ -77,6 +77,12 @@ pub enum QuotaCommand {
         max_rules: Option<u64>,
         #[arg(long, group = "limits", value_name = "RATE")]
         changes_per_second: Option<u32>,
+        /// The rate at which the tenant's writes may make one host index rules
+        #[arg(long, group = "limits", value_name = "RATE")]
+        indexed_rules_per_second: Option<u32>,
+        /// The CPU time that the leader may spend on the tenant's large requests and responses
+        #[arg(long, group = "limits", value_name = "RATE")]
+        cpu_ms_per_second: Option<u32>,
     },
     /// Restore a tenant's default limits
     Reset { tenant: Id },
@@ -88,12 +94,21 @@ impl QuotaCommand {
         let tenant = match self {
             Self::List => return context.print(&client.list_all_quotas().await?, |quotas| format_quotas(quotas)),
             Self::Get { tenant } => tenant,
-            Self::Set { tenant, max_policies, max_rules, changes_per_second } => {
+            Self::Set {
+                tenant,
+                max_policies,
+                max_rules,
+                changes_per_second,
+                indexed_rules_per_second,
+                cpu_ms_per_second,
+            } => {
                 let current = client.get_quota(&tenant).await?.quota;
                 let quota = Quota {
                     max_policies: max_policies.unwrap_or(current.max_policies),
                     max_rules: max_rules.unwrap_or(current.max_rules),
                     changes_per_second: changes_per_second.unwrap_or(current.changes_per_second),
+                    indexed_rules_per_second: indexed_rules_per_second.or(current.indexed_rules_per_second),
+                    cpu_ms_per_second: cpu_ms_per_second.or(current.cpu_ms_per_second),
                 };
                 client.set_quota(&tenant, &quota).await?;
                 tenant
@@ -114,7 +129,9 @@ fn format_quotas(quotas: &[TenantQuota]) -> String {
             format!("{policy_count} of {}", quota.max_policies),
             format!("{rule_count} of {}", quota.max_rules),
             quota.changes_per_second.to_string(),
+            format_optional(quota.indexed_rules_per_second),
+            format_optional(quota.cpu_ms_per_second),
         ]
     });
-    format_table(["TENANT", "POLICIES", "RULES", "CHANGES/S"], rows)
+    format_table(["TENANT", "POLICIES", "RULES", "CHANGES/S", "INDEXED RULES/S", "CPU MS/S"], rows)
 }

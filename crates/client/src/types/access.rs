@@ -59,6 +59,14 @@ pub struct Quota {
     /// The sustained rate of writes.
     #[schema(minimum = 1)]
     pub changes_per_second: u32,
+    /// The sustained rate at which the tenant's writes may make one host index rules. Defaults to 200,000.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1)]
+    pub indexed_rules_per_second: Option<u32>,
+    /// The CPU time that the leader may spend on the tenant's large requests and responses. Defaults to 500.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1)]
+    pub cpu_ms_per_second: Option<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

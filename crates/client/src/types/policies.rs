@@ -10,7 +10,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::bounded::{deserialize_list, deserialize_optional_list};
 use super::vms::{MAX_ADDITIONAL_MACS_PER_VM, MAX_DHCP_SERVERS_PER_VM};
 
-use super::VmSpec;
+use super::{VmPatch, VmSpec};
 use crate::{MAX_BULK_POLICY_COUNT, MAX_BULK_VM_COUNT};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -94,7 +94,7 @@ pub struct Rollback {
     pub version: u64,
 }
 
-/// Puts all policies, then all VMs, or nothing.
+/// Puts all policies, then puts and patches all VMs, or changes nothing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BulkLoad {
@@ -104,6 +104,36 @@ pub struct BulkLoad {
     #[serde(default, deserialize_with = "deserialize_list::<_, _, MAX_BULK_VM_COUNT>")]
     #[schema(max_items = 10000)]
     pub vms: Vec<BulkVm>,
+    /// Changes only the given fields, and creates no VM. Use it to edit VMs that were listed earlier.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_list::<_, _, MAX_BULK_VM_COUNT>")]
+    #[schema(max_items = 10000)]
+    pub vm_patches: Vec<BulkVmPatch>,
+    /// The load is refused with 412 unless each of these policies has the given version before it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_list::<_, _, MAX_BULK_POLICY_COUNT>")]
+    #[schema(max_items = 50000)]
+    pub expected_policies: Vec<ItemVersion>,
+    /// The same for VMs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_list::<_, _, MAX_BULK_VM_COUNT>")]
+    #[schema(max_items = 10000)]
+    pub expected_vms: Vec<ItemVersion>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BulkVmPatch {
+    pub id: Id,
+    pub patch: VmPatch,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ItemVersion {
+    pub id: Id,
+    /// 0 means that the item must not exist.
+    pub version: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -13,8 +13,8 @@ const MAX_ADDRESSES_PER_VM: usize = 256;
 pub(super) const MAX_ADDITIONAL_MACS_PER_VM: usize = 32;
 pub(super) const MAX_DHCP_SERVERS_PER_VM: usize = 16;
 
-/// With an operator token this replaces the whole specification. With a tenant token it changes only `policies`, and
-/// each optional field must be omitted or keep its value.
+/// With an operator token each omitted field gets its default, apart from `operator_policies`. With a tenant token it
+/// changes only `policies`, and each optional field must be omitted or keep its value.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct VmSpec {
@@ -23,7 +23,7 @@ pub struct VmSpec {
     #[serde(deserialize_with = "deserialize_list::<_, _, MAX_POLICIES_PER_VM>")]
     #[schema(max_items = 16)]
     pub policies: Vec<Id>,
-    /// Evaluated before `policies`.
+    /// Evaluated before `policies`. If omitted, it keeps its value.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_POLICIES_PER_VM>")]
     #[schema(max_items = 16)]
@@ -70,6 +70,71 @@ impl VmSpec {
             advertises_routers: None,
         }
     }
+}
+
+/// The fields of a VM to change. The others keep their values. A tenant token can change only `policies`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VmPatch {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<Id>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_POLICIES_PER_VM>")]
+    #[schema(max_items = 16)]
+    pub policies: Option<Vec<Id>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_POLICIES_PER_VM>")]
+    #[schema(max_items = 16)]
+    pub operator_policies: Option<Vec<Id>>,
+    /// Null removes it.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<MacAddress>)]
+    pub mac: Option<Option<MacAddress>>,
+    /// The addresses or prefixes that the VM may send from.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_addresses")]
+    #[schema(value_type = Option<Vec<String>>, max_items = 256)]
+    pub addresses: Option<Vec<IpNet>>,
+    /// False lets a router VM send from any address.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_check: Option<bool>,
+    /// MAC addresses that the VM may use besides `mac`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_ADDITIONAL_MACS_PER_VM>")]
+    #[schema(max_items = 32)]
+    pub additional_macs: Option<Vec<MacAddress>>,
+    /// The unicast addresses of the DHCP servers and relays that the VM may exchange DHCP messages with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "deserialize_optional_list::<_, _, MAX_DHCP_SERVERS_PER_VM>")]
+    #[schema(value_type = Option<Vec<String>>, max_items = 16)]
+    pub dhcp_servers: Option<Vec<IpAddr>>,
+    /// True lets the VM send DHCP replies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serves_dhcp: Option<bool>,
+    /// True lets the VM send router advertisements.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub advertises_routers: Option<bool>,
+}
+
+impl From<VmSpec> for VmPatch {
+    fn from(spec: VmSpec) -> Self {
+        Self {
+            tenant: Some(spec.tenant),
+            policies: Some(spec.policies),
+            operator_policies: spec.operator_policies,
+            mac: spec.mac.map(Some),
+            addresses: spec.addresses,
+            source_check: spec.source_check,
+            additional_macs: spec.additional_macs,
+            dhcp_servers: spec.dhcp_servers,
+            serves_dhcp: spec.serves_dhcp,
+            advertises_routers: spec.advertises_routers,
+        }
+    }
+}
+
+/// Distinguishes a null field from an omitted one.
+fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(input: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(input).map(Some)
 }
 
 pub(super) fn deserialize_addresses<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Vec<IpNet>>, D::Error> {

@@ -1,0 +1,123 @@
+//! Charges a tenant's writes by the rules that they make a host index, so that no tenant builds up a backlog there.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use epochwall_policy::Id;
+use epochwall_protocol::HostIndex;
+use epochwall_protocol::state::{State, Vm};
+
+use crate::error::Result;
+use crate::limits::Admission;
+use crate::rate_limiter::RateLimiter;
+
+/// A tenant may spend this much of its `indexed_rules_per_second` at once: by default, its whole quota of rules.
+const BURST: Duration = Duration::from_secs(10);
+/// A host rebuilds a policy's index about once for this many removed and added rules, and at most once for each write.
+const EDITS_PER_REBUILD: usize = 256;
+/// A change of one rule, which is up to two edits, is never refused: a tenant can always revoke a rule.
+const EXEMPT_EDIT_COUNT: usize = 2;
+/// `changes_per_second` bounds the work of writes that index no more than this.
+const EXEMPT_RULE_COUNT: usize = 1024;
+/// Policies on more hosts than this share one account, so that charging takes constant time.
+const HOST_ACCOUNT_LIMIT: usize = 64;
+
+/// A host, or `None` for the policies that are on many.
+type Account = Option<HostIndex>;
+
+/// What one write makes hosts index.
+#[derive(Debug, Default)]
+pub struct IndexWork {
+    rule_counts: Vec<(Account, usize)>,
+}
+
+impl IndexWork {
+    /// `edit_count` rules are removed from or added to `policy`, which then has `rule_count` rules.
+    pub fn of_edit(state: &State, policy: &Id, rule_count: usize, edit_count: usize) -> Self {
+        let rule_count = rule_count * edit_count.min(EDITS_PER_REBUILD) / EDITS_PER_REBUILD;
+        if edit_count <= EXEMPT_EDIT_COUNT || rule_count <= EXEMPT_RULE_COUNT {
+            return Self::default();
+        }
+        let hosts = state.list_policy_hosts(policy.as_str()).take(HOST_ACCOUNT_LIMIT + 1);
+        let rule_counts: Vec<_> = hosts.map(|host| (Some(host), rule_count)).collect();
+        Self {
+            rule_counts: if rule_counts.len() > HOST_ACCOUNT_LIMIT { vec![(None, rule_count)] } else { rule_counts },
+        }
+    }
+
+    /// `policies` become attached to `vm`. A host indexes a policy once, however many of its VMs use it.
+    pub fn of_attachment<'a>(state: &State, vm: &Vm, policies: impl Iterator<Item = &'a Id> + Clone) -> Self {
+        let count_new_rules = |host| {
+            let new_ids = policies.clone().filter(|id| !state.is_policy_on_host(id, host));
+            (Some(host), new_ids.filter_map(|id| state.policies.get(id)).map(|policy| policy.rules.len()).sum())
+        };
+        let rule_counts = vm.grants.iter().map(|grant| count_new_rules(grant.host));
+        Self { rule_counts: rule_counts.filter(|&(_, rule_count)| rule_count > EXEMPT_RULE_COUNT).collect() }
+    }
+}
+
+#[derive(Default)]
+pub struct IndexBudget(HashMap<Account, RateLimiter>);
+
+impl IndexBudget {
+    /// Charges all accounts of `work`, or none and returns how long until it would be admitted. Work that exceeds the
+    /// burst is admitted once its accounts have no debt.
+    fn acquire(&mut self, work: &IndexWork, rules_per_second: u32, now: Instant) -> std::result::Result<(), Duration> {
+        let compute_cost = |rule_count: usize| Duration::from_secs(rule_count as u64) / rules_per_second.max(1);
+        let compute_delay = |(account, rule_count): &(Account, usize)| {
+            let debt = self.0.get(account).map_or(Duration::ZERO, |limiter| limiter.get_debt(now));
+            (debt + compute_cost(*rule_count).min(BURST)).saturating_sub(BURST)
+        };
+        if let Some(delay) = work.rule_counts.iter().map(compute_delay).max().filter(|delay| !delay.is_zero()) {
+            return Err(delay);
+        }
+        if self.0.len() + work.rule_counts.len() > self.0.capacity() {
+            self.0.retain(|_, limiter| !limiter.get_debt(now).is_zero());
+        }
+        for &(account, rule_count) in &work.rule_counts {
+            self.0.entry(account).or_insert_with(|| RateLimiter::new(now)).charge(compute_cost(rule_count), now);
+        }
+        Ok(())
+    }
+}
+
+impl Admission {
+    pub fn charge_index_work(&self, work: &IndexWork) -> Result<()> {
+        let rate = self.quota.indexed_rules_per_second;
+        let result = self.tenant.index_budget.lock().acquire(work, rate, Instant::now());
+        let unit = "indexed rules per second on each host (quota indexed_rules_per_second)";
+        result.map_err(|delay| self.tenant.describe_limit(delay, rate, unit))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwall_protocol::state::Quota;
+
+    use super::*;
+
+    fn build_work(hosts: &[HostIndex], rule_count: usize) -> IndexWork {
+        IndexWork { rule_counts: hosts.iter().map(|&host| (Some(host), rule_count)).collect() }
+    }
+
+    #[test]
+    fn default_quota_admits_frequent_large_replacements_and_refuses_a_flood() {
+        let (start, rate) = (Instant::now(), Quota::default().indexed_rules_per_second);
+        let count_admitted = |rule_count, writes_per_second: u32| {
+            let (mut budget, work) = (IndexBudget::default(), build_work(&[0], rule_count));
+            let times =
+                (0..100 * writes_per_second).map(|index| start + Duration::from_secs(1) * index / writes_per_second);
+            times.filter(|&now| budget.acquire(&work, rate, now).is_ok()).count()
+        };
+        assert_eq!([count_admitted(20_000, 5), count_admitted(100_000, 1)], [500, 100]);
+        assert_eq!(count_admitted(100_000, 45), 219);
+    }
+
+    #[test]
+    fn each_host_has_its_own_account_and_a_refusal_charges_none() {
+        let (mut budget, now) = (IndexBudget::default(), Instant::now());
+        assert_eq!(budget.acquire(&build_work(&[0], 30), 1, now), Ok(()));
+        assert_eq!(budget.acquire(&build_work(&[1, 0], 10), 1, now), Err(Duration::from_secs(30)));
+        assert_eq!(budget.acquire(&build_work(&[1], 10), 1, now), Ok(()));
+    }
+}

@@ -1,0 +1,66 @@
+//! A repeated write never gets an answer that hides a change which is committed, or not yet enforced.
+
+use epochwall_harness::cluster::ClusterConfig;
+use serde_json::Value::Null;
+use serde_json::json;
+
+use super::fixture::{SHARED, TestCluster};
+
+#[test]
+fn repeat_with_a_key_returns_the_first_result_whatever_became_of_the_vm() {
+    SHARED.create_vm("repeater", "host-0");
+    let (operator, tenant) = (SHARED.get_operator(), SHARED.create_tenant("repeater"));
+    let spec = json!({"tenant": "repeater", "policies": [], "source_check": true});
+    let put_vm = || tenant.with_header("idempotency-key", "detach").send("PUT /v1/vms/repeater-vm", spec.clone());
+    let first = put_vm().expect(200);
+    operator.run("vm update repeater-vm --source-check false").expect(0, "enforced");
+    assert_eq!(put_vm().expect(200), first);
+    operator.send("DELETE /v1/vms/repeater-vm", Null).expect(200);
+    assert_eq!(put_vm().expect(200), first);
+    tenant.send("PUT /v1/vms/repeater-vm", spec.clone()).expect(404);
+}
+
+#[test]
+fn repeat_without_a_key_waits_for_the_hosts() {
+    // The lease outlasts the test, so each change waits for as long as the host is paused.
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 2).with_lease_ms(60_000));
+    let operator = cluster.get_operator();
+    cluster.create_vm("acme", "host-0");
+    cluster.create_vm("globex", "host-0");
+    operator.run("vm create acme-second --tenant acme --policies acme.web --host host-1").expect(0, "open");
+    let version = operator.get("/v1/vms/acme-vm")["version"].clone();
+    cluster.pause_node("host-0").unwrap();
+    cluster.pause_node("host-1").unwrap();
+
+    let deletions = ["/v1/vms/acme-vm", "/v1/vms/acme-second", "/v1/policies/acme.web"];
+    for path in deletions {
+        let [first, repeat] =
+            [(); 2].map(|()| operator.send(&format!("DELETE {path}?timeout_ms=500"), Null).expect(504));
+        assert_eq!([&repeat["state"], &repeat["revision"]], [&json!("committed"), &first["revision"]]);
+        assert_eq!(
+            operator.send(&format!("DELETE {path}?wait=false"), Null).expect(202)["revision"],
+            first["revision"]
+        );
+    }
+    operator.with_header("if-match", &version).send("DELETE /v1/vms/acme-vm?wait=false", Null).expect(202);
+    let remove_rule =
+        |query| operator.send(&format!("PATCH /v1/policies/globex.web{query}"), json!({"remove": ["port-80"]}));
+    remove_rule("?wait=false").expect(202);
+    remove_rule("?timeout_ms=500").expect_problem(409, "not yet enforced");
+
+    cluster.resume_node("host-0").unwrap();
+    cluster.resume_node("host-1").unwrap();
+    remove_rule("").expect_problem(422, "port-80");
+    assert!(!cluster.is_forwarded("host-0", "globex-vm", 80));
+    for path in deletions {
+        assert!([200, 404].contains(&operator.send(&format!("DELETE {path}"), Null).status));
+        operator.send(&format!("DELETE {path}"), Null).expect(404);
+    }
+    assert!(!cluster.is_forwarded("host-0", "acme-vm", 80));
+}
+
+#[test]
+fn certificate_revocation_is_committed_and_not_called_enforced() {
+    let change = SHARED.get_operator().send("POST /v1/revoked-certificates", json!({"serial": "0badcafe"})).expect(200);
+    assert_eq!(change["state"], "committed");
+}

@@ -1,0 +1,162 @@
+//! Proposes a large policy write as chunks, and then commits it with one short entry.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::sync::{Arc, Weak};
+
+use epochwall_policy::Id;
+use epochwall_protocol::Revision;
+use epochwall_protocol::command::{Command, Outcome, Refusal, Request};
+use epochwall_protocol::state::{Upload, UploadChunk, UploadId, UploadPlan};
+use parking_lot::Mutex;
+use tokio::sync::{RwLock, Semaphore, oneshot};
+
+use crate::{Store, StoreError};
+
+/// The uncommitted chunks of all uploads, and so the most that a small write can wait for.
+const WINDOW_CHUNK_COUNT: usize = 4;
+
+pub(crate) struct Uploads {
+    window: Arc<Semaphore>,
+    /// One upload of each tenant competes for the window, whose queue is first in, first out.
+    tenant_locks: KeyedLocks<Option<Id>>,
+    policy_locks: KeyedLocks<Id>,
+}
+
+impl Default for Uploads {
+    fn default() -> Self {
+        let window = Arc::new(Semaphore::new(WINDOW_CHUNK_COUNT));
+        Self { window, tenant_locks: KeyedLocks(Mutex::default()), policy_locks: KeyedLocks(Mutex::default()) }
+    }
+}
+
+impl Store {
+    /// A small write holds this lock shared, and an upload exclusively, so that small writes cannot keep moving its base.
+    pub fn get_policy_lock(&self, policy: &Id) -> Arc<RwLock<()>> {
+        self.0.admission.uploads.policy_locks.get(policy)
+    }
+
+    /// Like [`Self::submit`] for the write that `plan` describes. `build_request` adds the author and the conditions to a
+    /// command. Dropping the future frees the upload.
+    pub async fn submit_upload(
+        &self,
+        mut plan: UploadPlan,
+        tenant: Option<Id>,
+        build_request: impl Fn(Command) -> Request,
+        on_queued: impl FnOnce(),
+    ) -> Result<Outcome, StoreError> {
+        let begin = Request { idempotency: None, predecessor: None, ..build_request(plan.build_begin_command()) };
+        let guard = match self.upload_chunks(begin, std::mem::take(&mut plan.chunks), tenant).await {
+            Ok(guard) => guard,
+            Err(StoreError::Refused(refusal)) => {
+                return self.confirm_refusal(&plan.policy, plan.base, refusal, build_request).await;
+            }
+            // The commit entry was not proposed, so this attempt has no effect.
+            Err(StoreError::OutcomeUnknown) => return Err(StoreError::NotLeader),
+            Err(error) => return Err(error),
+        };
+        if let Some(upload) = self.find_upload(guard.upload) {
+            self.stage_upload(guard.upload, &upload).await?;
+        }
+        self.submit(build_request(plan.build_commit_command(guard.upload)), on_queued).await
+    }
+
+    /// The step between a complete upload and its commit. Only the write's author, and later writes of the same policy,
+    /// wait for it. `upload` is in the replicated state, with the policy's id, its complete new rules and their delta.
+    async fn stage_upload(&self, _id: UploadId, _upload: &Upload) -> Result<(), StoreError> {
+        self.wait_for_relays().await
+    }
+
+    /// Returns `refusal`, which was derived from version `base` of `policy`, unless the log has another answer: an earlier
+    /// attempt's outcome, a failed condition, or [`Refusal::BaseMoved`].
+    pub async fn confirm_refusal(
+        &self,
+        policy: &Id,
+        base: Revision,
+        refusal: Refusal,
+        build_request: impl Fn(Command) -> Request,
+    ) -> Result<Outcome, StoreError> {
+        // No upload has the id 0, so the entry changes nothing.
+        let command = Command::CommitUpload { id: policy.clone(), base, upload: 0, digest: [0; 32] };
+        match self.submit(build_request(command), || ()).await {
+            Err(StoreError::Refused(Refusal::UploadIncomplete)) => Err(refusal.into()),
+            result => result,
+        }
+    }
+
+    async fn upload_chunks(
+        &self,
+        begin: Request,
+        chunks: Vec<UploadChunk>,
+        tenant: Option<Id>,
+    ) -> Result<UploadGuard, StoreError> {
+        let uploads = &self.0.admission.uploads;
+        // Tasks complete their proposals even if this future is dropped, so no upload is left without a guard, and no
+        // uncommitted chunk without a permit.
+        let store = self.clone();
+        let beginning = tokio::spawn(async move {
+            let upload = store.submit(begin, || ()).await?.revision;
+            Ok::<_, StoreError>(UploadGuard { store, upload })
+        });
+        let guard = beginning.await.map_err(|_| StoreError::NotLeader)??;
+        let tenant_turn = uploads.tenant_locks.get(&tenant).write_owned().await;
+        let mut proposals = Vec::with_capacity(chunks.len());
+        for chunk in chunks {
+            self.wait_for_relays().await?;
+            let permit = uploads.window.clone().acquire_owned().await;
+            let request = Request::from(Command::ExtendUpload { upload: guard.upload, chunk });
+            let (store, (queued_sender, queued)) = (self.clone(), oneshot::channel());
+            proposals.push(tokio::spawn(async move {
+                let _permit = permit;
+                store.submit(request, || _ = queued_sender.send(())).await
+            }));
+            if queued.await.is_err() {
+                break;
+            }
+        }
+        drop(tenant_turn);
+        for proposal in proposals {
+            proposal.await.map_err(|_| StoreError::NotLeader)??;
+        }
+        Ok(guard)
+    }
+
+    fn find_upload(&self, upload: UploadId) -> Option<Arc<Upload>> {
+        self.read_state(|state| state.uploads.get(&upload).cloned())?
+    }
+}
+
+/// Frees an upload that was not committed. If this node has stopped leading, the next term's first entry does.
+struct UploadGuard {
+    store: Store,
+    upload: UploadId,
+}
+
+impl Drop for UploadGuard {
+    fn drop(&mut self) {
+        if self.store.find_upload(self.upload).is_some() {
+            let request = Request::from(Command::FreeUpload { upload: self.upload });
+            self.store.get_consensus().propose_detached(request.encode());
+        }
+    }
+}
+
+/// A lock for each key that is in use.
+struct KeyedLocks<K>(Mutex<HashMap<K, Weak<RwLock<()>>>>);
+
+impl<K: Clone + Eq + Hash> KeyedLocks<K> {
+    fn get(&self, key: &K) -> Arc<RwLock<()>> {
+        let mut locks = self.0.lock();
+        if let Some(lock) = locks.get(key).and_then(Weak::upgrade) {
+            return lock;
+        }
+        if locks.len() == locks.capacity() {
+            locks.retain(|_, lock| lock.strong_count() > 0);
+            let live_count = locks.len();
+            locks.reserve(live_count);
+        }
+        let lock = Arc::default();
+        locks.insert(key.clone(), Arc::downgrade(&lock));
+        lock
+    }
+}
