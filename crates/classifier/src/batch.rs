@@ -101,6 +101,15 @@ impl<'a, const W: usize> Batch<'a, W> {
         packets & u64::MAX >> (BATCH_SIZE - self.packet_count)
     }
 
+    /// Makes exactly those packets contested whose outcome a rule with `precedence` would override.
+    #[inline(always)]
+    pub fn contest_overridden_by<S: Simd>(&mut self, simd: S, precedence: u64) {
+        let packets = self.list_overridden_by(simd, precedence);
+        for (packet, outcome) in self.outcomes.iter_mut().enumerate() {
+            *outcome = (*outcome & !IS_CONTESTED) | ((packets >> packet & 1) * IS_CONTESTED);
+        }
+    }
+
     /// Returns one bit per packet, set if its outcome has any of `bits`. The batch must not be empty.
     #[inline(always)]
     pub fn list_with_bits<S: Simd>(&self, simd: S, bits: u64) -> u64 {

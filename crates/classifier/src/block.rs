@@ -78,10 +78,9 @@ impl<const W: usize> Block<W> {
         mismatch.bitcast::<u64x8<S>>().simd_eq(0)
     }
 
-    /// Returns the outcome of the first rule that matches `key`, with `token` and the lane as its token.
+    /// Returns the outcome of the first rule of `lanes`, with `token` and the lane as its token.
     #[inline(always)]
-    pub fn find_match<S: Simd>(&self, simd: S, key: &PacketKey<W>, token: u32) -> Outcome {
-        let lanes = self.match_key(simd, key);
+    pub fn get_first_outcome<S: Simd>(&self, simd: S, lanes: mask64x8<S>, token: u32) -> Outcome {
         if count_registers(simd) == 1 {
             let tokens = u64x8::from_fn(simd, |lane| u64::from(token | encode_position(0, lane)));
             let outcomes = u64x8::load_array_ref(simd, &self.attributes) & OUTCOME_MASK | tokens;

@@ -13,6 +13,7 @@ use crate::cost::{
 use crate::entry::{CONTESTED_MASK, Entry, IS_CONTESTED, IS_CONTESTED_BY_TABLE};
 use crate::key::PacketKey;
 use crate::part::Part;
+use crate::patched_blocks::PatchedBlocks;
 use crate::remainder::{GROUP_RULES, HEAD_RULES, MAX_EXAMINED_POSITION, MAX_REMAINDER_RULES, Remainder};
 use crate::shape_search::ShapeSearch;
 use crate::tables::{
@@ -76,13 +77,14 @@ impl<'a, const W: usize> Builder<'a, W> {
         let part = Part {
             slots: vec![0; RESERVED_SLOTS],
             built_blocks: Arc::default(),
-            patched_blocks: Vec::new(),
+            patched_blocks: PatchedBlocks::default(),
             directory: Directory::EMPTY,
             table_count: 0,
             deferred_tables: 0,
             trailing_tables: 0,
             trailing_precedence: 0,
             remainders: Arc::new([]),
+            overflow: Vec::new(),
             longest_chains: [0; MAX_TABLES],
             lookup_cost: 0,
             built_rule_count: entries.len(),

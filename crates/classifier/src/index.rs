@@ -12,9 +12,6 @@ use crate::lineage::Lineage;
 use crate::outcome::{Outcome, TOKEN_EGRESS, TOKEN_IPV6};
 use crate::part::Part;
 
-/// Larger deltas are left to a full build, which need not run on the caller's thread.
-const MAX_DELTA_RULES: usize = 256;
-
 /// The parts of one address family, indexed by [`Direction`]. A part without rules is absent.
 pub(crate) type PartPair<const W: usize> = [Option<Arc<Part<W>>>; 2];
 
@@ -56,12 +53,14 @@ impl PolicyIndex {
 
     /// Returns the index of the rules after `delta`. It shares most of its memory with `self`.
     ///
-    /// Returns `None` if the caller must use [`Self::build`]: `delta` is large, it removes a rule that `self` lacks,
-    /// or many rules were added after [`Self::needs_rebuild`] became true.
+    /// Returns `None` if the caller must use [`Self::build`]: `delta` is not [patchable](RuleDelta::is_patchable), or it
+    /// removes a rule that `self` lacks. No sequence of earlier deltas makes it fail.
     pub fn apply_delta(&self, delta: &RuleDelta) -> Option<Self> {
-        if delta.removed.len() + delta.added.len() > MAX_DELTA_RULES {
-            return None;
-        }
+        delta.is_patchable().then(|| self.apply_large_delta(delta))?
+    }
+
+    /// [`Self::apply_delta`] for a delta of any size. It may take as long as a build.
+    pub fn apply_large_delta(&self, delta: &RuleDelta) -> Option<Self> {
         let (removed, added) = (SplitRules::new(&delta.removed), SplitRules::new(&delta.added));
         Some(Self {
             ipv4: patch_parts(&self.ipv4, &removed.ipv4, &added.ipv4)?,

@@ -31,8 +31,8 @@ impl InstructionSet {
 
 /// Compiles `stage` as a function of its own, so that it has all registers and its own line in a profile.
 #[inline(never)]
-pub(crate) fn call_separately<S: Simd>(simd: S, stage: impl FnOnce()) {
-    simd.vectorize(stage);
+pub(crate) fn call_separately<S: Simd, T>(simd: S, stage: impl FnOnce() -> T) -> T {
+    simd.vectorize(stage)
 }
 
 /// Counts the registers of a 64-byte vector. Only with one are permutations and compressions single instructions.

@@ -221,7 +221,11 @@ impl Stages {
             );
             self.search_tables(simd, batch, contested, part, part.deferred_tables);
         }
-        for remainder in part.remainders.iter() {
+        for (index, remainder) in part.iter_remainders().enumerate() {
+            if index >= part.remainders.len() {
+                std::hint::cold_path();
+                batch.contest_overridden_by(simd, remainder.get_first_precedence());
+            }
             call_separately(
                 simd,
                 #[inline(always)]
@@ -265,7 +269,7 @@ impl Stages {
         batch: &mut Batch<'_, W>,
         parts: &[Option<&Part<W>>; BATCH_SIZE],
     ) {
-        call_separately(
+        let has_overflow = call_separately(
             simd,
             #[inline(always)]
             || self.probes.search_parts(simd, batch, parts),
@@ -275,5 +279,12 @@ impl Stages {
             #[inline(always)]
             || self.remainder.search_parts(simd, batch, &mut self.probes, parts),
         );
+        if has_overflow {
+            call_separately(
+                simd,
+                #[inline(always)]
+                || self.remainder.search_overflows(simd, batch, &mut self.probes, parts),
+            );
+        }
     }
 }

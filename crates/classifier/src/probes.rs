@@ -5,14 +5,16 @@
 //! their blocks has no branch that depends on a packet. It writes each outcome to its target, and vectors then take each
 //! packet's minimum.
 
-use fearless_simd::{mask32x16, prelude::*, u32x16};
+use fearless_simd::{mask32x16, mask64x8, prelude::*, u32x16};
 
 use crate::batch::{BATCH_SIZE, BATCH_VECTORS, Batch, Keys, iter_bits};
 use crate::block::{BLOCK_LANES, Block};
 use crate::entry::Entry;
+use crate::key::PacketKey;
 use crate::lanes::{LANE_COUNT, append_lanes, number_lanes};
 use crate::outcome::{Outcome, TOKEN_REMAINDER};
 use crate::part::Part;
+use crate::patched_blocks::PatchedBlocks;
 use crate::selection::Selection;
 use crate::tables::{
     AddressLanes, MAX_CHAIN_LENGTH, MAX_TABLES, SLOT_BLOCK_SHIFT, SLOT_FILTER_MASK, SLOT_LENGTH_SHIFT, get_chain_length,
@@ -27,7 +29,9 @@ const LIST_CAPACITY: usize = BATCH_SIZE * MAX_TABLES + LANE_COUNT;
 pub(crate) struct Blocks<'a, const W: usize> {
     pub built: &'a [Block<W>],
     /// Their numbers follow those of `built`.
-    pub patched: &'a [Block<W>],
+    pub patched: Option<&'a PatchedBlocks<W>>,
+    /// For each block, one bit per rule that must not match. Empty if there is none.
+    pub removed_lanes: &'a [u8],
     /// What tokens add to a block number.
     pub first_number: u16,
 }
@@ -37,8 +41,22 @@ impl<'a, const W: usize> Blocks<'a, W> {
     pub fn get(self, block_number: usize) -> &'a Block<W> {
         self.built.get(block_number).unwrap_or_else(|| {
             std::hint::cold_path();
-            &self.patched[block_number - self.built.len()]
+            self.patched.expect("only a table has patched blocks").get(block_number - self.built.len())
         })
+    }
+
+    /// Returns the lanes of a block whose rules match `key` and are not removed.
+    #[inline(always)]
+    pub fn match_key<S: Simd>(self, simd: S, block_number: usize, key: &PacketKey<W>) -> mask64x8<S> {
+        self.drop_removed(simd, block_number, self.get(block_number).match_key(simd, key))
+    }
+
+    #[inline(always)]
+    fn drop_removed<S: Simd>(self, simd: S, block_number: usize, lanes: mask64x8<S>) -> mask64x8<S> {
+        if let Some(&removed) = self.removed_lanes.get(block_number) {
+            return lanes & mask64x8::from_bitmask(simd, u64::from(!removed));
+        }
+        lanes
     }
 }
 
@@ -133,14 +151,15 @@ impl ProbeScratch {
         }
     }
 
-    /// Hashes one packet for 16 tables per vector, so each packet may search a different part.
+    /// Hashes one packet for 16 tables per vector, so each packet may search a different part. Returns whether some part
+    /// has an overflow.
     #[inline(always)]
     pub fn search_parts<S: Simd, const W: usize>(
         &mut self,
         simd: S,
         batch: &mut Batch<'_, W>,
         parts: &[Option<&Part<W>>; BATCH_SIZE],
-    ) {
+    ) -> bool {
         let used_parts = &parts[..batch.packet_count];
         for ((addresses, part), key) in self.addresses.iter_mut().zip(used_parts).zip(batch.keys) {
             if let Some(part) = part {
@@ -153,7 +172,7 @@ impl ProbeScratch {
             read_slots(&part.slots, low);
             if part.table_count > low.len() { read_slots(&part.slots, high) } else { high.fill(0) }
         }
-        let (mut probe_count, mut table_count, mut has_long_chain) = (0, 0, false);
+        let (mut probe_count, mut table_count, mut has_long_chain, mut overflow_counts) = (0, 0, false, 0);
         let first_targets = number_lanes(simd, 0) * BATCH_SIZE as u32;
         for (packet, part) in used_parts.iter().enumerate() {
             if let Some(part) = part {
@@ -165,11 +184,13 @@ impl ProbeScratch {
                 );
                 table_count = table_count.max(part.table_count);
                 has_long_chain |= part.has_long_chain();
+                overflow_counts |= part.overflow.len();
             }
         }
         self.check_chains(simd, batch, probe_count, table_count, has_long_chain, |packet| {
             parts[packet].map(Part::get_blocks)
         });
+        overflow_counts != 0
     }
 
     #[inline(always)]
@@ -254,7 +275,9 @@ impl ProbeScratch {
             let packet = target % BATCH_SIZE;
             let Some(blocks) = get_blocks(packet) else { continue };
             let outcome = &mut self.outcomes.as_flattened_mut()[target];
-            *outcome = blocks.get(block_number.into()).find_match(simd, &keys[packet], token).0;
+            let block = blocks.get(block_number.into());
+            let lanes = blocks.drop_removed(simd, block_number.into(), block.match_key(simd, &keys[packet]));
+            *outcome = block.get_first_outcome(simd, lanes, token).0;
             // A second store, to the token's block number, keeps the outcome out of the general registers.
             bytemuck::cast_mut::<u64, [u16; 4]>(outcome)[0] = blocks.first_number + block_number;
         }

@@ -28,9 +28,11 @@ pub use id::{Id, IdError};
 pub use identity::{MacAddress, MacAddressError, VmIdentity};
 pub use ipnet;
 pub use rule::{Action, Direction, PacketHeader, PortRange, Rule, protocol};
-pub use rule_set::{Digest, PolicyMatch, RuleDelta, RulePatch, RuleSet, find_policy_match};
+pub use rule_set::{Digest, PolicyMatch, RuleDelta, RulePatch, RuleSet, find_policy_match, is_delta_patchable};
 
 /// The largest number of rules in one policy.
 pub const MAX_RULES_PER_POLICY: usize = 100_000;
+/// The most removed and added rules in a delta that needs no index build; see [`is_delta_patchable`].
+pub const MAX_PATCHED_RULES: usize = 1_024;
 /// The largest number of policies attached to one VM.
 pub const MAX_POLICIES_PER_VM: usize = 16;

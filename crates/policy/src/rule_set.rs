@@ -7,7 +7,7 @@ mod change;
 use std::{fmt, sync::Arc};
 
 pub(crate) use builder::RuleCollector;
-pub use change::{RuleDelta, RulePatch};
+pub use change::{RuleDelta, RulePatch, is_delta_patchable};
 use serde::{Deserialize, Serialize};
 
 use crate::{

@@ -129,6 +129,8 @@ impl<const W: usize> Remainder<W> {
             ranked_fields: fields.into(),
             summaries: summaries.into(),
             max_false_candidates,
+            removed: Arc::default(),
+            built_rule_count: entries.len(),
             removed_count: 0,
         }
     }
@@ -163,8 +165,7 @@ impl<const W: usize> Remainder<W> {
                         return false;
                     }
                     examined_count += 1;
-                    let other = self.blocks[position / BLOCK_LANES].get_entry(position % BLOCK_LANES);
-                    if examined_count > MAX_EXAMINED_RULES || other.overlaps(entry) {
+                    if examined_count > MAX_EXAMINED_RULES || self.get_entry_at(position).overlaps(entry) {
                         return true;
                     }
                 }

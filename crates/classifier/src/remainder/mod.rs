@@ -12,6 +12,7 @@
 mod build;
 mod cells;
 mod exclusions;
+mod removal;
 mod search;
 mod view;
 
@@ -68,8 +69,9 @@ fn list_all_groups(group_count: u32) -> u64 {
 /// A lookup reaches every array through one pointer, so each is shared between versions by itself.
 #[derive(Clone)]
 pub(crate) struct Remainder<const W: usize> {
-    /// A removal copies the blocks and vacates a lane. The rule's bits stay, so it becomes a false candidate.
     blocks: Arc<[Block<W>]>,
+    /// A row of the rules that patches have removed. Empty if there is none.
+    removed: Arc<[Line]>,
     /// The outcome of each rule, then a miss. Empty unless there is one group whose candidates all match.
     exact_outcomes: Arc<[u64]>,
     /// All rows, concatenated. The first has every rule, and serves the fields that no rule restricts.
@@ -82,14 +84,15 @@ pub(crate) struct Remainder<const W: usize> {
     /// For each field, the row of its first cell.
     first_rows: [u16; Field::MAX_COUNT],
     group_count: u32,
-    /// The blocks in the part's earlier remainders.
-    first_block: u16,
+    /// The number of the first block in tokens.
+    pub first_block: u16,
     /// The fields that some rule restricts, the most selective first.
     ranked_fields: Arc<[RankedField]>,
     /// One bit per group. Empty if there are few groups.
     summaries: Arc<[u64]>,
-    /// The most rules that can be in all the rows of a packet without matching it, apart from removed ones.
+    /// The most rules that can be in all the rows of a packet without matching it.
     max_false_candidates: usize,
+    built_rule_count: usize,
     pub removed_count: usize,
 }
 
@@ -109,23 +112,6 @@ impl<const W: usize> Remainder<W> {
         Some(self.blocks.get(block_number.checked_sub(self.first_block.into())?)?.get_entry(lane))
     }
 
-    /// Returns `None` if no rule equals `entry`.
-    pub fn remove_entry(&mut self, entry: &Entry<W>) -> Option<()> {
-        let precedence = entry.get_precedence();
-        let later_block = self.blocks.partition_point(|block| block.get_entry(0).get_precedence() < precedence);
-        let (block_number, lane) = (later_block.saturating_sub(1)..self.blocks.len())
-            .take_while(|&number| self.blocks[number].get_entry(0).get_precedence() <= precedence)
-            .find_map(|number| {
-                Some((number, (0..BLOCK_LANES).find(|&lane| self.blocks[number].get_entry(lane) == *entry)?))
-            })?;
-        // The lane keeps its precedence, so that the blocks stay sorted.
-        let vacant = Entry { attributes: precedence, ..Entry::VACANT };
-        Arc::make_mut(&mut self.blocks)[block_number].set_entry(lane, &vacant, 0);
-        self.exact_outcomes = Arc::default();
-        self.removed_count += 1;
-        Some(())
-    }
-
     #[inline(always)]
     fn has_inner_endpoints(&self) -> bool {
         self.max_false_candidates > MAX_CHECKED_CANDIDATES
@@ -139,8 +125,8 @@ impl<const W: usize> Remainder<W> {
             (self.max_false_candidates, 0)
         };
         ReadBounds {
-            line_count: self.ranked_fields.len() * self.group_count as usize,
-            block_count: self.blocks.len().min(checked_count + self.removed_count + 1),
+            line_count: self.ranked_fields.len() * self.group_count as usize + self.removed.len(),
+            block_count: self.blocks.len().min(checked_count + 1),
             endpoint_count,
         }
     }
@@ -148,6 +134,7 @@ impl<const W: usize> Remainder<W> {
     pub fn get_size_bytes(&self) -> usize {
         size_of::<Self>()
             + size_of_val(&*self.blocks)
+            + size_of_val(&*self.removed)
             + size_of_val(&*self.exact_outcomes)
             + size_of_val(&*self.lines)
             + self.cuts.get_size_bytes()

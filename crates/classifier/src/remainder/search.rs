@@ -9,7 +9,8 @@ use super::exclusions::Exclusions;
 use super::view::{MAX_CHECKS_BEFORE_EXCLUSION, View};
 use super::{GROUP_BLOCKS, PAIR_COUNT, Remainder, list_all_groups};
 use crate::batch::{BATCH_SIZE, BATCH_VECTORS, Batch, iter_bits, list_lanes_with_bits};
-use crate::instruction_set::count_registers;
+use crate::entry::IS_CONTESTED;
+use crate::instruction_set::{call_separately, count_registers};
 use crate::key::{Field, PacketKey};
 use crate::lanes::{KeyLanes, LANE_COUNT, number_lanes};
 use crate::outcome::Outcome;
@@ -93,17 +94,40 @@ impl RemainderScratch {
             self.select_batch_rows(simd, remainder, packets, columns);
             remainder.ranked_fields.len()
         };
-        let view = remainder.get_view();
+        let view = remainder.get_view().assume_no_removals();
+        let has_removals = remainder.removed_count > 0;
         // A constant field count unrolls the intersection.
-        let padded_count = [3, 5].into_iter().find(|&count| count >= field_count).unwrap_or(W + 3);
+        let padded_count = [3, 5].into_iter().find(|&count| count >= field_count && !has_removals).unwrap_or(W + 3);
         self.row_offsets[field_count..padded_count].fill([0; _]);
         let is_exact = !remainder.exact_outcomes.is_empty();
         match padded_count {
-            3 if is_exact => self.read_exact_rows(simd, batch, packets, 3, remainder),
-            5 if is_exact => self.read_exact_rows(simd, batch, packets, 5, remainder),
+            _ if has_removals => call_separately(
+                simd,
+                #[inline(always)]
+                || self.search_with_removals(simd, batch, probes, packets, remainder),
+            ),
+            3 if is_exact => self.read_exact_rows(simd, batch, packets, 3, view, &remainder.exact_outcomes),
+            5 if is_exact => self.read_exact_rows(simd, batch, packets, 5, view, &remainder.exact_outcomes),
             3 => self.search_rows(simd, batch, probes, 3, |_| Some(view)),
             5 if W + 3 > 5 => self.search_rows(simd, batch, probes, 5, |_| Some(view)),
             _ => self.search_rows(simd, batch, probes, W + 3, |_| Some(view)),
+        }
+    }
+
+    #[inline(always)]
+    fn search_with_removals<S: Simd, const W: usize>(
+        &mut self,
+        simd: S,
+        batch: &mut Batch<'_, W>,
+        probes: &mut ProbeScratch,
+        packets: u64,
+        remainder: &Remainder<W>,
+    ) {
+        let view = remainder.get_view();
+        if remainder.exact_outcomes.is_empty() {
+            self.search_rows(simd, batch, probes, W + 3, |_| Some(view));
+        } else {
+            self.read_exact_rows(simd, batch, packets, W + 3, view, &remainder.exact_outcomes);
         }
     }
 
@@ -178,6 +202,27 @@ impl RemainderScratch {
         }
     }
 
+    /// [`Self::search_parts`] for the overflow of each part.
+    #[inline(always)]
+    pub fn search_overflows<S: Simd, const W: usize>(
+        &mut self,
+        simd: S,
+        batch: &mut Batch<'_, W>,
+        probes: &mut ProbeScratch,
+        parts: &Column<Option<&Part<W>>>,
+    ) {
+        for index in 0..parts.iter().flatten().map(|part| part.overflow.len()).max().unwrap_or(0) {
+            let remainders = parts.map(|part| part?.overflow.get(index));
+            self.open_groups = [0; _];
+            for (packet, remainder) in remainders.into_iter().enumerate() {
+                let Some(remainder) = remainder else { continue };
+                batch.outcomes[packet] |= IS_CONTESTED;
+                self.select_rows(simd, remainder, packet, &batch.keys[packet]);
+            }
+            self.search_rows(simd, batch, probes, W + 3, |packet| Some(remainders[packet]?.get_view()));
+        }
+    }
+
     #[inline(always)]
     fn select_rows<S: Simd, const W: usize>(
         &mut self,
@@ -212,9 +257,9 @@ impl RemainderScratch {
         batch: &mut Batch<'_, W>,
         packets: u64,
         field_count: usize,
-        remainder: &Remainder<W>,
+        view: View<'_, W>,
+        exact_outcomes: &[u64],
     ) {
-        let (view, exact_outcomes) = (remainder.get_view(), &*remainder.exact_outcomes);
         let mut outcomes = [Outcome::NO_MATCH.0; BATCH_SIZE];
         for packet in iter_bits(packets) {
             let candidates = view.intersect_rows(simd, &self.row_offsets[..field_count], packet, 0);

@@ -29,7 +29,12 @@ impl<const W: usize> Remainder<W> {
     pub(super) fn get_view(&self) -> View<'_, W> {
         View {
             remainder: self,
-            blocks: Blocks { built: &self.blocks, patched: &[], first_number: self.first_block },
+            blocks: Blocks {
+                built: &self.blocks,
+                patched: None,
+                removed_lanes: bytemuck::cast_slice(&self.removed),
+                first_number: self.first_block,
+            },
             rows: bytemuck::cast_slice(&self.lines),
             row_mask: u64::MAX >> (LINE_BYTES as u32).saturating_sub(self.row_bytes),
         }
@@ -37,6 +42,12 @@ impl<const W: usize> Remainder<W> {
 }
 
 impl<const W: usize> View<'_, W> {
+    /// Lets the compiler drop every test for removed rules. The remainder must have none.
+    #[inline(always)]
+    pub fn assume_no_removals(self) -> Self {
+        Self { blocks: Blocks { removed_lanes: &[], ..self.blocks }, ..self }
+    }
+
     #[inline(always)]
     fn get_outcome(self, block_number: usize, lane: usize) -> Outcome {
         let position = encode_position(usize::from(self.blocks.first_number) + block_number, lane);
@@ -56,6 +67,9 @@ impl<const W: usize> View<'_, W> {
         // One comparison with this offset replaces the addition and the comparison of each slice's bounds check.
         let last_offset = rows.len().checked_sub(LINE_BYTES).expect("a row has a line per group");
         let mut candidates = u8x64::splat(simd, u8::MAX);
+        if let Some(removed) = self.blocks.removed_lanes.as_chunks().0.get(group) {
+            candidates = !u8x64::load_array_ref(simd, removed);
+        }
         for offsets in row_offsets {
             let offset = offsets[packet] as usize;
             assert!(offset <= last_offset, "offset must be the start of a row");
@@ -111,7 +125,7 @@ impl<const W: usize> View<'_, W> {
     fn check_blocks<S: Simd>(self, simd: S, group: usize, candidates: u64, key: &PacketKey<W>) -> Option<Outcome> {
         for offset in iter_bits(candidates) {
             let block_number = group * GROUP_BLOCKS + offset;
-            let lanes = self.blocks.built[block_number].match_key(simd, key).to_bitmask();
+            let lanes = self.blocks.match_key(simd, block_number, key).to_bitmask();
             if lanes != 0 {
                 return Some(self.get_outcome(block_number, lanes.trailing_zeros() as usize % BLOCK_LANES));
             }

@@ -5,7 +5,7 @@ use std::{cmp::Ordering, ops::Range, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use super::{Chunk, RuleSet, builder::ChunkBuilder, count_bytes, find_chunk_index};
-use crate::{Id, MAX_RULES_PER_POLICY, RuleError, record::Record};
+use crate::{Id, MAX_PATCHED_RULES, MAX_RULES_PER_POLICY, RuleError, record::Record};
 
 /// A change as a user submits it. Removals apply first, so one patch can replace a rule.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,12 @@ impl RulePatch {
     }
 }
 
+/// Whether a host always applies a delta with these rule counts to its index at once, whatever the size of the policy.
+/// After a larger delta, it builds a new index.
+pub const fn is_delta_patchable(removed_count: usize, added_count: usize) -> bool {
+    removed_count + added_count <= MAX_PATCHED_RULES
+}
+
 /// The difference between two sets. An edited rule is in both fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RuleDelta {
@@ -43,6 +49,11 @@ impl RuleDelta {
     /// An edited rule counts twice.
     pub fn count_rules(&self) -> usize {
         self.removed.len() + self.added.len()
+    }
+
+    /// See [`is_delta_patchable`].
+    pub fn is_patchable(&self) -> bool {
+        is_delta_patchable(self.removed.len(), self.added.len())
     }
 
     /// Returns the delta that undoes this one.
