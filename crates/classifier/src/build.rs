@@ -16,6 +16,7 @@ use crate::part::Part;
 use crate::patched_blocks::PatchedBlocks;
 use crate::remainder::{GROUP_RULES, HEAD_RULES, MAX_EXAMINED_POSITION, MAX_REMAINDER_RULES, Remainder};
 use crate::shape_search::ShapeSearch;
+use crate::sort::sort_by_integer;
 use crate::tables::{
     Directory, MAX_CHAIN_LENGTH, MAX_TABLES, RESERVED_SLOTS, SLOT_BLOCK_SHIFT, SLOT_FILTER_MASK, SLOT_LENGTH_SHIFT,
     encode_slot, get_chain_length,
@@ -54,7 +55,7 @@ pub(crate) fn build_part<const W: usize>(mut entries: Vec<Entry<W>>) -> Option<P
     if entries.is_empty() {
         return None;
     }
-    entries.sort_unstable_by_key(Entry::get_precedence);
+    sort_by_integer(&mut entries, Entry::get_precedence);
     let samples = list_samples(&entries);
     let scan = estimate_scan(&entries, &samples);
     let mut builder = Builder::new(&entries);

@@ -8,7 +8,7 @@
 //! | 22-23 | the action |
 //! | 24-31, 40-63 | the low byte and the high bytes of the priority |
 
-use epochwall_policy::{Direction, Rule, ipnet::IpNet};
+use epochwall_policy::{Direction, PrefixBits, RuleFields};
 use fearless_simd::{mask32x16, prelude::*, u16x32, u32x16};
 
 use crate::key::{Field, PacketKey, count_bits_after, pack_ports, split_addresses};
@@ -54,16 +54,12 @@ impl<const W: usize> Entry<W> {
     const ADDRESS_BITS: u32 = 16 * W as u32;
 
     /// Returns `None` if `rule` is limited to the other address family.
-    #[inline]
-    pub fn from_rule(rule: &Rule) -> Option<Self> {
-        if rule.is_ipv6().is_some_and(|is_ipv6| is_ipv6 != (Self::ADDRESS_BITS == 128)) {
+    #[inline(always)]
+    pub fn from_rule(rule: &RuleFields) -> Option<Self> {
+        if rule.is_ipv6 == Some(Self::ADDRESS_BITS != 128) {
             return None;
         }
-        let split_prefix = |prefix| match prefix {
-            Some(IpNet::V4(prefix)) => (prefix.network().to_bits().into(), prefix.prefix_len().into()),
-            Some(IpNet::V6(prefix)) => (prefix.network().to_bits(), prefix.prefix_len().into()),
-            None => (0, 0u32),
-        };
+        let split_prefix = |prefix: PrefixBits| (prefix.bits >> (128 - Self::ADDRESS_BITS), u32::from(prefix.length));
         let (source, source_length) = split_prefix(rule.source);
         let (destination, destination_length) = split_prefix(rule.destination);
         let low_attributes = (Self::ADDRESS_BITS - source_length)

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use epochwall_policy::{Direction, PacketHeader, Rule, RuleDelta, RuleSet};
+use epochwall_policy::{Direction, PacketHeader, Rule, RuleDelta, RuleFields, RuleSet};
 
 use crate::build::build_part;
 use crate::entry::Entry;
@@ -33,10 +33,10 @@ struct SplitRules {
 impl SplitRules {
     fn new(rules: &RuleSet) -> Self {
         let mut split = Self::default();
-        for rule in rules.iter() {
-            split.ipv4[rule.direction as usize].extend(Entry::from_rule(&rule));
-            split.ipv6[rule.direction as usize].extend(Entry::from_rule(&rule));
-        }
+        rules.visit_fields(|rule| {
+            split.ipv4[rule.direction as usize].extend(Entry::from_rule(rule));
+            split.ipv6[rule.direction as usize].extend(Entry::from_rule(rule));
+        });
         split
     }
 }
@@ -150,6 +150,7 @@ impl PolicyIndex {
 ///
 /// A fingerprint is a hash of everything in the rule but its id, so it is the same in every index that has the rule.
 pub fn iter_fingerprints(rule: &Rule) -> impl Iterator<Item = u64> + use<> {
+    let rule = &RuleFields::from(rule);
     let ipv4 = Entry::<2>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction));
     let ipv6 = Entry::<8>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction));
     ipv4.into_iter().chain(ipv6)

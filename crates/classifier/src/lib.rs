@@ -27,6 +27,7 @@ mod remainder;
 mod selection;
 mod shape;
 mod shape_search;
+mod sort;
 mod tables;
 
 pub use index::{PolicyIndex, iter_fingerprints};

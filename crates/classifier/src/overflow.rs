@@ -10,6 +10,7 @@ use crate::block::BLOCK_LANES;
 use crate::entry::Entry;
 use crate::part::Part;
 use crate::remainder::Remainder;
+use crate::sort::sort_by_integer;
 use crate::tables::MAX_BLOCKS;
 
 const MAX_OVERFLOW_RULES: usize = 2_048;
@@ -29,8 +30,7 @@ impl<const W: usize> Part<W> {
         }) {
             entries.extend(smallest.iter_entries());
         }
-        // The stable sort merges the runs that are already in order.
-        entries.sort_by_key(Entry::get_precedence);
+        sort_by_integer(&mut entries, Entry::get_precedence);
         let remainder_count = entries.len().div_ceil(MAX_OVERFLOW_RULES);
         for entries in entries.chunks(entries.len().div_ceil(remainder_count)) {
             let first_block = (FIRST_OVERFLOW_BLOCK..MAX_BLOCKS)

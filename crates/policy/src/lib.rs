@@ -15,6 +15,7 @@ mod identity;
 mod record;
 mod rule;
 pub mod rule_array;
+mod rule_fields;
 mod rule_serde;
 mod rule_set;
 #[cfg(feature = "utoipa")]
@@ -28,6 +29,7 @@ pub use id::{Id, IdError};
 pub use identity::{MacAddress, MacAddressError, VmIdentity};
 pub use ipnet;
 pub use rule::{Action, Direction, PacketHeader, PortRange, Rule, protocol};
+pub use rule_fields::{PrefixBits, RuleFields};
 pub use rule_set::{Digest, PolicyMatch, RuleDelta, RulePatch, RuleSet, find_policy_match, is_delta_patchable};
 
 /// The largest number of rules in one policy.

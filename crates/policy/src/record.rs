@@ -11,11 +11,10 @@
 //! | 0-17, twice | prefix length, then the address bytes that it covers |
 //! | 0, 2 or 4, twice | any port, one port, or first and last port, big-endian |
 
+use std::hint::select_unpredictable;
 use std::net::IpAddr;
 
-use ipnet::IpNet;
-
-use crate::{Action, Direction, Id, PortRange, Rule};
+use crate::{Action, Direction, Id, PortRange, PrefixBits, Rule, RuleFields};
 
 const ACTION_MASK: u8 = 0b11;
 const EGRESS: u8 = 1 << 2;
@@ -24,6 +23,8 @@ const HAS_SOURCE: u8 = 1 << 4;
 const HAS_DESTINATION: u8 = 1 << 5;
 const IPV6: u8 = 1 << 6;
 const RESERVED: u8 = 1 << 7;
+/// The most bytes of a record after its id.
+const WINDOW_BYTES: usize = 49;
 
 /// Appends the record of `rule`, which must have passed `check_structure`. Host bits are cleared.
 pub(crate) fn encode_rule(rule: &Rule, output: &mut Vec<u8>) {
@@ -78,7 +79,7 @@ impl<'a> Record<'a> {
     #[inline]
     pub fn validate_first(bytes: &'a [u8]) -> Option<Self> {
         let record = bytes.get(..usize::from(*bytes.first()?))?;
-        Id::is_valid(RawRule::parse(record)?.id).then_some(Self(record))
+        check_record(record).map(|()| Self(record))
     }
 
     /// Returns the record at the start of `bytes`, which hold valid records.
@@ -102,31 +103,85 @@ impl<'a> Record<'a> {
 
     /// Returns the key that orders rules for evaluation, before their ids.
     pub fn get_precedence(self) -> (u32, Action) {
-        let raw = self.parse();
-        (raw.priority, raw.action)
+        let fields = decode_fields(self.0);
+        (fields.priority, fields.action)
     }
 
     #[inline]
     pub fn decode(self) -> Rule {
-        let raw = self.parse();
-        let is_ipv6 = raw.flags & IPV6 != 0;
+        let (fields, flags) = (decode_fields(self.0), self.0[2 + usize::from(self.0[1])]);
+        let convert_prefix =
+            |flag, prefix: PrefixBits| (flags & flag != 0).then(|| prefix.to_prefix(flags & IPV6 != 0));
         Rule {
             id: Id::from_validated(self.get_id()),
-            priority: raw.priority,
-            direction: if raw.flags & EGRESS == 0 { Direction::Ingress } else { Direction::Egress },
-            action: raw.action,
-            protocol: raw.protocol,
-            source: raw.source.map(|prefix| prefix.decode(is_ipv6)),
-            destination: raw.destination.map(|prefix| prefix.decode(is_ipv6)),
-            source_ports: raw.source_ports,
-            destination_ports: raw.destination_ports,
+            priority: fields.priority,
+            direction: fields.direction,
+            action: fields.action,
+            protocol: fields.protocol,
+            source: convert_prefix(HAS_SOURCE, fields.source),
+            destination: convert_prefix(HAS_DESTINATION, fields.destination),
+            source_ports: fields.source_ports,
+            destination_ports: fields.destination_ports,
         }
     }
+}
 
-    #[inline]
-    fn parse(self) -> RawRule<'a> {
-        RawRule::parse(self.0).expect("records are validated when they enter a set")
+/// Decodes the valid record at the start of `bytes`. It is fastest if other bytes follow the record.
+///
+/// Each field is loaded at its largest size and masked, because branches on the flags and sizes would be mispredicted.
+#[inline(always)]
+pub(crate) fn decode_fields(bytes: &[u8]) -> RuleFields {
+    let body = &bytes[2 + usize::from(bytes[1])..];
+    let mut padded;
+    let window: &[u8; WINDOW_BYTES] = match body.first_chunk() {
+        Some(window) => window,
+        None => {
+            padded = [0; WINDOW_BYTES];
+            padded[..body.len()].copy_from_slice(body);
+            &padded
+        }
+    };
+    let (flags, sizes) = (window[0], window[1]);
+    let priority_bytes = usize::from(sizes >> 4 & 0b111);
+    let priority = (u64::from(u32::from_be_bytes(load_array(window, 2))) << (8 * priority_bytes) >> 32) as u32;
+    let mut offset = 2 + priority_bytes;
+    let protocol = select_unpredictable(flags & HAS_PROTOCOL != 0, Some(window[offset]), None);
+    offset += usize::from(flags & HAS_PROTOCOL != 0);
+    let source = decode_prefix(window, &mut offset, flags & HAS_SOURCE != 0);
+    let destination = decode_prefix(window, &mut offset, flags & HAS_DESTINATION != 0);
+    let source_ports = decode_ports(window, &mut offset, sizes & 0b11);
+    RuleFields {
+        priority,
+        direction: select_unpredictable(flags & EGRESS == 0, Direction::Ingress, Direction::Egress),
+        action: Action::ALL[usize::from(flags & ACTION_MASK)],
+        protocol,
+        is_ipv6: select_unpredictable(flags & (HAS_SOURCE | HAS_DESTINATION) != 0, Some(flags & IPV6 != 0), None),
+        source,
+        destination,
+        source_ports,
+        destination_ports: decode_ports(window, &mut offset, sizes >> 2 & 0b11),
     }
+}
+
+#[inline(always)]
+fn decode_prefix(window: &[u8; WINDOW_BYTES], offset: &mut usize, is_present: bool) -> PrefixBits {
+    let length = select_unpredictable(is_present, window[*offset], 0);
+    let bits = u128::from_be_bytes(load_array(window, *offset + 1)) & !u128::MAX.unbounded_shr(length.into());
+    *offset += usize::from(is_present) + usize::from(length).div_ceil(8);
+    PrefixBits { bits, length }
+}
+
+#[inline(always)]
+fn decode_ports(window: &[u8; WINDOW_BYTES], offset: &mut usize, value_count: u8) -> PortRange {
+    let first = u16::from_be_bytes(load_array(window, *offset));
+    *offset += 2 * usize::from(value_count);
+    let last = u16::from_be_bytes(load_array(window, *offset - 2));
+    select_unpredictable(value_count == 0, PortRange::ANY, PortRange { first, last })
+}
+
+#[inline(always)]
+fn load_array<const N: usize>(window: &[u8; WINDOW_BYTES], offset: usize) -> [u8; N] {
+    *window[offset..].first_chunk().expect("a valid record fits the window")
 }
 
 /// Iterates over consecutive valid records.
@@ -142,88 +197,53 @@ impl<'a> Iterator for Records<'a> {
     }
 }
 
-/// A parsed record that still borrows its id and addresses, so that validation copies nothing.
-struct RawRule<'a> {
-    id: &'a [u8],
-    flags: u8,
-    action: Action,
-    priority: u32,
-    protocol: Option<u8>,
-    source: Option<RawPrefix<'a>>,
-    destination: Option<RawPrefix<'a>>,
-    source_ports: PortRange,
-    destination_ports: PortRange,
-}
-
-impl<'a> RawRule<'a> {
-    #[inline(always)]
-    fn parse(mut bytes: &'a [u8]) -> Option<Self> {
-        let input = &mut bytes;
-        let [_, id_length] = take_array(input)?;
-        let id = input.split_off(..usize::from(id_length))?;
-        let [flags, sizes] = take_array(input)?;
-        let priority = input.split_off(..usize::from(sizes >> 4))?;
-        let has_family_without_address = flags & (IPV6 | HAS_SOURCE | HAS_DESTINATION) == IPV6;
-        if flags & RESERVED != 0 || has_family_without_address || priority.len() > 4 || priority.first() == Some(&0) {
-            return None;
+/// Returns `None` unless `bytes` are exactly one canonical record.
+#[inline(always)]
+fn check_record(mut bytes: &[u8]) -> Option<()> {
+    let input = &mut bytes;
+    let [_, id_length] = take_array(input)?;
+    let id = input.split_off(..usize::from(id_length))?;
+    let [flags, sizes] = take_array(input)?;
+    let priority = input.split_off(..usize::from(sizes >> 4))?;
+    let has_family_without_address = flags & (IPV6 | HAS_SOURCE | HAS_DESTINATION) == IPV6;
+    if flags & RESERVED != 0 || has_family_without_address || priority.len() > 4 || priority.first() == Some(&0) {
+        return None;
+    }
+    Action::ALL.get(usize::from(flags & ACTION_MASK))?;
+    input.split_off(..usize::from(flags & HAS_PROTOCOL != 0))?;
+    for flag in [HAS_SOURCE, HAS_DESTINATION] {
+        if flags & flag != 0 {
+            check_prefix(input, if flags & IPV6 == 0 { 32 } else { 128 })?;
         }
-        let max_length = if flags & IPV6 == 0 { 32 } else { 128 };
-        let rule = Self {
-            id,
-            flags,
-            action: *Action::ALL.get(usize::from(flags & ACTION_MASK))?,
-            priority: priority.iter().fold(0, |value, &byte| value << 8 | u32::from(byte)),
-            protocol: if flags & HAS_PROTOCOL == 0 { None } else { Some(*input.split_off_first()?) },
-            source: if flags & HAS_SOURCE == 0 { None } else { Some(RawPrefix::take(input, max_length)?) },
-            destination: if flags & HAS_DESTINATION == 0 { None } else { Some(RawPrefix::take(input, max_length)?) },
-            source_ports: take_ports(input, sizes & 0b11)?,
-            destination_ports: take_ports(input, sizes >> 2 & 0b11)?,
-        };
-        input.is_empty().then_some(rule)
     }
+    check_ports(input, sizes & 0b11)?;
+    check_ports(input, sizes >> 2 & 0b11)?;
+    (input.is_empty() && Id::is_valid(id)).then_some(())
 }
 
-struct RawPrefix<'a> {
-    length: u8,
-    address: &'a [u8],
+#[inline(always)]
+fn check_prefix(input: &mut &[u8], max_length: u8) -> Option<()> {
+    let length = *input.split_off_first()?;
+    let address = input.split_off(..usize::from(length).div_ceil(8))?;
+    let host_mask = (1u8 << (length.wrapping_neg() % 8)) - 1;
+    (length <= max_length && address.last().is_none_or(|byte| byte & host_mask == 0)).then_some(())
 }
 
-impl<'a> RawPrefix<'a> {
-    #[inline(always)]
-    fn take(input: &mut &'a [u8], max_length: u8) -> Option<Self> {
-        let length = *input.split_off_first()?;
-        let address = input.split_off(..usize::from(length).div_ceil(8))?;
-        let host_mask = (1u8 << (length.wrapping_neg() % 8)) - 1;
-        (length <= max_length && address.last().is_none_or(|byte| byte & host_mask == 0))
-            .then_some(Self { length, address })
-    }
-
-    #[inline]
-    fn decode(self, is_ipv6: bool) -> IpNet {
-        let address =
-            if is_ipv6 { IpAddr::from(self.pad_address::<16>()) } else { IpAddr::from(self.pad_address::<4>()) };
-        IpNet::new_assert(address, self.length)
-    }
-
-    #[inline]
-    fn pad_address<const N: usize>(&self) -> [u8; N] {
-        std::array::from_fn(|index| self.address.get(index).copied().unwrap_or(0))
+#[inline(always)]
+fn check_ports(input: &mut &[u8], value_count: u8) -> Option<()> {
+    let mut take_port = || take_array(input).map(u16::from_be_bytes);
+    match value_count {
+        0 => Some(()),
+        1 => take_port().map(drop),
+        2 => {
+            let range = PortRange { first: take_port()?, last: take_port()? };
+            (range.first < range.last && range != PortRange::ANY).then_some(())
+        }
+        _ => None,
     }
 }
 
 #[inline(always)]
 fn take_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
     input.split_off(..N)?.try_into().ok()
-}
-
-#[inline(always)]
-fn take_ports(input: &mut &[u8], value_count: u8) -> Option<PortRange> {
-    let mut take_port = || take_array(input).map(u16::from_be_bytes);
-    match value_count {
-        0 => Some(PortRange::ANY),
-        1 => take_port().map(PortRange::single),
-        2 => Some(PortRange { first: take_port()?, last: take_port()? })
-            .filter(|range| range.first < range.last && *range != PortRange::ANY),
-        _ => None,
-    }
 }

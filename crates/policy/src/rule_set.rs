@@ -11,8 +11,8 @@ pub use change::{RuleDelta, RulePatch, is_delta_patchable};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Direction, Id, PacketHeader, Rule, RuleError,
-    record::{Record, Records},
+    Direction, Id, PacketHeader, Rule, RuleError, RuleFields,
+    record::{Record, Records, decode_fields},
 };
 
 /// One or more consecutive valid records.
@@ -56,6 +56,18 @@ impl RuleSet {
     /// Decodes the rules in id order.
     pub fn iter(&self) -> impl Iterator<Item = Rule> + Clone + '_ {
         self.iter_records().map(Record::decode)
+    }
+
+    /// Calls `visit` for each rule in id order, without decoding the ids.
+    #[inline]
+    pub fn visit_fields(&self, mut visit: impl FnMut(&RuleFields)) {
+        for chunk in self.chunks.iter() {
+            let mut records = Records(chunk);
+            while !records.0.is_empty() {
+                visit(&decode_fields(records.0));
+                records.next();
+            }
+        }
     }
 
     /// Decodes the rules in evaluation order: by priority, then action, then id.

@@ -7,6 +7,7 @@ use fearless_simd::{prelude::*, u8x64, u32x16};
 use crate::instruction_set::count_registers;
 use crate::key::Field;
 use crate::lanes::{LANE_COUNT, Lanes};
+use crate::sort::sort_by_integer;
 
 /// The values that one two-vector permutation or comparison reads.
 const PAGE_CELLS: usize = 2 * LANE_COUNT;
@@ -35,7 +36,7 @@ impl Endpoints {
             values.extend(first.checked_sub(1));
             values.extend((last < max_value).then_some(last));
         }
-        values.sort_unstable();
+        sort_by_integer(&mut values, |&value| value);
         let mut runs: Vec<_> = values.chunk_by(u32::eq).map(|run| (run[0], run.len() as u32)).collect();
         // Many packets fall into a wide gap between endpoints. As a cell of its own, it gives them no false candidate.
         for gap in 0..=runs.len() {

@@ -135,7 +135,7 @@ mod tests {
             let [one, other]: [u16; 2] = random.random();
             PortRange { first: one.min(other), last: one.max(other) }
         });
-        Entry::from_rule(&rule).unwrap()
+        Entry::from_rule(&(&rule).into()).unwrap()
     }
 
     /// A missing exclusion only costs time, so no comparison of verdicts would find it.
