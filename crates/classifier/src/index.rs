@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use epochwall_policy::{Direction, PacketHeader, Rule, RuleDelta, RuleFields, RuleSet};
+use fearless_simd::{Level, dispatch};
 
 use crate::build::build_part;
 use crate::entry::Entry;
@@ -33,10 +34,15 @@ struct SplitRules {
 impl SplitRules {
     fn new(rules: &RuleSet) -> Self {
         let mut split = Self::default();
-        rules.visit_fields(|rule| {
-            split.ipv4[rule.direction as usize].extend(Entry::from_rule(rule));
-            split.ipv6[rule.direction as usize].extend(Entry::from_rule(rule));
-        });
+        // The selected instruction set has single instructions for variable shifts and bit counts.
+        dispatch!(Level::new(), _ => rules.visit_fields(#[inline(always)] |rule| {
+            if let Some(entry) = Entry::from_rule(rule) {
+                split.ipv4[rule.direction as usize].push(entry);
+            }
+            if let Some(entry) = Entry::from_rule(rule) {
+                split.ipv6[rule.direction as usize].push(entry);
+            }
+        }));
         split
     }
 }

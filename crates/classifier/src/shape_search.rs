@@ -7,6 +7,7 @@ use fearless_simd::{Level, dispatch, mask32x16, prelude::*, u32x16};
 use crate::batch::iter_bits;
 use crate::block::BLOCK_LANES;
 use crate::entry::Entry;
+use crate::key::PacketKey;
 use crate::lanes::{KeyLanes, LANE_COUNT, Lanes, append_lanes};
 use crate::shape::{FIELD_COUNT, GUARD_BITS, Shape};
 use crate::tables::{Directory, SlotAddress};
@@ -17,12 +18,17 @@ const MAX_ASCENT_ROUNDS: usize = 3;
 /// Its guard bits stay clear whatever shape is subtracted, so it fits no table.
 const UNUSED_LANE: u32 = !GUARD_BITS;
 
+/// For each field, the count of rules with each length.
+type LengthCounts = [[u32; 129]; FIELD_COUNT];
+
 /// The rules that have no table yet, in columns.
 pub(crate) struct ShapeSearch<const W: usize> {
     keys: Vec<KeyLanes<W>>,
-    shapes: Vec<Shape>,
-    /// `shapes` with their guard bits set, in groups like `keys`.
+    /// The shapes with their guard bits set, in groups like `keys`.
     guarded_shapes: Vec<Lanes>,
+    length_counts: LengthCounts,
+    /// The shapes that were hashed, each with a lower bound of the rules that fit it but not their bucket.
+    excess_counts: Vec<(Shape, usize)>,
     hashes: Vec<u32>,
     bucket_sizes: Vec<u8>,
 }
@@ -39,44 +45,48 @@ impl<const W: usize> ShapeSearch<W> {
         let group_count = entries.len().div_ceil(LANE_COUNT);
         let mut search = Self {
             keys: vec![KeyLanes::ZERO; group_count],
-            shapes: Vec::with_capacity(entries.len()),
             guarded_shapes: vec![Lanes([UNUSED_LANE; LANE_COUNT]); group_count],
             hashes: vec![0; (group_count + 1) * LANE_COUNT],
             bucket_sizes: Vec::new(),
+            length_counts: [[0; _]; _],
+            excess_counts: Vec::new(),
         };
-        for (index, entry) in entries.enumerate() {
-            let shape = entry.get_shape();
-            search.keys[index / LANE_COUNT].set_key(index % LANE_COUNT, &entry.get_first_key());
-            search.guarded_shapes[index / LANE_COUNT].0[index % LANE_COUNT] = shape.0 | GUARD_BITS;
-            search.shapes.push(shape);
-        }
+        dispatch!(Level::new(), _ => {
+            for (index, entry) in entries.enumerate() {
+                let shape = entry.get_shape();
+                // No table hashes the protocol.
+                let key = PacketKey { addresses: entry.addresses, ports: entry.first_ports, protocol: 0 };
+                search.keys[index / LANE_COUNT].set_key(index % LANE_COUNT, &key);
+                search.guarded_shapes[index / LANE_COUNT].0[index % LANE_COUNT] = shape.0 | GUARD_BITS;
+                for field in 0..FIELD_COUNT {
+                    search.length_counts[field][shape.get_length(field) as usize] += 1;
+                }
+            }
+        });
         search
     }
 
     /// Searches a coarse grid, then improves one field at a time. A tie goes to the longer mask, which fewer
     /// packets hit.
     pub fn choose_shape(&mut self) -> Choice {
-        let mut length_counts = [[0usize; 129]; FIELD_COUNT];
-        for shape in &self.shapes {
-            for (field, counts) in length_counts.iter_mut().enumerate() {
-                counts[shape.get_length(field) as usize] += 1;
-            }
-        }
+        let histograms: [Vec<(u32, u32)>; FIELD_COUNT] = std::array::from_fn(|field| {
+            let counts = &self.length_counts[field][..=if field < 2 { 16 * W } else { 16 }];
+            let mut histogram = Vec::with_capacity(counts.len());
+            histogram.extend((0..).zip(counts.iter().copied()).filter(|&(length, count)| length == 0 || count > 0));
+            histogram
+        });
         let mut best = Choice { shape: Shape::default(), held_count: 0 };
         let mut tried = Vec::new();
-        self.try_shapes(list_grid(&length_counts), &mut tried, &mut best);
+        self.try_shapes(list_grid(&histograms), &mut tried, &mut best);
 
-        let lengths = length_counts
-            .map(|counts| (0..).zip(counts).filter(|&(length, count)| length == 0 || count > 0).map(|(l, _)| l))
-            .map(Vec::from_iter);
         for _ in 0..MAX_ASCENT_ROUNDS {
             let start = best.shape;
-            for (field, lengths) in lengths.iter().enumerate() {
-                let position = lengths.partition_point(|&length| length < best.shape.get_length(field));
+            for (field, lengths) in histograms.iter().enumerate() {
+                let position = lengths.partition_point(|&(length, _)| length < best.shape.get_length(field));
                 let neighbors = [1, 2, 4, 8, 16, 64]
                     .into_iter()
                     .flat_map(|step| [position.saturating_sub(step), (position + step).min(lengths.len() - 1)])
-                    .map(|position| best.shape.with_length(field, lengths[position]));
+                    .map(|position| best.shape.with_length(field, lengths[position].0));
                 self.try_shapes(neighbors.collect(), &mut tried, &mut best);
             }
             if best.shape == start {
@@ -100,7 +110,7 @@ impl<const W: usize> ShapeSearch<W> {
 
     /// Estimates the distinct keys of the rules that fit `table`.
     pub fn count_keys(&mut self, table: Shape) -> usize {
-        self.count_held(table, self.count_fitting(table), 0);
+        self.count_held(table, dispatch!(Level::new(), simd => self.count_fitting(simd, table)), 0);
         let empty_count: u32 =
             dispatch!(Level::new(), _ => self.bucket_sizes.iter().map(|&size| u32::from(size == 0)).sum());
         let bucket_count = self.bucket_sizes.len() as f32;
@@ -113,26 +123,45 @@ impl<const W: usize> ShapeSearch<W> {
         shapes.dedup();
         shapes.retain(|shape| !tried.contains(shape));
         tried.extend(&shapes);
-        let mut bounded: Vec<_> =
-            shapes.into_iter().map(|shape| (self.count_fitting(shape), shape.sum_lengths(), shape)).collect();
+        let mut bounded = Vec::with_capacity(shapes.len());
+        dispatch!(Level::new(), simd => {
+            for shape in shapes {
+                let fitting_count = self.count_fitting(simd, shape);
+                if fitting_count >= best.held_count {
+                    bounded.push((fitting_count, shape.sum_lengths(), shape));
+                }
+            }
+        });
         bounded.sort_unstable_by_key(|&candidate| Reverse(candidate));
         for (fitting_count, length_sum, shape) in bounded {
             let best_score = (best.held_count, best.shape.sum_lengths());
             if (fitting_count, length_sum) <= best_score {
                 break;
             }
+            // A shorter mask has all the rules of a longer one in fewer buckets, so it has at least as many in excess.
+            let longer_shapes = self.excess_counts.iter().filter(|(other, _)| other.fits(shape));
+            let min_excess_count = longer_shapes.map(|&(_, count)| count).max().unwrap_or(0);
+            if (fitting_count - min_excess_count, length_sum) <= best_score {
+                continue;
+            }
             let held_count = self.count_held(shape, fitting_count, best.held_count);
+            self.excess_counts.push((shape, fitting_count - held_count));
             if (held_count, length_sum) > best_score {
                 *best = Choice { shape, held_count };
             }
         }
     }
 
-    fn count_fitting(&self, table: Shape) -> usize {
-        dispatch!(Level::new(), _ => self.shapes.iter().map(|shape| u32::from(shape.fits(table))).sum::<u32>()) as usize
+    #[inline(always)]
+    fn count_fitting<S: Simd>(&self, simd: S, table: Shape) -> usize {
+        let mut counts = u32x16::splat(simd, 0);
+        for shapes in &self.guarded_shapes {
+            counts = find_fitting(shapes.load(simd), table).select(counts + 1, counts);
+        }
+        counts.to_array().into_iter().sum::<u32>() as usize
     }
 
-    /// If the count is below `min_count`, the result may be any other number below it.
+    /// If the count is below `min_count`, the result may be any higher number that is also below it.
     fn count_held(&mut self, table: Shape, fitting_count: usize, min_count: usize) -> usize {
         dispatch!(Level::new(), simd => self.hash_fitting(simd, table));
         let bucket_count = (2 * fitting_count).next_power_of_two().max(2);
@@ -172,17 +201,18 @@ fn find_fitting<S: Simd>(guarded_shapes: u32x16<S>, table: Shape) -> mask32x16<S
     ((guarded_shapes - table.0) & GUARD_BITS).simd_eq(GUARD_BITS)
 }
 
-fn list_grid(length_counts: &[[usize; 129]; FIELD_COUNT]) -> Vec<Shape> {
+/// Each histogram lists lengths in order, with their rule counts, and starts with the length 0.
+fn list_grid(histograms: &[Vec<(u32, u32)>; FIELD_COUNT]) -> Vec<Shape> {
     let mut grid = vec![Shape::default()];
-    for (field, counts) in length_counts.iter().enumerate() {
-        let nonzero_count: usize = counts[1..].iter().sum();
+    for (field, histogram) in histograms.iter().enumerate() {
+        let nonzero_count: usize = histogram[1..].iter().map(|&(_, count)| count as usize).sum();
         let mut lengths: Vec<u32> = GRID_PERCENTILES[field]
             .iter()
             .filter_map(|percentile| {
                 let mut cumulative_count = 0;
-                (1..counts.len() as u32).find(|&length| {
-                    cumulative_count += counts[length as usize];
-                    cumulative_count > nonzero_count * percentile / 100
+                histogram[1..].iter().find_map(|&(length, count)| {
+                    cumulative_count += count as usize;
+                    (cumulative_count > nonzero_count * percentile / 100).then_some(length)
                 })
             })
             .collect();

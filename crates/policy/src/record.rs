@@ -25,6 +25,16 @@ const IPV6: u8 = 1 << 6;
 const RESERVED: u8 = 1 << 7;
 /// The most bytes of a record after its id.
 const WINDOW_BYTES: usize = 49;
+/// By prefix length. A load is faster than a 128-bit shift.
+static NETWORK_MASKS: [u128; 129] = {
+    let mut masks = [0; 129];
+    let mut length = 1;
+    while length < masks.len() {
+        masks[length] = u128::MAX << (128 - length);
+        length += 1;
+    }
+    masks
+};
 
 /// Appends the record of `rule`, which must have passed `check_structure`. Host bits are cleared.
 pub(crate) fn encode_rule(rule: &Rule, output: &mut Vec<u8>) {
@@ -166,7 +176,7 @@ pub(crate) fn decode_fields(bytes: &[u8]) -> RuleFields {
 #[inline(always)]
 fn decode_prefix(window: &[u8; WINDOW_BYTES], offset: &mut usize, is_present: bool) -> PrefixBits {
     let length = select_unpredictable(is_present, window[*offset], 0);
-    let bits = u128::from_be_bytes(load_array(window, *offset + 1)) & !u128::MAX.unbounded_shr(length.into());
+    let bits = u128::from_be_bytes(load_array(window, *offset + 1)) & NETWORK_MASKS[usize::from(length)];
     *offset += usize::from(is_present) + usize::from(length).div_ceil(8);
     PrefixBits { bits, length }
 }

@@ -59,7 +59,7 @@ impl RuleSet {
     }
 
     /// Calls `visit` for each rule in id order, without decoding the ids.
-    #[inline]
+    #[inline(always)]
     pub fn visit_fields(&self, mut visit: impl FnMut(&RuleFields)) {
         for chunk in self.chunks.iter() {
             let mut records = Records(chunk);
