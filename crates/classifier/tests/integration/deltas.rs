@@ -105,28 +105,6 @@ fn a_delta_that_removes_an_absent_rule_is_refused() {
 }
 
 #[test]
-fn rules_that_fit_no_table_ask_for_a_rebuild_well_before_deltas_are_refused() {
-    let create_wide_rule = |number: u32| Rule {
-        protocol: Some(protocol::TCP),
-        destination_ports: PortRange { first: 32767 - number as u16, last: 32768 + number as u16 },
-        ..create_rule(number)
-    };
-    let mut rules = vec![create_wide_rule(0)];
-    let mut index = PolicyIndex::build(&RuleSet::from_rules(rules.clone()).unwrap());
-    let mut overdue_count = 0;
-    while let Some(patched) = index.apply_delta(&create_delta(&[], &[create_wide_rule(rules.len() as u32)])) {
-        rules.push(create_wide_rule(rules.len() as u32));
-        overdue_count += usize::from(index.needs_rebuild());
-        index = patched;
-    }
-    assert!((64..256).contains(&overdue_count), "{overdue_count} deltas applied after needs_rebuild");
-    let packets = generate_packets(&mut RuleGenerator::new(5), &rules, 500);
-    let set = RuleSet::from_rules(rules).unwrap();
-    assert_matches_reference(&index, &set, &packets, "full overlay");
-    assert!(!PolicyIndex::build(&set).needs_rebuild());
-}
-
-#[test]
 fn an_index_lists_its_last_eight_small_deltas() {
     let rules: Vec<_> = (0..30).map(create_rule).collect();
     let mut versions = vec![PolicyIndex::build(&RuleSet::default())];

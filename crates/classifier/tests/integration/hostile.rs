@@ -21,7 +21,8 @@ fn generate_prefix(random: &mut StdRng, is_ipv6: bool, length: u8) -> Option<IpN
     Some(IpNet::new_assert(address, length).trunc())
 }
 
-/// Checks a build, then the removal of some rules, their return, and their move to priority 0. Returns the built index.
+/// Checks a build, then the removal of some rules, their return, their move to priority 0, and a burst of large edits.
+/// Returns the built index.
 fn check_rule_set(name: &str, rule_count: usize, mut restrict_rule: impl FnMut(&mut StdRng, &mut Rule)) -> PolicyIndex {
     let mut generator = RuleGenerator::new(rule_count as u64);
     let mut rules: Vec<_> =
@@ -50,6 +51,21 @@ fn check_rule_set(name: &str, rule_count: usize, mut restrict_rule: impl FnMut(&
     let mut packets = generate_packets(&mut generator, &rules, packet_count);
     packets.extend(generate_packets(&mut generator, &promoted, 100));
     assert_matches_reference(&patched, &set, &packets, &format!("{name}, promoted"));
+
+    let (mut patched, mut changed) = (index.clone(), Vec::new());
+    for _ in 0..6 {
+        let edit_size = generator.random.random_range(1..=rule_count.min(400));
+        let (edited, _) = rules.partial_shuffle(&mut generator.random, edit_size);
+        let removed = edited.to_vec();
+        for rule in edited.iter_mut() {
+            rule.priority = generator.random.random_range(0..rule_count as u32);
+        }
+        patched = patched.apply_delta(&create_delta(&removed, edited)).unwrap();
+        changed.extend(removed);
+    }
+    let mut packets = generate_packets(&mut generator, &changed, packet_count / 2);
+    packets.extend(generate_packets(&mut generator, &rules, packet_count / 2));
+    assert_matches_reference(&patched, &RuleSet::from_rules(rules).unwrap(), &packets, &format!("{name}, edited"));
     index
 }
 
