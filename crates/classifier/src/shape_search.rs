@@ -27,8 +27,6 @@ pub(crate) struct ShapeSearch<const W: usize> {
     /// The shapes with their guard bits set, in groups like `keys`.
     guarded_shapes: Vec<Lanes>,
     length_counts: LengthCounts,
-    /// The shapes that were hashed, each with a lower bound of the rules that fit it but not their bucket.
-    excess_counts: Vec<(Shape, usize)>,
     hashes: Vec<u32>,
     bucket_sizes: Vec<u8>,
 }
@@ -49,7 +47,6 @@ impl<const W: usize> ShapeSearch<W> {
             hashes: vec![0; (group_count + 1) * LANE_COUNT],
             bucket_sizes: Vec::new(),
             length_counts: [[0; _]; _],
-            excess_counts: Vec::new(),
         };
         dispatch!(Level::new(), _ => {
             for (index, entry) in entries.enumerate() {
@@ -138,14 +135,7 @@ impl<const W: usize> ShapeSearch<W> {
             if (fitting_count, length_sum) <= best_score {
                 break;
             }
-            // A shorter mask has all the rules of a longer one in fewer buckets, so it has at least as many in excess.
-            let longer_shapes = self.excess_counts.iter().filter(|(other, _)| other.fits(shape));
-            let min_excess_count = longer_shapes.map(|&(_, count)| count).max().unwrap_or(0);
-            if (fitting_count - min_excess_count, length_sum) <= best_score {
-                continue;
-            }
             let held_count = self.count_held(shape, fitting_count, best.held_count);
-            self.excess_counts.push((shape, fitting_count - held_count));
             if (held_count, length_sum) > best_score {
                 *best = Choice { shape, held_count };
             }
@@ -161,7 +151,7 @@ impl<const W: usize> ShapeSearch<W> {
         counts.to_array().into_iter().sum::<u32>() as usize
     }
 
-    /// If the count is below `min_count`, the result may be any higher number that is also below it.
+    /// If the count is below `min_count`, the result may be any other number below it.
     fn count_held(&mut self, table: Shape, fitting_count: usize, min_count: usize) -> usize {
         dispatch!(Level::new(), simd => self.hash_fitting(simd, table));
         let bucket_count = (2 * fitting_count).next_power_of_two().max(2);

@@ -75,7 +75,7 @@ impl<I: RuleIndex> PolicyCache<I> {
     pub fn start_builds(&mut self, urgent_ids: &BTreeSet<&Id>) -> Vec<AgentAction<I>> {
         let needed = self.policies.iter().filter_map(|(id, policy)| {
             let (version, _) = policy.rules.as_ref()?;
-            if policy.get_index_version() != *version {
+            if policy.get_index_version() < *version {
                 return Some(policy.create_task(id, get_gate_priority(id, urgent_ids)));
             }
             policy.needs_rebuild.then(|| policy.create_task(id, BuildPriority::Rebuild))
