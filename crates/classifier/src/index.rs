@@ -3,7 +3,8 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use epochwall_policy::{Direction, PacketHeader, Rule, RuleDelta, RuleSet};
+use epochwall_policy::{Direction, PacketHeader, Rule, RuleDelta, RuleFields, RuleSet};
+use fearless_simd::{Level, dispatch};
 
 use crate::build::build_part;
 use crate::entry::Entry;
@@ -11,9 +12,6 @@ use crate::key::{Ipv4Key, Ipv6Key, Key};
 use crate::lineage::Lineage;
 use crate::outcome::{Outcome, TOKEN_EGRESS, TOKEN_IPV6};
 use crate::part::Part;
-
-/// Larger deltas are left to a full build, which need not run on the caller's thread.
-const MAX_DELTA_RULES: usize = 256;
 
 /// The parts of one address family, indexed by [`Direction`]. A part without rules is absent.
 pub(crate) type PartPair<const W: usize> = [Option<Arc<Part<W>>>; 2];
@@ -36,10 +34,15 @@ struct SplitRules {
 impl SplitRules {
     fn new(rules: &RuleSet) -> Self {
         let mut split = Self::default();
-        for rule in rules.iter() {
-            split.ipv4[rule.direction as usize].extend(Entry::from_rule(&rule));
-            split.ipv6[rule.direction as usize].extend(Entry::from_rule(&rule));
-        }
+        // The selected instruction set has single instructions for variable shifts and bit counts.
+        dispatch!(Level::new(), _ => rules.visit_fields(#[inline(always)] |rule| {
+            if let Some(entry) = Entry::from_rule(rule) {
+                split.ipv4[rule.direction as usize].push(entry);
+            }
+            if let Some(entry) = Entry::from_rule(rule) {
+                split.ipv6[rule.direction as usize].push(entry);
+            }
+        }));
         split
     }
 }
@@ -56,12 +59,14 @@ impl PolicyIndex {
 
     /// Returns the index of the rules after `delta`. It shares most of its memory with `self`.
     ///
-    /// Returns `None` if the caller must use [`Self::build`]: `delta` is large, it removes a rule that `self` lacks,
-    /// or many rules were added after [`Self::needs_rebuild`] became true.
+    /// Returns `None` if the caller must use [`Self::build`]: `delta` is not [patchable](RuleDelta::is_patchable), or it
+    /// removes a rule that `self` lacks. No sequence of earlier deltas makes it fail.
     pub fn apply_delta(&self, delta: &RuleDelta) -> Option<Self> {
-        if delta.removed.len() + delta.added.len() > MAX_DELTA_RULES {
-            return None;
-        }
+        delta.is_patchable().then(|| self.apply_large_delta(delta))?
+    }
+
+    /// [`Self::apply_delta`] for a delta of any size. It may take as long as a build.
+    pub fn apply_large_delta(&self, delta: &RuleDelta) -> Option<Self> {
         let (removed, added) = (SplitRules::new(&delta.removed), SplitRules::new(&delta.added));
         Some(Self {
             ipv4: patch_parts(&self.ipv4, &removed.ipv4, &added.ipv4)?,
@@ -151,6 +156,7 @@ impl PolicyIndex {
 ///
 /// A fingerprint is a hash of everything in the rule but its id, so it is the same in every index that has the rule.
 pub fn iter_fingerprints(rule: &Rule) -> impl Iterator<Item = u64> + use<> {
+    let rule = &RuleFields::from(rule);
     let ipv4 = Entry::<2>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction));
     let ipv6 = Entry::<8>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction));
     ipv4.into_iter().chain(ipv6)

@@ -18,13 +18,16 @@ mod lanes;
 mod lineage;
 mod lookup;
 mod outcome;
+mod overflow;
 mod part;
 mod patch;
+mod patched_blocks;
 mod probes;
 mod remainder;
 mod selection;
 mod shape;
 mod shape_search;
+mod sort;
 mod tables;
 
 pub use index::{PolicyIndex, iter_fingerprints};

@@ -7,6 +7,8 @@ mod links;
 mod machine;
 mod monitoring;
 mod requests;
+mod staging;
+mod uploads;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

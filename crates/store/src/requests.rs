@@ -2,7 +2,7 @@
 
 use epochwall_clock::read_authority_clock;
 use epochwall_consensus::ProposeError;
-use epochwall_protocol::command::{Outcome, Refusal, Request};
+use epochwall_protocol::command::{Command, Outcome, Refusal, Request};
 use epochwall_protocol::leader::{Condition, Leader, Resolution, WatchId};
 use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::store::Replica;
@@ -32,6 +32,7 @@ pub enum StoreError {
 pub(crate) struct Admission {
     writes: Semaphore,
     large_writes: Semaphore,
+    pub(crate) uploads: crate::uploads::Uploads,
 }
 
 impl Default for Admission {
@@ -39,6 +40,7 @@ impl Default for Admission {
         Self {
             writes: Semaphore::new(UNCOMMITTED_WRITE_LIMIT),
             large_writes: Semaphore::new(CONCURRENT_LARGE_WRITE_LIMIT),
+            uploads: Default::default(),
         }
     }
 }
@@ -64,10 +66,14 @@ impl Store {
     pub async fn submit(&self, request: Request, on_queued: impl FnOnce()) -> Result<Outcome, StoreError> {
         let admission = &self.0.admission;
         let _permit = admission.writes.try_acquire().map_err(|_| StoreError::Overloaded)?;
+        let is_chunk = matches!(request.command, Command::ExtendUpload { .. });
         let data = request.encode();
         drop(request);
-        let _large_permit =
-            if data.len() >= LARGE_WRITE_BYTES { admission.large_writes.acquire().await.ok() } else { None };
+        let _large_permit = if data.len() >= LARGE_WRITE_BYTES && !is_chunk {
+            admission.large_writes.acquire().await.ok()
+        } else {
+            None
+        };
         match self.0.consensus.propose_and_notify(data, on_queued).await {
             Ok(output) => Ok(output?),
             Err(ProposeError::NotLeader) => Err(StoreError::NotLeader),

@@ -13,7 +13,6 @@ use epochwall_policy::Id;
 pub use self::bodies::BodyJob;
 pub use self::effect_log::{EFFECT_LOG_LIMIT_BYTES, EffectLog};
 pub use self::relay_links::RelayLinks;
-pub use self::views::INLINE_EDIT_LIMIT_BYTES;
 pub(crate) use self::views::build_host_state;
 use crate::command::{Command, Outcome, Refusal, Request};
 use crate::leader::{Leader, LeaderConfig, Resolution, WatchId};

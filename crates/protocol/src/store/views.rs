@@ -11,9 +11,6 @@ use crate::messages::{
 use crate::state::{Grant, State, Tables, Vm};
 use crate::{HostIndex, Revision};
 
-/// A larger edit stays out of the host's chain of effects. The host fetches the whole policy instead.
-pub const INLINE_EDIT_LIMIT_BYTES: usize = 64 << 10;
-
 /// Returns the host's whole view at the current revision, or `None` until the cluster has its secret.
 pub fn build_host_state(state: &State, host: HostIndex) -> Option<Effect> {
     let session = match &state.get_host(host).session {
@@ -57,7 +54,8 @@ pub fn announce_policy(tables: &Tables, id: &Id) -> PolicyAnnouncement {
     let policy = &tables.policies[id];
     let version = policy.get_version();
     let edit = (version == tables.revision).then(|| policy.history.last()?.edit.clone()).flatten();
-    let edit = edit.filter(|edit| edit.get_size_bytes() <= INLINE_EDIT_LIMIT_BYTES);
+    // A larger edit needs a build anyway, so it stays out of the chain of effects, where it would delay other changes.
+    let edit = edit.filter(|edit| edit.delta.is_patchable());
     PolicyAnnouncement {
         body: build_body_key(tables, id, version),
         source: edit.map_or(PolicySource::Body, PolicySource::Edit),
