@@ -53,6 +53,12 @@ struct TargetSet {
     targets: Vec<Target>,
 }
 
+impl TargetSet {
+    fn is_responsive(&self) -> bool {
+        self.targets.iter().filter(|target| !target.is_suspect).count() >= self.majority
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Attempt {
     sent_at: Time,
@@ -225,13 +231,15 @@ impl Renewer {
 
     /// Asks a bare majority of the first set that has a responsive one. Each retry asks more members.
     fn send_requests(&mut self, now: Time) {
-        let retry_count = if self.get_required_revision().is_some() { 0 } else { self.attempts.len() };
+        // More members would not help against a floor.
+        let is_refused = self.get_required_revision().is_some() && self.sets.iter().any(TargetSet::is_responsive);
+        let retry_count = if is_refused { 0 } else { self.attempts.len() };
         let is_probe = (self.grant_count + u64::from(self.terms.host)).is_multiple_of(PROBE_PERIOD);
         let signer = self.terms.key.create_signer();
         let claim = self.get_claim();
         let SessionTerms { history, host, .. } = self.terms;
         for set in &mut self.sets {
-            let is_responsive = set.targets.iter().filter(|target| !target.is_suspect).count() >= set.majority;
+            let is_responsive = set.is_responsive();
             let mut quota = if is_responsive { set.majority } else { 0 };
             for target in &mut set.targets {
                 let is_chosen = quota > 0 && !target.is_suspect;

@@ -63,6 +63,8 @@ pub struct Host {
     pub session: Option<SessionId>,
     reported: Revision,
     received: Revision,
+    /// The revision of its latest change.
+    changed: Revision,
     /// The unacknowledged changes, with their commit times.
     awaited: BTreeMap<Revision, u64>,
     pub latencies_ms: Vec<u64>,
@@ -135,6 +137,7 @@ impl World {
             session: None,
             reported: 0,
             received: 0,
+            changed: 0,
             awaited: BTreeMap::new(),
             latencies_ms: Vec::new(),
             lapsed_ms: 0,
@@ -202,6 +205,7 @@ impl World {
         self.revision += 1;
         for index in hosts {
             let host = &mut self.hosts[index];
+            host.changed = self.revision;
             host.awaited.extend(host.session.map(|_| (self.revision, self.now_ms)));
         }
     }
@@ -379,7 +383,7 @@ impl World {
             host.announced = 0;
         }
         host.renewer.as_mut().unwrap().set_view(self.table.get_witness_view());
-        host.received = host.awaited.keys().copied().fold(host.received, Revision::max);
+        host.received = host.changed;
         if !host.is_building {
             host.enforced = host.received;
             host.reported = host.received;
