@@ -1,4 +1,5 @@
-# Example Prometheus alerts for one cluster, whose scrape jobs are epochwall-store, epochwall-relay and epochwall-agent.
+# Example Prometheus alerts for one cluster, whose scrape jobs are epochwall-store, epochwall-relay,
+# epochwall-witness and epochwall-agent.
 groups:
   - name: epochwall
     rules:
@@ -9,7 +10,7 @@ groups:
         annotations:
           summary: "The store has no leader, so rule changes and new migrations are refused."
       - alert: EpochwallNodeDown
-        expr: up{job=~"epochwall-(store|relay)"} == 0
+        expr: up{job=~"epochwall-(store|relay|witness)"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -42,12 +43,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A witness is down and has not been replaced, which weakens leases during a store outage."
-      - alert: EpochwallRelayLagging
-        expr: epochwall_leader_relay_lag_revisions > 1000
+      - alert: EpochwallWitnessInactive
+        expr: epochwall_witness_is_active == 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "A relay is {{ $value }} revisions behind the leader."
+          summary: "The witness on {{ $labels.instance }} renews no leases: it reaches no leader, or another process has its id."
+      - alert: EpochwallOldWitnessSet
+        expr: max(epochwall_store_old_witness_sets) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "An old witness set cannot be dropped, so a silent host may block changes; see `epochwall cluster status`."
+      - alert: EpochwallHostOnProbation
+        expr: max by (host) (epochwall_store_host_on_probation)
+        labels: {severity: warning}
+        annotations:
+          summary: "Host {{ $labels.host }} keeps delaying changes. It gets short leases, so its VMs lose traffic in each stall."
       - alert: EpochwallSilentHosts
         expr: epochwall_leader_silent_hosts > 0
         for: 2m

@@ -163,7 +163,7 @@ pub async fn reset_quota(Extension(call): CallExtension, PathId(tenant): PathId)
 }
 
 /// Commits a command that no host has to confirm.
-async fn commit_setting(call: &Call, command: Command) -> Result<Response> {
+pub async fn commit_setting(call: &Call, command: Command) -> Result<Response> {
     Ok(encode_json(&Change::new(call.commit(command).await?.revision, ChangeState::Enforced)))
 }
 

@@ -9,13 +9,14 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use epochwall_client::types::{Cluster, HostState, Leadership, LeaseSettings, Member, Relay, Voters};
+use epochwall_client::types::{Cluster, HostState, Leadership, Member, Relay, Voters};
 use epochwall_consensus::{MembershipError, Status};
 use epochwall_protocol::state::State;
 use tokio::sync::mpsc;
 use tokio::time::timeout_at;
 
 use super::hosts::scan_hosts;
+use super::leases::describe_leases;
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::parameters::{Paging, PathId};
@@ -43,6 +44,7 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
             Cluster {
                 leader: Some(store.get_id().clone()),
                 relays: relays.collect(),
+                lease: describe_leases(state, &leader.list_witnesses(state, now)),
                 waiting_change_count: leader.list_pending_revisions().len(),
                 ..describe_cluster(status, state)
             }
@@ -88,10 +90,7 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         history_id: state.history,
         members: members.collect(),
         relays: Vec::new(),
-        lease: LeaseSettings {
-            duration_ms: state.leases.get_lease().as_millis() as u64,
-            witnesses: state.list_dedicated_witnesses().map(|witness| witness.id.clone()).collect(),
-        },
+        lease: describe_leases(state, &[]),
         host_count: state.hosts.len(),
         live_host_count: 0,
         silent_host_count: 0,

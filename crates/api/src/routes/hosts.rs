@@ -15,7 +15,7 @@ use epochwall_store::Store;
 use tokio::time::Instant;
 
 use super::ROWS_PER_LOCK;
-use crate::call::{CallExtension, encode_json};
+use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::parameters::{Paging, PathId, parse_query};
 
@@ -104,17 +104,18 @@ pub async fn fence_host(Extension(call): CallExtension, PathId(id): PathId) -> R
         Some(_) => store.force_expiry(host, session)?,
         None => {}
     }
+    let has_ended = |state: &State| state.get_session_id(host) != Some(session);
+    wait_for_fence(&call, has_ended, &format!("the lease of host {id} has not yet expired")).await
+}
+
+/// Answers once `has_ended` holds on the leader, or with `timeout_detail`.
+pub async fn wait_for_fence(call: &Call, has_ended: impl Fn(&State) -> bool, timeout_detail: &str) -> Result<Response> {
     loop {
-        let ended_revision =
-            store.read_leader(|_, state, _| (state.get_session_id(host) != Some(session)).then_some(state.revision));
+        let ended_revision = call.api.store.read_leader(|_, state, _| has_ended(state).then_some(state.revision));
         match ended_revision.map_err(|error| ApiError::from(error).with_unknown_state())? {
             Some(revision) => return Ok(encode_json(&Change::new(revision, ChangeState::Enforced))),
             None if Instant::now() < call.deadline => tokio::time::sleep(FENCE_POLL_INTERVAL).await,
-            None => {
-                return Err(
-                    ApiError::timeout(format!("the lease of host {id} has not yet expired")).with_unknown_state()
-                );
-            }
+            None => return Err(ApiError::timeout(timeout_detail).with_unknown_state()),
         }
     }
 }
@@ -137,7 +138,7 @@ fn get_host_state(leader: &Leader, state: &State, index: HostIndex, now: Time) -
 
 fn describe_host(leader: &Leader, state: &Replica, index: HostIndex, now: Time) -> Host {
     let host = state.get_host(index);
-    let status = leader.get_host_status(state, index);
+    let status = leader.get_host_status(state, index, now);
     Host {
         id: host.id.clone(),
         failure_domain: host.failure_domain.clone(),
@@ -148,5 +149,7 @@ fn describe_host(leader: &Leader, state: &Replica, index: HostIndex, now: Time) 
         vm_count: state.get_host_vms(index).len(),
         closed_gate_count: status.closed_gate_count as u32,
         dropped_vm_seconds: status.dropped_vm_ms as f64 / 1000.0,
+        last_renewal_ms: status.silence.map(|silence| silence.as_millis() as u64),
+        is_on_probation: state.leases.is_on_probation(index),
     }
 }

@@ -6,6 +6,7 @@ mod cluster;
 mod explain;
 mod health;
 mod hosts;
+mod leases;
 mod migrations;
 mod policies;
 mod vms;
@@ -49,6 +50,8 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(cluster::add_voter, cluster::remove_voter))
         .routes(routes!(cluster::transfer_leadership))
         .routes(routes!(cluster::download_backup))
+        .routes(routes!(leases::set_lease))
+        .routes(routes!(leases::fence_witness_set))
         .routes(routes!(access::get_identity))
         .routes(routes!(access::list_tokens, access::create_token))
         .routes(routes!(access::revoke_token))

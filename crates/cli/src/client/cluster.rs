@@ -15,7 +15,7 @@ use super::{Context, status};
 
 #[derive(Subcommand)]
 pub enum ClusterCommand {
-    /// Show the leader, relay lag, silent hosts, open migrations and waiting changes
+    /// Show the leader, relays, witnesses, ill hosts, open migrations and waiting changes
     Status,
     /// Show the status continuously
     Top {
@@ -35,6 +35,16 @@ pub enum ClusterCommand {
     RemoveVoter { node: Id },
     /// Make another voter the leader
     TransferLeadership { node: Id },
+    /// Change the lease duration: how long a cut-off host forwards, and how long it can delay a change
+    SetLease { duration_ms: u64 },
+    /// Drop a witness set that will not return, so that changes stop waiting for it
+    FenceWitnesses {
+        /// The set's id in `cluster status`
+        set: u64,
+        /// Assert that a majority of the set is stopped. If not, a host could forward under old rules
+        #[arg(long, required = true)]
+        confirm_stopped: bool,
+    },
     /// Refuse a node certificate and close its connections
     RevokeCertificate {
         /// The certificate's serial number in hexadecimal
@@ -64,6 +74,12 @@ impl ClusterCommand {
             Self::TransferLeadership { node } => {
                 context.print(&client.transfer_leadership(&node).await?, |result| format!("leader: {}", result.leader))
             }
+            Self::SetLease { duration_ms } => {
+                context.print(&client.set_lease(duration_ms).await?, |_| format!("lease: {duration_ms} ms"))
+            }
+            Self::FenceWitnesses { set, .. } => context.print(&client.fence_witness_set(set).await?, |change| {
+                format!("witness set {set}: fenced at revision {}", change.revision)
+            }),
             Self::RevokeCertificate { serial } => {
                 context.print(&client.revoke_certificate(&serial).await?, |_| format!("certificate {serial}: revoked"))
             }

@@ -47,6 +47,10 @@ pub fn format_host_state(state: HostState) -> String {
     format_optional(HOST_STATES.iter().find(|(_, other)| *other == state).map(|(name, _)| name))
 }
 
+fn describe_state(host: &Host) -> String {
+    format_host_state(host.state) + if host.is_on_probation { ", on probation" } else { "" }
+}
+
 impl HostCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = &context.client;
@@ -58,7 +62,7 @@ impl HostCommand {
                     [
                         host.id.to_string(),
                         host.failure_domain.clone(),
-                        format_host_state(host.state),
+                        describe_state(host),
                         format_optional(host.relay.as_ref()),
                         host.applied_revision.to_string(),
                         host.vm_count.to_string(),
@@ -81,7 +85,8 @@ fn format_host(host: &Host) -> String {
     format_fields([
         ("Host", host.id.to_string()),
         ("Rack", host.failure_domain.clone()),
-        ("State", format_host_state(host.state)),
+        ("State", describe_state(host)),
+        ("Last renewal", format_optional(host.last_renewal_ms.map(|age_ms| format!("{age_ms} ms ago")))),
         ("Session", format_optional(host.session)),
         ("Relay", format_optional(host.relay.as_ref())),
         ("Applied revision", host.applied_revision.to_string()),

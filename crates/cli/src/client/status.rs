@@ -4,8 +4,11 @@ use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use epochwall_client::types::{Change, Cluster, Host, HostFilter, HostState, Page, PageQuery, Vm, VmFilter};
+use epochwall_client::types::{
+    Change, Cluster, Host, HostFilter, HostState, Page, PageQuery, Vm, VmFilter, WitnessSetKind, WitnessSetState,
+};
 use epochwall_client::{Client, ClientError};
+use epochwall_policy::Id;
 use serde::Serialize;
 
 use super::Context;
@@ -100,7 +103,7 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
             format_optional(cluster.leader.as_ref().map(|_| format_count(cluster.waiting_change_count))),
         ),
         ("Lease", format!("{} ms", cluster.lease.duration_ms)),
-        ("Witnesses", format_list(&cluster.lease.witnesses)),
+        ("Hosts on probation", format_probation_hosts(&cluster.lease.probation_hosts)),
     ]);
     let members = cluster.members.iter().map(|member| {
         let role = match member.is_voter {
@@ -111,17 +114,18 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
         [member.id.to_string(), role.to_owned(), member.api_url.clone()]
     });
     let mut relays: Vec<_> = cluster.relays.iter().collect();
-    relays.sort_by_key(|relay| (relay.is_healthy, std::cmp::Reverse(relay.lag.unwrap_or(u64::MAX))));
+    relays.sort_by_key(|relay| relay.is_healthy);
     let has_more_relays = relays.len() > SECTION_ROW_LIMIT;
     relays.truncate(SECTION_ROW_LIMIT);
     let relays = Page { items: relays, next: has_more_relays.then(String::new) };
     let sections = [
         Some(summary),
         Some(format_table(["STORE", "ROLE", "API"], members)),
-        format_section(&relays, ["RELAY", "HOSTS", "LAG", "ADDRESS"], |relay| {
-            let lag = if relay.is_healthy { format_optional(relay.lag) } else { "unhealthy".to_owned() };
-            [relay.id.to_string(), format_count(relay.host_count), lag, relay.address.clone()]
+        format_section(&relays, ["RELAY", "HOSTS", "STATE", "ADDRESS"], |relay| {
+            let state = if relay.is_healthy { "healthy" } else { "unhealthy" };
+            [relay.id.to_string(), format_count(relay.host_count), state.to_owned(), relay.address.clone()]
         }),
+        Some(format_witness_sets(cluster)),
         format_section(&status.silent_hosts, ["SILENT HOST", "RACK", "VMS"], |host| {
             [host.id.to_string(), host.failure_domain.clone(), host.vm_count.to_string()]
         }),
@@ -143,6 +147,38 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
         ),
     ];
     sections.into_iter().flatten().collect::<Vec<_>>().join("\n\n")
+}
+
+fn format_probation_hosts(hosts: &[Id]) -> String {
+    let omitted_count = hosts.len().saturating_sub(SECTION_ROW_LIMIT);
+    let suffix = if omitted_count > 0 { format!(" and {omitted_count} more") } else { String::new() };
+    format_list(hosts.iter().take(SECTION_ROW_LIMIT)) + &suffix
+}
+
+fn format_witness_sets(cluster: &Cluster) -> String {
+    let rows = cluster.lease.witness_sets.iter().map(|set| {
+        let kind = match set.kind {
+            WitnessSetKind::Dedicated => "dedicated",
+            WitnessSetKind::Store => "store",
+            WitnessSetKind::Relay => "relay",
+        };
+        let state = match set.state {
+            WitnessSetState::Current => "current",
+            WitnessSetState::Replaced => "replaced",
+            WitnessSetState::BeforeRestore => "before restore",
+            WitnessSetState::Stopped => "stopped",
+        };
+        // Only a leader knows the members' health.
+        let unhealthy = set.members.iter().filter(|member| !member.is_healthy && cluster.leader.is_some());
+        [
+            set.id.to_string(),
+            kind.to_owned(),
+            state.to_owned(),
+            format_list(set.members.iter().map(|member| &member.id)),
+            format_list(unhealthy.map(|member| &member.id)),
+        ]
+    });
+    format_table(["WITNESS SET", "KIND", "STATE", "MEMBERS", "UNHEALTHY"], rows)
 }
 
 /// Returns `None` for an empty list.

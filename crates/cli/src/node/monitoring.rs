@@ -28,6 +28,17 @@ impl MetricWriter<'_, '_> {
         ConstCounter::new(value).encode(self.0.encode_descriptor(name, help, None, MetricType::Counter)?)
     }
 
+    /// Writes a gauge of 1 for each value of `label`. Label values are not escaped.
+    pub fn write_flags(
+        &mut self,
+        (name, help): (&str, &str),
+        label: &str,
+        keys: impl IntoIterator<Item = String>,
+    ) -> fmt::Result {
+        let mut encoder = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        keys.into_iter().try_for_each(|key| ConstGauge::new(1_i64).encode(encoder.encode_family(&[(label, key)])?))
+    }
+
     /// Writes one counter for each value of `label`. Label values are not escaped.
     pub fn write_counters(
         &mut self,

@@ -17,6 +17,7 @@ use epochwall_transport::Role;
 use super::monitoring::{MetricWriter, register_metrics, render_metrics, serve_monitoring};
 use super::relay::write_relay_metrics;
 use super::store_init::{InitArgs, initialize_store};
+use super::witness::{write_lease_metrics, write_witness_metrics};
 use super::{CommonArgs, Node, ServerArgs, require_reachable, watch_stop_signals};
 
 /// How long a stopping leader tries to hand over to another voter.
@@ -136,21 +137,13 @@ async fn run_store(arguments: StoreArgs) -> Result<()> {
 
 fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result {
     write_relay_metrics(store.get_relay(), writer)?;
+    write_witness_metrics(store.get_witness(), writer)?;
     if let Some(tables) = store.get_tables() {
         writer.write_gauge("store_revision", "Last applied revision", tables.revision as f64)?;
         writer.write_gauge("store_policies", "Policies", tables.policies.len() as f64)?;
         writer.write_gauge("store_vms", "VMs", tables.vms.len() as f64)?;
         writer.write_gauge("store_hosts", "Hosts that have ever connected", tables.hosts.len() as f64)?;
-        writer.write_gauge(
-            "store_witnesses",
-            "Members of the dedicated witness set",
-            tables.list_dedicated_witnesses().count() as f64,
-        )?;
-        writer.write_gauge(
-            "store_probation_hosts",
-            "Hosts on probation",
-            tables.leases.list_probation_hosts().count() as f64,
-        )?;
+        write_lease_metrics(&tables, writer)?;
     }
     let gauges = store.read_leader(|leader, state, now| {
         let silences = (0..state.hosts.len() as HostIndex).filter_map(|host| leader.get_silence(state, host, now));

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use clap::Args;
 use epochwall_protocol::lease::WitnessPhase;
+use epochwall_protocol::state::Tables;
 use epochwall_transport::Role;
 use epochwall_witness::{WitnessConfig, WitnessNode};
 
@@ -43,6 +44,23 @@ pub fn run_witness(WitnessArgs { stores, common }: WitnessArgs) -> Result<()> {
         stop_signal.await;
         Ok(())
     })
+}
+
+/// Writes what the replicated state says about leases.
+pub fn write_lease_metrics(tables: &Tables, writer: &mut MetricWriter) -> fmt::Result {
+    let leases = &tables.leases;
+    writer.write_gauge("store_lease_seconds", "Lease duration", leases.get_lease().as_secs_f64())?;
+    let witness_count = tables.list_dedicated_witnesses().count();
+    writer.write_gauge("store_witnesses", "Members of the dedicated witness set", witness_count as f64)?;
+    let old_set_count = leases.list_sets().len() - leases.get_witness_view().sets.len();
+    writer.write_gauge(
+        "store_old_witness_sets",
+        "Sets that hosts no longer use, and fences still need",
+        old_set_count as f64,
+    )?;
+    writer.write_gauge("store_probation_hosts", "Hosts on probation", leases.list_probation_hosts().count() as f64)?;
+    let ids = leases.list_probation_hosts().map(|host| tables.hosts[host as usize].id.to_string());
+    writer.write_flags(("store_host_on_probation", "1 for each host on probation"), "host", ids)
 }
 
 pub fn write_witness_metrics(node: &WitnessNode, writer: &mut MetricWriter) -> fmt::Result {

@@ -9,7 +9,7 @@ use utoipa::{IntoParams, ToSchema};
 pub enum HostState {
     /// The host has a session and renews its lease.
     Live,
-    /// The host has a session, but the leader has not heard from it recently.
+    /// The host has a session, but no witness has renewed it for a lease, or it reaches no relay.
     Silent,
     /// The host has no session, so it forwards nothing.
     Down,
@@ -29,6 +29,10 @@ pub struct Host {
     pub closed_gate_count: u32,
     /// Cumulative for the agent process.
     pub dropped_vm_seconds: f64,
+    /// The time since a witness last renewed the host, as of about a second ago. Null if none knows of a renewal.
+    pub last_renewal_ms: Option<u64>,
+    /// The host has delayed changes repeatedly, and gets short leases until it has been prompt for a minute.
+    pub is_on_probation: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -83,15 +87,65 @@ pub struct Relay {
     pub host_count: usize,
     /// False if the leader has not heard from the relay recently.
     pub is_healthy: bool,
-    /// How many revisions the relay was behind the leader at its last heartbeat. Null while it loads its replica.
+    /// 0 for a healthy relay and otherwise null, because relays hold no state.
     pub lag: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LeaseSettings {
     pub duration_ms: u64,
-    /// The relays whose majority renews leases while the leader does not answer.
+    /// The dedicated witnesses at which hosts renew.
     pub witnesses: Vec<Id>,
+    /// A majority of any set renews a lease. Waiting out a host's lease needs a majority of every set.
+    pub witness_sets: Vec<WitnessSet>,
+    /// The hosts that get short leases, because they have delayed changes repeatedly.
+    pub probation_hosts: Vec<Id>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LeaseDuration {
+    #[schema(minimum = 100, maximum = 3_600_000)]
+    pub duration_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct WitnessSet {
+    pub id: u64,
+    pub kind: WitnessSetKind,
+    pub state: WitnessSetState,
+    pub members: Vec<Witness>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WitnessSetKind {
+    Dedicated,
+    /// The store voters.
+    Store,
+    /// The relays of an earlier release.
+    Relay,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WitnessSetState {
+    Current,
+    /// It is dropped one lease after every host has learned of its successor.
+    Replaced,
+    /// No session opens and no change is acknowledged until a majority has stopped renewing the old sessions.
+    BeforeRestore,
+    /// It is dropped after one lease.
+    Stopped,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Witness {
+    pub id: Id,
+    pub address: String,
+    pub failure_domain: String,
+    /// The witness can renew, and the leader has heard from it within a second.
+    pub is_healthy: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -3,19 +3,20 @@
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use epochwall_client::Client;
-use epochwall_client::types::{HostFilter, HostState};
+use epochwall_client::types::{HostFilter, HostState, WitnessSetState};
 use epochwall_transport::Role;
 
-use super::Manifest;
 use super::process::Processes;
+use super::{Manifest, Node};
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(60);
 const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Blocks until every store answers, every relay is connected and every host is live. Async code may call it too.
+/// Blocks until every store answers, every relay is connected, the witness sets are complete and every host has a lease.
+/// Async code may call it too.
 pub fn wait_until_ready(manifest: &Manifest) -> Result<()> {
     wait_for_processes(manifest, &mut Processes::default())
 }
@@ -54,9 +55,24 @@ async fn check_readiness(manifest: &Manifest, clients: &[Client]) -> Result<()> 
         let is_voter = cluster.members.iter().any(|member| member.id == node.id && member.is_voter);
         ensure!(is_voter || node.role == Role::Relay, "{} is not a voter", node.id);
     }
+    for role in [Role::Store, Role::Witness] {
+        let is_serving = |node: &&Node| {
+            let sets = cluster.lease.witness_sets.iter().filter(|set| set.state == WitnessSetState::Current);
+            sets.flat_map(|set| &set.members).any(|member| member.id == node.id && member.is_healthy)
+        };
+        if let Some(node) = manifest.iter_nodes(role).find(|node| !is_serving(node)) {
+            bail!("{} is not a healthy member of a witness set", node.id);
+        }
+    }
+    // A set is announced just after the revision that is its id.
+    let newest_set = cluster.lease.witness_sets.iter().map(|set| set.id).max();
     let hosts =
         clients[0].list_all_hosts(&HostFilter { state: Some(HostState::Live), ..HostFilter::default() }).await?;
-    let live_ids: HashSet<_> = hosts.iter().map(|host| &host.id).collect();
+    let live_ids: HashSet<_> = hosts
+        .iter()
+        .filter(|host| host.last_renewal_ms.is_some() && Some(host.applied_revision) > newest_set)
+        .map(|host| &host.id)
+        .collect();
     let missing: Vec<_> = manifest.iter_nodes(Role::Agent).filter(|node| !live_ids.contains(&node.id)).collect();
     ensure!(missing.is_empty(), "{} hosts are not live, among them {}", missing.len(), missing[0].id);
     for client in clients {

@@ -21,6 +21,8 @@ pub struct HostStatus {
     /// The number of VMs that are placed on the host and whose gate is not reported open.
     pub closed_gate_count: usize,
     pub dropped_vm_ms: u64,
+    /// The time since its last renewal, if a witness knows of one.
+    pub silence: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]
@@ -60,7 +62,7 @@ pub struct DeliveryStatistics {
 }
 
 impl Leader {
-    pub fn get_host_status(&self, replica: &Replica, host: HostIndex) -> HostStatus {
+    pub fn get_host_status(&self, replica: &Replica, host: HostIndex, now: Time) -> HostStatus {
         let state = &replica.state;
         let report = self.reports.find_live_report(state, host);
         let route = self.routes.get_selected_route(host).or_else(|| self.routes.list_routes(host).next());
@@ -77,6 +79,7 @@ impl Leader {
             applied_revision: report.map(|_| if is_current { state.revision } else { enforced }),
             closed_gate_count: count_closed_gates(state, host, report),
             dropped_vm_ms: self.reports.find_report(host).map_or(0, |report| report.dropped_vm_ms),
+            silence: self.fencing.fencer.get_silence(host, now),
         }
     }
 

@@ -155,13 +155,12 @@ impl LeaseTable {
 
     /// Returns the table of a new history, whose revisions exceed `history`.
     ///
-    /// The old store nodes must be stopped. The old dedicated sets must confirm the new history, unless `are_witnesses_stopped`.
-    pub fn start_history(&self, history: HistoryId, are_witnesses_stopped: bool) -> Self {
+    /// The old store nodes must be stopped. The old dedicated sets must confirm the new history.
+    pub fn start_history(&self, history: HistoryId) -> Self {
         let mut table = Self { first_set_id: history, ..Self::new(history, self.settings.lease) };
         let mut sets = self.settings.sets.clone();
         for set in &mut sets {
-            let is_stopped =
-                are_witnesses_stopped || set.kind != SetKind::Dedicated || set.status == SetStatus::Stopped;
+            let is_stopped = set.kind != SetKind::Dedicated || set.status == SetStatus::Stopped;
             set.status = if is_stopped { SetStatus::Stopped } else { SetStatus::OtherHistory };
         }
         let settings = table.edit_settings(history);

@@ -101,14 +101,14 @@ impl State {
     }
 
     /// Starts a new history from restored tables. `history` also becomes the revision, so it must exceed every revision
-    /// that the old history issued. The caller must ensure that no lease of the old history is still valid.
+    /// that the old history issued. The old store nodes must be stopped; the lease table waits out the old leases.
     pub fn start_history(mut self, history: HistoryId) -> Tables {
         (self.tables.history, self.tables.revision) = (history, history);
         let list_session = |host| Some((host, self.get_session_id(host)?));
         let sessions: Vec<_> = (0..self.hosts.len() as HostIndex).filter_map(list_session).collect();
         self.end_sessions(&sessions).expect("end_sessions refuses nothing");
         self.tables.unacknowledged.clear();
-        self.tables.leases = self.leases.start_history(history, true);
+        self.tables.leases = self.leases.start_history(history);
         self.tables.released_witness_sets.clear();
         // The old history may have issued later epochs and versions, which must not outrank the restored ones.
         for (id, vm) in self.tables.vms.clone() {

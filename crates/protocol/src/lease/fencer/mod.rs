@@ -30,7 +30,8 @@ const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(300);
 /// After a longer gap between ticks, the leader itself may have caused the lateness that it sees.
 const MAX_TICK_GAP: Duration = Duration::from_millis(200);
 
-const AGE_QUERY_INTERVAL: Duration = Duration::from_secs(1);
+const AGE_QUERY_INTERVAL_PER_HOST: Duration = Duration::from_millis(1);
+const MAX_AGE_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// A witness's approval ages are disregarded after this long.
 const AGE_LIFETIME: Duration = Duration::from_secs(3);
 
@@ -190,9 +191,10 @@ impl Fencer {
         let mut queries = Vec::from_iter(self.floors.poll_query(now).map(StoreToWitness::Query));
         if now >= self.age_query_at {
             self.approval_ages.retain(|_, (received_at, _)| now < *received_at + AGE_LIFETIME);
-            // A new leader asks again as soon as more witnesses may have reported to it.
-            let has_ages = !self.approval_ages.is_empty();
-            self.age_query_at = now + if has_ages { AGE_QUERY_INTERVAL } else { STATUS_INTERVAL };
+            // A new leader asks again as soon as witnesses may have reported to it.
+            let host_count = if self.approval_ages.is_empty() { 0 } else { input.session_count as u32 };
+            self.age_query_at =
+                now + (AGE_QUERY_INTERVAL_PER_HOST * host_count).clamp(STATUS_INTERVAL, MAX_AGE_QUERY_INTERVAL);
             queries.push(StoreToWitness::QueryApprovalAges);
         }
         for query in queries {

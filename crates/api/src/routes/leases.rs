@@ -1,0 +1,99 @@
+//! The lease duration and the witness sets.
+
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::Path;
+use axum::extract::rejection::PathRejection;
+use axum::http::StatusCode;
+use axum::response::Response;
+use epochwall_client::types::{
+    Change, LeaseDuration, LeaseSettings, Witness, WitnessSet, WitnessSetKind, WitnessSetState,
+};
+use epochwall_protocol::command::Command;
+use epochwall_protocol::lease::{self, LeaseCommand, MAX_LEASE, MIN_LEASE, SetId, SetKind, SetStatus, WitnessHealth};
+use epochwall_protocol::state::State;
+
+use super::access::commit_setting;
+use super::hosts::wait_for_fence;
+use crate::call::CallExtension;
+use crate::error::{ApiError, Result};
+
+/// Changes the lease duration. Each host gets it at its next renewal.
+#[utoipa::path(put, path = "/v1/cluster/lease", tag = "cluster", request_body = LeaseDuration,
+    responses((status = 200, description = "The duration is committed.", body = Change)))]
+pub async fn set_lease(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator()?;
+    let LeaseDuration { duration_ms } = call.parse_body().await?;
+    let lease = Duration::from_millis(duration_ms);
+    if !(MIN_LEASE..=MAX_LEASE).contains(&lease) {
+        let [minimum, maximum] = [MIN_LEASE, MAX_LEASE].map(|lease| lease.as_millis());
+        return Err(ApiError::invalid(format!("duration_ms is {duration_ms}; use {minimum} to {maximum}")));
+    }
+    commit_setting(&call, Command::Lease(LeaseCommand::SetLease(lease))).await
+}
+
+/// Drops a witness set after one lease, without its members' confirmation.
+///
+/// The caller asserts that a majority of the set is stopped, and stays stopped until the call returns. Otherwise a host
+/// may go on forwarding under old rules.
+#[utoipa::path(post, path = "/v1/cluster/witness-sets/{id}/fence", tag = "cluster", params(("id" = u64, Path)),
+    responses((status = 200, description = "Nothing waits for the set any more.", body = Change)))]
+pub async fn fence_witness_set(
+    Extension(call): CallExtension,
+    id: std::result::Result<Path<SetId>, PathRejection>,
+) -> Result<Response> {
+    call.caller.require_operator()?;
+    let Path(id) = id.map_err(ApiError::invalid)?;
+    call.read_state(|_| Ok(())).await?;
+    let settings =
+        call.api.store.read_leader(|leader, state, now| describe_leases(state, &leader.list_witnesses(state, now)))?;
+    let set =
+        settings.witness_sets.into_iter().find(|set| set.id == id).ok_or_else(|| {
+            ApiError::not_found(format!("witness set {id} does not exist, or has already been dropped"))
+        })?;
+    let healthy_count = set.members.iter().filter(|member| member.is_healthy).count();
+    if set.state != WitnessSetState::Stopped && healthy_count > set.members.len() / 2 {
+        let detail = format!("{healthy_count} of the {} members of witness set {id} are running", set.members.len());
+        return Err(ApiError::new(StatusCode::CONFLICT, "witnesses-live", detail));
+    }
+    call.commit(Command::Lease(LeaseCommand::AttestStopped { set: id })).await?;
+    let is_dropped = |state: &State| state.leases.list_sets().iter().all(|set| set.id != id);
+    wait_for_fence(&call, is_dropped, &format!("the leases of witness set {id} have not yet expired")).await
+}
+
+/// `health` is empty on a node that does not lead.
+pub fn describe_leases(state: &State, health: &[WitnessHealth]) -> LeaseSettings {
+    let describe_member = |member: &lease::Member| Witness {
+        id: member.id.clone(),
+        address: member.address.clone(),
+        failure_domain: member.failure_domain.clone(),
+        is_healthy: health.iter().any(|witness| {
+            witness.is_healthy && witness.member.id == member.id && witness.member.address == member.address
+        }),
+    };
+    let describe_set = |set: &lease::WitnessSet| WitnessSet {
+        id: set.id,
+        kind: match set.kind {
+            SetKind::Dedicated => WitnessSetKind::Dedicated,
+            SetKind::Store => WitnessSetKind::Store,
+            SetKind::Inherited => WitnessSetKind::Relay,
+        },
+        state: match set.status {
+            SetStatus::Current => WitnessSetState::Current,
+            SetStatus::Replaced { .. } => WitnessSetState::Replaced,
+            SetStatus::OtherHistory => WitnessSetState::BeforeRestore,
+            SetStatus::Stopped => WitnessSetState::Stopped,
+        },
+        members: set.members.iter().map(describe_member).collect(),
+    };
+    let mut probation_hosts: Vec<_> =
+        state.leases.list_probation_hosts().map(|host| state.get_host(host).id.clone()).collect();
+    probation_hosts.sort();
+    LeaseSettings {
+        duration_ms: state.leases.get_lease().as_millis() as u64,
+        witnesses: state.list_dedicated_witnesses().map(|witness| witness.id.clone()).collect(),
+        witness_sets: state.leases.list_sets().iter().map(describe_set).collect(),
+        probation_hosts,
+    }
+}
