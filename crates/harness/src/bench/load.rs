@@ -28,7 +28,9 @@ const BULK_CONCURRENCY: usize = 8;
 const CALL_CONCURRENCY: usize = 32;
 const PROBE_CONCURRENCY: usize = 512;
 const LOAD_TIMEOUT: Duration = Duration::from_secs(600);
-const GATE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Doubles up to the maximum, so that the probes of hosts that are still loading take little of the network.
+const FIRST_GATE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_GATE_POLL_INTERVAL: Duration = Duration::from_millis(160);
 /// Written after each load, and attached to no VM. Its one rule's id names the workload, and its version tells which
 /// policies have changed since.
 const MARKER_POLICY: &str = "benchmark-marker";
@@ -42,6 +44,8 @@ pub struct LoadTimes {
     pub loaded_rule_count: usize,
     /// Until every policy was committed.
     pub policy_load_seconds: f64,
+    /// Until every VM was acknowledged.
+    pub vm_load_seconds: f64,
     /// Until a probe had found every VM's gate open.
     pub load_seconds: f64,
 }
@@ -61,9 +65,14 @@ pub async fn load_fleet(
     let start_time = Instant::now();
     let loaded_rule_count = load_policies(&client, workload, marker_id).await.context("cannot load the policies")?;
     let policy_load_seconds = start_time.elapsed().as_secs_f64();
-    load_vms(&client, workload).await.context("cannot load the VMs")?;
-    wait_for_open_gates(manifest, workload).await?;
-    let times = LoadTimes { loaded_rule_count, policy_load_seconds, load_seconds: start_time.elapsed().as_secs_f64() };
+    let time_vm_load = async {
+        load_vms(&client, workload).await.context("cannot load the VMs")?;
+        Ok(start_time.elapsed().as_secs_f64())
+    };
+    // The probes follow the load through the hosts, so that few are left when the last gate opens.
+    let (vm_load_seconds, ()) = tokio::try_join!(time_vm_load, wait_for_open_gates(manifest, workload))?;
+    let load_seconds = start_time.elapsed().as_secs_f64();
+    let times = LoadTimes { loaded_rule_count, policy_load_seconds, vm_load_seconds, load_seconds };
     Ok((times, prepare_tenants(&client, workload, config).await.context("cannot prepare the tenants")?))
 }
 
@@ -75,6 +84,12 @@ fn compute_marker_id(workload: &Workload) -> Id {
 
 fn compute_hash(value: &impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
+/// Orders the hosts for loading and probing. They are shuffled, because neighbouring ones share a machine, whose cores and
+/// network would otherwise do the whole fleet's work in turn.
+fn rank_host(host: &Id) -> u64 {
+    compute_hash(host)
 }
 
 /// Returns the number of rules that it sent.
@@ -125,9 +140,8 @@ async fn load_vms(client: &Client, workload: &Workload) -> Result<()> {
                 .push((vm.id.clone(), Placement { host: vm.host.clone(), expected_epoch: Some(current.latest_epoch) }));
         }
     }
-    // One host's VMs arrive together, so that it fetches and indexes a shared policy once. The hosts are shuffled,
-    // because neighbouring ones share a machine, whose cores would otherwise do the whole fleet's indexing in turn.
-    puts.sort_by_cached_key(|vm| compute_hash(&vm.host));
+    // One host's VMs arrive together, so that it fetches and indexes a shared policy once.
+    puts.sort_by_cached_key(|vm| vm.host.as_ref().map(rank_host));
     let requests = puts.chunks(VMS_PER_REQUEST).map(|vms| BulkLoad { vms: vms.to_vec(), ..BulkLoad::default() });
     send_bulk_loads(client, requests.collect()).await?;
     run_concurrently(moves, CALL_CONCURRENCY, |(vm, placement)| {
@@ -165,9 +179,9 @@ async fn retry_overload<T, Call: Future<Output = Result<T, ClientError>>>(send: 
 
 async fn wait_for_open_gates(manifest: &Manifest, workload: &Arc<Workload>) -> Result<()> {
     let prober = Arc::new(Prober::new(manifest).await?);
-    let mut vms_by_host = BTreeMap::<&Id, Vec<usize>>::new();
+    let mut vms_by_host = BTreeMap::<u64, Vec<usize>>::new();
     for (index, vm) in workload.vms.iter().enumerate() {
-        vms_by_host.entry(&vm.host).or_default().push(index);
+        vms_by_host.entry(rank_host(&vm.host)).or_default().push(index);
     }
     let deadline = Instant::now() + LOAD_TIMEOUT;
     let probe_host = |indexes: Vec<usize>| {
@@ -175,6 +189,7 @@ async fn wait_for_open_gates(manifest: &Manifest, workload: &Arc<Workload>) -> R
         async move {
             let Packet { direction, header } = Packet::create_default();
             for Vm { id, host, .. } in indexes.into_iter().map(|index| &workload.vms[index]) {
+                let mut interval = FIRST_GATE_POLL_INTERVAL;
                 while !prober
                     .send_packet(host.as_str(), id.as_str(), direction, &header)
                     .await
@@ -184,7 +199,8 @@ async fn wait_for_open_gates(manifest: &Manifest, workload: &Arc<Workload>) -> R
                         Instant::now() < deadline,
                         "the gate of VM {id} on {host} is not open after {LOAD_TIMEOUT:?}"
                     );
-                    tokio::time::sleep(GATE_POLL_INTERVAL).await;
+                    tokio::time::sleep(interval).await;
+                    interval = (interval * 2).min(MAX_GATE_POLL_INTERVAL);
                 }
             }
             Ok(())
