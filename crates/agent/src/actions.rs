@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochwall_datapath::read_clock;
+use epochwall_clock::read_lease_clock;
 use epochwall_policy::Id;
 use epochwall_protocol::Time;
 use epochwall_protocol::agent::{Agent, AgentAction, Gate, IndexReplacement};
@@ -16,7 +16,7 @@ impl AgentNode {
     /// Passes an event to the state machine, and carries out what it decides.
     pub fn update<T>(self: &Arc<Self>, handle_event: impl FnOnce(&mut Agent<Index>, Time) -> T) -> T {
         let mut core = self.core.lock();
-        let (before, now) = (LoggedState::read(&core.agent), read_clock());
+        let (before, now) = (LoggedState::read(&core.agent), read_lease_clock());
         let result = handle_event(&mut core.agent, now);
         while let Some(action) = core.agent.poll_action() {
             self.perform_action(&mut core, action);

@@ -24,7 +24,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use epochwall_client::local::AGENT_SOCKET_NAME;
-use epochwall_datapath::{ConnectionTable, Datapath, DatapathConfig, read_clock};
+use epochwall_clock::read_lease_clock;
+use epochwall_datapath::{ConnectionTable, Datapath, DatapathConfig};
 use epochwall_policy::Id;
 use epochwall_protocol::agent::{Agent, AgentConfig};
 use epochwall_protocol::{LinkId, Time};
@@ -108,7 +109,7 @@ impl AgentNode {
         handoff_address: String,
     ) -> anyhow::Result<Arc<Self>> {
         let agent_config = config.create_agent_config(&endpoint, &handoff_address);
-        let agent = Agent::new(agent_config, lock.read_secrets(), read_clock());
+        let agent = Agent::new(agent_config, lock.read_secrets(), read_lease_clock());
         let resources = Resources {
             lock,
             api_listener: local::bind_private_socket(&config.data_directory.join(AGENT_SOCKET_NAME))?,
@@ -188,7 +189,7 @@ impl AgentNode {
     }
 
     pub fn read<T>(&self, read: impl FnOnce(&Agent<Index>, Time) -> T) -> T {
-        read(&self.core.lock().agent, read_clock())
+        read(&self.core.lock().agent, read_lease_clock())
     }
 
     /// Evaluates `check` after each event until it returns a value.

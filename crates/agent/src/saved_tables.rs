@@ -1,7 +1,7 @@
 //! Keeps connection tables on disk between a clean stop and the next start.
 //!
 //! The file is a series of records. The first has whole tables, and is written while the gates are open. The second has
-//! the changes until they closed; release 0.1.0 neither writes nor reads it.
+//! the changes until they closed.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -12,7 +12,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwall_datapath::{ConnectionTable, Gate, read_clock};
+use epochwall_clock::read_boot_clock;
+use epochwall_datapath::{ConnectionTable, Gate};
 use epochwall_policy::Id;
 use epochwall_protocol::{Epoch, Time};
 use serde::Deserialize;
@@ -56,7 +57,7 @@ impl<'a> TableWriter<'a> {
     }
 
     fn append_record(&self, export: fn(&ConnectionTable) -> Vec<Bytes>) -> anyhow::Result<()> {
-        let saved_at = read_clock();
+        let saved_at = read_boot_clock();
         let tables: BTreeMap<_, _> =
             self.gates.iter().map(|gate| ((&gate.vm, gate.epoch), export(&gate.connections))).collect();
         // The fields of `Record`. `Bytes` is serialized in one piece, and a slice byte by byte.
@@ -123,8 +124,8 @@ fn serve_requests(mut file: File, boot_id: &str, requests: mpsc::Receiver<Restor
     file.read_to_end(&mut bytes)?;
     let (mut tables, deadline) = decode_tables(&bytes, boot_id);
     while !tables.is_empty()
-        && let Ok(request) = requests.recv_timeout(deadline.saturating_sub(read_clock()))
-        && read_clock() < deadline
+        && let Ok(request) = requests.recv_timeout(deadline.saturating_sub(read_boot_clock()))
+        && read_boot_clock() < deadline
     {
         let chunks = tables.remove(&(request.vm.clone(), request.epoch)).unwrap_or_default();
         let errors: Vec<_> = chunks.iter().filter_map(|chunk| request.table.import(chunk).err()).collect();
@@ -192,9 +193,9 @@ mod tests {
             let saved_at = postcard::to_stdvec(&saved_at).unwrap();
             [&b"\x01\x04boot"[..], &saved_at, b"\x01\x02vm\x07\x01\x18", &create_chunk(1)].concat()
         };
-        let record = encode_record(read_clock());
+        let record = encode_record(read_boot_clock());
         let mut cases = vec![(record.clone(), 1), (record[..30].to_vec(), 0), ([&record, &record[..30]].concat(), 1)];
-        cases.extend(read_clock().checked_sub(MAX_AGE).map(|saved_at| (encode_record(saved_at), 0)));
+        cases.extend(read_boot_clock().checked_sub(MAX_AGE).map(|saved_at| (encode_record(saved_at), 0)));
         for (bytes, expected_count) in cases {
             fs::write(directory.path().join(FILE_NAME), bytes).unwrap();
             assert_eq!(count_restored_connections(directory.path(), "boot", 7), expected_count);

@@ -25,6 +25,9 @@ const SUSPENDED_TIME_TOLERANCE_NS: i64 = 100_000;
 const MEASUREMENT_ATTEMPT_LIMIT: usize = 16;
 /// How long, on `CLOCK_BOOTTIME`, a thread reuses an upper bound of the lease clock.
 const BOUND_VALIDITY_NS: i64 = 100_000;
+/// A duration on `CLOCK_BOOTTIME` falls short of the true one by less than itself divided by this. The kernel slows that
+/// clock by at most 10% through the tick length, and by 12.5% through its phase-locked loop.
+const SLEW_DIVISOR: u32 = 3;
 
 /// The greatest lower bound of `CLOCK_BOOTTIME - CLOCK_MONOTONIC` that this process has measured.
 static SUSPENDED_TIME_NS: AtomicI64 = AtomicI64::new(i64::MIN);
@@ -34,8 +37,8 @@ pub fn read_lease_clock() -> Duration {
     to_duration(measure_lease_clock(&read_system_clock, &SUSPENDED_TIME_NS))
 }
 
-/// Returns a time that is not before [`read_lease_clock`] and at most 0.2 ms after it. Frequent calls cost one system
-/// clock read each, in place of four.
+/// Returns a time that is not before [`read_lease_clock`], and less than 0.1 ms after it. It never decreases within a
+/// thread. Frequent calls cost one system clock read each, in place of four.
 #[inline]
 pub fn read_lease_clock_upper_bound() -> Duration {
     thread_local!(static BOUND: Cell<UpperBound> = const { Cell::new(UpperBound::EXPIRED) });
@@ -83,12 +86,6 @@ fn to_duration(nanoseconds: i64) -> Duration {
     Duration::from_nanos(nanoseconds.try_into().expect("a clock reading is not negative"))
 }
 
-/// Returns the most time that can have passed while `CLOCK_BOOTTIME` advanced by `boot_duration`. The kernel slows that
-/// clock by at most 10% through the tick length, and by 12.5% through its phase-locked loop.
-fn get_maximum_elapsed_time(boot_duration: Duration) -> Duration {
-    boot_duration.saturating_add(boot_duration / 3)
-}
-
 /// `CLOCK_BOOTTIME` and `CLOCK_MONOTONIC` are slewed alike, so they differ by exactly the suspended time. They cannot
 /// be read at once, and a thread can be descheduled between two reads, so the difference is bounded from both sides.
 fn measure_lease_clock(read_clock: &impl Fn(ClockId) -> i64, suspended_time: &AtomicI64) -> i64 {
@@ -108,15 +105,16 @@ fn measure_lease_clock(read_clock: &impl Fn(ClockId) -> i64, suspended_time: &At
     LEASE_CLOCK_ORIGIN_NS + raw_time + lower_bound
 }
 
-/// The lease clock does not pass `lease_time` before `CLOCK_BOOTTIME` reaches `expires_at_ns`.
+/// Until `CLOCK_BOOTTIME` reaches `expires_at_ns`, the lease clock is at most `offset_ns` ahead of it.
 #[derive(Clone, Copy)]
 struct UpperBound {
     expires_at_ns: i64,
-    lease_time: Duration,
+    offset_ns: i64,
+    last_reading_ns: i64,
 }
 
 impl UpperBound {
-    const EXPIRED: Self = Self { expires_at_ns: i64::MIN, lease_time: Duration::ZERO };
+    const EXPIRED: Self = Self { expires_at_ns: i64::MIN, offset_ns: 0, last_reading_ns: 0 };
 }
 
 #[inline]
@@ -126,12 +124,15 @@ fn read_upper_bound(
     suspended_time: &AtomicI64,
 ) -> Duration {
     let boot_time = read_clock(ClockId::Boottime);
-    if boot_time >= bound.get().expires_at_ns {
-        let now = to_duration(measure_lease_clock(read_clock, suspended_time));
-        let lease_time = now + get_maximum_elapsed_time(to_duration(BOUND_VALIDITY_NS));
-        bound.set(UpperBound { expires_at_ns: boot_time + BOUND_VALIDITY_NS, lease_time });
+    let mut current = bound.get();
+    if boot_time >= current.expires_at_ns {
+        let maximum_slew = BOUND_VALIDITY_NS / i64::from(SLEW_DIVISOR);
+        current.offset_ns = measure_lease_clock(read_clock, suspended_time) + maximum_slew - boot_time;
+        current.expires_at_ns = boot_time + BOUND_VALIDITY_NS;
     }
-    bound.get().lease_time
+    current.last_reading_ns = current.last_reading_ns.max(boot_time + current.offset_ns);
+    bound.set(current);
+    to_duration(current.last_reading_ns)
 }
 
 fn convert_boot_time(
@@ -142,5 +143,5 @@ fn convert_boot_time(
     // In this order, a delay between the reads makes the result earlier.
     let now = to_duration(measure_lease_clock(read_clock, suspended_time));
     let age = to_duration(read_clock(ClockId::Boottime)).saturating_sub(boot_time);
-    now.saturating_sub(get_maximum_elapsed_time(age))
+    now.saturating_sub(age).saturating_sub(age / SLEW_DIVISOR)
 }

@@ -91,6 +91,7 @@ fn delay_between_two_reads_neither_hides_nor_invents_a_suspension() {
 fn upper_bound_is_close_and_mostly_takes_one_read() {
     for kernel in RATES.map(SimulatedKernel::new) {
         let bound = Cell::new(UpperBound::EXPIRED);
+        let mut previous_reading = Duration::ZERO;
         let call_count = 10_000;
         for index in 0..call_count {
             kernel.run_for(1000);
@@ -99,7 +100,8 @@ fn upper_bound_is_close_and_mostly_takes_one_read() {
             }
             let reading = read_upper_bound(&bound, &|clock| kernel.read_clock(clock), &kernel.measured_suspended_time);
             let true_time = to_duration(kernel.get_true_time());
-            let expected = true_time..true_time + Duration::from_micros(200);
+            let expected = true_time..true_time + Duration::from_micros(100);
+            assert!(reading >= std::mem::replace(&mut previous_reading, reading));
             assert!(expected.contains(&reading), "{reading:?} is outside {expected:?}");
         }
         assert!(kernel.read_count.get() < 11_000, "{} reads in {call_count} calls", kernel.read_count.get());

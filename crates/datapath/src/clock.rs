@@ -2,13 +2,11 @@
 
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
-
-/// Reads `CLOCK_BOOTTIME`, which also advances while the machine is suspended.
+/// Reads the clock that workers compare with the lease deadline. It is never behind the lease clock, so a gate closes
+/// on time or less than 0.1 ms early.
 #[inline]
 pub fn read_clock() -> Duration {
-    let time = clock_gettime(ClockId::Boottime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    epochwall_clock::read_lease_clock_upper_bound()
 }
 
 #[inline]

@@ -27,7 +27,7 @@ pub type Term = u64;
 pub type HistoryId = u64;
 /// A host's position in the state's host table. It never changes within a history.
 pub type HostIndex = u32;
-/// A reading of the local monotonic clock. Readings of different nodes are never compared.
+/// A reading of a local clock that no time daemon slews. Readings of different nodes are never compared.
 pub type Time = std::time::Duration;
 /// Names one connection of a node. A link delivers in order until it closes, and its id is never reused.
 pub type LinkId = u64;
@@ -42,9 +42,10 @@ pub struct Location {
     pub zone: Option<String>,
 }
 
-/// Returns how long another node must wait to outlast a lease. Clock rates differ by less than 1%; the margin is 2%.
+/// Returns how long another node must wait to outlast a lease. Hardware clock rates differ by less than 1%, and the
+/// margin is 2%. It does not cover slewing, so both nodes must count on the clocks of `epochwall_clock`.
 pub fn add_drift_margin(lease: std::time::Duration) -> std::time::Duration {
-    lease + lease / 50
+    lease.saturating_add(lease / 50)
 }
 
 /// Returns the SHA-256 digest of `bytes`.

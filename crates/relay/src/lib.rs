@@ -9,8 +9,8 @@ mod workers;
 
 use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
-use std::time::Instant;
 
+use epochwall_clock::read_authority_clock;
 use epochwall_protocol::relay::{Relay, RelayConfig, TICK_INTERVAL};
 use epochwall_protocol::{Location, Time};
 use epochwall_transport::{Endpoint, Link, services};
@@ -21,10 +21,11 @@ use tokio::time::MissedTickBehavior;
 pub use self::links::KEEPALIVE_INTERVAL;
 use self::workers::{WORKERS_PER_READER, Worker};
 
-/// Reads the clock of relays and store nodes. It stops during a suspend, which only lengthens their waits.
+/// Reads the clock of relays and store nodes. It starts at 0, and no time daemon can shorten a wait on it.
 pub fn read_clock() -> Time {
-    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-    START.elapsed()
+    static START: LazyLock<Time> = LazyLock::new(read_authority_clock);
+    let start = *START;
+    read_authority_clock() - start
 }
 
 pub struct RelayNode {

@@ -56,6 +56,8 @@ enum Answer {
 /// Followed by the descriptors of the lock and of the two Unix listeners.
 #[derive(Serialize, Deserialize)]
 struct Snapshot {
+    /// Its times are readings of `CLOCK_BOOTTIME`.
+    /// Its times are readings of `CLOCK_BOOTTIME`.
     agent: SavedAgent,
     tables: TableChunks,
     listen_address: SocketAddr,

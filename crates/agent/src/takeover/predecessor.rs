@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use epochwall_clock::convert_lease_time_to_boot_time;
 use epochwall_datapath::{ConnectionTable, Descriptors};
 use sd_notify::NotifyState;
 use tokio::net::{UnixListener, UnixStream};
@@ -106,7 +107,7 @@ impl AgentNode {
     fn send_state(&self, core: &Core, channel: &mut Channel) -> Result<()> {
         core.tables.keys().for_each(|vm| core.saved_tables.wait_for_restore(vm));
         channel.send_message(&Snapshot {
-            agent: core.agent.save(),
+            agent: core.agent.save().convert_times(convert_lease_time_to_boot_time),
             tables: export_tables(core, ConnectionTable::export_all),
             listen_address: self.resources.listen_address,
             handoff_address: self.resources.handoff_address.clone(),

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use epochwall_client::local::SocketPath;
-use epochwall_datapath::{Datapath, Descriptors, ImportError, PortDevice, PortDevices, read_clock};
+use epochwall_clock::{convert_boot_time_to_lease_time, read_lease_clock};
+use epochwall_datapath::{Datapath, Descriptors, ImportError, PortDevice, PortDevices};
 use epochwall_protocol::agent::{Agent, AgentAction};
 use epochwall_transport::Endpoint;
 
@@ -53,7 +54,8 @@ impl AgentNode {
     fn adopt_state(config: &AgentNodeConfig, endpoint: &Endpoint, channel: &mut Channel) -> Result<Takeover> {
         let started_at = Instant::now();
         let Snapshot { agent, tables, listen_address, handoff_address } = channel.receive_message()?;
-        let now = read_clock();
+        let agent = agent.convert_times(convert_boot_time_to_lease_time);
+        let now = read_lease_clock();
         let agent = Agent::resume(config.create_agent_config(endpoint, &handoff_address), agent, now);
         let resources = Resources {
             lock: DirectoryLock::from_locked_file(channel.receive_descriptor()?.into())?,

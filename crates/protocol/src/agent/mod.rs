@@ -209,7 +209,7 @@ impl<I: RuleIndex> Agent<I> {
             RelayToAgent::Update(update) => self.apply_update(update, now),
             RelayToAgent::Lease { session, sent_at, generation, progress } => {
                 self.uplinks.handle_answer(link);
-                self.handle_lease(session, sent_at, generation, progress);
+                self.handle_lease(session, sent_at, generation, progress, now);
             }
             RelayToAgent::Policy { history, id, version, rules } => {
                 self.policies.handle_fetched(history, &id, version, rules);

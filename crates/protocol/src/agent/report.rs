@@ -15,7 +15,7 @@ use crate::{LinkId, Revision, Time};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct OutageMeter {
     total: Duration,
-    measured_at: Time,
+    pub measured_at: Time,
     running_count: u32,
     /// The running VMs whose gate is open.
     open_count: u32,

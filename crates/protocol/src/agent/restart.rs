@@ -28,6 +28,22 @@ pub struct SavedAgent {
     outage: OutageMeter,
 }
 
+impl SavedAgent {
+    /// Moves every time to another clock. `convert` gets only past times: a lease is converted by its start.
+    pub fn convert_times(mut self, convert: impl Fn(Time) -> Time) -> Self {
+        if let Some(session) = self.session.as_mut().filter(|session| session.deadline > Time::ZERO) {
+            // A lease that starts before the origin of either clock is dropped, since rounding up would extend it.
+            let start = session.deadline.checked_sub(session.lease).map(&convert).filter(|start| *start > Time::ZERO);
+            session.deadline = start.map_or(Time::ZERO, |start| start.saturating_add(session.lease));
+        }
+        for transfer in self.vms.iter_mut().filter_map(|(_, _, grants)| grants.transfer.as_mut()) {
+            transfer.released_at = transfer.released_at.map(&convert);
+        }
+        self.outage.measured_at = convert(self.outage.measured_at);
+        self
+    }
+}
+
 impl<I: RuleIndex> Agent<I> {
     /// Whether a successor would lose nothing. It gets only the newest rules, so it could not open a gate that still
     /// uses older ones while a policy is fetched. And it does not repeat a handoff that is unconfirmed.

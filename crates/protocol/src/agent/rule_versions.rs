@@ -50,7 +50,9 @@ impl<I: RuleIndex> RuleVersions<I> {
         let policies: Vec<_> = view.policies.iter().map(describe_policy).collect();
         let version = policies.iter().map(|(_, version, _)| *version).fold(view.spec_version, Revision::max);
         let identity = match self.versions.back_mut() {
-            Some(last) if last.version == version => return,
+            Some(last) if last.version == version && last.policies.iter().map(|(id, ..)| id).eq(&view.policies) => {
+                return;
+            }
             Some(last) => {
                 last.superseded = Some((previous_revision, now));
                 Some(last.identity.clone()).filter(|identity| **identity == view.identity)

@@ -1,5 +1,6 @@
 //! Opens, renews and ends the agent's session.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,8 @@ use crate::{Revision, Time, compute_digest};
 
 /// Scales the link timeouts until a session states the real duration.
 const ASSUMED_LEASE: Duration = Duration::from_secs(5);
+/// Wider than what a cluster accepts. Within it, no timeout that derives from the lease is zero or overflows.
+const LEASE_RANGE: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_secs(u32::MAX as u64);
 const RENEWALS_PER_LEASE: u32 = 5;
 const PROBES_PER_LEASE: u32 = 20;
 /// The interval at which a request to open or end a session is repeated.
@@ -117,7 +120,8 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     pub(super) fn handle_opened(&mut self, nonce: [u8; 32], key: SessionKey, lease: Duration, generation: Revision) {
-        if self.session.is_some() || self.is_stopping || nonce != self.secrets.get_nonce() {
+        let is_acceptable = self.session.is_none() && !self.is_stopping && LEASE_RANGE.contains(&lease);
+        if !is_acceptable || nonce != self.secrets.get_nonce() {
             return;
         }
         let (deadline, cursor) = (Time::ZERO, Cursor::default());
@@ -133,10 +137,15 @@ impl<I: RuleIndex> Agent<I> {
         sent_at: Time,
         generation: Revision,
         progress: Option<(Cursor, Revision)>,
+        now: Time,
     ) {
         let Some(session) = self.session.as_mut().filter(|session| session.key == key && !self.is_stopping) else {
             return;
         };
+        // This agent cannot have sent a request in the future, and such a lease would outlast every wait for it.
+        if sent_at > now {
+            return;
+        }
         // The generation that the agent reports must cover the whole lease that it holds, so both advance together.
         if generation >= session.generation && sent_at + session.lease > session.deadline {
             (session.generation, session.deadline) = (generation, sent_at + session.lease);

@@ -5,6 +5,7 @@ mod changes;
 mod fixture;
 mod formats;
 mod leader;
+mod peer_values;
 mod placement;
 mod properties;
 mod relay;
