@@ -13,9 +13,12 @@ use super::process::Processes;
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(60);
 const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
+/// Largest first.
+const WITNESS_SET_SIZES: [usize; 2] = [5, 3];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Blocks until every store answers, every relay is connected and every host is live. Async code may call it too.
+/// Blocks until every store answers, every relay is connected, the witnesses are chosen and every host is live.
+/// Async code may call it too.
 pub fn wait_until_ready(manifest: &Manifest) -> Result<()> {
     wait_for_processes(manifest, &mut Processes::default())
 }
@@ -46,6 +49,12 @@ pub(super) fn wait_for_processes(manifest: &Manifest, processes: &mut Processes)
     })
 }
 
+/// Returns the size of the witness set that the leader installs once every relay is connected.
+fn count_expected_witnesses(manifest: &Manifest) -> usize {
+    let limit = manifest.iter_nodes(Role::Relay).count().min(manifest.options.witnesses.unwrap_or(usize::MAX));
+    WITNESS_SET_SIZES.into_iter().find(|&size| size <= limit).unwrap_or(0)
+}
+
 async fn check_readiness(manifest: &Manifest, clients: &[Client]) -> Result<()> {
     let cluster = clients[0].get_cluster().await?;
     ensure!(cluster.leader.is_some(), "the stores have no leader");
@@ -54,6 +63,8 @@ async fn check_readiness(manifest: &Manifest, clients: &[Client]) -> Result<()> 
         let is_voter = cluster.members.iter().any(|member| member.id == node.id && member.is_voter);
         ensure!(is_voter || node.role == Role::Relay, "{} is not a voter", node.id);
     }
+    let (witness_count, expected_count) = (cluster.lease.witnesses.len(), count_expected_witnesses(manifest));
+    ensure!(witness_count >= expected_count, "the cluster has {witness_count} of {expected_count} witnesses");
     let hosts =
         clients[0].list_all_hosts(&HostFilter { state: Some(HostState::Live), ..HostFilter::default() }).await?;
     let live_ids: HashSet<_> = hosts.iter().map(|host| &host.id).collect();

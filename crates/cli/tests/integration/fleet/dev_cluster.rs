@@ -94,3 +94,13 @@ fn a_planned_cluster_runs_the_benchmark_twice_and_reloads_only_what_changed() {
     });
     assert!(second > 0 && second < first / 2, "loaded {first} rules, then {second}");
 }
+
+#[test]
+fn dev_up_returns_once_the_cluster_has_witnesses() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = ClusterDirectory(root.path().join("cluster"));
+    run_successfully("dev up --stores 1 --relays 3 --hosts 1 --dir", &[&directory.0]);
+    let client = Manifest::read(&directory.0).unwrap().create_client().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    assert_eq!(runtime.block_on(client.get_cluster()).unwrap().lease.witnesses.len(), 3);
+}
