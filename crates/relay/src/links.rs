@@ -83,9 +83,17 @@ impl RelayNode {
                     tracing::info!(leader = %peer.id, term, "store node announced its leadership");
                 }
             }
-            self.update(|relay, now| {
+            let decode_error = self.update(|relay, now| {
                 messages.into_iter().for_each(|message| relay.handle_leader_message(link, message, now));
+                relay.take_decode_error()
             });
+            if let Some((revision, error)) = decode_error {
+                tracing::error!(
+                    revision,
+                    error,
+                    "cannot decode a log entry; this relay applies no more, and serves leases"
+                );
+            }
         };
         self.update(|relay, _| relay.handle_store_link_closed(link));
         self.unregister_link(link);

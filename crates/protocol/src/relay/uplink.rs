@@ -1,6 +1,7 @@
 //! Follows the newest leader. The runtime keeps a link to every store node, and the leader announces itself on its own.
 
 use super::{Relay, RelayAction};
+use crate::command::Request;
 use crate::messages::{Entry, Hello, LeaderToRelay, RelayToLeader};
 use crate::{HistoryId, LinkId, Revision, Term, Time};
 
@@ -10,11 +11,18 @@ pub(super) struct Uplink {
     pub link: Option<LinkId>,
     pub history: HistoryId,
     pub term: Term,
+    /// The entry at which the replica stopped, and why, until the runtime has logged it.
+    undecodable_entry: Option<(Revision, String)>,
 }
 
 impl Relay {
     pub fn handle_store_link_closed(&mut self, link: LinkId) {
         self.uplink.link.take_if(|current| *current == link);
+    }
+
+    /// Returns the revision of an entry that this relay has failed to decode, and the reason. It applies no later entry.
+    pub fn take_decode_error(&mut self) -> Option<(Revision, String)> {
+        self.uplink.undecodable_entry.take()
     }
 
     pub fn handle_leader_message(&mut self, link: LinkId, message: LeaderToRelay, now: Time) {
@@ -60,7 +68,8 @@ impl Relay {
             self.discard_replica();
         }
         self.witness.handle_history(history);
-        self.uplink = Uplink { link: Some(link), history, term };
+        self.uplink =
+            Uplink { link: Some(link), history, term, undecodable_entry: self.uplink.undecodable_entry.take() };
         self.greet_leader();
     }
 
@@ -94,7 +103,11 @@ impl Relay {
     fn apply_entries(&mut self, history: HistoryId, first_revision: Revision, entries: &[Entry]) {
         for (revision, entry) in (first_revision.max(1)..).zip(entries) {
             if self.get_position() == Some((history, revision - 1)) {
-                self.apply_entry(entry.term, entry.decode_request());
+                match entry.data.as_deref().map(Request::decode).transpose() {
+                    Ok(request) => self.apply_entry(entry.term, request),
+                    // Skipping it would make the replicas diverge. Leases need no later entry.
+                    Err(error) => self.uplink.undecodable_entry = Some((revision, error.to_string())),
+                }
             }
         }
     }

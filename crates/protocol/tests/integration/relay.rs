@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use epochwall_protocol::command::Command;
+use epochwall_protocol::command::{Command, Request};
 use epochwall_protocol::messages::{
-    AgentToRelay, Directory, LeaderToRelay, RelayToAgent, RelayToLeader, Report, SessionKey, Subscription, Update,
+    AgentToRelay, Directory, Entry, LeaderToRelay, RelayToAgent, RelayToLeader, Report, SessionKey, Subscription,
+    Update,
 };
 use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig, TICK_INTERVAL};
 use epochwall_protocol::state::State;
@@ -224,4 +225,41 @@ fn paced_update_is_sent_although_a_narrower_one_is_always_due() {
         link == 0
     });
     assert!(is_sent);
+}
+
+#[test]
+fn undecodable_entry_stops_the_replica_and_not_the_leases() {
+    let RelayFixture { mut relay, state, now, .. } = RelayFixture::new();
+    let payloads = [vec![0x82, 0xff].into(), Request::from(delete_vm("vm")).encode()];
+    let entries = payloads.map(|data| Entry { term: TERM, data: Some(data) }).into();
+    let (history, first_revision) = (state.history, state.revision + 1);
+    relay.handle_leader_message(LEADER_LINK, LeaderToRelay::Entries { history, first_revision, entries }, now);
+    assert_eq!(relay.get_revision(), Some(state.revision));
+    assert!(
+        relay
+            .take_decode_error()
+            .is_some_and(|(revision, error)| revision == first_revision && error.contains("malformed"))
+    );
+
+    let session = SessionKey { history, id: state.get_session_id(0).unwrap() };
+    let report = Report { session, sequence: 1, received: 0, applied: 0, statuses: Vec::new(), dropped_vm_ms: 0 };
+    let renewal = AgentToRelay::Renew { sent_at: now, generation: 0, cursor: Default::default(), report };
+    relay.handle_agent_message(0, renewal, now);
+    let mut lease_count = 0;
+    for tick in 1..=20 {
+        let now = now + TICK_INTERVAL * tick;
+        relay.tick(now);
+        while let Some(action) = relay.poll_action() {
+            match action {
+                RelayAction::SendToLeader(_, RelayToLeader::Heartbeat { batch, .. }) => {
+                    let renewed =
+                        LeaderToRelay::Renewed { batch, generation: 0, refused: Vec::new(), barred: Vec::new() };
+                    relay.handle_leader_message(LEADER_LINK, renewed, now);
+                }
+                RelayAction::SendToAgent(0, RelayToAgent::Lease { .. }) => lease_count += 1,
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(lease_count, 1);
 }
