@@ -9,7 +9,7 @@ use epochwall_protocol::agent::{Agent, AgentAction, Gate, IndexReplacement};
 
 use crate::logging::LoggedState;
 use crate::relay_links::RelayLink;
-use crate::transfer_source::{Destination, Transfer};
+use crate::transfer_source::{Destination, TargetMessage, Transfer};
 use crate::{AgentNode, Core, Index};
 
 impl AgentNode {
@@ -82,7 +82,11 @@ impl AgentNode {
                 transfer.finish(self, handoff);
                 core.transfers.insert(vm, transfer);
             }
-            AgentAction::ConfirmHandoff(link) => core.source_links.get(&link).into_iter().for_each(|to| to.send(&())),
+            AgentAction::ConfirmHandoff(link) => {
+                if let Some(source) = core.source_links.get(&link) {
+                    source.send(&TargetMessage::HandoffConfirmed);
+                }
+            }
         }
     }
 }

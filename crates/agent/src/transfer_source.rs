@@ -5,12 +5,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::bail;
 use bytes::Bytes;
 use epochwall_datapath::ConnectionTable;
 use epochwall_policy::Id;
+use epochwall_protocol::agent::TABLE_DELIVERY_TIMEOUT;
 use epochwall_protocol::messages::{Handoff, Peer};
 use epochwall_protocol::{Epoch, HistoryId};
-use epochwall_transport::{Backoff, ExpectedPeer, Link, Role, Sender, TransportError, decode, services};
+use epochwall_transport::{Backoff, ExpectedPeer, Link, Role, Sender, services};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::AbortHandle;
@@ -22,13 +24,7 @@ use crate::AgentNode;
 const MAX_COPY_INTERVAL: Duration = Duration::from_millis(100);
 /// Limits the wake-ups that a flood of new connections causes on both hosts.
 const MIN_COPY_INTERVAL: Duration = Duration::from_millis(1);
-/// Staging does not wait longer than this for the connection and the first copy of the table.
-const CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long the source keeps trying to deliver the table after it has released the VM.
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const RECONNECT_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
-
-pub(crate) const MERGE_REPLY: &[u8] = &[1];
 
 /// The grant that a table is sent to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,15 +40,26 @@ impl From<&Handoff> for Destination {
     }
 }
 
-/// The target answers a message that has a handoff with `()`, once its gate is open.
-///
-/// A link starts with an empty message, which only names the grant. The target answers each later empty message with
-/// [`MERGE_REPLY`], once it has merged the chunks before it. Release 0.1.0 neither sends nor answers those.
+/// What the source sends after the link's first message, which is its [`Destination`].
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct TransferMessage {
-    pub destination: Destination,
-    pub table_chunk: Option<Bytes>,
-    pub handoff: Option<Handoff>,
+pub(crate) enum SourceMessage {
+    Chunk(Bytes),
+    /// The chunks so far are a whole copy of the table. The target answers with the result of merging them.
+    CopyComplete,
+    /// Carries the last changes, so that a cutover takes one message.
+    Handoff {
+        last_chunk: Option<Bytes>,
+        handoff: Handoff,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum TargetMessage {
+    Merged,
+    /// Some connections of the copy are missing. The target's log says why.
+    MergeFailed,
+    /// The gate is open.
+    HandoffConfirmed,
 }
 
 pub(crate) struct Transfer {
@@ -95,7 +102,7 @@ impl Transfer {
         self.channel.send_table(ConnectionTable::export_changes);
         let (node, channel) = (node.clone(), self.channel.clone());
         tokio::spawn(async move {
-            sleep(DELIVERY_TIMEOUT).await;
+            sleep(TABLE_DELIVERY_TIMEOUT).await;
             let is_expired = |_: &Id, transfer: &mut Self| Arc::ptr_eq(&transfer.channel, &channel);
             node.core.lock().transfers.extract_if(.., is_expired).for_each(|(_, transfer)| transfer.cancel());
         });
@@ -105,41 +112,40 @@ impl Transfer {
 impl Channel {
     async fn run(self: Arc<Self>, node: Arc<AgentNode>) {
         let Destination { vm, epoch, .. } = &self.destination;
-        let report_contact = || node.update(|agent, now| agent.handle_peer_contacted(vm, *epoch, now));
-        let deliver = async {
-            let mut backoff = Backoff::new(RECONNECT_DELAY_RANGE.0, RECONNECT_DELAY_RANGE.1);
-            while let Err(error) = self.use_link(&node, report_contact).await {
-                tracing::debug!(%vm, target = %self.peer.host, %error, "handoff link failed");
-                self.state.lock().0 = None;
-                report_contact();
-                backoff.wait().await;
+        let Peer { host: target, handoff_address: address } = &self.peer;
+        let mut backoff = Backoff::new(RECONNECT_DELAY_RANGE.0, RECONNECT_DELAY_RANGE.1);
+        let mut logged_error = String::new();
+        while let Err(error) = self.use_link(&node).await {
+            let error = format!("{error:#}");
+            if error != logged_error {
+                tracing::warn!(%vm, %target, address, error, "cannot copy the connection table; retrying");
+                logged_error = error;
             }
-        };
-        let mut deliver = std::pin::pin!(deliver);
-        if timeout(CONTACT_TIMEOUT, &mut deliver).await.is_err() {
-            report_contact();
-            deliver.await;
+            self.state.lock().0 = None;
+            node.update(|agent, now| agent.handle_peer_lost(vm, *epoch, now));
+            backoff.wait().await;
         }
     }
 
     /// Returns once the target has confirmed the handoff.
-    async fn use_link(&self, node: &Arc<AgentNode>, report_contact: impl Fn()) -> Result<(), TransportError> {
+    async fn use_link(&self, node: &Arc<AgentNode>) -> anyhow::Result<()> {
+        let Destination { vm, epoch, .. } = &self.destination;
         let expected = ExpectedPeer::with_id(Role::Agent, self.peer.host.clone());
         let Link { sender, mut receiver, .. } =
             node.endpoint.connect(&self.peer.handoff_address, services::HANDOFF, expected).await?;
-        let empty_message = TransferMessage { destination: self.destination.clone(), table_chunk: None, handoff: None };
-        sender.send(&empty_message);
+        sender.send(&self.destination);
         self.state.lock().0 = Some(sender.clone());
-        // A cutover can follow the staging call at once, and its handoff must not queue behind a large table.
-        match self.send_table(ConnectionTable::export_all) {
-            0 | 1 => report_contact(),
-            _ => sender.send(&empty_message),
+        self.send_table(ConnectionTable::export_all);
+        // Staging waits for the answer, so a cutover finds the connections there and does not queue behind them.
+        if self.state.lock().1.is_none() {
+            sender.send(&SourceMessage::CopyComplete);
         }
         let wait_for_confirmation = async {
             loop {
-                match &receiver.receive_encoded().await?[..] {
-                    MERGE_REPLY => report_contact(),
-                    reply => return decode::<()>(reply),
+                match receiver.receive().await? {
+                    TargetMessage::Merged => node.update(|agent, now| agent.handle_peer_contacted(vm, *epoch, now)),
+                    TargetMessage::MergeFailed => bail!("the target cannot merge every connection; its log says why"),
+                    TargetMessage::HandoffConfirmed => return Ok(()),
                 }
             }
         };
@@ -147,7 +153,7 @@ impl Channel {
             result = wait_for_confirmation => result?,
             never = self.copy_changes(&sender) => match never {},
         }
-        node.update(|agent, now| agent.handle_handoff_confirmed(&self.destination.vm, self.destination.epoch, now));
+        node.update(|agent, now| agent.handle_handoff_confirmed(vm, *epoch, now));
         Ok(())
     }
 
@@ -163,19 +169,11 @@ impl Channel {
         }
     }
 
-    /// Sends what `export` returns, if a link is open, and returns the number of chunks. The handoff, if there is one,
-    /// shares the last message.
-    fn send_table(&self, export: fn(&ConnectionTable) -> Vec<Bytes>) -> usize {
-        let (Some(sender), handoff) = &*self.state.lock() else { return 0 };
-        let send = |table_chunk, handoff| {
-            sender.send(&TransferMessage { destination: self.destination.clone(), table_chunk, handoff });
-        };
+    /// Sends what `export` returns, if a link is open, and then the handoff if there is one.
+    fn send_table(&self, export: fn(&ConnectionTable) -> Vec<Bytes>) {
+        let (Some(sender), handoff) = &*self.state.lock() else { return };
         let mut chunks = export(&self.table);
-        let (chunk_count, last_chunk) = (chunks.len(), chunks.pop());
-        chunks.into_iter().for_each(|chunk| send(Some(chunk), None));
-        if last_chunk.is_some() || handoff.is_some() {
-            send(last_chunk, handoff.clone());
-        }
-        chunk_count
+        let handoff = handoff.clone().map(|handoff| SourceMessage::Handoff { last_chunk: chunks.pop(), handoff });
+        chunks.into_iter().map(SourceMessage::Chunk).chain(handoff).for_each(|message| sender.send(&message));
     }
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use bytes::Bytes;
 use epochwall_policy::Id;
 use epochwall_protocol::LinkId;
 use epochwall_protocol::agent::Admission;
@@ -12,7 +11,7 @@ use epochwall_transport::{Link, Listener, Receiver, Sender};
 use tokio::time::timeout;
 
 use crate::AgentNode;
-use crate::transfer_source::{Destination, MERGE_REPLY, TransferMessage};
+use crate::transfer_source::{Destination, SourceMessage, TargetMessage};
 
 /// How long a link may take to name its grant, and how long this host may take to learn of that grant.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,27 +38,37 @@ impl AgentNode {
         sender: &Sender,
         mut receiver: Receiver,
     ) -> anyhow::Result<std::convert::Infallible> {
-        let mut message: TransferMessage = timeout(ADMISSION_TIMEOUT, receiver.receive()).await??;
+        let destination: Destination = timeout(ADMISSION_TIMEOUT, receiver.receive()).await??;
+        let Destination { history, vm, epoch } = &destination;
+        let mut is_copy_whole = true;
         loop {
-            let Destination { history, vm, epoch } = &message.destination;
-            let wait_for_view = self.wait_until(|agent, _| {
-                Some(agent.admit_sender(source, *history, vm, *epoch)).filter(|result| *result != Admission::Early)
+            let message = receiver.receive().await?;
+            let wait_for_view = self.wait_until(|agent, now| {
+                Some(agent.admit_sender(source, *history, vm, *epoch, now)).filter(|result| *result != Admission::Early)
             });
             let admission = timeout(ADMISSION_TIMEOUT, wait_for_view).await?;
             ensure!(admission == Admission::Accepted, "the source holds no grant before epoch {epoch} of VM {vm}");
-            if let Some(chunk) = &message.table_chunk {
-                let table = self.core.lock().tables.get(vm).cloned().context("the VM has no connection table")?;
-                // A table that cannot be merged costs its connections, but must not hold up the handoff.
-                table.import(chunk).unwrap_or_else(|error| tracing::warn!(%vm, %error, "cannot merge connections"));
-            }
-            if let Some(handoff) = &message.handoff {
-                let admission = self.update(|agent, now| agent.handle_handoff(link, source, handoff, now));
-                ensure!(admission == Admission::Accepted, "epoch {} is revoked or released", handoff.epoch);
-            }
-            message = receiver.receive().await?;
-            if message.table_chunk.is_none() && message.handoff.is_none() {
-                sender.send_encoded(Bytes::from_static(MERGE_REPLY));
+            match message {
+                SourceMessage::Chunk(chunk) => is_copy_whole &= self.merge_chunk(vm, &chunk),
+                SourceMessage::CopyComplete if is_copy_whole => sender.send(&TargetMessage::Merged),
+                SourceMessage::CopyComplete => sender.send(&TargetMessage::MergeFailed),
+                SourceMessage::Handoff { last_chunk, handoff } => {
+                    ensure!(Destination::from(&handoff) == destination, "{handoff:?} is not for {destination:?}");
+                    // The VM is paused, so a chunk that cannot be merged must not hold up the handoff.
+                    if let Some(chunk) = last_chunk {
+                        self.merge_chunk(vm, &chunk);
+                    }
+                    let admission = self.update(|agent, now| agent.handle_handoff(link, source, &handoff, now));
+                    ensure!(admission == Admission::Accepted, "epoch {epoch} of VM {vm} is revoked or released");
+                }
             }
         }
+    }
+
+    /// Returns whether every connection of `chunk` is now in the VM's table.
+    fn merge_chunk(&self, vm: &Id, chunk: &[u8]) -> bool {
+        let table = self.core.lock().tables.get(vm).cloned().context("the VM has no connection table");
+        let result = table.and_then(|table| Ok(table.import(chunk)?));
+        result.inspect_err(|error| tracing::warn!(%vm, %error, "cannot merge connections")).is_ok()
     }
 }

@@ -212,6 +212,12 @@ pub enum Command {
         tenant: Id,
         quota: Option<Quota>,
     },
+    /// Gives the source of the migration at `epoch` a new epoch, and revokes the target. Void unless the source has lost
+    /// its grant. The migration stays undecided, so its caller can still cut over.
+    RecoverSource {
+        id: Id,
+        epoch: Epoch,
+    },
 }
 
 impl Command {

@@ -99,10 +99,11 @@ pub struct VmStatus {
     pub is_ready: bool,
     /// The gate is open at `epoch`, under a valid lease.
     pub is_open: bool,
-    /// The staged epoch whose host this host has tried to connect to.
+    /// The staged epoch whose host this host has copied the connection table to, over a link that is still open.
     pub contacted_epoch: Option<Epoch>,
     /// A handoff is neither confirmed nor timed out.
     pub is_handing_off: bool,
+    /// The handoff that this host has sent, or that it holds for its staged grant.
     pub handoff: Option<HandoffResult>,
 }
 

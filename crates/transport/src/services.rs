@@ -19,7 +19,7 @@ pub const AGENT: Service = Service {
 
 /// From a migration's source to its target: the connection table and the handoff.
 pub const HANDOFF: Service = Service {
-    name: "epochwall/handoff/1",
+    name: "epochwall/handoff/2",
     client_roles: &[Role::Agent],
     max_client_message_bytes: 128 << 10,
     max_server_message_bytes: 64,

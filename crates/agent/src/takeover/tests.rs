@@ -7,7 +7,7 @@ use epochwall_transport::{encode, services};
 
 use super::*;
 use crate::Index;
-use crate::transfer_source::{Destination, MERGE_REPLY, TransferMessage};
+use crate::transfer_source::{Destination, SourceMessage, TargetMessage};
 
 fn parse_id(text: &str) -> Id {
     text.parse().unwrap()
@@ -22,7 +22,7 @@ fn first_exchange_never_changes() {
 
 #[test]
 fn takeover_messages_match_their_version() {
-    assert_eq!(FORMAT_VERSION, 1);
+    assert_eq!(FORMAT_VERSION, 2);
     let config = AgentConfig {
         host: parse_id("host"),
         failure_domain: String::new(),
@@ -43,10 +43,12 @@ fn takeover_messages_match_their_version() {
 
 #[test]
 fn handoff_message_matches_its_version() {
-    assert_eq!(services::HANDOFF.name, "epochwall/handoff/1");
+    assert_eq!(services::HANDOFF.name, "epochwall/handoff/2");
     let handoff = Handoff { history: 2, vm: parse_id("vm"), epoch: 3, version: 4 };
-    let destination = Destination::from(&handoff);
-    let message = TransferMessage { destination, table_chunk: Some("chunk".into()), handoff: Some(handoff) };
-    assert_eq!(encode(&message), &b"\x02\x02vm\x03\x01\x05chunk\x01\x02\x02vm\x03\x04"[..]);
-    assert_eq!((&encode(&())[..], MERGE_REPLY), (&b""[..], &b"\x01"[..]));
+    assert_eq!(encode(&Destination::from(&handoff)), &b"\x02\x02vm\x03"[..]);
+    let last_message = SourceMessage::Handoff { last_chunk: Some("b".into()), handoff };
+    let messages = [SourceMessage::Chunk("a".into()), SourceMessage::CopyComplete, last_message];
+    assert_eq!(encode(&messages), &b"\x00\x01a\x01\x02\x01\x01b\x02\x02vm\x03\x04"[..]);
+    let answers = [TargetMessage::Merged, TargetMessage::MergeFailed, TargetMessage::HandoffConfirmed];
+    assert_eq!(encode(&answers), &b"\x00\x01\x02"[..]);
 }

@@ -1,10 +1,12 @@
 //! The right to forward a VM's traffic: gained from the log or a handoff, and released exactly once for each epoch.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
+use super::hosted_vms::HostedVm;
 use super::{Agent, AgentAction, RuleIndex};
 use crate::command::HandoffResult;
 use crate::messages::{GrantView, Handoff, Peer, VmView};
@@ -13,6 +15,9 @@ use crate::{Epoch, HistoryId, LinkId, Revision, Time};
 
 /// After this long without a confirmation, the source lets the log activate the target.
 const HANDOFF_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long a source keeps trying to deliver the table after its release, and so how long the target still admits it
+/// after its grant is removed.
+pub const TABLE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Whether a peer may send the connection table or the handoff for an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,8 +46,13 @@ pub(super) struct GrantTracker {
     pub version_floor: Revision,
     /// The gate has been open under a lease since the last release.
     pub has_forwarded: bool,
-    /// This host's newest epoch, with the hosts that were seen holding an older one.
-    predecessors: (Epoch, Vec<Id>),
+    /// The epoch that `predecessors` precede: this host's newest.
+    #[serde(skip)]
+    newest_epoch: Epoch,
+    /// The hosts that held an older epoch and have not delivered their handoff. Once a host's grant is removed, it has the
+    /// time until which its table is admitted.
+    #[serde(skip)]
+    predecessors: BTreeMap<Id, Option<Time>>,
     pub transfer: Option<Transfer>,
     /// The link whose handoff is confirmed once the gate is open.
     #[serde(skip)]
@@ -68,12 +78,30 @@ impl VmView {
         self.grants.iter().rfind(|grant| grant.peer.is_none())
     }
 
+    /// Lists the other hosts that hold a grant before `epoch`.
+    fn list_predecessors(&self, epoch: Epoch) -> impl Iterator<Item = &Id> {
+        self.grants.iter().filter(move |grant| grant.epoch < epoch).flat_map(|grant| &grant.peer).map(|peer| &peer.host)
+    }
+
     fn find_successor(&self) -> Option<&GrantView> {
         self.grants.iter().find(|grant| matches!(grant.state, Staged | Pending))
     }
 }
 
 impl GrantTracker {
+    fn track_predecessors(&mut self, view: &VmView, own: &GrantView, now: Time) {
+        if std::mem::replace(&mut self.newest_epoch, own.epoch) != own.epoch {
+            self.predecessors = view.list_predecessors(own.epoch).map(|host| (host.clone(), None)).collect();
+        }
+        for (host, deadline) in &mut self.predecessors {
+            if view.list_predecessors(own.epoch).all(|other| other != host) {
+                // A source that is removed before the cutover was fenced. Refusing its handoff from now on makes this
+                // host's report, on which the leader recovers the source, final.
+                deadline.get_or_insert(if own.state == Staged { Time::ZERO } else { now + TABLE_DELIVERY_TIMEOUT });
+            }
+        }
+    }
+
     pub fn is_staging(&self) -> bool {
         self.transfer.as_ref().is_some_and(|transfer| transfer.released_at.is_none())
     }
@@ -114,12 +142,21 @@ impl<I: RuleIndex> Agent<I> {
         Ok(())
     }
 
-    /// `sender` is the id in the certificate of the link's peer.
-    pub fn admit_sender(&self, sender: &Id, history: HistoryId, vm: &Id, epoch: Epoch) -> Admission {
+    /// `sender` is the id in the certificate of the link's peer. It is admitted while it holds a grant before `epoch`.
+    ///
+    /// The log does not wait for a table that is slow to arrive. So a sender whose grant is removed after the cutover is
+    /// still admitted, until its handoff ends the table or [`TABLE_DELIVERY_TIMEOUT`] has passed.
+    pub fn admit_sender(&self, sender: &Id, history: HistoryId, vm: &Id, epoch: Epoch, now: Time) -> Admission {
+        let is_admitted = |vm: &HostedVm<I>| {
+            let late_deadline = vm.grants.predecessors.get(sender).copied().flatten();
+            vm.view.get_newest_own_grant().is_some_and(|own| own.epoch == epoch)
+                && (vm.view.list_predecessors(epoch).any(|host| host == sender)
+                    || late_deadline.is_some_and(|deadline| now < deadline))
+        };
         match &self.session {
             Some(session) if session.key.history != history => Admission::Refused,
-            Some(session) if session.received >= epoch => match self.vms.get(vm).map(|vm| &vm.grants.predecessors) {
-                Some((own_epoch, hosts)) if *own_epoch == epoch && hosts.contains(sender) => Admission::Accepted,
+            Some(session) if session.received >= epoch => match self.vms.get(vm) {
+                Some(vm) if is_admitted(vm) => Admission::Accepted,
                 _ => Admission::Refused,
             },
             _ => Admission::Early,
@@ -127,7 +164,7 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     pub fn handle_handoff(&mut self, link: LinkId, sender: &Id, handoff: &Handoff, now: Time) -> Admission {
-        let admission = self.admit_sender(sender, handoff.history, &handoff.vm, handoff.epoch);
+        let admission = self.admit_sender(sender, handoff.history, &handoff.vm, handoff.epoch, now);
         let Some(vm) = self.vms.get_mut(&handoff.vm).filter(|_| admission == Admission::Accepted) else {
             return admission;
         };
@@ -139,12 +176,24 @@ impl<I: RuleIndex> Agent<I> {
             vm.grants.version_floor = vm.grants.version_floor.max(handoff.version);
         }
         vm.grants.handoff_link = Some(link);
+        vm.grants.predecessors.remove(sender);
         self.reconcile(now);
         Admission::Accepted
     }
 
     pub fn handle_peer_contacted(&mut self, vm: &Id, epoch: Epoch, now: Time) {
-        self.find_transfer(vm, epoch).into_iter().for_each(|transfer| transfer.is_contacted = true);
+        self.set_contact(vm, epoch, true, now);
+    }
+
+    pub fn handle_peer_lost(&mut self, vm: &Id, epoch: Epoch, now: Time) {
+        self.set_contact(vm, epoch, false, now);
+    }
+
+    fn set_contact(&mut self, vm: &Id, epoch: Epoch, is_contacted: bool, now: Time) {
+        // After the release, the copy no longer decides anything.
+        if let Some(transfer) = self.find_transfer(vm, epoch).filter(|transfer| transfer.released_at.is_none()) {
+            transfer.is_contacted = is_contacted;
+        }
         self.reconcile(now);
     }
 
@@ -172,18 +221,13 @@ impl<I: RuleIndex> Agent<I> {
         let vm = self.vms.get_mut(id).expect("the caller names a hosted VM");
         let (view, grants) = (&vm.view, &mut vm.grants);
         let Some(own) = view.get_newest_own_grant() else { return };
-        if own.state == Active && own.epoch > grants.released_epoch && grants.permitted_epoch.is_none() {
-            // Without a handoff the previous host's version is unknown, but it cannot be later than this view's.
-            (grants.permitted_epoch, grants.version_floor) = (Some(own.epoch), vm.versions.get_current_version());
+        if own.state == Active && own.epoch > grants.released_epoch {
+            // The previous host's version cannot be later than this view's, whether a handoff stated none or a wrong one.
+            let stated_version = grants.permitted_epoch.map_or(Revision::MAX, |_| grants.version_floor);
+            grants.version_floor = stated_version.min(vm.versions.get_current_version());
+            grants.permitted_epoch.get_or_insert(own.epoch);
         }
-        if grants.predecessors.0 != own.epoch {
-            grants.predecessors = (own.epoch, Vec::new());
-        }
-        for peer in view.grants.iter().filter(|grant| grant.epoch < own.epoch).flat_map(|grant| &grant.peer) {
-            if !grants.predecessors.1.contains(&peer.host) {
-                grants.predecessors.1.push(peer.host.clone());
-            }
-        }
+        grants.track_predecessors(view, own, now);
         let successor = view.find_successor().filter(|_| grants.permitted_epoch.is_some());
         let target = successor.and_then(|grant| Some((grant.epoch, grant.peer.as_ref()?)));
         match (target, &grants.transfer) {

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use epochwall_policy::{Id, RuleDelta, RuleSet, VmIdentity};
 
 pub use self::builds::BuildPriority;
-pub use self::grants::{Admission, ReleaseError};
+pub use self::grants::{Admission, ReleaseError, TABLE_DELIVERY_TIMEOUT};
 pub use self::restart::SavedAgent;
 use crate::command::SessionSecret;
 use crate::messages::{AgentToRelay, Handoff, Peer, RelayToAgent};
@@ -101,7 +101,8 @@ pub enum AgentAction<I> {
     ReplaceIndexes(Vec<IndexReplacement<I>>),
     ExtendLease(Time),
     /// Start copying the VM's connection table to the holder of `epoch`, in place of any earlier transfer of this VM.
-    /// Call [`Agent::handle_peer_contacted`] after the first attempt to connect, whether or not it succeeds.
+    /// Call [`Agent::handle_peer_contacted`] once the peer has merged the table, and [`Agent::handle_peer_lost`] when
+    /// the link fails.
     StartTransfer {
         vm: Id,
         epoch: Epoch,

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::hosted_vms::HostedVm;
 use super::{Agent, AgentAction, RuleIndex};
+use crate::command::HandoffResult;
 use crate::messages::{AgentToRelay, Cursor, Report, SessionKey, VmStatus};
 use crate::state::GrantState;
 use crate::{LinkId, Revision, Time};
@@ -117,6 +118,9 @@ impl<I: RuleIndex> HostedVm<I> {
     fn describe(&self, id: &Id, has_lease: bool) -> VmStatus {
         let epoch = self.view.get_newest_own_grant().map_or(0, |grant| grant.epoch);
         let transfer = self.grants.transfer.as_ref();
+        let is_staged = self.view.find_own_grant(epoch).is_some_and(|grant| grant.state == GrantState::Staged);
+        let holds_handoff = is_staged && self.grants.permitted_epoch == Some(epoch);
+        let received_handoff = holds_handoff.then_some(HandoffResult { epoch, gap_us: None });
         VmStatus {
             vm: id.clone(),
             epoch,
@@ -124,7 +128,7 @@ impl<I: RuleIndex> HostedVm<I> {
             is_open: has_lease && self.open_epoch == Some(epoch),
             contacted_epoch: transfer.filter(|transfer| transfer.is_contacted).map(|transfer| transfer.epoch),
             is_handing_off: self.grants.is_handing_off(),
-            handoff: transfer.and_then(|transfer| transfer.result),
+            handoff: received_handoff.or(transfer.and_then(|transfer| transfer.result)),
         }
     }
 }

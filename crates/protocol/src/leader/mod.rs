@@ -6,6 +6,7 @@ mod bulk;
 mod directory;
 mod expiry;
 mod feed;
+mod recovery;
 mod renewals;
 mod status;
 mod watches;
@@ -72,6 +73,7 @@ pub struct Leader {
     /// When each recent session nonce was proposed.
     proposed_opens: BTreeMap<[u8; 32], Option<Time>>,
     watches: watches::Watches,
+    recoveries: recovery::Recoveries,
     directory: directory::DirectoryTracker,
     witnesses: witnesses::WitnessTracker,
     last_bulk: Option<bulk::BulkEntry>,
@@ -130,6 +132,7 @@ impl Leader {
             fence_at: now,
             proposed_opens: BTreeMap::new(),
             watches: watches::Watches::default(),
+            recoveries: recovery::Recoveries::new(),
             directory: directory::DirectoryTracker::new(now),
             witnesses: witnesses::WitnessTracker::default(),
             last_bulk: None,
@@ -247,6 +250,7 @@ impl Leader {
         self.proposed_opens.retain(|_, time| time.is_some_and(|time| now < time + PROPOSAL_RETRY_INTERVAL));
         self.expire_sessions(state, now);
         self.retry_retirements(state, now);
+        self.recover_sources(state, now);
         self.log_acknowledgements(state, now);
         self.feed_all_relays(replica);
     }

@@ -15,7 +15,7 @@ pub type WatchId = u64;
 pub enum Condition {
     /// Every holder of the change has applied it or expired. Fails for a revision that is not yet applied.
     Acknowledged(Revision),
-    /// The target has indexed the rules, and the source has tried to connect to it. Fails if the epoch is revoked.
+    /// The target has indexed the rules, and merged the source's connection table. Fails if the epoch is revoked.
     Staged { vm: Id, epoch: Epoch },
     /// The gate is open at this epoch. Fails if the epoch is revoked.
     Open { vm: Id, epoch: Epoch },
@@ -108,7 +108,16 @@ impl Leader {
         is_met.then_some(true)
     }
 
-    /// Returns true unless `source` is an active grant whose live session has yet to try to reach the holder of `epoch`.
+    /// Returns the source of the VM's migration at `epoch` if its table has not reached a target that is otherwise ready.
+    pub fn find_unconnected_source(&self, state: &State, id: &Id, epoch: Epoch) -> Option<HostIndex> {
+        let vm = state.vms.get(id)?;
+        let target = vm.find_grant(GrantState::Staged).filter(|target| target.epoch == epoch)?;
+        let mut statuses = self.get_report(state, target.host)?.statuses.iter();
+        statuses.find(|status| status.vm == *id && status.epoch == epoch && status.is_ready)?;
+        vm.grants.iter().find(|source| !self.has_contacted(state, id, source, epoch)).map(|source| source.host)
+    }
+
+    /// Returns true unless `source` is an active grant whose live session has yet to copy its table to the holder of `epoch`.
     fn has_contacted(&self, state: &State, id: &Id, source: &Grant, epoch: Epoch) -> bool {
         if source.state != GrantState::Active || source.epoch == epoch || state.get_session_id(source.host).is_none() {
             return true;

@@ -207,6 +207,7 @@ impl State {
             Command::PlaceVm { id, host, expected_epoch } => self.place_vm(id, &host, expected_epoch),
             Command::PrepareMigration { id, target } => self.prepare_migration(id, &target),
             Command::FinishMigration { id, epoch, decision } => self.finish_migration(id, epoch, decision),
+            Command::RecoverSource { id, epoch } => self.recover_source(id, epoch),
             Command::BulkLoad { policies, vms } => self.load_bulk(policies, vms, author),
             Command::EditVm { id, edit, tenant } => self.edit_vm(id, *edit, tenant),
             Command::EditBulk(bulk) => self.edit_bulk(bulk, author),

@@ -52,29 +52,42 @@ impl State {
         let Some(migration) = vm.migration.as_deref().filter(|migration| migration.epoch == epoch) else {
             return Err(Refusal::NotStaged { vm: id, epoch });
         };
-        let (host, get_opened_epoch): (_, fn(Epoch, Revision) -> Epoch) = match decision {
-            Decision::Cutover => (migration.target, |staged_epoch, _| staged_epoch),
-            Decision::Abort => (migration.source, |_, revision| revision),
+        let host = match decision {
+            Decision::Cutover => migration.target,
+            Decision::Abort => migration.source,
         };
         match migration.result {
             None => Ok(self.move_vm(id, vm, host)),
             Some((first, revision)) if first == decision => {
-                Ok(Outcome { revision, epoch: Some(get_opened_epoch(epoch, revision)) })
+                // A cutover issues a new epoch only if a recovery has revoked the staged one.
+                let has_new_epoch = decision == Decision::Abort || vm.latest_epoch == revision;
+                Ok(Outcome { revision, epoch: Some(if has_new_epoch { revision } else { epoch }) })
             }
             Some((decision, _)) => Err(Refusal::AlreadyDecided { vm: id, epoch, decision }),
         }
     }
 
-    /// A cutover if `host` is the staged target. Otherwise `host` gets a new epoch, even if it is the source: the
-    /// source may already have handed its epoch off.
+    pub(super) fn recover_source(&mut self, id: Id, epoch: Epoch) -> Result<Outcome, Refusal> {
+        let vm = self.copy_vm(&id).map_err(|_| Refusal::Void)?;
+        let migration = vm.get_open_migration().filter(|migration| migration.epoch == epoch);
+        let source = migration.filter(|_| vm.get_placement().is_none()).ok_or(Refusal::Void)?.source;
+        Ok(self.grant_vm(id, vm, source))
+    }
+
+    /// Places the VM on `host`, which decides any undecided migration.
     pub(super) fn move_vm(&mut self, id: Id, mut vm: Vm, host: HostIndex) -> Outcome {
+        if let Some(migration) = vm.migration.as_mut().filter(|migration| migration.result.is_none()) {
+            let decision = if host == migration.target { Decision::Cutover } else { Decision::Abort };
+            migration.result = Some((decision, self.revision));
+        }
+        self.grant_vm(id, vm, host)
+    }
+
+    /// A staged `host` keeps its epoch. Any other gets a new one, even the source, which may have handed its epoch off.
+    fn grant_vm(&mut self, id: Id, mut vm: Vm, host: HostIndex) -> Outcome {
         let revision = self.revision;
         let is_staged_here = |grant: &Grant| grant.host == host && grant.state == Staged;
         let staged_epoch = vm.grants.iter().find(|grant| is_staged_here(grant)).map(|grant| grant.epoch);
-        if let Some(migration) = vm.migration.as_mut().filter(|migration| migration.result.is_none()) {
-            let decision = if staged_epoch.is_some() { Decision::Cutover } else { Decision::Abort };
-            migration.result = Some((decision, revision));
-        }
         vm.latest_epoch = staged_epoch.unwrap_or(revision);
         vm.grants.retain(|grant| !is_staged_here(grant));
         vm.grants.iter_mut().for_each(|grant| grant.revoke(revision));
@@ -107,6 +120,7 @@ impl State {
         for id in self.list_unsettled_vms(host) {
             let mut vm = Vm::clone(&self.vms[&id]);
             // The session may have handed an active epoch off before it died, so its successor must not open it.
+            // `RecoverSource` gives that successor a new one.
             vm.grants.retain(|grant| grant.host != host || grant.state != Active);
             self.store_vm(id, vm);
         }

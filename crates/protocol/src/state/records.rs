@@ -219,7 +219,7 @@ pub struct Migration {
     pub target: HostIndex,
     /// The epoch that was staged.
     pub epoch: Epoch,
-    /// The decision and its revision.
+    /// The decision and its revision. A recovery of the source revokes the staged grant without deciding.
     pub result: Option<(Decision, Revision)>,
     /// Set when the source's grant is retired after a handoff to the target.
     pub handoff: Option<HandoffResult>,

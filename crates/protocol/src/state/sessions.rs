@@ -83,7 +83,7 @@ impl State {
             for (age, grant) in (0..).zip(vm.grants.iter_mut().rev()) {
                 (grant.epoch, grant.since, vm.latest_epoch) = (history - age, history, history);
             }
-            vm.migration = vm.migration.filter(|migration| migration.result.is_none());
+            vm.migration = vm.get_open_migration().cloned().map(Box::new);
             vm.migration.iter_mut().for_each(|migration| migration.epoch = history);
             self.tables.vms.insert(id, Arc::new(vm));
         }

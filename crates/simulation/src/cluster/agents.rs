@@ -158,8 +158,8 @@ impl Cluster {
 
     fn offer_handoff(&mut self, node: NodeId, index: usize) {
         let (sender, handoff, table) = self.get_process(node).handoffs[index].clone();
-        let sender = self.get_identity(sender).clone();
-        match self.get_process(node).agent.admit_sender(&sender, handoff.history, &handoff.vm, handoff.epoch) {
+        let (sender, now) = (self.get_identity(sender).clone(), self.read_clock(node));
+        match self.get_process(node).agent.admit_sender(&sender, handoff.history, &handoff.vm, handoff.epoch, now) {
             Admission::Early => return self.get_process(node).early_handoffs.push(index),
             Admission::Refused => return self.count("refused handoffs"),
             Admission::Accepted => self.count("admitted handoffs"),

@@ -345,7 +345,7 @@ impl Cluster {
         Duration::from_nanos(self.random.random_range(1..=limit.as_nanos() as u64))
     }
 
-    fn read_clock(&self, node: NodeId) -> Time {
+    pub fn read_clock(&self, node: NodeId) -> Time {
         self.nodes[node].clock.read(self.now)
     }
 

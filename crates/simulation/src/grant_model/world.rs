@@ -166,9 +166,10 @@ impl World {
                 Some((true, ..)) => {}
                 Some((false, is_settled, is_staged)) => {
                     steps.extend(hosts.clone().map(|host| Step::Place { host }).chain([Step::Delete]));
-                    if is_staged {
+                    if vm.get_undecided_migration().is_some() {
                         steps.extend([Decision::Cutover, Decision::Abort].map(Step::Finish));
-                    } else if is_settled {
+                    }
+                    if is_settled && !is_staged {
                         steps.extend(hosts.clone().filter(|host| !is_source(host)).map(|host| Step::Prepare { host }));
                     }
                 }
@@ -195,7 +196,10 @@ impl World {
         let get_id = |host: usize| self.hosts[host].id.clone();
         match step {
             Step::Prepare { host } => self.change_placement(Command::PrepareMigration { id, target: get_id(host) }),
-            Step::Finish(decision) => self.change_placement(Command::FinishMigration { id, epoch, decision }),
+            Step::Finish(decision) => {
+                let (epoch, _) = *self.oracle.ledger.vms[VM].get_undecided_migration().expect("the step was listed");
+                self.change_placement(Command::FinishMigration { id, epoch, decision });
+            }
             Step::Place { host } => {
                 self.change_placement(Command::PlaceVm { id, host: get_id(host), expected_epoch: epoch })
             }
@@ -263,8 +267,8 @@ impl World {
     fn deliver_handoff(&mut self, index: usize) {
         let Delivery { source, target, handoff, table } = self.deliveries[index].clone();
         let target = self.hosts.iter().position(|host| host.id == target).expect("the target is a host");
-        let sender = self.hosts[source].id.clone();
-        if self.hosts[target].agent.admit_sender(&sender, handoff.history, &handoff.vm, handoff.epoch)
+        let (sender, now) = (self.hosts[source].id.clone(), self.hosts[target].now);
+        if self.hosts[target].agent.admit_sender(&sender, handoff.history, &handoff.vm, handoff.epoch, now)
             == Admission::Accepted
         {
             self.oracle.get_tables(target).entry(handoff.vm.clone()).and_modify(|own| own.extend(table));
@@ -287,6 +291,11 @@ impl World {
         self.leader.handle_applied(&self.replica, &effects, NOW);
         if let Ok(outcome) = result {
             let revision = self.replica.state.revision;
+            if matches!(request.command, Command::RecoverSource { .. })
+                && let Some((host, _)) = self.oracle.find_forwarder(VM, NOW)
+            {
+                self.oracle.record_result(Err(format!("P6: a recovery revoked {host}, which forwards")));
+            }
             self.oracle.record_accepted(revision, &request, outcome, NOW);
             self.unacknowledged.insert(revision);
             self.leader.watch(&self.replica.state, revision, Condition::Acknowledged(outcome.revision));
@@ -308,6 +317,7 @@ impl World {
     }
 
     fn perform_leader_actions(&mut self) {
+        self.leader.recover_sources(&self.replica.state, NOW);
         while let Some(action) = self.leader.poll_action() {
             match action {
                 LeaderAction::Propose(command) => self.proposals.push(Arc::new(command.into())),

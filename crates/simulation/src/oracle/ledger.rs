@@ -22,6 +22,8 @@ pub struct VmRecord {
     pub epoch_hosts: BTreeMap<Epoch, Id>,
     pub placement: Option<(Epoch, Id)>,
     pub staged: Option<(Epoch, Id)>,
+    /// An undecided migration whose staged grant a recovery has revoked.
+    interrupted: Option<(Epoch, Id)>,
     /// The host of each placement, or `None` for a deletion.
     pub moves: BTreeMap<Revision, Option<Id>>,
     /// The revision that decided each migration.
@@ -31,6 +33,11 @@ pub struct VmRecord {
 impl VmRecord {
     pub fn get_latest_epoch(&self) -> Epoch {
         self.staged.as_ref().or(self.placement.as_ref()).map_or(0, |(epoch, _)| *epoch)
+    }
+
+    /// Returns the epoch that was staged, and the target.
+    pub fn get_undecided_migration(&self) -> Option<&(Epoch, Id)> {
+        self.staged.as_ref().or(self.interrupted.as_ref())
     }
 
     pub fn get_version_at(&self, revision: Revision) -> Revision {
@@ -90,10 +97,20 @@ impl Ledger {
             Command::DeleteVm { id } => {
                 let vm = self.get_vm(id);
                 (vm.policies, vm.placement, vm.staged) = (None, None, None);
+                vm.interrupted = None;
                 vm.moves.insert(revision, None);
                 self.add_version(revision, id);
             }
+            Command::RecoverSource { id, epoch } => {
+                let vm = self.get_vm(id);
+                let staged = vm.staged.take().filter(|(staged, _)| staged == epoch);
+                let staged = staged.ok_or(format!("a recovery of {id} at the unstaged epoch {epoch} was accepted"))?;
+                let (_, source) = vm.placement.clone().expect("a staged VM has a source");
+                self.place_vm(revision, id, source, outcome)?;
+                self.get_vm(id).interrupted = Some(staged);
+            }
             Command::PrepareMigration { id, target } => {
+                self.get_vm(id).interrupted = None;
                 self.get_vm(id).staged = Some((self.issue_epoch(id, target, outcome)?, target.clone()));
             }
             Command::PlaceVm { id, host, expected_epoch } => {
@@ -110,8 +127,9 @@ impl Ledger {
                     self.repeat_obligations(revision, first);
                     return Ok(());
                 }
-                let grant = if *decision == Decision::Cutover { &vm.staged } else { &vm.placement };
-                let grant = grant.clone().filter(|_| vm.staged.as_ref().is_some_and(|(staged, _)| staged == epoch));
+                let target = vm.get_undecided_migration().filter(|(staged, _)| staged == epoch);
+                let grant =
+                    if *decision == Decision::Cutover { target } else { target.and(vm.placement.as_ref()) }.cloned();
                 let (_, host) =
                     grant.ok_or(format!("{decision} of {id} at the unstaged epoch {epoch} was accepted"))?;
                 return self.place_vm(revision, id, host, outcome);
@@ -134,6 +152,7 @@ impl Ledger {
             let vm = self.get_vm(id);
             vm.spec_version = tables.revision;
             vm.epoch_hosts.clear();
+            vm.interrupted = None;
             for grant in &restored.grants {
                 let host = tables.get_host(grant.host).id.clone();
                 vm.epoch_hosts.insert(grant.epoch, host.clone());
@@ -177,7 +196,8 @@ impl Ledger {
 
     fn place_vm(&mut self, revision: Revision, id: &Id, host: Id, outcome: Outcome) -> Result<(), String> {
         let staged = self.get_vm(id).staged.take();
-        self.get_vm(id).decisions.extend(staged.as_ref().map(|(epoch, _)| (*epoch, revision)));
+        let undecided = staged.clone().or(self.get_vm(id).interrupted.take());
+        self.get_vm(id).decisions.extend(undecided.map(|(epoch, _)| (epoch, revision)));
         let epoch = match staged {
             Some((epoch, target)) if target == host => epoch,
             _ => self.issue_epoch(id, &host, outcome)?,

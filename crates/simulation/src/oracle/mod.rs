@@ -13,7 +13,7 @@ use epochwall_protocol::agent::{Gate, IndexReplacement};
 use epochwall_protocol::command::{Outcome, Request};
 use epochwall_protocol::messages::{AgentToRelay, Handoff, SessionKey};
 use epochwall_protocol::state::Tables;
-use epochwall_protocol::{Epoch, Revision, Time};
+use epochwall_protocol::{Epoch, Revision, SessionId, Time};
 
 pub use self::ledger::Ledger;
 use self::ledger::Subject;
@@ -56,6 +56,8 @@ pub struct Oracle {
     forwarded_epochs: BTreeSet<(Id, Epoch)>,
     /// The epochs that a hypervisor has released.
     released_epochs: BTreeSet<(Id, Epoch)>,
+    /// The staged epochs that a hypervisor has released a VM to, each with the session that it called.
+    releasing_sessions: BTreeSet<(Id, Epoch, SessionId)>,
 }
 
 /// Returns a formatted violation unless the condition holds.
@@ -113,6 +115,8 @@ impl Oracle {
     pub fn record_release(&mut self, process: ProcessId, vm: &Id, staged_epoch: Epoch) {
         let epoch = self.datapaths[&process].gates.get(vm).map(|published| published.gate.epoch);
         self.released_epochs.extend(epoch.filter(|&epoch| epoch < staged_epoch).map(|epoch| (vm.clone(), epoch)));
+        let session = self.datapaths[&process].reported.map(|(session, ..)| session.id);
+        self.releasing_sessions.extend(session.map(|session| (vm.clone(), staged_epoch, session)));
     }
 
     pub fn record_gates(
@@ -176,7 +180,8 @@ impl Oracle {
 
     /// Hashes what later checks depend on and what neither the log nor the agents' own state determines.
     pub fn hash_observations(&self, hasher: &mut impl Hasher) {
-        (&self.violation, &self.acknowledged, &self.forwarded, &self.released_epochs).hash(hasher);
+        (&self.violation, &self.acknowledged, &self.forwarded, &self.released_epochs, &self.releasing_sessions)
+            .hash(hasher);
         self.datapaths.values().for_each(|datapath| (datapath.lease_deadline, &datapath.tables).hash(hasher));
     }
 
@@ -195,6 +200,15 @@ impl Oracle {
             let expected = placement.map(|(epoch, host)| (host, *epoch, vm.get_version_at(Revision::MAX)));
             let actual = self.find_forwarder(id.as_str(), now).map(|(host, gate)| (host, gate.epoch, gate.version));
             require!(actual == expected, "{id} has (host, epoch, version) {actual:?}; expected {expected:?}");
+        }
+        // A staged VM may lack a forwarder only while its hypervisor, which has released it, owes the decision.
+        for (id, vm) in &self.ledger.vms {
+            let (Some((epoch, _)), Some((_, source))) = (&vm.staged, &vm.placement) else { continue };
+            let session = self.ledger.sessions.get(source);
+            let is_released =
+                session.is_some_and(|&session| self.releasing_sessions.contains(&(id.clone(), *epoch, session)));
+            let is_excused = is_released || !self.is_running(source);
+            require!(is_excused || self.find_forwarder(id.as_str(), now).is_some(), "no host forwards the staged {id}");
         }
         Ok(())
     }

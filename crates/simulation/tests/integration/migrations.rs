@@ -1,7 +1,7 @@
 //! Migrations under failures.
 
-use epochwall_protocol::agent::Admission;
-use epochwall_protocol::agent::ReleaseError;
+use epochwall_protocol::Epoch;
+use epochwall_protocol::agent::{Admission, ReleaseError, TABLE_DELIVERY_TIMEOUT};
 use epochwall_protocol::leader::Condition;
 use epochwall_protocol::state::Decision::{self, Abort, Cutover};
 use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
@@ -201,13 +201,108 @@ fn target_that_the_log_activates_never_opens_at_an_older_version() {
 #[test]
 fn target_admits_the_source_only_for_the_staged_epoch() {
     run_scenario(Config::default(), |scenario| {
-        let (source, target) = (scenario.source, scenario.target);
+        let target = scenario.target;
         let aborted_epoch = scenario.stage(target);
         scenario.finish(aborted_epoch, Decision::Abort);
         scenario.converge();
         let staged_epoch = scenario.stage(target);
-        let (agent, history) = (scenario.find_agent(target).unwrap(), scenario.get_state().history);
-        let admit = |epoch| agent.admit_sender(scenario.get_identity(source), history, &parse_id("vm"), epoch);
+        let admit = |epoch| admit_source(scenario, epoch);
         assert_eq!([aborted_epoch, staged_epoch].map(admit), [Admission::Refused, Admission::Accepted]);
+    });
+}
+
+/// Returns whether the target would merge table entries from the source now.
+fn admit_source(scenario: &Scenario, epoch: Epoch) -> Admission {
+    let (source, history) = (scenario.get_identity(scenario.source), scenario.get_state().history);
+    let agent = scenario.find_agent(scenario.target).unwrap();
+    agent.admit_sender(source, history, &parse_id("vm"), epoch, scenario.read_clock(scenario.target))
+}
+
+#[test]
+fn retired_source_that_delivered_its_handoff_is_refused() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        scenario.migrate(source, target);
+        scenario.wait(millis(100));
+        let (epoch, _) = scenario.get_gate("vm").unwrap();
+        assert_eq!(admit_source(scenario, epoch), Admission::Refused);
+    });
+}
+
+#[test]
+fn retired_source_whose_handoff_is_late_is_admitted_only_for_the_delivery_timeout() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        scenario.inject(Fault::Blocked(source, target));
+        scenario.finish(epoch, Cutover);
+        scenario.wait_for_gate(millis(500), target);
+        scenario.wait(TABLE_DELIVERY_TIMEOUT - millis(500));
+        assert_eq!(admit_source(scenario, epoch), Admission::Accepted);
+        scenario.wait(millis(1_000));
+        assert_eq!(admit_source(scenario, epoch), Admission::Refused);
+    });
+}
+
+#[test]
+fn source_that_is_fenced_before_the_cutover_is_refused() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        scenario.inject(Fault::Isolated(source));
+        scenario.enforce_change("web", LEASE * 2);
+        scenario.wait(millis(100));
+        assert_eq!(admit_source(scenario, epoch), Admission::Refused);
+    });
+}
+
+#[test]
+fn source_that_restarts_during_the_precopy_forwards_again_and_either_decision_still_works() {
+    for (exit, decision) in [(Exit::Crash, Cutover), (Exit::Crash, Abort), (Exit::PowerLoss, Cutover)] {
+        for target_fault in [None, Some(Fault::Isolated as BuildFault), Some(|node| Fault::Stopped(node, Exit::Crash))]
+        {
+            run_scenario(Config::default(), |scenario| {
+                let (source, target) = (scenario.source, scenario.target);
+                let epoch = scenario.stage(target);
+                if let Some(build_fault) = target_fault {
+                    scenario.inject(build_fault(target));
+                }
+                scenario.inject_for(Fault::Stopped(source, exit), millis(100));
+                scenario.wait_for_gate(LEASE * 2, source);
+                assert!(scenario.get_gate("vm").unwrap().0 > epoch);
+                scenario.repair_all();
+                scenario.converge();
+                let outcome = scenario.finish(epoch, decision);
+                scenario.converge();
+                assert_eq!(find_host(scenario, "vm"), Some(if decision == Cutover { target } else { source }));
+                assert_eq!(scenario.get_gate("vm").map(|(epoch, _)| epoch), outcome.epoch);
+                assert_eq!(scenario.finish(epoch, decision), outcome);
+            });
+        }
+    }
+}
+
+#[test]
+fn source_that_restarts_after_its_handoff_leaves_the_target_forwarding() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        scenario.release(source, epoch);
+        scenario.wait_for_gate(millis(5), target);
+        scenario.inject_for(Fault::Stopped(source, Exit::Crash), millis(100));
+        scenario.wait(LEASE * 2);
+        assert_eq!(scenario.get_gate("vm").map(|(epoch, _)| epoch), Some(epoch));
+        assert_eq!(scenario.finish(epoch, Cutover).epoch, Some(epoch));
+    });
+}
+
+#[test]
+fn backup_from_the_precopy_restores_the_vm_on_its_source() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        scenario.stage(target);
+        let backup = scenario.take_backup();
+        scenario.restore_backup(backup).unwrap();
+        scenario.wait_for_gate(TIMEOUT, source);
     });
 }
