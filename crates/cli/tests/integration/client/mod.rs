@@ -7,6 +7,7 @@ pub mod fixture;
 mod large_policies;
 mod operations;
 mod pipelining;
+mod released_data;
 mod repeats;
 mod requests;
 mod restrictions;
