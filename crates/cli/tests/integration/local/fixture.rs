@@ -88,6 +88,16 @@ impl Fixture {
         assert!(self.send_packet(host, Direction::Egress, &create_query(port)).is_forwarded());
     }
 
+    /// Opens outbound connections that last long enough to become streams, which a full table never evicts.
+    pub fn open_streams(&self, host: &str, ports: std::ops::Range<u16>) {
+        for port in ports.clone() {
+            self.send_query(host, port);
+            assert!(self.is_answer_forwarded(host, port));
+        }
+        std::thread::sleep(std::time::Duration::from_millis(2_100));
+        ports.for_each(|port| self.send_query(host, port));
+    }
+
     /// No rule allows the answer, so it passes only if `host` tracks the connection.
     pub fn is_answer_forwarded(&self, host: &str, port: u16) -> bool {
         self.send_packet(host, Direction::Ingress, &create_answer(port)).is_forwarded()

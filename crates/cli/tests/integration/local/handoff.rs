@@ -49,8 +49,8 @@ fn staging_fails_and_names_the_link_if_the_source_cannot_reach_the_target() {
 #[test]
 fn staging_fails_if_the_table_does_not_fit_on_the_target() {
     let fixture = Fixture::start();
-    let _target = RestartedAgent::start(&fixture, "--max-connections", "1024");
-    CONNECTION_PORTS.for_each(|port| fixture.send_query("host-0", port));
+    let _target = RestartedAgent::start(&fixture, "--max-connections", "1");
+    fixture.open_streams("host-0", 4000..4003);
     let output = fixture.run_command("host-0", "vm migrate vm --to host-1 --prepare --timeout-ms 3000");
     assert_failure(output, TIMEOUT_EXIT_CODE, "host-0 has not copied the connection table");
 }

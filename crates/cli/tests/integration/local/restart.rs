@@ -112,7 +112,7 @@ fn restarted_agent_closes_the_stored_sockets_and_removes_them_from_the_service_m
 #[test]
 fn running_agent_continues_after_a_refused_or_failed_takeover() {
     let fixture = Fixture::start();
-    (4000..4003).for_each(|port| fixture.send_query("host-0", port));
+    fixture.open_streams("host-0", 4000..4003);
     let process_id = fixture.read_json("host-0", "local status")["process_id"].clone();
     for (arguments, message) in [
         (&[][..], "another agent is running"),

@@ -1,0 +1,32 @@
+# Recovering a migration's source
+
+**Problem.** When a source's session ends during pre-copy, the log removes its grant, because it may have handed off. No host forwarded
+until an operator acted. A restored backup ends every session, with the same result. The grant model missed it because its convergence check
+skipped staged VMs. With those included, it fails in eight steps with one staging and one crash.
+
+## Options
+
+| Option | Fault |
+|---|---|
+| Keep the source's grant | The new session reopens an epoch that the old one may have handed off: two hosts forward |
+| Abort when the source's new session opens | Needs no leader logic. But if the handoff arrived, the VM runs on the target: its gate closes, and the cutover gets 409 |
+| Return the same epoch once the target has no handoff | Keeps saved connections and the pre-copy. Handoffs must name their session, and the state must keep the removed epoch. If the target restarted too, it still needs a new epoch |
+| **A new epoch once the target has no handoff, with the migration undecided** | The VM's tracked connections and the pre-copy are lost |
+
+The last one is safe by the existing rules whatever the leader believes, since it is an ordinary revocation and fence. The target's report only
+protects availability. It is final because a target refuses handoffs from a source that left its view before the cutover. If the report was
+wrong all the same (the target opened, and then restarted), the caller's cutover still moves the VM.
+
+A wrong guess: the leader first waited for the target to report the revision of the source's new session. The model showed that it never
+does by itself, because that entry touches no VM of the target. The leader waits for the VM's last modification instead.
+
+## Late tables
+
+A target used to admit every host that it had seen with an older grant, for as long as it kept its epoch. Refusing a source at its retirement
+would cut off slow tables, since the log retires it 250 ms after an unconfirmed handoff. Delaying the retirement would lengthen the traffic gap.
+So admission ends with the handoff, which follows the last chunk, or after the 10 s for which a source retries.
+
+## Contact
+
+Staging counted a failed connection, or 500 ms of silence, as contact. It now waits for the target's answer to the first whole copy. A blocked
+link or a table that does not fit fails the call before the VM is paused.
