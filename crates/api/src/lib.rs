@@ -22,6 +22,7 @@ mod responses;
 mod routes;
 mod sequencing;
 mod server;
+mod timing;
 mod write;
 
 use std::path::Path;

@@ -13,8 +13,6 @@ use super::process::Processes;
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(60);
 const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
-/// Largest first.
-const WITNESS_SET_SIZES: [usize; 2] = [5, 3];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Blocks until every store answers, every relay is connected, the witnesses are chosen and every host is live.
@@ -49,21 +47,15 @@ pub(super) fn wait_for_processes(manifest: &Manifest, processes: &mut Processes)
     })
 }
 
-/// Returns the size of the witness set that the leader installs once every relay is connected.
-fn count_expected_witnesses(manifest: &Manifest) -> usize {
-    let limit = manifest.iter_nodes(Role::Relay).count().min(manifest.options.witnesses.unwrap_or(usize::MAX));
-    WITNESS_SET_SIZES.into_iter().find(|&size| size <= limit).unwrap_or(0)
-}
-
 async fn check_readiness(manifest: &Manifest, clients: &[Client]) -> Result<()> {
     let cluster = clients[0].get_cluster().await?;
     ensure!(cluster.leader.is_some(), "the stores have no leader");
-    for node in manifest.nodes.iter().filter(|node| node.role != Role::Agent) {
+    for node in manifest.nodes.iter().filter(|node| matches!(node.role, Role::Store | Role::Relay)) {
         ensure!(cluster.relays.iter().any(|relay| relay.id == node.id), "{} has not connected to the leader", node.id);
         let is_voter = cluster.members.iter().any(|member| member.id == node.id && member.is_voter);
         ensure!(is_voter || node.role == Role::Relay, "{} is not a voter", node.id);
     }
-    let (witness_count, expected_count) = (cluster.lease.witnesses.len(), count_expected_witnesses(manifest));
+    let (witness_count, expected_count) = (cluster.lease.witnesses.len(), manifest.iter_nodes(Role::Witness).count());
     ensure!(witness_count >= expected_count, "the cluster has {witness_count} of {expected_count} witnesses");
     let hosts =
         clients[0].list_all_hosts(&HostFilter { state: Some(HostState::Live), ..HostFilter::default() }).await?;

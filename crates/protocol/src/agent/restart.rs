@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use super::gates::Resident;
 use super::grants::GrantTracker;
+use super::policies::PolicyUpdate;
 use super::report::OutageMeter;
 use super::session::Session;
 use super::{Agent, AgentAction, AgentConfig, RuleIndex};
 use crate::command::SessionSecret;
-use crate::messages::{Directory, PolicyUpdate, VmView};
+use crate::messages::{BodyKey, Directory, VmView};
 use crate::{Revision, Time};
 
 /// Everything but the links and the indexes. A change to the encoding needs a new takeover format version.
@@ -23,25 +24,10 @@ pub struct SavedAgent {
     directory: Arc<Directory>,
     vms: Vec<(Id, VmView, GrantTracker)>,
     announced_versions: Vec<(Id, Revision)>,
+    body_keys: Vec<BodyKey>,
     rules: Vec<(Id, Revision, RuleSet)>,
     residents: BTreeMap<Id, Resident>,
     outage: OutageMeter,
-}
-
-impl SavedAgent {
-    /// Moves every time to another clock. `convert` gets only past times: a lease is converted by its start.
-    pub fn convert_times(mut self, convert: impl Fn(Time) -> Time) -> Self {
-        if let Some(session) = self.session.as_mut().filter(|session| session.deadline > Time::ZERO) {
-            // A lease that starts before the origin of either clock is dropped, since rounding up would extend it.
-            let start = session.deadline.checked_sub(session.lease).map(&convert).filter(|start| *start > Time::ZERO);
-            session.deadline = start.map_or(Time::ZERO, |start| start.saturating_add(session.lease));
-        }
-        for transfer in self.vms.iter_mut().filter_map(|(_, _, grants)| grants.transfer.as_mut()) {
-            transfer.released_at = transfer.released_at.map(&convert);
-        }
-        self.outage.measured_at = convert(self.outage.measured_at);
-        self
-    }
 }
 
 impl<I: RuleIndex> Agent<I> {
@@ -62,6 +48,7 @@ impl<I: RuleIndex> Agent<I> {
             directory: self.uplinks.get_directory().clone(),
             vms: self.vms.iter().map(|(id, vm)| (id.clone(), vm.view.clone(), vm.grants.clone())).collect(),
             announced_versions: self.policies.list_announced_versions(),
+            body_keys: self.fetches.list_keys().cloned().collect(),
             rules: self.policies.list_rules(),
             residents: self.residents.clone(),
             outage: self.outage.clone(),
@@ -73,8 +60,10 @@ impl<I: RuleIndex> Agent<I> {
         let mut agent = Self::create(config, saved.secrets, now);
         (agent.session, agent.residents, agent.outage) = (saved.session, saved.residents, saved.outage);
         agent.actions.push_back(AgentAction::StoreSecrets(agent.secrets.list.clone()));
-        let revoked_serials = agent.uplinks.adopt_directory(saved.directory);
+        let revoked_serials = agent.uplinks.adopt_directory(&agent.config, saved.directory, now);
         agent.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));
+        agent.actions.extend(agent.get_renewer().map(|renewer| AgentAction::SetWitnesses(renewer.get_view().clone())));
+        saved.body_keys.iter().for_each(|key| agent.fetches.record_key(key));
         if let Some(key) = agent.get_session_key() {
             agent.policies.enter_history(key.history);
             for (id, version) in saved.announced_versions {
@@ -90,7 +79,7 @@ impl<I: RuleIndex> Agent<I> {
             }
             let vm = agent.vms.set_view(&id, view);
             vm.grants = grants;
-            vm.versions.add_version(&vm.view, &agent.policies, 0, now);
+            vm.versions.add_version(&vm.view, &agent.policies, 0);
             agent.follow_grants(&id, now);
         }
         agent.vms.index_policies();
