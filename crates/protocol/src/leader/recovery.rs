@@ -39,7 +39,7 @@ impl Recoveries {
             let key = (id.clone(), migration.epoch);
             let mut recovery = previous.remove(&key).unwrap_or(Recovery {
                 revision: vm.modified,
-                deadline: now + state.lease,
+                deadline: now + state.leases.get_lease(),
                 timer: ProposalTimer::default(),
             });
             if recovery.is_due(state, reports, &id, migration, now) && recovery.timer.claim_proposal(now) {
