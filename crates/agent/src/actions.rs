@@ -2,21 +2,21 @@
 
 use std::sync::Arc;
 
-use epochwall_datapath::read_clock;
+use epochwall_clock::read_lease_clock;
 use epochwall_policy::Id;
 use epochwall_protocol::Time;
 use epochwall_protocol::agent::{Agent, AgentAction, Gate, IndexReplacement};
 
 use crate::logging::LoggedState;
 use crate::relay_links::RelayLink;
-use crate::transfer_source::{Destination, Transfer};
+use crate::transfer_source::{Destination, TargetMessage, Transfer};
 use crate::{AgentNode, Core, Index};
 
 impl AgentNode {
     /// Passes an event to the state machine, and carries out what it decides.
     pub fn update<T>(self: &Arc<Self>, handle_event: impl FnOnce(&mut Agent<Index>, Time) -> T) -> T {
         let mut core = self.core.lock();
-        let (before, now) = (LoggedState::read(&core.agent), read_clock());
+        let (before, now) = (LoggedState::read(&core.agent), read_lease_clock());
         let result = handle_event(&mut core.agent, now);
         while let Some(action) = core.agent.poll_action() {
             self.perform_action(&mut core, action);
@@ -87,7 +87,11 @@ impl AgentNode {
                 transfer.finish(self, handoff);
                 core.transfers.insert(vm, transfer);
             }
-            AgentAction::ConfirmHandoff(link) => core.source_links.get(&link).into_iter().for_each(|to| to.send(&())),
+            AgentAction::ConfirmHandoff(link) => {
+                if let Some(source) = core.source_links.get(&link) {
+                    source.send(&TargetMessage::HandoffConfirmed);
+                }
+            }
         }
     }
 }

@@ -27,7 +27,7 @@ pub const WITNESS_FEED: Service = Service {
 
 /// From a migration's source to its target: the connection table and the handoff.
 pub const HANDOFF: Service = Service {
-    name: "epochwall/handoff/1",
+    name: "epochwall/handoff/2",
     client_roles: &[Role::Agent],
     max_client_message_bytes: 128 << 10,
     max_server_message_bytes: 64,

@@ -10,6 +10,7 @@ mod fencing;
 mod hedging;
 mod preparations;
 mod proposals;
+mod recovery;
 mod reports;
 mod routes;
 mod status;
@@ -25,6 +26,7 @@ use self::directory::DirectoryPublisher;
 use self::fencing::{Fencing, Progress};
 use self::preparations::Preparations;
 use self::proposals::{ProposalTimer, ProposalTimers};
+use self::recovery::Recoveries;
 use self::reports::Reports;
 use self::routes::{RelayIndex, Route, Routes};
 pub use self::status::{AwaitedHost, ChangeStatus, DeliveryStatistics, HostStatus, RelayStatus};
@@ -61,6 +63,7 @@ pub struct Leader {
     acknowledgements: Acknowledgements,
     preparations: Preparations,
     watches: Watches,
+    recoveries: Recoveries,
     directory: DirectoryPublisher,
     fencing: Fencing,
     secret_timer: ProposalTimer,
@@ -86,6 +89,7 @@ impl Leader {
             acknowledgements: Acknowledgements::default(),
             preparations: Preparations::default(),
             watches: Watches::default(),
+            recoveries: Recoveries::default(),
             directory: DirectoryPublisher::new(now),
             fencing: Fencing::new(config.fencer, now),
             secret_timer: ProposalTimer::default(),
@@ -359,6 +363,8 @@ impl Leader {
             self.propose(Command::Lease(LeaseCommand::InstallSecret(self.config.secret)));
         }
         state.get_revoked_grants().keys().for_each(|&host| self.retire_grants(state, host, now));
+        let recoveries = self.recoveries.plan_recoveries(state, &self.reports, now);
+        self.actions.extend(recoveries.into_iter().map(StoreAction::Propose));
         self.actions.extend(self.acknowledgements.plan_log_entry(state, now).map(StoreAction::Propose));
     }
 

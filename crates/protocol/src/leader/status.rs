@@ -95,6 +95,11 @@ impl Leader {
             && self.routes.list_routes(host).next().is_some()
     }
 
+    /// Returns the source whose connection table is all that the staging of `epoch` still waits for.
+    pub fn find_unconnected_source(&self, state: &State, vm: &Id, epoch: crate::Epoch) -> Option<HostIndex> {
+        super::watches::find_unconnected_source(state, &self.reports, vm, epoch)
+    }
+
     /// Returns the age of the oldest change that is not yet acknowledged.
     pub fn get_longest_wait(&self, now: Time) -> Duration {
         let oldest =

@@ -19,7 +19,7 @@ pub enum Condition {
     Acknowledged(Revision),
     /// Every host that is not silent has indexed the bodies of the preparation at this revision.
     Prepared(Revision),
-    /// The target has indexed the rules, and the source has tried to connect to it. Fails if the epoch is revoked.
+    /// The target has indexed the rules, and merged the source's connection table. Fails if the epoch is revoked.
     Staged { vm: Id, epoch: Epoch },
     /// The gate is open at this epoch. Fails if the epoch is revoked.
     Open { vm: Id, epoch: Epoch },
@@ -154,7 +154,16 @@ fn evaluate_vm_condition(state: &State, reports: &Reports, condition: &Condition
     is_met.then_some(true)
 }
 
-/// Returns true unless `source` is an active grant whose live session has yet to try to reach the holder of `epoch`.
+/// Returns the source of the VM's migration at `epoch` if its table has not reached a target that is otherwise ready.
+pub(super) fn find_unconnected_source(state: &State, reports: &Reports, id: &Id, epoch: Epoch) -> Option<HostIndex> {
+    let vm = state.vms.get(id)?;
+    let target = vm.find_grant(GrantState::Staged).filter(|target| target.epoch == epoch)?;
+    let status = reports.find_live_report(state, target.host)?.find_status(id)?;
+    let source = vm.grants.iter().find(|source| !has_contacted(state, reports, id, source, epoch))?;
+    (status.epoch == epoch && status.is_ready).then_some(source.host)
+}
+
+/// Returns true unless `source` is an active grant whose live session has yet to copy its table to the holder of `epoch`.
 fn has_contacted(state: &State, reports: &Reports, id: &Id, source: &Grant, epoch: Epoch) -> bool {
     if source.state != GrantState::Active || source.epoch == epoch || state.get_session_id(source.host).is_none() {
         return true;
