@@ -9,7 +9,8 @@
 |---|---|---|---|
 | 6bbaf7d | Host | -8.3% | +667 ms (112 probes) |
 | 6bbaf7d | Leader | +8.4% | +547 ms (105 probes) |
-RESULTS
+| Raw clocks | Host | -8.3% | -227 ms (none) |
+| Raw clocks | Leader | +8.3% | -255 ms (none) |
 
 ## Options
 
@@ -28,6 +29,6 @@ The kernel has no timer on the raw clock. Timers therefore only wake a node, whi
 
 ## Times that leave a process
 
-Saved connection tables keep `CLOCK_BOOTTIME`: their 60 s age limit protects no promise. A takeover also uses it. The successor cannot know
-how the clock was slewed since the lease began, so it takes the lease's age as a third longer. That costs at most a third of a renewal
-interval in a healthy cluster.
+Saved connection tables keep `CLOCK_BOOTTIME`: their 60 s age limit protects no promise. The lease clock is the same in every process of a
+boot, so a takeover needs no conversion, except from 6bbaf7d. That successor cannot know how the clock was slewed since the lease began, so
+`convert_boot_time_to_lease_time` takes the lease's age as a third longer.

@@ -12,6 +12,7 @@ mod uploads;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use epochwall_consensus::{Consensus, ConsensusConfig};
 use epochwall_policy::Id;
@@ -109,7 +110,21 @@ impl Store {
     /// Returns whether this node is admitted, has its state and knows a leader.
     pub fn is_ready(&self) -> bool {
         let status = self.0.consensus.watch_status().borrow().clone();
-        status.is_admitted && status.leader.is_some() && self.read_state(|_| ()).is_some()
+        status.is_admitted
+            && status.leader.is_some()
+            && self.read_state(|_| ()).is_some()
+            && !self.has_undecodable_entry()
+    }
+
+    /// Returns the error after which the process should exit. An undecodable entry is none: every store node may meet it
+    /// at once, a restart would meet it again, and hosts still need the node's witness.
+    pub async fn wait_for_failure(&self) -> anyhow::Error {
+        let error = self.0.consensus.wait_for_failure().await;
+        if self.has_undecodable_entry() { std::future::pending().await } else { error }
+    }
+
+    fn has_undecodable_entry(&self) -> bool {
+        self.0.machine.has_undecodable_entry.load(Ordering::Acquire)
     }
 
     pub fn get_consensus(&self) -> &Consensus<Machine> {

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use epochwall_clock::read_authority_clock;
@@ -26,6 +27,8 @@ const BODY_THREAD_LIMIT: usize = 4;
 pub struct Machine {
     pub(crate) core: Mutex<Core>,
     consensus: OnceLock<Consensus<Self>>,
+    /// Set at the first entry that this release cannot decode. Skipping it would make the replicas diverge.
+    pub(crate) has_undecodable_entry: AtomicBool,
     timer: Timer,
     body_permits: Arc<Semaphore>,
     runtime: Handle,
@@ -75,6 +78,7 @@ impl Machine {
         Ok(Self {
             core: Mutex::new(core),
             consensus: OnceLock::new(),
+            has_undecodable_entry: AtomicBool::new(false),
             timer: Timer::new()?,
             body_permits: Arc::new(Semaphore::new(BODY_THREAD_LIMIT)),
             runtime: Handle::current(),
@@ -168,8 +172,19 @@ impl StateMachine for Machine {
 
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Self::Output> {
         let _context = self.runtime.enter();
-        let requests: Vec<_> =
-            entries.iter().map(|entry| (entry.term, decode_request(entry.data.as_deref()))).collect();
+        let decode_entry = |entry: &CommittedEntry| {
+            entry.data.as_deref().map(Request::decode).transpose().map(|request| (entry.term, request))
+        };
+        let requests: Vec<_> = match entries.iter().map(decode_entry).collect() {
+            Ok(requests) => requests,
+            Err(error) => {
+                tracing::error!(%error, "cannot decode a log entry; this node leaves the store, and only renews leases");
+                self.has_undecodable_entry.store(true, Ordering::Release);
+                self.update(|core, now| core.node.handle_raft_status(None, Vec::new(), now));
+                // Raft stops when an entry gets no output.
+                return Vec::new();
+            }
+        };
         let (outputs, garbage): (Vec<_>, Vec<_>) = self.update(|core, now| {
             requests.into_iter().map(|(term, request)| core.node.apply_entry(term, request, now)).unzip()
         });

@@ -23,7 +23,7 @@ impl Store {
                     .witness
                     .set_store_addresses(status.members.iter().map(|member| member.address.clone()).collect());
             }
-            let term = status.is_leader.then_some(status.term);
+            let term = (status.is_leader && !self.has_undecodable_entry()).then_some(status.term);
             match std::mem::replace(&mut elected_term, term) {
                 previous if previous == term => {}
                 Some(term) => tracing::info!(term, "no longer leading"),

@@ -127,7 +127,7 @@ async fn run_store(arguments: StoreArgs) -> Result<()> {
     let api = tokio::spawn(async move { epochwall_api::serve(api_listener, served, &endpoint, &ca_file).await });
     tokio::select! {
         result = api => result?,
-        error = store.get_consensus().wait_for_failure() => Err(error),
+        error = store.wait_for_failure() => Err(error),
         () = stop_signal => {
             let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, store.get_consensus().shut_down()).await;
             Ok(())

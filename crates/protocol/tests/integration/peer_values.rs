@@ -1,4 +1,4 @@
-//! An agent that receives extreme values from its peers, and one that inherits a lease from another clock.
+//! An agent that receives inconsistent and extreme values from its peers.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,19 +6,19 @@ use std::time::Duration;
 
 use epochwall_policy::{Id, RuleDelta};
 use epochwall_protocol::Time;
-use epochwall_protocol::agent::{Agent, AgentAction, RuleIndex};
+use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, RuleIndex};
+use epochwall_protocol::lease::{LeaseCommand, LeaseTable, Member, SetKind, Witness, WitnessFeed, WitnessToStore};
 use epochwall_protocol::messages::{
-    AgentToRelay, Cursor, GrantView, Handoff, Peer, PolicyUpdate, RelayToAgent, SessionKey, Update, VmView,
+    AgentToRelay, Body, BodyKey, ChainedEffect, Effect, EffectKind, GrantView, Handoff, HostState, Peer,
+    PolicyAnnouncement, PolicySource, RelayToAgent, RuleChanges, SessionOffer, VmView,
 };
 use epochwall_protocol::state::{GrantState, PolicyEdit};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::agent::create_config;
 use crate::fixture::{build_rules, parse_id};
 
-const SESSION: SessionKey = SessionKey { history: 1, id: 1 };
 const LEASE: Duration = Duration::from_secs(5);
 const NOW: Time = Time::from_secs(100);
 
@@ -35,55 +35,52 @@ impl RuleIndex for EmptyIndex {
     }
 }
 
-/// Returns an agent that was offered a session with the duration `lease`.
-fn open_session(lease: Duration) -> Agent<EmptyIndex> {
-    let mut agent = Agent::new(create_config(), Vec::new(), NOW);
+fn send_effect(agent: &mut Agent<EmptyIndex>, revision: u64, kind: EffectKind) {
+    let effect = Arc::new(Effect { history: 1, revision, kind });
+    agent.handle_relay_message(0, RelayToAgent::Update(vec![ChainedEffect { previous: 0, effect }]), NOW);
+}
+
+/// Returns an agent with a lease from one witness. The session's terms state the duration `offered_lease`.
+fn open_session(offered_lease: Duration) -> Agent<EmptyIndex> {
+    let member = Member { id: parse_id("witness"), address: "192.0.2.1:1".into(), failure_domain: "rack".into() };
+    let (mut table, mut witness) = (LeaseTable::new(1, LEASE), Witness::new(member.clone(), 1, Time::ZERO));
+    table.apply(1, &LeaseCommand::InstallSecret([1; 32]));
+    table.apply(2, &LeaseCommand::RegisterWitness { id: member.id.clone(), nonce: 1, replaces: None });
+    table.apply(3, &LeaseCommand::InstallSet { id: 2, kind: SetKind::Store, members: vec![member] });
+    let status = WitnessToStore::Status(witness.get_status(Time::ZERO));
+    witness.handle_message(&WitnessFeed::default().handle_message(&table, &status).unwrap(), Time::ZERO);
+
+    let (failure_domain, zone, handoff_address, random_seed) = Default::default();
+    let seed_addresses = vec!["relay-0:7400".to_owned()];
+    let config =
+        AgentConfig { host: parse_id("host"), failure_domain, zone, handoff_address, seed_addresses, random_seed };
+    let mut agent = Agent::new(config, Vec::new(), NOW);
     agent.handle_relay_message(0, RelayToAgent::Directory(Arc::default()), NOW);
-    let nonce = std::iter::from_fn(|| agent.poll_action()).find_map(|action| match action {
-        AgentAction::Send(_, AgentToRelay::Open(request)) => Some(request.nonce),
-        _ => None,
-    });
-    let opened = RelayToAgent::Opened { nonce: nonce.unwrap(), session: SESSION, lease, generation: 0 };
-    agent.handle_relay_message(0, opened, NOW);
+    while let Some(action) = agent.poll_action() {
+        match action {
+            AgentAction::Send(_, AgentToRelay::Open(request)) => {
+                let mut terms = table.get_session_terms(0, 1).unwrap();
+                terms.lease = offered_lease;
+                let session = Some(SessionOffer { nonce: request.nonce, terms, witnesses: table.get_witness_view() });
+                send_effect(
+                    &mut agent,
+                    1,
+                    EffectKind::Host(Box::new(HostState { session, rules: Default::default() })),
+                );
+            }
+            AgentAction::SendToWitness { datagram, .. } => {
+                agent.handle_lease_datagram(&witness.handle_datagram(&datagram, NOW).unwrap(), NOW);
+            }
+            _ => {}
+        }
+    }
     agent
 }
 
-fn grant_lease(agent: &mut Agent<EmptyIndex>, sent_at: Time) {
-    agent.handle_relay_message(
-        0,
-        RelayToAgent::Lease { session: SESSION, sent_at, generation: 0, progress: None },
-        NOW,
-    );
-}
-
 #[test]
-fn lease_for_a_request_from_the_future_is_ignored() {
-    let mut agent = open_session(LEASE);
-    for sent_at in [Time::MAX, NOW + Duration::from_nanos(1)] {
-        grant_lease(&mut agent, sent_at);
-        assert!(!agent.has_lease(NOW));
-    }
-    grant_lease(&mut agent, NOW);
-    assert_eq!(agent.get_lease_deadline(), NOW + LEASE);
-}
-
-#[test]
-fn session_with_an_impossible_lease_duration_is_ignored() {
-    for lease in [Duration::ZERO, Duration::MAX] {
-        assert!(!open_session(lease).has_session());
-    }
-}
-
-#[test]
-fn inherited_lease_is_converted_by_its_start_and_dropped_if_that_is_unknown() {
-    let mut agent = open_session(LEASE);
-    grant_lease(&mut agent, NOW);
-    for (converted_start, expected_deadline) in [(NOW * 2, NOW * 2 + LEASE), (Time::ZERO, Time::ZERO)] {
-        let saved = agent.save().convert_times(|time| if time == NOW { converted_start } else { time });
-        assert_eq!(
-            Agent::<EmptyIndex>::resume(create_config(), saved, NOW * 2).get_lease_deadline(),
-            expected_deadline
-        );
+fn lease_has_the_duration_that_the_witnesses_state_whatever_the_terms_say() {
+    for offered_lease in [Duration::ZERO, LEASE, Duration::MAX] {
+        assert_eq!(open_session(offered_lease).get_lease_deadline(), NOW + LEASE);
     }
 }
 
@@ -128,8 +125,28 @@ impl Generator {
         })
     }
 
-    fn generate_policy(&mut self) -> PolicyUpdate {
-        PolicyUpdate { id: self.pick_id(), version: self.pick_number(), edits: self.generate_list(Self::generate_edit) }
+    fn generate_key(&mut self) -> BodyKey {
+        BodyKey { policy: self.pick_id(), revision: self.pick_number(), token: [0; 16] }
+    }
+
+    fn generate_policy(&mut self) -> PolicyAnnouncement {
+        let source = match self.0.random_range(0..3) {
+            0 => PolicySource::Body,
+            1 => PolicySource::Edit(self.generate_edit()),
+            _ => PolicySource::Prepared(self.pick_number()),
+        };
+        PolicyAnnouncement { body: self.generate_key(), source }
+    }
+
+    fn generate_effect(&mut self) -> EffectKind {
+        if self.0.random_bool(0.1) {
+            return EffectKind::Prepare(self.generate_list(Self::generate_key));
+        }
+        EffectKind::Rules(RuleChanges {
+            vms: self.generate_list(Self::generate_view),
+            removed_vms: self.0.random_bool(0.1).then(|| self.pick_id()).into_iter().collect(),
+            policies: self.generate_list(Self::generate_policy),
+        })
     }
 }
 
@@ -139,6 +156,10 @@ fn perform_actions(agent: &mut Agent<EmptyIndex>, tables: &mut BTreeSet<Id>) -> 
     for action in std::iter::from_fn(|| agent.poll_action()).collect::<Vec<_>>() {
         match action {
             AgentAction::BuildIndex { build, .. } => agent.handle_index_built(build, EmptyIndex, NOW),
+            AgentAction::Send(_, AgentToRelay::Fetch(key)) => {
+                let body = Body { rules: Some((key.revision, build_rules(0..1))), key };
+                agent.handle_relay_message(0, RelayToAgent::Body(body), NOW);
+            }
             AgentAction::CreateTable(vm) => drop(tables.insert(vm)),
             AgentAction::DropTable(vm) => drop(tables.remove(&vm)),
             AgentAction::StartTransfer { vm, .. } | AgentAction::SendHandoff { handoff: Handoff { vm, .. }, .. } => {
@@ -162,22 +183,11 @@ fn inconsistent_and_extreme_messages_cause_no_panic() {
     for seed in 0..2_000 {
         let mut generator = Generator(StdRng::seed_from_u64(seed));
         let (mut agent, mut tables) = (open_session(LEASE), BTreeSet::new());
-        grant_lease(&mut agent, NOW);
-        for update_count in 1..=30 {
-            let update = Update {
-                session: SESSION,
-                cursor: Cursor { subscription: 1, update_count },
-                revision: if update_count < 20 { update_count } else { u64::MAX },
-                vms: generator.generate_list(Generator::generate_view),
-                removed_vms: generator.0.random_bool(0.1).then(|| generator.pick_id()).into_iter().collect(),
-                policies: generator.generate_list(Generator::generate_policy),
-            };
-            agent.handle_relay_message(0, RelayToAgent::Update(update), NOW);
-            let (id, version, epoch) = (generator.pick_id(), generator.pick_number(), generator.pick_number());
-            let policy = RelayToAgent::Policy { history: 1, id: id.clone(), version, rules: build_rules(0..1) };
-            agent.handle_relay_message(0, policy, NOW);
-            agent.handle_handoff(0, &generator.pick_id(), &Handoff { history: 1, vm: id.clone(), epoch, version }, NOW);
-            _ = agent.release_for_cutover(&id, generator.pick_number(), NOW);
+        for revision in (2..20).chain(u64::MAX - 10..=u64::MAX) {
+            send_effect(&mut agent, revision, generator.generate_effect());
+            let (vm, version, epoch) = (generator.pick_id(), generator.pick_number(), generator.pick_number());
+            agent.handle_handoff(0, &generator.pick_id(), &Handoff { history: 1, vm: vm.clone(), epoch, version }, NOW);
+            _ = agent.release_for_cutover(&vm, generator.pick_number(), NOW);
             open_count += perform_actions(&mut agent, &mut tables);
         }
     }
