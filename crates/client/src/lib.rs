@@ -22,6 +22,8 @@ pub const PREDECESSOR_HEADER: &str = "epochwall-after";
 /// The request header by which a client says that it repeats a 503 on another node. The server then answers 503 as soon
 /// as it lacks a leader, with `state` set if the write may have taken effect, instead of retrying until the timeout.
 pub const FAILOVER_HEADER: &str = "epochwall-failover";
+/// The response header that says where an acknowledged write waited.
+pub const SERVER_TIMING_HEADER: &str = "server-timing";
 /// How long a write waits for its acknowledgement unless `timeout_ms` is given.
 pub const DEFAULT_TIMEOUT_MS: u64 = 30_000;
 /// The greatest `timeout_ms`.

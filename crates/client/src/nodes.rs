@@ -2,19 +2,22 @@
 
 use std::error::Error;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::Uri;
+use http::{Request, Response, Uri};
 use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::{HttpConnector, capture_connection};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClientError;
@@ -27,6 +30,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a failed node is passed over, even if another node names it as the leader.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
+/// The number of requests to one node that wait in the pool for a connection. Any others wait in [`Node::send_request`].
+const MAX_POOL_WAITER_COUNT: usize = 32;
 
 /// A pool of HTTP/1.1 connections over TLS.
 pub type HttpClient = hyper_util::client::legacy::Client<LimitedConnector<HttpsConnector<HttpConnector>>, Full<Bytes>>;
@@ -71,6 +76,7 @@ pub(crate) struct Node {
     last_failure: Mutex<Option<Instant>>,
     /// Lets all requests that are outstanding on this node share one probe.
     probe_lock: tokio::sync::Mutex<()>,
+    pool_waiters: Semaphore,
 }
 
 impl Node {
@@ -86,7 +92,26 @@ impl Node {
             last_response: Mutex::default(),
             last_failure: Mutex::default(),
             probe_lock: tokio::sync::Mutex::default(),
+            pool_waiters: Semaphore::new(MAX_POOL_WAITER_COUNT),
         })
+    }
+
+    /// Keeps the pool's queue short, without limiting the requests that have a connection. The pool scans its whole queue
+    /// whenever a request leaves it, and a health probe that is queued behind a backlog would time out.
+    pub async fn send_request(
+        &self,
+        http: &HttpClient,
+        mut request: Request<Full<Bytes>>,
+    ) -> Result<Response<Incoming>, hyper_util::client::legacy::Error> {
+        let permit = self.pool_waiters.acquire().await.expect("the semaphore is never closed");
+        let mut connection = capture_connection(&mut request);
+        let mut response = pin!(http.request(request));
+        tokio::select! {
+            biased;
+            result = &mut response => return result,
+            _ = async { drop(connection.wait_for_connection_metadata().await) } => drop(permit),
+        }
+        response.await
     }
 
     pub fn record_response(&self) {

@@ -2,7 +2,7 @@
 
 use std::error::Error;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +18,7 @@ use crate::nodes::{Node, Nodes};
 use crate::types::{ChangeState, Problem};
 use crate::{
     ClientError, DEFAULT_TIMEOUT_MS, FAILOVER_HEADER, IDEMPOTENCY_KEY_HEADER, LEADER_HEADER, PREDECESSOR_HEADER,
+    SERVER_TIMING_HEADER,
 };
 
 /// How long after its timeout a call still waits for the server's 504, which says whether the write was committed.
@@ -40,11 +41,20 @@ pub struct WriteOptions {
     /// The idempotency key of a write by the same token, which need not have been answered or even sent. This write is
     /// committed after that one, or refused with 424.
     pub predecessor_key: Option<String>,
+    /// Receives the `Server-Timing` header of a successful write, which says where the write waited.
+    pub server_timing: Option<Arc<OnceLock<String>>>,
 }
 
 impl Default for WriteOptions {
     fn default() -> Self {
-        Self { wait: true, timeout: None, if_match: None, idempotency_key: None, predecessor_key: None }
+        Self {
+            wait: true,
+            timeout: None,
+            if_match: None,
+            idempotency_key: None,
+            predecessor_key: None,
+            server_timing: None,
+        }
     }
 }
 
@@ -154,7 +164,12 @@ impl Client {
             body: body.unwrap_or_default().into(),
             timeout: options.timeout.unwrap_or(self.timeout),
         };
-        decode_json(self.send(call).await?).await
+        let response = self.send(call).await?;
+        let header = response.headers().get(SERVER_TIMING_HEADER).and_then(|value| value.to_str().ok());
+        if let (Some(server_timing), Some(header)) = (&options.server_timing, header) {
+            server_timing.get_or_init(|| header.to_owned());
+        }
+        decode_json(response).await
     }
 
     async fn send(&self, call: Call) -> Result<Response<Incoming>, ClientError> {
@@ -212,8 +227,10 @@ impl Client {
         *request.headers_mut() = call.headers.clone();
         request.headers_mut().insert(AUTHORIZATION, self.authorization.clone());
         request.headers_mut().insert(FAILOVER_HEADER, HeaderValue::from_static("true"));
-        let response =
-            self.nodes.http.request(request).await.map_err(|error| Failure::from_http_error(node, &error))?;
+        let response = node
+            .send_request(&self.nodes.http, request)
+            .await
+            .map_err(|error| Failure::from_http_error(node, &error))?;
         node.record_response();
         if let Some(leader) = response.headers().get(LEADER_HEADER).and_then(|value| value.to_str().ok()) {
             self.nodes.record_leader(leader);

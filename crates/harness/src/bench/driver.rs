@@ -301,6 +301,7 @@ impl Driver {
         };
         Sample {
             revision: outcome.commit.map(|commit| commit.revision),
+            server_timing: outcome.server_timing.clone(),
             ..self.create_sample_with_status(call, status)
         }
     }
@@ -315,6 +316,7 @@ impl Driver {
             operation: call.operation,
             status,
             revision: None,
+            server_timing: None,
             vm_count: 1,
             touches_faulty_host: false,
             is_overload: event.is_overload,

@@ -67,6 +67,9 @@ pub struct Sample {
     pub vm_count: usize,
     pub touches_faulty_host: bool,
     pub is_overload: bool,
+    /// The `Server-Timing` header of the call that returned the acknowledgement.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub server_timing: Option<String>,
 }
 
 /// A write that was not refused.

@@ -110,7 +110,13 @@ impl Driver {
         let latency = gap.unwrap_or((call.scheduled_time + sample.latency).saturating_duration_since(open_time));
         let mut history = self.history.lock();
         history.unconfirmed_handoff_count += usize::from(gap.is_none());
-        history.samples.push(Sample { operation: Operation::CutoverGap, latency, status: Status::Succeeded, ..sample });
+        history.samples.push(Sample {
+            operation: Operation::CutoverGap,
+            latency,
+            status: Status::Succeeded,
+            server_timing: None,
+            ..sample
+        });
     }
 
     /// Returns the staged epoch, the cancellation and the unsettled location, unless the migration was cancelled.

@@ -4,6 +4,7 @@ mod driver;
 mod faults;
 mod fleet;
 mod history;
+mod hops;
 mod load;
 mod migration;
 mod packets;

@@ -8,6 +8,7 @@ use epochwall_policy::Id;
 use serde::Serialize;
 
 use super::history::{History, Operation, Sample, Status, to_milliseconds};
+use super::hops::HopSummary;
 use super::load::LoadTimes;
 use super::verify::{Findings, ViolationKind};
 use crate::cluster::{Role, RoleUsage};
@@ -80,6 +81,8 @@ pub struct Report {
     labels: BTreeMap<String, Breakdown>,
     /// Narrowest first.
     widths: Vec<WidthClass>,
+    /// By figure, such as `narrow_ack_ms`.
+    hops: BTreeMap<&'static str, HopSummary>,
     failure_examples: Vec<String>,
     violation_examples: Vec<String>,
     host_count: usize,
@@ -193,6 +196,12 @@ impl Report {
                 .into_iter()
                 .map(|(max_vm_count, group)| WidthClass { max_vm_count, ack_ms: LatencySummary::from_samples(group) })
                 .collect(),
+            hops: [Operation::NarrowAck, Operation::WideAck, Operation::Stage, Operation::Cutover]
+                .into_iter()
+                .filter_map(|operation| {
+                    Some((get_figure_name(operation), HopSummary::from_samples(select(operation))?))
+                })
+                .collect(),
             failure_examples: failures.clone().take(MAX_FAILURE_EXAMPLE_COUNT).map(describe_failure).collect(),
             host_count: workload.hosts.len(),
             vm_count: workload.vms.len(),
@@ -285,6 +294,9 @@ impl fmt::Display for Report {
         ];
         for (name, summary) in figures.into_iter().filter_map(|(name, summary)| Some((name, summary?))) {
             writeln!(formatter, "{name:<44} {summary}")?;
+        }
+        for (name, HopSummary { median, tail }) in &self.hops {
+            writeln!(formatter, "\n{name} at the median: {median}\n{name} of the slowest 1%: {tail}")?;
         }
         writeln!(
             formatter,

@@ -1,5 +1,6 @@
 //! The writes of the benchmark, and how one reports its commit before its acknowledgement.
 
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use epochwall_client::types::{Change, Placement, PolicyPatch, VmSpec};
@@ -36,6 +37,7 @@ pub struct WriteOutcome {
     pub error: Option<ClientError>,
     /// Whether the write certainly changed nothing.
     pub is_refused: bool,
+    pub server_timing: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,16 +59,13 @@ impl WriteOutcome {
             is_refused: commit.is_none() && error.as_ref().is_some_and(ClientError::is_definite_refusal),
             commit,
             error,
+            server_timing: None,
         }
     }
 
     /// Combines the outcomes of two requests with one idempotency key.
     fn merge_repeat(self, repeat: Self) -> Self {
-        Self {
-            commit: self.commit.or(repeat.commit),
-            is_refused: self.is_refused && repeat.is_refused,
-            error: self.error,
-        }
+        Self { commit: self.commit.or(repeat.commit), is_refused: self.is_refused && repeat.is_refused, ..self }
     }
 }
 
@@ -152,10 +151,11 @@ impl Request {
         let timeout = deadline.saturating_duration_since(Instant::now());
         if timeout.is_zero() {
             let error = ClientError::Unreachable("the operation timed out before it could be sent".into());
-            return WriteOutcome { commit: None, error: Some(error), is_refused: true };
+            return WriteOutcome { commit: None, error: Some(error), is_refused: true, server_timing: None };
         }
-        let options = &WriteOptions { timeout: Some(timeout), ..options };
-        WriteOutcome::from_result(match self {
+        let server_timing = Arc::new(OnceLock::new());
+        let options = &WriteOptions { timeout: Some(timeout), server_timing: Some(server_timing.clone()), ..options };
+        let outcome = WriteOutcome::from_result(match self {
             Self::PatchPolicy(id, patch) => client.patch_policy(id, patch, options).await,
             Self::PutPolicy(id, rules) => client.put_policy(id, rules, options).await,
             Self::PutVm(id, spec) => client.put_vm(id, spec, options).await,
@@ -166,6 +166,7 @@ impl Request {
             Self::Prepare(id, target) => client.prepare_migration(id, target, options).await,
             Self::CutOver(id, epoch) => client.cut_over_migration(id, *epoch, options).await,
             Self::Abort(id, epoch) => client.abort_migration(id, *epoch, options).await,
-        })
+        });
+        WriteOutcome { server_timing: server_timing.get().cloned(), ..outcome }
     }
 }

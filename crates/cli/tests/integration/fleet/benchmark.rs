@@ -93,6 +93,7 @@ fn a_short_production_run_has_no_violation_and_records_revisions() {
     for label in ["wide_edit", "burst_edit", "large_replace_few", "create_vm", "attachment", "cutover_race"] {
         assert!(report["labels"][label].is_object(), "{label} in {report}");
     }
+    assert!(report["hops"]["narrow_ack_ms"]["median"]["hops_ms"]["commit"].as_f64().unwrap() > 0.0, "{report}");
     let get_count = |summary: &Value| summary["count"].as_u64().unwrap();
     let widths = report["widths"].as_array().unwrap();
     assert_eq!(widths.iter().map(|class| &class["max_vm_count"]).collect::<Vec<_>>(), [1, 10, 100], "{report}");
