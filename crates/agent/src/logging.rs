@@ -2,20 +2,26 @@
 
 use epochwall_protocol::agent::Agent;
 use epochwall_protocol::messages::SessionKey;
-use epochwall_protocol::{LinkId, Time};
+use epochwall_protocol::{LinkId, Revision, Time};
 
 use crate::Index;
 
 pub(crate) struct LoggedState {
     session: Option<SessionKey>,
     lease_deadline: Time,
+    required_revision: Option<Revision>,
     primary_link: Option<LinkId>,
 }
 
 impl LoggedState {
     pub fn read(agent: &Agent<Index>) -> Self {
         let (session, lease_deadline) = (agent.get_session_key(), agent.get_lease_deadline());
-        Self { session, lease_deadline, primary_link: agent.get_primary_link().map(|(link, _)| link) }
+        Self {
+            session,
+            lease_deadline,
+            required_revision: agent.get_required_revision(),
+            primary_link: agent.get_primary_link().map(|(link, _)| link),
+        }
     }
 
     pub fn log_changes(self, agent: &Agent<Index>, now: Time) {
@@ -26,6 +32,10 @@ impl LoggedState {
         }
         if !self.lease_deadline.is_zero() && self.lease_deadline < now && agent.has_lease(now) {
             tracing::warn!(outage = ?now - self.lease_deadline, "lease renewed after it had run out");
+        }
+        if let Some(required) = agent.get_required_revision().filter(|_| self.required_revision.is_none()) {
+            let applied = agent.get_applied_revision();
+            tracing::warn!(required, applied, "the witnesses renew the lease only once an overdue change is enforced");
         }
         let (primary_link, address) = agent.get_primary_link().unzip();
         if primary_link != self.primary_link {

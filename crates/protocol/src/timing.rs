@@ -40,6 +40,8 @@ pub const PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
 pub const DIRECTORY_SPREAD: Duration = Duration::from_secs(1);
 /// A relay asks another store node for a body after this long.
 pub const STORE_FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+/// A body that its agent has not confirmed after this long no longer holds back the others.
+pub const BODY_RECEIPT_TIMEOUT: Duration = Duration::from_millis(25);
 /// An agent pings a relay that has not answered a fetch after this long, and asks the other one if that fails too.
 pub const FETCH_CHECK_INTERVAL: Duration = Duration::from_millis(40);
 /// An agent pings a relay that has sent nothing for this long.

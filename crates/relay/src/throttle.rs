@@ -36,7 +36,7 @@ impl Throttle {
         let message_cost = match message {
             AgentToRelay::Open(_) | AgentToRelay::End(_) | AgentToRelay::Subscribe { .. } => SESSION_MESSAGE_COST,
             AgentToRelay::Fetch(_) => FETCH_COST,
-            AgentToRelay::Report { .. } | AgentToRelay::Ping => MESSAGE_COST,
+            AgentToRelay::Report { .. } | AgentToRelay::BodyReceived | AgentToRelay::Ping => MESSAGE_COST,
         };
         self.spend(message_cost + REQUEST_BYTE_COST * size_bytes as u32);
     }

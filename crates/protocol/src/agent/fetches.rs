@@ -11,7 +11,7 @@ use crate::messages::{AgentToRelay, Body, BodyKey};
 use crate::timing::{FETCH_CHECK_INTERVAL, PREPARATION_TIMEOUT};
 use crate::{HistoryId, LinkId, Revision, Time};
 
-/// A relay that answers pings is asked again, or replaced, at every check of this number.
+/// A relay that answers pings is asked again at every check of this number.
 const CHECKS_PER_ATTEMPT: u32 = 5;
 
 #[derive(Clone, Debug)]
@@ -152,12 +152,16 @@ impl Fetches {
     pub fn send_fetches<I>(&mut self, uplinks: &mut Uplinks, now: Time, actions: &mut impl Extend<AgentAction<I>>) {
         for fetch in self.in_flight.iter_mut().filter(|fetch| now >= fetch.check_at) {
             let is_attempt_due = fetch.check_count.is_multiple_of(CHECKS_PER_ATTEMPT);
-            fetch.check_at = now + FETCH_CHECK_INTERVAL * (1 << fetch.check_count.min(CHECKS_PER_ATTEMPT));
+            // A prepared body is large and goes to many hosts, and only its author waits for it.
+            let doubling_count =
+                if fetch.is_prepared { CHECKS_PER_ATTEMPT } else { fetch.check_count.min(CHECKS_PER_ATTEMPT) };
+            fetch.check_at = now + FETCH_CHECK_INTERVAL * (1 << doubling_count);
             fetch.check_count += 1;
-            match fetch.link.filter(|&link| !is_attempt_due && !uplinks.is_ping_unanswered(link, now)) {
+            let stalled_link = fetch.link.filter(|&link| uplinks.is_ping_unanswered(link, now));
+            match fetch.link.filter(|_| !is_attempt_due && stalled_link.is_none()) {
                 Some(link) => actions.extend(uplinks.start_ping(link, now)),
                 None => {
-                    fetch.link = uplinks.choose_fetch_link(fetch.link);
+                    fetch.link = uplinks.choose_fetch_link(stalled_link);
                     actions
                         .extend(fetch.link.map(|link| AgentAction::Send(link, AgentToRelay::Fetch(fetch.key.clone()))));
                 }

@@ -228,6 +228,7 @@ impl<I: RuleIndex> Agent<I> {
                 self.apply_update(effects, now);
             }
             RelayToAgent::Body(body) => {
+                self.actions.push_back(AgentAction::Send(link, AgentToRelay::BodyReceived));
                 if let Some(session) = &self.session {
                     self.fetches.handle_body(&mut self.policies, session.key.history, body);
                 }

@@ -53,6 +53,11 @@ impl<I: RuleIndex> Agent<I> {
         self.session.as_ref().and_then(|session| session.report.as_ref()).map_or(0, Report::get_enforced_revision)
     }
 
+    /// Returns the revision without which the witnesses do not renew the lease.
+    pub fn get_required_revision(&self) -> Option<Revision> {
+        self.get_renewer()?.get_required_revision()
+    }
+
     pub fn get_dropped_vm_time(&self) -> Duration {
         self.outage.total
     }

@@ -26,6 +26,8 @@ pub enum AgentToRelay {
         report: Option<Report>,
     },
     Fetch(BodyKey),
+    /// Answers each body, so that the relay sends the next.
+    BodyReceived,
     Ping,
 }
 

@@ -3,15 +3,19 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use epochwall_policy::Id;
 
 use super::RelayAction;
 use super::stores::StoreLinks;
+use super::transfers::BodyTransfers;
 use crate::messages::{BodyKey, RelayToStore};
 use crate::timing::STORE_FETCH_TIMEOUT;
 use crate::{LinkId, Time};
 
 /// The number of unanswered fetches on each store link. Of the largest policy, they fit in that link's queue.
-const FETCH_WINDOW: usize = 24;
+const FETCH_WINDOW: usize = 8;
+/// No fetch starts while bodies of this size wait for their agents.
+const WAITING_LIMIT_BYTES: usize = 32 << 20;
 /// Further misses are dropped. Their agents ask again.
 const MISS_LIMIT: usize = 1 << 16;
 /// A miss is dropped after this many store nodes have failed to answer it.
@@ -40,6 +44,7 @@ pub(super) struct BodyCache {
     in_flight: VecDeque<(BodyKey, LinkId, Time)>,
     /// Set while `queue` is not empty.
     retry_at: Option<Time>,
+    pub transfers: BodyTransfers,
     actions: VecDeque<RelayAction>,
 }
 
@@ -55,6 +60,7 @@ impl BodyCache {
             queue: VecDeque::new(),
             in_flight: VecDeque::new(),
             retry_at: None,
+            transfers: BodyTransfers::default(),
             actions: VecDeque::new(),
         }
     }
@@ -68,12 +74,18 @@ impl BodyCache {
     }
 
     pub fn get_next_deadline(&self) -> Option<Time> {
-        self.in_flight.front().map(|&(_, _, deadline)| deadline).into_iter().chain(self.retry_at).min()
+        self.in_flight
+            .front()
+            .map(|&(_, _, deadline)| deadline)
+            .into_iter()
+            .chain(self.retry_at)
+            .chain(self.transfers.get_next_deadline())
+            .min()
     }
 
     pub fn handle_fetch(&mut self, stores: &StoreLinks, agent: LinkId, key: BodyKey, now: Time) {
         if let Some(message) = self.remove_body(&key) {
-            self.actions.push_back(RelayAction::SendBodyToAgent(agent, message.clone()));
+            self.transfers.add_transfer(agent, &key, &message);
             return self.insert_body(key, message);
         }
         if !self.misses.contains_key(&key) {
@@ -103,7 +115,7 @@ impl BodyCache {
         // A follower may lack the secret or the history, so only the leader's refusal is final.
         if is_found || stores.get_leader_link().is_none_or(|leader| leader == store) {
             let agents = self.misses.remove(&key).into_iter().flat_map(|miss| miss.agents);
-            self.actions.extend(agents.map(|agent| RelayAction::SendBodyToAgent(agent, message.clone())));
+            agents.for_each(|agent| self.transfers.add_transfer(agent, &key, &message));
             if is_found {
                 self.insert_body(key, message);
             }
@@ -134,20 +146,22 @@ impl BodyCache {
     }
 
     fn start_fetches(&mut self, stores: &StoreLinks, now: Time) {
-        while let Some(key) = self.queue.front() {
+        while let Some(key) = self.queue.front().filter(|_| self.transfers.get_waiting_bytes() < WAITING_LIMIT_BYTES) {
             let Some(miss) = self.misses.get_mut(key).filter(|miss| miss.asked.len() < ATTEMPT_LIMIT) else {
                 self.misses.remove(key);
                 self.queue.pop_front();
                 continue;
             };
-            // The first attempt spares the leader. A later one prefers it, because it has every entry.
-            let get_rank = |link: LinkId| {
-                let is_leader = stores.get_leader_link() == Some(link);
-                let fetch_count = self.in_flight.iter().filter(|(_, other, _)| *other == link).count();
-                (miss.asked.contains(&link), is_leader == miss.asked.is_empty(), fetch_count, link)
+            // First attempts go to one follower, the same for every relay, so that the leader and another follower stay free
+            // to commit. A later attempt prefers the leader, because it has every entry.
+            let has_room = |&(link, _): &(LinkId, _)| {
+                self.in_flight.iter().filter(|(_, other, _)| *other == link).count() < FETCH_WINDOW
             };
-            let best = stores.list_connected_links(now).map(get_rank).min();
-            let Some((.., link)) = best.filter(|&(_, _, fetch_count, _)| fetch_count < FETCH_WINDOW) else { break };
+            let get_rank = |&(link, id): &(LinkId, &Id)| {
+                let is_leader = stores.get_leader_link() == Some(link);
+                (miss.asked.contains(&link), is_leader == miss.asked.is_empty(), id.clone())
+            };
+            let Some((link, _)) = stores.list_connected_links(now).filter(has_room).min_by_key(get_rank) else { break };
             miss.asked.push(link);
             self.actions.push_back(RelayAction::SendToStore(link, RelayToStore::Fetch(key.clone())));
             self.in_flight.extend(self.queue.pop_front().map(|key| (key, link, now + STORE_FETCH_TIMEOUT)));

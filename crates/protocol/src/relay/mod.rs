@@ -8,6 +8,7 @@ mod bodies;
 mod fanout;
 mod pacing;
 mod stores;
+mod transfers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -91,10 +92,18 @@ impl Relay {
     }
 
     pub fn poll_action(&mut self, now: Time) -> Option<RelayAction> {
-        self.actions.pop_front().or_else(|| self.bodies.poll_action()).or_else(|| {
-            let batch = self.batcher.take_due_batch(self.directory.relays.len(), now)?;
-            Some(RelayAction::SendToStore(self.stores.get_leader_link()?, RelayToStore::Hosts(batch)))
-        })
+        if let Some(action) = self.actions.pop_front().or_else(|| self.bodies.poll_action()) {
+            return Some(action);
+        }
+        // Without a leader the batch is dropped. The next leader gets every host's last report.
+        if let Some(batch) = self.batcher.take_due_batch(self.directory.relays.len(), now)
+            && let Some(link) = self.stores.get_leader_link()
+        {
+            return Some(RelayAction::SendToStore(link, RelayToStore::Hosts(batch)));
+        }
+        let (link, message) =
+            self.bodies.transfers.take_transfer(|link| self.slots_by_link.contains_key(&link), now)?;
+        Some(RelayAction::SendBodyToAgent(link, message))
     }
 
     /// Returns the most urgent update. Each link's updates must be sent in the order in which they are returned.
@@ -211,6 +220,7 @@ impl Relay {
             AgentToRelay::End(session) => self.batcher.add_event(slot, HostEvent::End(session), true, now),
             AgentToRelay::Report { update_count, report } => self.handle_report(slot, link, update_count, report, now),
             AgentToRelay::Fetch(key) => self.bodies.handle_fetch(&self.stores, link, key, now),
+            AgentToRelay::BodyReceived => self.bodies.transfers.confirm_transfer(link),
             AgentToRelay::Ping => self.actions.push_back(RelayAction::SendToAgent(link, RelayToAgent::Pong)),
         }
     }

@@ -60,9 +60,9 @@ impl StoreLinks {
         self.history
     }
 
-    /// Returns the links on which a store node has pinged recently.
-    pub fn list_connected_links(&self, now: Time) -> impl Iterator<Item = LinkId> {
-        self.list_connected(now).map(|(&link, _)| link)
+    /// Returns the links on which a store node has pinged recently, each with its id.
+    pub fn list_connected_links(&self, now: Time) -> impl Iterator<Item = (LinkId, &Id)> {
+        self.list_connected(now).map(|(&link, store)| (link, &store.id))
     }
 
     /// Returns the store node that reaches the most dedicated relays, with their number.
