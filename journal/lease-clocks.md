@@ -22,7 +22,8 @@
   both sides: four reads.
 
 Workers would pay those four reads twice per batch. They read `CLOCK_BOOTTIME` alone and add an offset that they remeasure every 100 µs,
-plus the most that slewing can add meanwhile (33 µs). A suspension makes the offset expire at once. The first version returned a constant
+plus the most that slewing can add meanwhile (33 µs). A suspension makes the offset expire at once. One call takes 31 ns, against 29 ns for
+`CLOCK_BOOTTIME` alone and 143 ns for the exact reading. The first version returned a constant
 bound for each 100 µs, which was too coarse for the workers' time slices.
 
 The kernel has no timer on the raw clock. Timers therefore only wake a node, which then reads the right clock.

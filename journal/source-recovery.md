@@ -18,7 +18,11 @@ protects availability. It is final because a target refuses handoffs from a sour
 wrong all the same (the target opened, and then restarted), the caller's cutover still moves the VM.
 
 A wrong guess: the leader first waited for the target to report the revision of the source's new session. The model showed that it never
-does by itself, because that entry touches no VM of the target. The leader waits for the VM's last modification instead.
+does by itself, because that entry touches no VM of the target. The leader waits for the VM's last modification instead. A target
+that does not report it within a lease is not waited for.
+
+With two hosts, the grant model then found no violation in 1,518,030 states (two placements, one failure), 373,412 (one placement, two
+failures) and 425,263 (one placement, one change, one failure). It also checks that no recovery revokes a forwarding target.
 
 ## Late tables
 
