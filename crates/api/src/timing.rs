@@ -8,8 +8,6 @@ use epochwall_protocol::leader::{ChangeTrace, LastHop};
 
 use crate::call::Call;
 
-pub const SERVER_TIMING: &str = "server-timing";
-
 impl Call {
     /// `commit_time` runs from the request's arrival until its entry was applied. `trace` is absent if the change did not
     /// have to wait for any host. Only the operator and orchestrators are told the ids of nodes.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
+use epochwall_client::SERVER_TIMING_HEADER;
 use epochwall_client::types::{Change, ChangeState};
 use epochwall_policy::Id;
 use epochwall_protocol::command::{Author, Command, Idempotency, Outcome, Refusal, Request};
@@ -20,7 +21,6 @@ use crate::call::{Call, encode_json};
 use crate::error::{ApiError, Result};
 use crate::index_work::IndexWork;
 use crate::sequencing::Slot;
-use crate::timing::SERVER_TIMING;
 
 /// The greatest number of awaited hosts that a response names.
 const NAMED_HOST_LIMIT: usize = 100;
@@ -143,7 +143,7 @@ impl Call {
         }
         change.state = ChangeState::Enforced;
         let mut response = encode_change(&change);
-        response.headers_mut().insert(SERVER_TIMING, self.format_timing(commit_time, trace));
+        response.headers_mut().insert(SERVER_TIMING_HEADER, self.format_timing(commit_time, trace));
         Ok(response)
     }
 

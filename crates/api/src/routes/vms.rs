@@ -40,7 +40,12 @@ pub async fn patch_vm(Extension(call): CallExtension, PathId(id): PathId) -> Res
 async fn edit_vm(call: &Call, id: Id, edit: VmEdit) -> Result<Response> {
     edit.tenant.iter().try_for_each(|tenant| call.caller.require_tenant_access(tenant))?;
     let work = call.read_local_state(|state| {
-        let policies = edit.policies.iter().flatten().filter(|policy| call.caller.can_access_policy(policy));
+        let policies = edit
+            .policies
+            .iter()
+            .chain(&edit.operator_policies)
+            .flatten()
+            .filter(|policy| call.caller.can_access_policy(policy));
         let vm = call.caller.find_vm(state, &id);
         Ok(vm.map(|vm| IndexWork::of_attachment(state, vm, policies)).unwrap_or_default())
     })?;

@@ -1,15 +1,12 @@
 //! A cluster of one store node.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicIsize, Ordering};
 use std::time::Duration;
 
 use epochwall_consensus::{ConsensusConfig, create_cluster};
 use epochwall_policy::{Id, VmIdentity};
 use epochwall_protocol::Location;
-use epochwall_protocol::leader::LeaderConfig;
+use epochwall_protocol::lease::FencerConfig;
 use epochwall_protocol::state::VmSpec;
-use epochwall_relay::RelayNode;
 use epochwall_store::{Store, StoreConfig, create_tables};
 use epochwall_transport::certificates::{Authority, CertificateRequest};
 use epochwall_transport::{Endpoint, Link, Role, Service, services};
@@ -37,9 +34,6 @@ pub async fn wait_until(condition: impl Fn() -> bool) {
 
 pub struct Fixture {
     pub store: Store,
-    /// The node closes further links of the snapshot service once this is used up.
-    pub snapshot_link_limit: Arc<AtomicIsize>,
-    runtime: &'static tokio::runtime::Runtime,
     address: String,
     authority: Authority,
     directory: TempDir,
@@ -57,10 +51,10 @@ impl Fixture {
         };
         // The node's threads outlive the test, and need its runtime. The mock peers run on the test's own runtime.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-        let (runtime, snapshot_link_limit) = (Box::leak(Box::new(runtime)), Arc::new(AtomicIsize::new(isize::MAX)));
-        let start = start_store(endpoint, consensus, snapshot_link_limit.clone());
+        let runtime = Box::leak(Box::new(runtime));
+        let start = start_store(endpoint, consensus);
         let (store, address) = runtime.spawn(start).await.unwrap();
-        let fixture = Self { store, snapshot_link_limit, runtime, address, authority, directory };
+        let fixture = Self { store, address, authority, directory };
         wait_until(|| fixture.is_relay_healthy("store-0")).await;
         fixture
     }
@@ -70,38 +64,8 @@ impl Fixture {
         endpoint.connect(&self.address, service, services::ANY_RELAY).await.unwrap()
     }
 
-    /// Starts a dedicated relay that accepts `services`.
-    pub async fn start_relay(&self, id: &str, services: &'static [Service]) -> Arc<RelayNode> {
-        self.start_relay_with_acceptor(id, services, RelayNode::accept_link).await
-    }
-
-    /// Like [`Self::start_relay`], but passes each link to `accept_link`.
-    pub async fn start_relay_with_acceptor(
-        &self,
-        id: &str,
-        services: &'static [Service],
-        mut accept_link: impl FnMut(&Arc<RelayNode>, Link) + Send + 'static,
-    ) -> Arc<RelayNode> {
-        let endpoint = create_endpoint(&self.authority, &self.directory, Role::Relay, id);
-        let (store_address, failure_domain) = (self.address.clone(), id.to_owned());
-        let start = async move {
-            let mut listener = endpoint.listen("127.0.0.1:0".parse().unwrap(), services).await.unwrap();
-            let location = Location { address: listener.get_local_address().to_string(), failure_domain, zone: None };
-            let relay = RelayNode::start(endpoint, location, false);
-            relay.add_store(&store_address);
-            let accepting_relay = relay.clone();
-            tokio::spawn(async move {
-                loop {
-                    accept_link(&accepting_relay, listener.accept().await);
-                }
-            });
-            relay
-        };
-        self.runtime.spawn(start).await.unwrap()
-    }
-
-    pub fn is_relay_healthy(&self, id: &str) -> bool {
-        let relays = self.store.read_leader(|leader, state, now| leader.list_relays(state, now));
+    fn is_relay_healthy(&self, id: &str) -> bool {
+        let relays = self.store.read_leader(|leader, _, now| leader.list_relays(now));
         relays.iter().flatten().any(|relay| relay.id.as_str() == id && relay.is_healthy)
     }
 
@@ -116,11 +80,7 @@ fn create_endpoint(authority: &Authority, directory: &TempDir, role: Role, id: &
     Endpoint::new(&authority.issue_files(&request, &output_directory).unwrap()).unwrap()
 }
 
-async fn start_store(
-    endpoint: Endpoint,
-    consensus: ConsensusConfig,
-    snapshot_link_limit: Arc<AtomicIsize>,
-) -> (Store, String) {
+async fn start_store(endpoint: Endpoint, consensus: ConsensusConfig) -> (Store, String) {
     let mut listener = endpoint.listen("127.0.0.1:0".parse().unwrap(), &Store::list_services()).await.unwrap();
     let (address, id) = (listener.get_local_address().to_string(), endpoint.get_identity().id);
     let (tables, voters) = (create_tables(Duration::from_secs(5)), [(id.clone(), address.clone())]);
@@ -128,7 +88,9 @@ async fn start_store(
         .unwrap();
     let config = StoreConfig {
         consensus,
-        leader: LeaderConfig { witness_limit: 0 },
+        fencer: FencerConfig::default(),
+        relay_capacity: 100,
+        listen_address: listener.get_local_address(),
         location: Location { address: address.clone(), failure_domain: "rack-0".to_owned(), zone: None },
         api_url: "https://store-0.invalid".to_owned(),
         store_addresses: vec![address.clone()],
@@ -137,10 +99,7 @@ async fn start_store(
     let accepting_store = store.clone();
     tokio::spawn(async move {
         loop {
-            let link = listener.accept().await;
-            if link.service != services::SNAPSHOT.name || snapshot_link_limit.fetch_sub(1, Ordering::Relaxed) > 0 {
-                accepting_store.accept_link(link);
-            }
+            accepting_store.accept_link(listener.accept().await);
         }
     });
     (store, address)

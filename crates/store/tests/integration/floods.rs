@@ -1,7 +1,7 @@
-//! One host with a valid certificate sends as fast as it can, while another host renews its lease at the same relay.
+//! One host with a valid certificate sends as fast as it can, while another host pings the same relay.
 //!
 //! Each test bounds the rate at which the relay accepts the flood, which a slow machine can only lower. With
-//! `--nocapture`, it prints the other host's slowest renewal.
+//! `--nocapture`, it prints the other host's slowest ping.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use epochwall_policy::{Action, Direction, Rule, RuleSet};
 use epochwall_protocol::command::{BulkVm, Command, SessionRequest};
 use epochwall_protocol::compute_digest;
-use epochwall_protocol::messages::{AgentToRelay, Cursor, RelayToAgent, Report, SessionKey, Subscription, VmStatus};
+use epochwall_protocol::messages::{AgentToRelay, BodyKey, EffectKind, RelayToAgent, Report, SessionKey, VmStatus};
 use epochwall_transport::{Link, Role, encode, services};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -18,14 +18,15 @@ use tokio::time::timeout;
 use crate::fixture::*;
 
 const ANY_SESSION: SessionKey = SessionKey { history: 0, id: 0 };
-const RENEWAL_COUNT: u64 = 20;
+/// With [`PING_INTERVAL`], the flood lasts a second, in which an unthrottled relay would accept many times each limit.
+const PING_COUNT: u64 = 20;
+const PING_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The documented limits: a host may use two seconds of its rates at once.
 const BURST_SECONDS: f64 = 2.0;
 const MESSAGES_PER_SECOND: f64 = 10_000.0;
 const SESSION_MESSAGES_PER_SECOND: f64 = 20.0;
 const REQUEST_BYTES_PER_SECOND: f64 = 8e6;
-const SUBSCRIPTION_BYTES_PER_SECOND: f64 = 1e6;
 const POLICY_BYTES_PER_SECOND: f64 = 62.5e6;
 
 /// Requests the session with the secret `serial`, in place of any of the 32 before it.
@@ -39,13 +40,8 @@ fn request_session(serial: u64) -> AgentToRelay {
     })
 }
 
-fn subscribe(session: SessionKey, number: u64, vm_count: usize) -> AgentToRelay {
-    let vms = (0..vm_count).map(|index| (parse_id(&format!("vm-{index}")), 1)).collect();
-    AgentToRelay::Subscribe(Subscription { session, number, revision: 0, vms, policies: Vec::new() })
-}
-
 /// The leader shows `sequence` as the host's dropped time.
-fn build_report(session: SessionKey, sequence: u64, status_count: usize) -> Report {
+fn build_report(session: SessionKey, sequence: u64, status_count: usize) -> AgentToRelay {
     let status = VmStatus {
         vm: parse_id("vm"),
         epoch: 0,
@@ -55,13 +51,16 @@ fn build_report(session: SessionKey, sequence: u64, status_count: usize) -> Repo
         is_handing_off: false,
         handoff: None,
     };
-    let (received, applied, statuses) = (u64::MAX, u64::MAX, vec![status; status_count]);
-    Report { session, sequence, received, applied, statuses, dropped_vm_ms: sequence }
-}
-
-fn renew(report: Report) -> AgentToRelay {
-    let sent_at = Duration::from_secs(report.sequence);
-    AgentToRelay::Renew { sent_at, generation: 0, cursor: Cursor::default(), report }
+    let report = Report {
+        session,
+        sequence,
+        received: session.id,
+        lagging: Vec::new(),
+        preparing: Vec::new(),
+        statuses: vec![status; status_count],
+        dropped_vm_ms: sequence,
+    };
+    AgentToRelay::Report { update_count: 0, report: Some(report) }
 }
 
 /// Repeats `request`, as an agent does, until `select_reply` accepts a message.
@@ -79,94 +78,110 @@ async fn call<T>(link: &mut Link, request: &AgentToRelay, select_reply: impl Fn(
     timeout(TIMEOUT, exchange).await.expect("the relay did not answer within TIMEOUT")
 }
 
-/// Returns a subscribed link of a host whose VM has the policy `acme.<host>`, with `rule_count` rules.
-async fn start_agent(fixture: &Fixture, host: &str, rule_count: u32) -> (Link, SessionKey) {
-    let mut link = fixture.connect(Role::Agent, host, services::AGENT).await;
-    let select_session =
-        |message| if let RelayToAgent::Opened { session, .. } = message { Some(session) } else { None };
-    let session = call(&mut link, &request_session(0), select_session).await;
+/// What a mock agent has learned from its relay.
+#[derive(Clone)]
+struct Host {
+    session: SessionKey,
+    /// The body of its VM's policy.
+    body: BodyKey,
+}
+
+/// Returns the link of a host whose VM has the policy `acme.<host>`, with `rule_count` rules.
+async fn start_agent(fixture: &Fixture, host: &str, rule_count: u32) -> (Link, Host) {
+    let AgentToRelay::Open(request) = request_session(0) else { unreachable!("request_session returns an Open") };
+    let id = fixture.store.submit(Command::OpenSession { host: parse_id(host), request }.into(), || ()).await;
     let build_rule = |n| Rule::new(parse_id(&format!("{n:060}")), n, Direction::Ingress, Action::Allow);
     let rules = RuleSet::from_rules((0..rule_count).map(build_rule).collect()).unwrap();
     let policy = parse_id(&format!("acme.{host}"));
     let vm = BulkVm { id: parse_id(host), spec: build_spec(vec![policy.clone()]), host: Some(parse_id(host)) };
     let command = Command::BulkLoad { policies: vec![(policy, rules)], vms: vec![vm] };
     fixture.store.submit(command.into(), || ()).await.unwrap();
-    call(&mut link, &subscribe(session, 1, 0), |message| matches!(message, RelayToAgent::Update(_)).then_some(()))
-        .await;
-    (link, session)
+    let mut link = fixture.connect(Role::Agent, host, services::AGENT).await;
+    link.sender.send(&AgentToRelay::Subscribe { is_primary: true });
+    let select_body = |message| {
+        let RelayToAgent::Update(effects) = message else { return None };
+        effects.iter().find_map(|chained| match &chained.effect.kind {
+            EffectKind::Host(state) => Some((chained.effect.history, state.rules.policies.first()?.body.clone())),
+            _ => None,
+        })
+    };
+    let (history, body) = call(&mut link, &request_session(0), select_body).await;
+    (link, Host { session: SessionKey { history, id: id.unwrap().revision }, body })
 }
 
-fn fetch_policy() -> AgentToRelay {
-    AgentToRelay::Fetch { policy: parse_id("acme.flooder") }
+/// Alternates fetches and receipts, so that only the throttle limits the bodies.
+fn fetch_body(host: &Host, serial: u64) -> AgentToRelay {
+    if serial.is_multiple_of(2) { AgentToRelay::Fetch(host.body.clone()) } else { AgentToRelay::BodyReceived }
 }
 
 /// What the relay has accepted of a flood.
 struct Counts {
     entry_count: u64,
-    reply_count: u64,
-    /// The greatest `update.cursor.subscription`, and the greatest `report.sequence` that reached the leader.
-    subscription_number: u64,
+    body_count: u64,
+    pong_count: u64,
+    /// The greatest `report.sequence` that reached the leader.
     report_sequence: u64,
 }
 
-/// Sends `build_message(session, serial)` on `link_count` links, of which the first is subscribed. Asserts that
-/// `select_count` grows by at most `rate_limit` per second, and that the other host's renewals are answered.
+/// Sends `build_message(host, serial)` on `link_count` links, of which the first is subscribed. Asserts that
+/// `select_count` grows by at most `rate_limit` per second, and that the other host's pings are answered.
 async fn check_flood(
     (link_count, rule_count): (usize, u32),
-    build_message: impl Fn(SessionKey, u64) -> AgentToRelay + Copy + Send + 'static,
+    build_message: impl Fn(&Host, u64) -> AgentToRelay + Copy + Send + 'static,
     select_count: impl Fn(Counts) -> u64,
     rate_limit: f64,
 ) {
     let fixture = Fixture::start().await;
-    let (mut bystander, bystander_session) = start_agent(&fixture, "bystander", 1).await;
-    let (link, session) = start_agent(&fixture, "flooder", rule_count).await;
+    let (mut bystander, _) = start_agent(&fixture, "bystander", 1).await;
+    let (link, host) = start_agent(&fixture, "flooder", rule_count).await;
     let mut links = vec![link];
     while links.len() < link_count {
         links.push(fixture.connect(Role::Agent, "flooder", services::AGENT).await);
     }
     let (started_at, first_revision) = (Instant::now(), fixture.get_revision());
-    let [serial, reply_count, subscription_number] = [1, 0, 0].map(|value| Arc::new(AtomicU64::new(value)));
+    let [serial, body_count, pong_count] = [1, 0, 0].map(|value| Arc::new(AtomicU64::new(value)));
     let mut tasks = JoinSet::new();
     for Link { sender, mut receiver, .. } in links {
-        let (serial, reply_count, number) = (serial.clone(), reply_count.clone(), subscription_number.clone());
+        let (serial, body_count, pong_count, host) =
+            (serial.clone(), body_count.clone(), pong_count.clone(), host.clone());
         tasks.spawn(async move {
             while sender.wait_until_drained().await.is_ok() {
-                sender.send(&build_message(session, serial.fetch_add(1, Ordering::Relaxed)));
+                sender.send(&build_message(&host, serial.fetch_add(1, Ordering::Relaxed)));
                 tokio::task::yield_now().await;
             }
         });
         tasks.spawn(async move {
             while let Ok(message) = receiver.receive().await {
                 match message {
-                    RelayToAgent::Update(update) => number.fetch_max(update.cursor.subscription, Ordering::Relaxed),
-                    _ => reply_count.fetch_add(1, Ordering::Relaxed),
+                    RelayToAgent::Body(_) => body_count.fetch_add(1, Ordering::Relaxed),
+                    RelayToAgent::Pong => pong_count.fetch_add(1, Ordering::Relaxed),
+                    _ => 0,
                 };
             }
         });
     }
 
-    let (mut slowest_renewal, mut sequence, mut count) = (Duration::ZERO, 0, 0);
-    while sequence < RENEWAL_COUNT || count < 2 {
-        assert!(started_at.elapsed() < TIMEOUT, "only {sequence} renewals and a count of {count} within TIMEOUT");
+    let (mut slowest_ping, mut sequence, mut count) = (Duration::ZERO, 0, 0);
+    while sequence < PING_COUNT || count < 2 {
+        assert!(started_at.elapsed() < TIMEOUT, "only {sequence} pings and a count of {count} within TIMEOUT");
         sequence += 1;
-        let (requested_at, expected) = (Instant::now(), Duration::from_secs(sequence));
-        let is_lease = |message| matches!(message, RelayToAgent::Lease { sent_at, .. } if sent_at == expected);
-        let request = renew(build_report(bystander_session, sequence, 0));
-        call(&mut bystander, &request, |message| is_lease(message).then_some(())).await;
-        slowest_renewal = slowest_renewal.max(requested_at.elapsed());
-        let status = fixture
-            .store
-            .read_leader(|leader, state, _| leader.get_host_status(state, state.find_host("flooder").unwrap()));
+        tokio::time::sleep(PING_INTERVAL).await;
+        let requested_at = Instant::now();
+        call(&mut bystander, &AgentToRelay::Ping, |message| matches!(message, RelayToAgent::Pong).then_some(())).await;
+        slowest_ping = slowest_ping.max(requested_at.elapsed());
+        let status = fixture.store.read_leader(|leader, replica, now| {
+            leader.get_host_status(replica, replica.state.find_host("flooder").unwrap(), now)
+        });
         count = select_count(Counts {
             entry_count: fixture.get_revision() - first_revision,
-            reply_count: reply_count.load(Ordering::Relaxed),
-            subscription_number: subscription_number.load(Ordering::Relaxed),
+            body_count: body_count.load(Ordering::Relaxed),
+            pong_count: pong_count.load(Ordering::Relaxed),
             report_sequence: status.unwrap().dropped_vm_ms,
         });
     }
     // Each link may overdraw the budget by one message, and the setup can leave a few entries and replies behind.
     let limit = (started_at.elapsed().as_secs_f64() + BURST_SECONDS) * rate_limit + 8.0;
-    println!("accepted {count} in {:.1?}; slowest renewal {slowest_renewal:.0?}", started_at.elapsed());
+    println!("accepted {count} in {:.1?}; slowest ping {slowest_ping:.0?}", started_at.elapsed());
     assert!(count as f64 <= limit, "count is {count}; expected at most {limit:.0}");
     assert!(tasks.try_join_next().is_none(), "the relay closed a link instead of slowing it");
     tasks.shutdown().await;
@@ -175,55 +190,56 @@ async fn check_flood(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn flood_of_opens_on_several_links_does_not_fill_the_log() {
-    let build_message = |_, serial| request_session(serial);
+    let build_message = |_: &Host, serial| request_session(serial);
     check_flood((4, 1), build_message, |counts| counts.entry_count, SESSION_MESSAGES_PER_SECOND).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn flood_of_ends_is_slowed() {
-    let select_count = |counts: Counts| counts.entry_count.max(counts.reply_count);
-    check_flood((1, 1), |session, _| AgentToRelay::End(session), select_count, SESSION_MESSAGES_PER_SECOND).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn flood_of_large_subscriptions_is_slowed() {
-    let build_message = |session, serial| subscribe(session, serial + 1, 50_000);
-    let rate_limit = SUBSCRIPTION_BYTES_PER_SECOND / encode(&build_message(ANY_SESSION, 0)).len() as f64;
-    check_flood((1, 1), build_message, |counts| counts.subscription_number, rate_limit).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn flood_of_large_reports_is_slowed() {
-    let build_message = |session, sequence| AgentToRelay::Report {
-        cursor: Cursor::default(),
-        report: build_report(session, sequence, 200_000),
-    };
-    let rate_limit = REQUEST_BYTES_PER_SECOND / encode(&build_message(ANY_SESSION, 0)).len() as f64;
+    let build_message = |host: &Host, sequence| build_report(host.session, sequence, 200_000);
+    let rate_limit = REQUEST_BYTES_PER_SECOND / encode(&build_report(ANY_SESSION, 0, 200_000)).len() as f64;
     check_flood((1, 1), build_message, |counts| counts.report_sequence, rate_limit).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn flood_of_renewals_is_slowed() {
-    let build_message = |session, sequence| renew(build_report(session, sequence, 0));
+async fn flood_of_small_reports_is_slowed() {
+    let build_message = |host: &Host, sequence| build_report(host.session, sequence, 0);
     check_flood((1, 1), build_message, |counts| counts.report_sequence, MESSAGES_PER_SECOND).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn flood_of_ends_or_subscriptions_is_slowed() {
+    // The relay answers a ping only after it has read the message before it.
+    let build_end = |host: &Host, serial: u64| match serial % 2 {
+        0 => AgentToRelay::End(host.session),
+        _ => AgentToRelay::Ping,
+    };
+    check_flood((1, 1), build_end, |counts| counts.pong_count, SESSION_MESSAGES_PER_SECOND).await;
+    let build_subscription = |_: &Host, serial: u64| match serial % 2 {
+        0 => AgentToRelay::Subscribe { is_primary: serial.is_multiple_of(4) },
+        _ => AgentToRelay::Ping,
+    };
+    check_flood((1, 1), build_subscription, |counts| counts.pong_count, SESSION_MESSAGES_PER_SECOND).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn flood_of_fetches_is_slowed() {
     // Each rule has an id of 60 bytes.
     let rate_limit = POLICY_BYTES_PER_SECOND / (60.0 * 20_000.0);
-    check_flood((1, 20_000), |_, _| fetch_policy(), |counts| counts.reply_count, rate_limit).await;
+    check_flood((1, 20_000), fetch_body, |counts| counts.body_count, rate_limit).await;
 }
 
 /// The replies would exceed the link's queue limit of 256 MiB, which closes it.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn relay_stops_reading_from_a_host_that_does_not_read_its_replies() {
     let fixture = Fixture::start().await;
-    let (mut link, _) = start_agent(&fixture, "flooder", 50_000).await;
-    (0..200).for_each(|_| link.sender.send(&fetch_policy()));
+    let (mut link, host) = start_agent(&fixture, "flooder", 50_000).await;
+    let select_body = |message| matches!(message, RelayToAgent::Body(_)).then_some(());
+    call(&mut link, &fetch_body(&host, 0), select_body).await;
+    (1..400).for_each(|serial| link.sender.send(&fetch_body(&host, serial)));
     tokio::time::sleep(Duration::from_secs(3)).await;
     for _ in 0..20 {
-        timeout(TIMEOUT, link.receiver.receive_encoded()).await.unwrap().unwrap();
+        call(&mut link, &fetch_body(&host, 0), select_body).await;
     }
     fixture.store.get_consensus().shut_down().await;
 }
