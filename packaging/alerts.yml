@@ -36,6 +36,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A change has waited {{ $value | humanizeDuration }}; `epochwall cluster status` names the hosts."
+      - alert: EpochwallStoreSuspended
+        expr: epochwall_leader_is_suspended == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The store serves no requests after a recovery or a restore; `epochwall cluster status` says why."
       - alert: EpochwallWitnessUnhealthy
         expr: epochwall_leader_healthy_witnesses < epochwall_store_witnesses
         for: 5m

@@ -32,3 +32,7 @@ pub use storage::{create_cluster, read_stopped_node};
 
 /// The largest entry that [`Consensus::propose`] accepts: 64 MiB of content and 1 MiB for its envelope.
 pub const MAX_ENTRY_BYTES: usize = 65 << 20;
+
+/// An *era* is a range of this many terms. A recovery that cannot prove its log complete continues in a random later
+/// era, so the term of each later entry shows that entries may have been lost, and differs from the terms that they had.
+pub const TERMS_PER_ERA: u64 = 100_000;

@@ -97,6 +97,13 @@ impl Node {
         self.get_instance().filter(|_| is_leader)
     }
 
+    fn get_proven_raft_id(&self) -> Option<RaftId> {
+        match self.get_instance() {
+            Some(instance) => instance.required_log_id.lock().is_none().then_some(instance.raft_id),
+            None => self.storage.proven_raft_id,
+        }
+    }
+
     pub fn create_report(&self) -> Report {
         let (vote, last_log_id) = self.storage.log.shared.get_position();
         let quorum_age = self.get_leading_instance().and_then(|instance| instance.get_quorum_age());
@@ -105,6 +112,7 @@ impl Node {
             process_nonce: self.process_nonce,
             cluster_id: self.storage.get_cluster_id(),
             is_leader: quorum_age.is_some_and(|age| age < self.config.get_election_timeout()),
+            proven_raft_id: self.get_proven_raft_id(),
             vote,
             last_log_id,
             membership: self.storage.get_membership(),

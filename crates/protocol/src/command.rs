@@ -4,6 +4,7 @@ use bytes::Bytes;
 use epochwall_policy::{Id, RuleError, RulePatch, RuleSet};
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::{Era, Proof};
 use crate::state::{BulkEdit, Decision, Quota, Token, UploadChunk, UploadId, VmEdit, VmSpec, Witness};
 use crate::{Epoch, HostIndex, Revision, SessionId, Term, released};
 
@@ -217,6 +218,14 @@ pub enum Command {
     RecoverSource {
         id: Id,
         epoch: Epoch,
+    },
+    /// No host forwards under entries that were lost before `era` began.
+    VerifyHistory {
+        era: Era,
+    },
+    /// Void if the log contains the position after all.
+    StopHistory {
+        proof: Proof,
     },
 }
 

@@ -8,6 +8,7 @@ pub mod agent;
 pub mod budget;
 pub mod command;
 pub mod leader;
+pub mod lineage;
 pub mod messages;
 pub mod relay;
 pub mod released;
@@ -31,6 +32,9 @@ pub type HostIndex = u32;
 pub type Time = std::time::Duration;
 /// Names one connection of a node. A link delivers in order until it closes, and its id is never reused.
 pub type LinkId = u64;
+
+/// The longest lease that a cluster can have.
+pub const MAX_LEASE: std::time::Duration = std::time::Duration::from_secs(600);
 
 /// Where a node is, and how other nodes reach it.
 #[derive(Clone, Debug)]

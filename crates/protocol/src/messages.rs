@@ -8,6 +8,7 @@ use epochwall_policy::{Id, RuleSet, VmIdentity};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{HandoffResult, SessionRequest};
+use crate::lineage::{Era, Lineage, Position};
 use crate::state::{GrantState, PolicyEdit};
 use crate::{Epoch, HistoryId, HostIndex, Revision, SessionId, Term, Time};
 
@@ -42,6 +43,11 @@ pub enum AgentToRelay {
         policy: Id,
     },
     End(SessionKey),
+    /// Precedes `Open`, and describes the agent's last session.
+    Abandoned {
+        position: Position,
+        lease: Duration,
+    },
 }
 
 /// Starts a stream of updates. The agent lists what it has, and receives only what differs.
@@ -50,6 +56,7 @@ pub struct Subscription {
     pub session: SessionKey,
     /// Grows with each subscription of the session.
     pub number: u64,
+    pub era: Era,
     /// The relay sends nothing until it has reached this revision.
     pub revision: Revision,
     /// Each VM with its `modified` revision.
@@ -70,6 +77,8 @@ pub struct Cursor {
 pub struct Report {
     pub session: SessionKey,
     pub sequence: u64,
+    /// The era of the last update or lease that advanced `received`.
+    pub era: Era,
     /// Every grant that was revoked by this revision is released, and `statuses` describes this revision.
     pub received: Revision,
     /// No worker forwards, or will forward, under rules older than this revision's.
@@ -120,12 +129,12 @@ pub enum RelayToAgent {
     /// The session has ended, or will never be renewed again.
     Ended(SessionKey),
     Update(Update),
-    /// `progress` says that the state at that cursor also holds at that revision.
+    /// `progress` says that the state at that cursor also holds at that position.
     Lease {
         session: SessionKey,
         sent_at: Time,
         generation: Revision,
-        progress: Option<(Cursor, Revision)>,
+        progress: Option<(Cursor, Position)>,
     },
     /// A whole policy. It travels apart from the ordered stream, at a version that an update announces.
     Policy {
@@ -142,6 +151,7 @@ pub enum RelayToAgent {
 pub struct Update {
     pub session: SessionKey,
     pub cursor: Cursor,
+    pub era: Era,
     pub revision: Revision,
     pub vms: Vec<(Id, VmView)>,
     pub removed_vms: Vec<Id>,
@@ -233,11 +243,26 @@ pub enum RelayToLeader {
         term: Term,
         sessions: Vec<(HostIndex, SessionId)>,
     },
+    /// The witness has a floor table of `term`.
+    FloorsLoaded {
+        term: Term,
+    },
+    /// Answers a leader that the relay does not follow with what the relay holds.
+    Position(Position),
+    /// What a host holds, with the lease duration of its session if that has ended.
+    HostPosition {
+        host: Id,
+        position: Position,
+        lease: Duration,
+    },
+    /// The relay has a link to a store node that has led an earlier history.
+    EarlierStore,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
-    pub history: HistoryId,
+    /// The position of the relay's replica, or without one the start of the leader's history.
+    pub position: Position,
     /// Random for each relay process.
     pub nonce: u64,
     pub address: String,
@@ -264,6 +289,8 @@ pub enum LeaderToRelay {
     /// Committed entries. They travel apart from the other messages, in order.
     Entries {
         history: HistoryId,
+        /// The sender's era.
+        era: Era,
         first_revision: Revision,
         entries: Vec<Entry>,
     },
@@ -303,6 +330,8 @@ pub struct FloorTable {
     pub term: Term,
     pub generation: Revision,
     pub floors: Vec<SessionId>,
+    /// The witness approves nothing for a position that diverges from it.
+    pub lineage: Lineage,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -315,7 +344,8 @@ pub struct FencedSession {
 /// Sent by a relay whose leader does not answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WitnessRequest {
-    pub history: HistoryId,
+    /// The position of the relay, which contains those of the hosts.
+    pub position: Position,
     pub generation: Revision,
     pub batch: u64,
     pub renewals: Arc<Vec<Renewal>>,

@@ -39,15 +39,21 @@ impl WitnessRole {
         self.table = Some(table);
     }
 
+    pub fn get_term(&self) -> Option<(HistoryId, Term)> {
+        self.table.as_ref().map(|table| (table.history, table.term))
+    }
+
     /// Stops approving for a history that has been replaced.
     pub fn handle_history(&mut self, history: HistoryId) {
         self.table.take_if(|table| table.history < history);
     }
 
-    /// Returns `None` if this witness cannot vouch for the request's generation.
+    /// Returns `None` if this witness cannot vouch for the request's position or generation.
     pub fn handle_request(&mut self, request: &WitnessRequest, now: Time) -> Option<WitnessReply> {
         let table = self.table.as_ref()?;
-        if table.history != request.history || table.generation < request.generation {
+        let is_contained =
+            table.history == request.position.history && !table.lineage.is_divergent(table.history, request.position);
+        if !is_contained || table.generation < request.generation {
             return None;
         }
         let mut refused = Vec::new();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochwall_protocol::LinkId;
 use epochwall_protocol::messages::{AgentToRelay, LeaderToRelay, WitnessRequest};
 use epochwall_protocol::relay::STORE_LINK_TIMEOUT;
-use epochwall_transport::{Backoff, ExpectedPeer, Link, Receiver, Role, TransportError, decode, services};
+use epochwall_transport::{Backoff, ExpectedPeer, Link, Receiver, Role, decode, services};
 use futures_util::FutureExt;
 use tokio::time::timeout;
 
@@ -46,7 +46,7 @@ impl RelayNode {
         let mut backoff = Backoff::new(RECONNECT_DELAY_RANGE.0, RECONNECT_DELAY_RANGE.1);
         let mut is_failure_logged = false;
         loop {
-            let connection = timeout(STORE_LINK_TIMEOUT, self.connect_to_store(&address));
+            let connection = timeout(STORE_LINK_TIMEOUT, self.endpoint.connect(&address, services::LEADER, ANY_STORE));
             let error = match connection.await {
                 Ok(Ok(link)) => {
                     (is_failure_logged, ()) = (false, backoff.reset());
@@ -59,15 +59,6 @@ impl RelayNode {
                 tracing::warn!(address, %error, "no link to store node; retrying");
             }
             backoff.wait().await;
-        }
-    }
-
-    async fn connect_to_store(&self, address: &str) -> Result<Link, TransportError> {
-        match self.endpoint.connect(address, services::LEADER, ANY_STORE).await {
-            Err(error) if error.is_service_missing() => {
-                self.endpoint.connect(address, services::LEADER_V1, ANY_STORE).await
-            }
-            result => result,
         }
     }
 

@@ -1,57 +1,111 @@
 //! The initial state of a history: empty for a new cluster, or restored from an earlier history.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, ensure};
+use epochwall_clock::sleep_on_authority_clock;
 use epochwall_consensus::{CommittedEntry, StateMachine};
+use epochwall_policy::Id;
+use epochwall_protocol::lineage::{Continuity, Proof};
 use epochwall_protocol::messages::Entry;
 use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::{HistoryId, add_drift_margin};
 use parking_lot::Mutex;
 
-/// The least jump in revisions, which matters only if the clock is wrong: 100 years at 300 changes per second.
-const REVISION_JUMP: u64 = 1 << 40;
-const WITNESS_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const _: () = assert!(epochwall_consensus::TERMS_PER_ERA == epochwall_protocol::lineage::TERMS_PER_ERA);
 
-/// No history commits a million entries per second, so the time in microseconds exceeds every earlier revision.
-fn generate_history_id() -> HistoryId {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as HistoryId
+/// The least jump in revisions while the clock is behind them: 100 years at 300 changes per second.
+const REVISION_JUMP: u64 = 1 << 40;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+fn read_unix_time_us() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 pub fn create_tables(lease: Duration) -> Tables {
-    Tables::new(generate_history_id(), lease)
+    Tables::new(read_unix_time_us(), lease)
 }
 
-/// Starts a new history from `tables`, after waiting out every lease of the old one.
+pub struct RestoreOptions<'a> {
+    /// Defaults to the lease of the restored tables.
+    pub lease: Option<Duration>,
+    /// The new history's voters, whose addresses old store nodes may have taken since the backup.
+    pub voters: &'a [(Id, String)],
+    /// The operator attests that the nodes whose machines do not answer are stopped.
+    pub is_stop_confirmed: bool,
+}
+
+/// Starts a new history from `tables`, after waiting out the leases of the old one.
 ///
-/// Every store node and relay of the old history must be stopped. It refuses if a known witness accepts connections.
-pub fn restore_tables(tables: Tables, lease: Option<Duration>) -> anyhow::Result<Tables> {
-    for witness in tables.witness_sets.iter().flat_map(|set| &set.members) {
-        let mut addresses = witness.address.to_socket_addrs().into_iter().flatten();
-        if addresses.any(|address| TcpStream::connect_timeout(&address, WITNESS_CONNECT_TIMEOUT).is_ok()) {
-            bail!(
-                "relay {} still accepts connections at {}, and may be renewing leases; stop every relay and store node first",
-                witness.id,
-                witness.address
-            );
+/// Every store node and relay of the old history must be stopped, which is checked for those whose addresses are known.
+pub fn restore_tables(tables: Tables, options: &RestoreOptions) -> anyhow::Result<Tables> {
+    let lease = options.lease.unwrap_or(tables.lease);
+    // An earlier restore of the same backup may have raised the lease.
+    let wait = add_drift_margin(lease.max(tables.lease));
+    check_nodes_stopped(&tables, options)?;
+    eprintln!("Read revision {}. Waiting {wait:.1?} for the old cluster's leases to end.", tables.revision);
+    sleep_on_authority_clock(wait);
+    // A supervisor may have restarted one meanwhile.
+    check_nodes_stopped(&tables, options)?;
+    let history = choose_history_id(&tables, read_unix_time_us());
+    let mut tables = State::from(tables).start_history(history);
+    tables.lease = lease;
+    Ok(tables)
+}
+
+/// No history commits a million entries per second, so a correct time in microseconds exceeds every earlier revision.
+/// If a wrong one goes unnoticed here, an agent or a relay proves it to the new leader, which stops.
+fn choose_history_id(tables: &Tables, unix_time_us: u64) -> HistoryId {
+    let mut known_revision = tables.history.max(tables.revision);
+    if let Continuity::Stopped(Proof { position, .. }) = &tables.lineage.continuity {
+        known_revision = known_revision.max(position.history).max(position.revision);
+    }
+    match unix_time_us > known_revision {
+        true => unix_time_us,
+        // Two restores of one backup must not get the same id.
+        false => known_revision + REVISION_JUMP + unix_time_us % REVISION_JUMP,
+    }
+}
+
+/// Only a refused connection proves that a node is stopped. A machine that does not answer may be cut off and running.
+fn check_nodes_stopped(tables: &Tables, options: &RestoreOptions) -> anyhow::Result<()> {
+    let witnesses = tables.witness_sets.iter().flat_map(|set| &set.members);
+    let old_stores = tables.store_addresses.iter().map(|(id, address)| (id, address));
+    let old_nodes: BTreeSet<_> = witnesses.map(|witness| (&witness.id, &witness.address)).chain(old_stores).collect();
+    let new_nodes = options.voters.iter().map(|(id, address)| (id, address));
+    let mut silent_nodes = Vec::new();
+    for node @ (id, address) in old_nodes.iter().copied().chain(new_nodes.filter(|node| !old_nodes.contains(node))) {
+        let connect = |address| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT).map(drop).map_err(|e| e.kind());
+        let outcomes: Vec<_> = address.to_socket_addrs().into_iter().flatten().map(connect).collect();
+        ensure!(
+            !outcomes.contains(&Ok(())),
+            "{id} still accepts connections at {address}, and may be renewing leases; stop every relay and store node first"
+        );
+        if !outcomes.contains(&Err(io::ErrorKind::ConnectionRefused)) && old_nodes.contains(&node) {
+            silent_nodes.push(format!("{id} at {address}"));
         }
     }
-    std::thread::sleep(add_drift_margin(tables.lease));
-    let history = generate_history_id().max(tables.revision + REVISION_JUMP).max(tables.history + 1);
-    let mut tables = State::from(tables).start_history(history);
-    tables.lease = lease.unwrap_or(tables.lease);
-    Ok(tables)
+    ensure!(
+        silent_nodes.is_empty() || options.is_stop_confirmed,
+        "no answer from {}, which may be cut off and still renewing leases; make sure that each is stopped, and repeat \
+         the command with --confirm-stopped",
+        silent_nodes.join(", ")
+    );
+    Ok(())
 }
 
 /// Returns everything that a stopped store node holds, including entries that it does not know to be committed.
 pub fn read_stopped_node(data_directory: &Path) -> anyhow::Result<Tables> {
     let machine = OfflineMachine::default();
-    epochwall_consensus::read_stopped_node(data_directory, &machine)?;
+    let store_addresses = epochwall_consensus::read_stopped_node(data_directory, &machine)?;
     let state = machine.0.into_inner().with_context(|| format!("{} holds no state", data_directory.display()))?;
-    Ok(Tables::clone(&state))
+    let mut tables = Tables::clone(&state);
+    tables.store_addresses = store_addresses;
+    Ok(tables)
 }
 
 #[derive(Default)]
@@ -75,5 +129,32 @@ impl StateMachine for OfflineMachine {
     fn restore_snapshot(&self, reader: &mut dyn Read) -> io::Result<()> {
         *self.0.lock() = Some(Tables::read_snapshot(reader).map_err(io::Error::other)?.into());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwall_protocol::lineage::Position;
+
+    use super::*;
+
+    const HISTORY: HistoryId = 1_800_000_000_000_000;
+
+    #[test]
+    fn two_restores_of_one_backup_get_increasing_ids() {
+        let mut tables = Tables::new(HISTORY, Duration::from_secs(5));
+        tables.revision = HISTORY + 1000;
+        for time in [HISTORY - 60_000_000, HISTORY + 60_000_000] {
+            assert!(choose_history_id(&tables, time) > tables.revision);
+            assert!(choose_history_id(&tables, time + 5_000_000) > choose_history_id(&tables, time) + 1_000_000);
+        }
+    }
+
+    #[test]
+    fn a_new_history_exceeds_the_position_that_stopped_the_old_one() {
+        let mut tables = Tables::new(HISTORY, Duration::from_secs(5));
+        let position = Position { history: 2 * HISTORY, era: 0, revision: 2 * HISTORY + 7 };
+        tables.lineage.continuity = Continuity::Stopped(Proof { node: "host-0".parse().unwrap(), position });
+        assert!(choose_history_id(&tables, HISTORY + 1) > position.revision + REVISION_JUMP / 2);
     }
 }

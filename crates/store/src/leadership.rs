@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use epochwall_consensus::Status;
 use epochwall_policy::Id;
-use epochwall_protocol::leader::{Leader, LeaderConfig, TICK_INTERVAL};
+use epochwall_protocol::leader::{Leader, LeaderConfig, Suspension, TICK_INTERVAL};
 use epochwall_protocol::messages::LeaderToRelay;
 use epochwall_protocol::replica::Replica;
 use epochwall_relay::{KEEPALIVE_INTERVAL, read_clock};
-use epochwall_transport::{Endpoint, Link, Role, services};
+use epochwall_transport::{Endpoint, Link, Role};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior};
 
@@ -39,6 +39,19 @@ impl Core {
             } else if !relay.is_healthy && healthy_relays.remove(&relay.id) {
                 let missing_entries = relay.revision.map(|revision| state.revision.saturating_sub(revision));
                 tracing::warn!(relay = %relay.id, silence = ?relay.silence, missing_entries, "relay is silent or behind");
+            }
+        }
+    }
+
+    /// Logs the leader's suspension if it differs from `logged`, and updates that.
+    fn log_suspension(&self, logged: &mut Option<Suspension>) {
+        let Some(leader) = &self.leader else { return *logged = None };
+        if leader.get_suspension() != logged.as_ref() {
+            *logged = leader.get_suspension().cloned();
+            match logged {
+                Some(stopped @ Suspension::Stopped(_)) => tracing::error!("{stopped}"),
+                Some(suspension) => tracing::warn!("{suspension}"),
+                None => tracing::info!("the store serves requests again"),
             }
         }
     }
@@ -81,6 +94,7 @@ impl Machine {
         let mut interval = tokio::time::interval(TICK_INTERVAL);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut keepalive_at, mut revoked_count, mut healthy_relays) = (Instant::now(), 0, BTreeSet::new());
+        let mut suspension = None;
         loop {
             let now = interval.tick().await;
             self.update_leader(Leader::tick);
@@ -89,6 +103,7 @@ impl Machine {
                 core.started_rounds.drain(..).for_each(|round| drop(tokio::spawn(self.clone().run_round(term, round))));
             }
             core.log_relay_health(&mut healthy_relays);
+            core.log_suspension(&mut suspension);
             // A node must refuse revoked certificates even while no leader publishes them.
             if let Some(serials) = core.replica.as_ref().map(|replica| &replica.state.revoked_serials)
                 && std::mem::replace(&mut revoked_count, serials.len()) != serials.len()
@@ -115,7 +130,7 @@ impl Machine {
         }
     }
 
-    pub(crate) async fn serve_relay(self: Arc<Self>, Link { peer, service, sender, mut receiver, .. }: Link) {
+    pub(crate) async fn serve_relay(self: Arc<Self>, Link { peer, sender, mut receiver, .. }: Link) {
         let link = {
             let mut guard = self.core.lock();
             let core = &mut *guard;
@@ -131,7 +146,6 @@ impl Machine {
                 );
             }
             core.relay_links.insert(link, (peer, sender));
-            core.version_1_links.extend((service == services::LEADER_V1.name).then_some(link));
             self.perform_actions(guard);
             link
         };
@@ -140,7 +154,6 @@ impl Machine {
         }
         let mut core = self.core.lock();
         core.relay_links.remove(&link);
-        core.version_1_links.remove(&link);
         core.leader.iter_mut().for_each(|leader| leader.handle_link_closed(link));
     }
 }

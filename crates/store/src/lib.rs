@@ -13,12 +13,13 @@ use epochwall_consensus::{Consensus, ConsensusConfig};
 use epochwall_policy::Id;
 use epochwall_protocol::Location;
 use epochwall_protocol::leader::LeaderConfig;
+use epochwall_protocol::lineage::Continuity;
 use epochwall_relay::RelayNode;
 use epochwall_transport::{Endpoint, Link, Service, services};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
-pub use self::history::{create_tables, read_stopped_node, restore_tables};
+pub use self::history::{RestoreOptions, create_tables, read_stopped_node, restore_tables};
 pub use self::machine::Machine;
 pub use self::requests::StoreError;
 
@@ -44,8 +45,7 @@ struct Shared {
 impl Store {
     /// Lists the services whose links [`Self::accept_link`] takes.
     pub fn list_services() -> Vec<Service> {
-        [epochwall_consensus::SERVICES, &[services::LEADER, services::LEADER_V1, services::SNAPSHOT, services::AGENT]]
-            .concat()
+        [epochwall_consensus::SERVICES, &[services::LEADER, services::SNAPSHOT, services::AGENT]].concat()
     }
 
     pub async fn start(config: StoreConfig, endpoint: Endpoint) -> anyhow::Result<Self> {
@@ -72,9 +72,7 @@ impl Store {
     pub fn accept_link(&self, link: Link) {
         match link.service {
             name if name == services::AGENT.name => self.get_relay().accept_link(link),
-            name if name == services::LEADER.name || name == services::LEADER_V1.name => {
-                drop(tokio::spawn(self.0.machine.clone().serve_relay(link)))
-            }
+            name if name == services::LEADER.name => drop(tokio::spawn(self.0.machine.clone().serve_relay(link))),
             name if name == services::SNAPSHOT.name => {
                 let (store, is_leader) = (self.clone(), self.0.consensus.watch_status().borrow().is_leader);
                 tokio::spawn(self.get_relay().clone().serve_snapshot(link, is_leader, move |_| store.get_tables()));
@@ -87,10 +85,11 @@ impl Store {
         &self.0.id
     }
 
-    /// Returns whether this node is admitted, has its state and knows a leader.
+    /// Returns whether this node is admitted, knows a leader, and has a state that is not stopped.
     pub fn is_ready(&self) -> bool {
         let status = self.0.consensus.watch_status().borrow().clone();
-        status.is_admitted && status.leader.is_some() && self.read_state(|_| ()).is_some()
+        let is_stopped = self.read_state(|state| matches!(state.lineage.continuity, Continuity::Stopped(_)));
+        status.is_admitted && status.leader.is_some() && is_stopped == Some(false)
     }
 
     pub fn get_consensus(&self) -> &Consensus<Machine> {

@@ -1,6 +1,6 @@
 //! Applies committed entries, and carries out the leader's actions.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io::{self, Read, Write};
 use std::sync::{Arc, OnceLock};
 
@@ -35,8 +35,6 @@ pub(crate) struct Core {
     /// The term in which Raft has elected this node, until its leader state machine starts.
     pub elected_term: Option<Term>,
     pub relay_links: BTreeMap<LinkId, (Identity, Sender)>,
-    /// The links from nodes that would stop at an entry with a predecessor. Store nodes link through their relays.
-    pub version_1_links: BTreeSet<LinkId>,
     pub watchers: HashMap<WatchId, oneshot::Sender<bool>>,
     /// Numbers links and watches.
     pub next_id: u64,

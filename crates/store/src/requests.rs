@@ -7,7 +7,7 @@ use epochwall_protocol::command::{Command, Outcome, Refusal, Request};
 use epochwall_protocol::leader::{BULK_ITEM_COUNT, Condition, Leader, WatchId};
 use epochwall_protocol::replica::Replica;
 use epochwall_protocol::state::{State, Tables};
-use epochwall_protocol::{HostIndex, Time};
+use epochwall_protocol::{HostIndex, SessionId, Time};
 use epochwall_relay::read_clock;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -73,10 +73,6 @@ impl Store {
 
     /// Returns once the request is committed and applied. Calls `on_queued` once no later request can overtake it.
     pub async fn submit(&self, request: Request, on_queued: impl FnOnce()) -> Result<Outcome, StoreError> {
-        // The caller can repeat the write once its predecessor is applied, when the entry no longer needs to name it.
-        if request.predecessor.is_some() && !self.0.machine.core.lock().version_1_links.is_empty() {
-            return Err(Refusal::PredecessorMissing.into());
-        }
         let admission = &self.0.admission;
         let _permit = admission.writes.try_acquire().map_err(|_| StoreError::Overloaded)?;
         let is_bulk = match &request.command {
@@ -126,8 +122,9 @@ impl Store {
     }
 
     /// See [`Leader::force_expiry`].
-    pub fn force_expiry(&self, host: HostIndex) -> Result<(), StoreError> {
-        let result = self.0.machine.update_leader(|leader, replica, _| leader.force_expiry(&replica.state, host));
+    pub fn force_expiry(&self, host: HostIndex, session: SessionId) -> Result<(), StoreError> {
+        let result =
+            self.0.machine.update_leader(|leader, replica, _| leader.force_expiry(&replica.state, host, session));
         result.ok_or(StoreError::NotLeader)
     }
 

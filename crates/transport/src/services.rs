@@ -27,14 +27,11 @@ pub const HANDOFF: Service = Service {
 
 /// From a relay to a store node: entries, reports and renewals while that node leads, and keepalives otherwise.
 pub const LEADER: Service = Service {
-    name: "epochwall/leader/2",
+    name: "epochwall/leader/3",
     client_roles: RELAY_ROLES,
     max_client_message_bytes: LARGE_MESSAGE_BYTES,
     max_server_message_bytes: LARGE_MESSAGE_BYTES,
 };
-
-/// The same messages, but the peer cannot read a log entry that has a predecessor.
-pub const LEADER_V1: Service = Service { name: "epochwall/leader/1", ..LEADER };
 
 /// From a relay to a store node or another relay, which streams its state in chunks.
 pub const SNAPSHOT: Service = Service {
@@ -46,7 +43,7 @@ pub const SNAPSHOT: Service = Service {
 
 /// From a relay to a witness: renewals that the leader does not answer.
 pub const WITNESS: Service = Service {
-    name: "epochwall/witness/1",
+    name: "epochwall/witness/2",
     client_roles: RELAY_ROLES,
     max_client_message_bytes: 8 << 20,
     max_server_message_bytes: 8 << 20,

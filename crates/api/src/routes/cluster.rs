@@ -42,6 +42,7 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
             });
             Cluster {
                 leader: Some(store.get_id().clone()),
+                suspension: leader.get_suspension().map(ToString::to_string),
                 relays: relays.collect(),
                 waiting_change_count: leader.list_pending_revisions().len(),
                 ..describe_cluster(status, state)
@@ -86,6 +87,7 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         term: status.term,
         revision: state.revision,
         history_id: state.history,
+        suspension: None,
         members: members.collect(),
         relays: Vec::new(),
         lease: LeaseSettings {
@@ -159,7 +161,8 @@ struct Backup(Vec<u8>);
     responses((status = 200, description = "The backup.", body = inline(Backup), content_type = "application/octet-stream")))]
 pub async fn download_backup(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
-    let tables = call.read_tables().await?;
+    let mut tables = call.read_tables().await?;
+    tables.store_addresses = get_status(&call).members.into_iter().map(|member| (member.id, member.address)).collect();
     let (sender, mut receiver) = mpsc::channel(BACKUP_QUEUE_LENGTH);
     // The thread mostly waits for the reader, so it takes no job permit.
     tokio::task::spawn_blocking(move || {

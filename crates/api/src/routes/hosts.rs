@@ -7,11 +7,12 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::types::{Change, ChangeState, Fence, Host, HostFilter, HostState, Page, PageQuery};
 use epochwall_policy::Id;
+use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Leader;
 use epochwall_protocol::state::State;
 use epochwall_protocol::{HostIndex, Time};
 use epochwall_store::Store;
-use tokio::time::Instant;
+use tokio::time::timeout_at;
 
 use super::ROWS_PER_LOCK;
 use crate::call::{CallExtension, encode_json};
@@ -100,22 +101,20 @@ pub async fn fence_host(Extension(call): CallExtension, PathId(id): PathId) -> R
             let detail = format!("host {id} is still renewing its lease, so it is not stopped");
             return Err(ApiError::new(StatusCode::CONFLICT, "host-live", detail));
         }
-        Some(_) => store.force_expiry(host)?,
+        Some(_) => store.force_expiry(host, session)?,
         None => {}
     }
-    loop {
-        let ended_revision =
-            store.read_leader(|_, state, _| (state.get_session_id(host) != Some(session)).then_some(state.revision));
-        match ended_revision.map_err(|error| ApiError::from(error).with_unknown_state())? {
-            Some(revision) => return Ok(encode_json(&Change::new(revision, ChangeState::Enforced))),
-            None if Instant::now() < call.deadline => tokio::time::sleep(FENCE_POLL_INTERVAL).await,
-            None => {
-                return Err(
-                    ApiError::timeout(format!("the lease of host {id} has not yet expired")).with_unknown_state()
-                );
-            }
+    let wait_until_ended = async {
+        while store.read_leader(|_, state, _| state.get_session_id(host) == Some(session))? {
+            tokio::time::sleep(FENCE_POLL_INTERVAL).await;
         }
-    }
+        // The newest revision may be another caller's pending change, so the answer names an entry that changes nothing.
+        store.submit(Command::Acknowledge { through: 0, except: Vec::new() }.into(), || ()).await
+    };
+    let result = timeout_at(call.deadline, wait_until_ended).await;
+    let result = result.map_err(|_| ApiError::timeout(format!("the lease of host {id} has not yet expired")));
+    let outcome = result.and_then(|result| Ok(result?)).map_err(ApiError::with_unknown_state)?;
+    Ok(encode_json(&Change::new(outcome.revision, ChangeState::Enforced)))
 }
 
 fn find_host(state: &State, id: &Id) -> Result<HostIndex> {

@@ -8,13 +8,14 @@ mod health;
 mod hosts;
 mod migrations;
 mod policies;
+mod suspension;
 mod vms;
 
 use std::sync::Arc;
 
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -68,6 +69,7 @@ pub fn create_public_routes() -> OpenApiRouter<Arc<Api>> {
 
 pub fn create_router(api: Arc<Api>) -> Router {
     Router::from(create_api_routes())
+        .route_layer(from_fn(suspension::wait_for_service))
         .route_layer(from_fn_with_state(api.clone(), gateway::handle_request))
         .merge(create_public_routes())
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {

@@ -35,6 +35,10 @@ pub struct UnconfirmedChange {
 #[error("the node that answered has no leader, so this status may be stale; a majority of the voters must run")]
 pub struct NoLeaderError;
 
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct SuspensionError(pub String);
+
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     // The reader of the output, such as `head`, has closed it.
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
@@ -46,7 +50,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         _ if error.is::<UnconfirmedChange>() => 6,
         Some(ClientError::Problem(problem)) => get_problem_exit_code(problem),
         Some(ClientError::Unreachable(_) | ClientError::AgentUnreachable { .. }) => 7,
-        None if error.is::<NoLeaderError>() => 7,
+        None if error.is::<NoLeaderError>() || error.is::<SuspensionError>() => 7,
         None if error.is::<UsageError>() => 2,
         _ => 1,
     })

@@ -9,7 +9,7 @@ use epochwall_client::{Client, ClientError};
 use serde::Serialize;
 
 use super::Context;
-use super::exit_code::NoLeaderError;
+use super::exit_code::{NoLeaderError, SuspensionError};
 use super::output::{format_count, format_fields, format_list, format_optional, format_table, print_line};
 use super::vm::format_migration;
 
@@ -29,7 +29,7 @@ struct Status {
 
 async fn fetch_status(client: &Client) -> Result<Status, ClientError> {
     let cluster = client.get_cluster().await?;
-    if cluster.leader.is_none() {
+    if cluster.leader.is_none() || cluster.suspension.is_some() {
         let (silent_hosts, migrating_vms, waiting_changes) = Default::default();
         return Ok(Status { cluster, silent_hosts, migrating_vms, waiting_changes });
     }
@@ -47,10 +47,10 @@ async fn fetch_status(client: &Client) -> Result<Status, ClientError> {
 pub async fn print_status(context: &Context) -> Result<()> {
     let status = fetch_status(&context.client).await?;
     context.print(&status, |status| format_status(status, None))?;
-    match status.cluster.leader {
-        Some(_) => Ok(()),
-        None => Err(NoLeaderError.into()),
+    if let Some(suspension) = status.cluster.suspension {
+        return Err(SuspensionError(suspension).into());
     }
+    status.cluster.leader.map(drop).ok_or_else(|| NoLeaderError.into())
 }
 
 pub async fn run_top(context: &Context, interval: Duration, count: Option<u64>) -> Result<()> {
@@ -117,6 +117,7 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
     let relays = Page { items: relays, next: has_more_relays.then(String::new) };
     let sections = [
         Some(summary),
+        cluster.suspension.as_ref().map(|suspension| format!("Suspended: {suspension}")),
         Some(format_table(["STORE", "ROLE", "API"], members)),
         format_section(&relays, ["RELAY", "HOSTS", "LAG", "ADDRESS"], |relay| {
             let lag = if relay.is_healthy { format_optional(relay.lag) } else { "unhealthy".to_owned() };

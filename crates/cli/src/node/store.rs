@@ -164,6 +164,11 @@ fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result 
             ("leader_healthy_witnesses", "Witnesses that are responsive and current", witness_count as f64),
             ("leader_relay_lag_revisions", "Lag of the slowest relay", lag.max().unwrap_or(0) as f64),
             (
+                "leader_is_suspended",
+                "1 while the store serves no policies or VMs, after a recovery or a restore",
+                leader.get_suspension().is_some().into(),
+            ),
+            (
                 "leader_waiting_changes",
                 "Changes that are not yet enforced",
                 leader.list_pending_revisions().len() as f64,

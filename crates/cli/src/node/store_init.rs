@@ -10,8 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use epochwall_policy::Id;
+use epochwall_protocol::MAX_LEASE;
 use epochwall_protocol::state::{State, Tables, TokenRole};
-use epochwall_store::{create_tables, read_stopped_node, restore_tables};
+use epochwall_store::{RestoreOptions, create_tables, read_stopped_node, restore_tables};
 
 use super::parse_address;
 
@@ -33,7 +34,7 @@ pub struct InitArgs {
     #[arg(long, value_name = "FILE", required_unless_present = "source")]
     token_file: Option<PathBuf>,
     /// How long a host may forward without contact, and so how long a silent host delays a change [default: 5000]
-    #[arg(long, value_parser = clap::value_parser!(u64).range(500..=600_000))]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(500..=MAX_LEASE.as_millis() as u64))]
     lease_ms: Option<u64>,
     /// Restore this backup as a new history. First stop every store node and relay of the old cluster
     #[arg(long, group = "source", value_name = "FILE")]
@@ -41,6 +42,9 @@ pub struct InitArgs {
     /// Like --from-backup, from the data directory of a stopped store node
     #[arg(long, group = "source", value_name = "DIRECTORY")]
     from_data_directory: Option<PathBuf>,
+    /// Attest that the old store nodes and relays whose machines do not answer are stopped
+    #[arg(long, requires = "source")]
+    confirm_stopped: bool,
 }
 
 fn parse_voter(text: &str) -> Result<(Id, String)> {
@@ -102,8 +106,10 @@ fn load_tables(arguments: &InitArgs) -> Result<Tables> {
         (_, Some(directory)) => read_stopped_node(directory)?,
         (None, None) => return Ok(create_tables(lease.unwrap_or(DEFAULT_LEASE))),
     };
-    eprintln!("Read revision {}. Waiting {:?} for the old cluster's leases to end.", tables.revision, tables.lease);
-    restore_tables(tables, lease)
+    restore_tables(
+        tables,
+        &RestoreOptions { lease, voters: &arguments.voters, is_stop_confirmed: arguments.confirm_stopped },
+    )
 }
 
 fn add_operator_token(tables: Tables, path: &Path) -> Result<Tables> {

@@ -5,6 +5,7 @@ mod bench_pipeline;
 mod check;
 mod client;
 mod fleet;
+mod history;
 mod local;
 mod offline_commands;
 mod outage;

@@ -54,6 +54,9 @@ pub struct Cluster {
     pub term: u64,
     pub revision: u64,
     pub history_id: u64,
+    /// Why the store serves no policies or VMs, after a recovery or a restore. Null in normal operation.
+    #[serde(default)]
+    pub suspension: Option<String>,
     pub members: Vec<Member>,
     /// Includes the relay in each store node.
     pub relays: Vec<Relay>,

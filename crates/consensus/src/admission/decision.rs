@@ -5,7 +5,11 @@ use std::collections::BTreeSet;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
+use crate::TERMS_PER_ERA;
 use crate::types::{LogId, Membership, NO_CANDIDATE, Peer, RaftId, Vote, find_voter_id, is_majority, list_voters};
+
+/// A recovery skips up to this many eras. Two recoveries from one old log choose the same era once in this many.
+const ERA_CHOICE_COUNT: u64 = 10_000_000;
 
 /// What a node has, whether or not it is admitted. The vote and the log include what is not durable yet.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +20,8 @@ pub struct Report {
     pub cluster_id: Option<u64>,
     /// Whether the node leads and has recently heard from a majority.
     pub is_leader: bool,
+    /// The Raft id whose every promise the node's disk is known to cover.
+    pub proven_raft_id: Option<RaftId>,
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
     pub membership: Option<Membership>,
@@ -130,6 +136,20 @@ pub fn decide_admission(
 
     // Nodes that recover together adopt the same vote instead of outbidding each other.
     let get_next_term = |vote: Vote| vote.leader_id.term + u64::from(vote.leader_id.voted_for != NO_CANDIDATE);
-    let term = reports.iter().filter_map(|report| report.vote).map(get_next_term).max().unwrap_or(0);
+    let mut term = reports.iter().filter_map(|report| report.vote).map(get_next_term).max().unwrap_or(0);
+
+    // Every committed entry is on a majority, so it survives if another majority has provably lost nothing.
+    let is_proven = |raft_id| reports.iter().any(|report| report.proven_raft_id == Some(raft_id));
+    if !membership.get_joint_config().iter().all(|voters| is_majority(voters, is_proven)) {
+        let nonces = voter_names.iter().filter_map(|name| find_report(name)).map(|report| report.process_nonce);
+        term = enter_era(term, nonces.fold(0, u64::wrapping_add));
+    }
     Decision::Recover(Recovery { raft_id, vote: Vote::new(term, NO_CANDIDATE), required_log_id: winner.last_log_id })
+}
+
+/// Returns the first term from `term` on whose era matches `seed`, which the voters' processes share.
+fn enter_era(term: u64, seed: u64) -> u64 {
+    let era = term / TERMS_PER_ERA;
+    let skipped_count = (seed % ERA_CHOICE_COUNT + ERA_CHOICE_COUNT - era % ERA_CHOICE_COUNT) % ERA_CHOICE_COUNT;
+    term.max((era + skipped_count) * TERMS_PER_ERA)
 }

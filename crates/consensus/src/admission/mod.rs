@@ -3,7 +3,8 @@
 //! 1. The high-water mark proves that the disk has lost nothing: it resumes its Raft id.
 //! 2. There is a leader: it takes a new Raft id, and the leader replaces the old one by a membership change.
 //! 3. There is no leader and every voter answers: it resumes its voter id with the highest vote, and supports only
-//!    candidates whose logs are as advanced as the most advanced one.
+//!    candidates whose logs are as advanced as the most advanced one. If a majority lacks marks, it starts a new era
+//!    (see [`TERMS_PER_ERA`](crate::TERMS_PER_ERA)).
 
 mod decision;
 mod survey;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::decision::{Decision, Obstacle, Recovery, Report, decide_admission, find_cluster_id};
+use crate::TERMS_PER_ERA;
 use crate::types::{Membership, NO_CANDIDATE, Peer, RaftId, Vote, create_log_id};
 
 /// Raft ids 1, 11, 21 and so on belong to `store-1`.
@@ -18,6 +19,7 @@ fn create_report(number: u64, (term, index): (u64, u64), configs: &[&[RaftId]]) 
         process_nonce: 0,
         cluster_id: Some(1),
         is_leader: false,
+        proven_raft_id: None,
         vote: Some(Vote::new_committed(term, 1)),
         last_log_id: Some(create_log_id(term, index)),
         membership: Some(Membership::new(configs, nodes).unwrap()),
@@ -55,6 +57,27 @@ fn voters_that_recover_one_after_another_adopt_the_same_vote() {
     assert_eq!(decide(1, &reports), create_recovery(1, 8, (4, 10)));
     reports[0].vote = Some(Vote::new(8, NO_CANDIDATE));
     assert_eq!(decide(2, &reports), create_recovery(2, 8, (4, 10)));
+}
+
+#[test]
+fn recovery_starts_a_new_era_unless_a_majority_is_proven() {
+    let create_reports = |process_nonce| {
+        [1, 2, 3].map(|number| Report { process_nonce, ..create_report(number, (4, 10), &[&[1, 2, 3]]) })
+    };
+    let mut reports = create_reports(7);
+    reports[2].proven_raft_id = Some(3);
+    assert_eq!(decide(1, &reports), create_recovery(1, 21 * TERMS_PER_ERA, (4, 10)));
+    reports[0].vote = Some(Vote::new(21 * TERMS_PER_ERA, NO_CANDIDATE));
+    assert_eq!(decide(2, &reports), create_recovery(2, 21 * TERMS_PER_ERA, (4, 10)));
+    // The same disks lead to another era in other processes.
+    assert_eq!(decide(1, &create_reports(5)), create_recovery(1, 15 * TERMS_PER_ERA, (4, 10)));
+
+    let mut reports = create_reports(7);
+    reports[2].proven_raft_id = Some(3);
+    reports[1].proven_raft_id = Some(12);
+    assert_eq!(decide(1, &reports), create_recovery(1, 21 * TERMS_PER_ERA, (4, 10)));
+    reports[1].proven_raft_id = Some(2);
+    assert_eq!(decide(1, &reports), create_recovery(1, 5, (4, 10)));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use epochwall_policy::Id;
+use openraft::EntryPayload;
 
 use super::segment::Segment;
 use super::snapshot::{SNAPSHOT_NAME, SnapshotStore};
@@ -46,8 +47,9 @@ pub fn create_cluster(
     snapshots.build(meta, write_state).context("cannot write the first snapshot")
 }
 
-/// Replays a stopped node's snapshot and the intact prefix of its log, committed or not, into `machine`.
-pub fn read_stopped_node<M: StateMachine>(data_directory: &Path, machine: &M) -> anyhow::Result<()> {
+/// Replays a stopped node's snapshot and the intact prefix of its log, committed or not, into `machine`. Returns the
+/// id and address of each store that its last membership lists.
+pub fn read_stopped_node<M: StateMachine>(data_directory: &Path, machine: &M) -> anyhow::Result<Vec<(Id, String)>> {
     ensure!(data_directory.join(SNAPSHOT_NAME).exists(), "{} holds no store's data", data_directory.display());
     let _lock = lock_data_directory(data_directory)?;
     let contents = DiskContents::read(data_directory)?;
@@ -55,8 +57,12 @@ pub fn read_stopped_node<M: StateMachine>(data_directory: &Path, machine: &M) ->
         bail!("the snapshot in {} is damaged; use another node's directory or a backup", data_directory.display());
     };
     machine.restore_snapshot(&mut snapshot.create_state_reader()).context("cannot restore the snapshot")?;
+    let mut membership = snapshot.meta.last_membership.membership();
     for entry in &contents.replay.entries {
         machine.apply(vec![load_committed_entry(entry)?]);
+        if let EntryPayload::Membership(newer) = &entry.payload {
+            membership = newer;
+        }
     }
-    Ok(())
+    Ok(membership.nodes().map(|(_, peer)| (peer.name.clone(), peer.address.clone())).collect())
 }

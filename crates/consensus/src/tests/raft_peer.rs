@@ -14,6 +14,8 @@ use crate::types::{Entry, LogId, RaftId, SnapshotMeta, Types, Vote, create_log_i
 
 /// The Raft id of the leader or candidate that the test plays.
 const PEER_ID: RaftId = 7;
+/// Exceeds every term that the cluster reaches by itself.
+const LATE_TERM: u64 = 1 << 50;
 type Client = <ClientFactory as RaftNetworkFactory<Types>>::Network;
 
 /// Returns a cluster in which only store 0 runs, and its last entry.
@@ -45,7 +47,7 @@ async fn requests_for_another_cluster_or_raft_id_get_no_answer() {
     let (cluster, last_log_id) = start_lone_store().await;
     for (cluster_id, target, expected) in [(2, None, None), (1, Some(99), None), (1, None, Some(true))] {
         let mut client = create_client(&cluster, cluster_id, target).await;
-        assert_eq!(request_vote(&mut client, Vote::new(100, PEER_ID), last_log_id).await, expected);
+        assert_eq!(request_vote(&mut client, Vote::new(LATE_TERM, PEER_ID), last_log_id).await, expected);
     }
 }
 
@@ -74,8 +76,8 @@ async fn a_disk_that_lacks_only_a_vote_does_not_vote_twice_in_that_term() {
     cluster.start_stores([0, 1]).await;
     cluster.isolate_store(1);
     let candidate = wait_for_value("store 1 runs Raft", || cluster.get_consensus(1).node.get_instance()).await;
-    let vote = Vote::new(100, PEER_ID);
-    let newest_log_id = create_log_id(99, 99);
+    let vote = Vote::new(LATE_TERM, PEER_ID);
+    let newest_log_id = create_log_id(LATE_TERM - 1, 99);
     assert_eq!(request_vote(&mut create_client(&cluster, 1, None).await, vote, last_log_id).await, Some(true));
     assert!(candidate.raft.vote(VoteRequest::new(vote, Some(newest_log_id))).await.unwrap().vote_granted);
     cluster.power_off_stores([1, 2]).await;
@@ -86,7 +88,7 @@ async fn a_disk_that_lacks_only_a_vote_does_not_vote_twice_in_that_term() {
     cluster.block_connections(&[1, 2], &[0]);
     cluster.start_stores(0..3).await;
     let mut client = create_client(&cluster, 1, None).await;
-    assert_eq!(request_vote(&mut client, Vote::new(100, PEER_ID + 1), newest_log_id).await, Some(false));
+    assert_eq!(request_vote(&mut client, Vote::new(LATE_TERM, PEER_ID + 1), newest_log_id).await, Some(false));
 }
 
 #[tokio::test]
@@ -103,10 +105,13 @@ async fn a_recovering_voter_ignores_lagging_candidates_and_transfers() {
     let transfer =
         TransferLeaderRequest::new(report.vote.unwrap(), cluster.get_raft_id(0).unwrap(), report.last_log_id);
     assert!(client.transfer_leader(transfer, RPCOption::new(TEST_TIMEOUT)).await.is_err());
-    let request = VoteRequest::new(Vote::new(100, PEER_ID), report.last_log_id);
+    let request = VoteRequest::new(Vote::new(LATE_TERM, PEER_ID), report.last_log_id);
     assert!(client.pre_vote(request, RPCOption::new(TEST_TIMEOUT)).await.is_err());
-    assert_eq!(request_vote(&mut client, Vote::new(100, PEER_ID), report.last_log_id.unwrap()).await, None);
-    assert_eq!(request_vote(&mut client, Vote::new(100, PEER_ID), create_log_id(99, 99)).await, Some(true));
+    assert_eq!(request_vote(&mut client, Vote::new(LATE_TERM, PEER_ID), report.last_log_id.unwrap()).await, None);
+    assert_eq!(
+        request_vote(&mut client, Vote::new(LATE_TERM, PEER_ID), create_log_id(LATE_TERM - 1, 99)).await,
+        Some(true)
+    );
 }
 
 #[tokio::test]
@@ -124,9 +129,9 @@ async fn a_snapshot_replaces_a_conflicting_tail_of_newer_terms() {
             let request = AppendEntriesRequest { vote, prev_log_id: Some(prev_log_id), entries, leader_commit: None };
             client.append_entries(request, RPCOption::new(TEST_TIMEOUT)).await.unwrap().unwrap()
         };
-        append(102, last_log_id, tail_length).await;
+        append(LATE_TERM + 2, last_log_id, tail_length).await;
 
-        let snapshot_log_id = create_log_id(101, last_log_id.index + 5);
+        let snapshot_log_id = create_log_id(LATE_TERM + 1, last_log_id.index + 5);
         let directory = tempfile::tempdir().unwrap();
         let snapshots = SnapshotStore::new(directory.path(), None);
         snapshots.cluster_id.get_or_init(|| 1);
@@ -134,13 +139,13 @@ async fn a_snapshot_replaces_a_conflicting_tail_of_newer_terms() {
             cluster.get_consensus(0).node.storage.snapshots.get_current().unwrap().meta.last_membership;
         let meta = SnapshotMeta { last_log_id: Some(snapshot_log_id), last_membership };
         snapshots.build(meta, History::default().capture_snapshot()).unwrap();
-        let (vote, snapshot) = (Vote::new_committed(103, PEER_ID), snapshots.get_current().unwrap().into());
+        let (vote, snapshot) = (Vote::new_committed(LATE_TERM + 3, PEER_ID), snapshots.get_current().unwrap().into());
         let mut snapshot_client = create_client(&cluster, 1, None).await;
         snapshot_client
             .full_snapshot(vote, snapshot, std::future::pending(), RPCOption::new(TEST_TIMEOUT))
             .await
             .unwrap();
-        let expected = append(103, snapshot_log_id, 1).await;
+        let expected = append(LATE_TERM + 3, snapshot_log_id, 1).await;
 
         cluster.kill_stores([0]).await;
         cluster.start_stores([0]).await;

@@ -123,6 +123,8 @@ pub struct Agent<I> {
     config: AgentConfig,
     uplinks: uplinks::Uplinks,
     secrets: session::Secrets,
+    /// The position and the lease duration of the last session that was abandoned.
+    abandoned_session: Option<(crate::lineage::Position, std::time::Duration)>,
     session: Option<session::Session>,
     schedule: session::Schedule,
     is_stopping: bool,
@@ -157,6 +159,7 @@ impl<I: RuleIndex> Agent<I> {
             uplinks: uplinks::Uplinks::new(&config),
             config,
             secrets: session::Secrets::new(secrets),
+            abandoned_session: None,
             session: None,
             schedule: session::Schedule::default(),
             is_stopping: false,

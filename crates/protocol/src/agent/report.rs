@@ -94,7 +94,7 @@ impl<I: RuleIndex> Agent<I> {
         }
         let sequence = session.reported.as_ref().map_or(0, |(_, old)| old.sequence);
         let (key, received) = (session.key, session.received);
-        let report = Report { session: key, sequence, received, applied, statuses, dropped_vm_ms: 0 };
+        let report = Report { session: key, sequence, era: session.era, received, applied, statuses, dropped_vm_ms: 0 };
         session.reported = Some((session.cursor, report));
         if let (Some(link), Some((cursor, report))) = (self.uplinks.primary, self.repeat_report()) {
             self.actions.push_back(AgentAction::Send(link, AgentToRelay::Report { cursor, report }));

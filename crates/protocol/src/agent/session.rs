@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Agent, AgentAction, RuleIndex};
 use crate::command::{SessionRequest, SessionSecret};
+use crate::lineage::{Era, Position};
 use crate::messages::{AgentToRelay, Cursor, Report, SessionKey};
 use crate::{Revision, Time, compute_digest};
 
@@ -32,6 +33,8 @@ pub(super) struct Session {
     pub deadline: Time,
     /// The revision of the agent's view. 0 until the first update.
     pub received: Revision,
+    /// The era of the relay that last confirmed `received`. No relay of a log that lacks it serves this session.
+    pub era: Era,
     pub cursor: Cursor,
     /// The last report, with the cursor that it acknowledged.
     pub reported: Option<(Cursor, Report)>,
@@ -114,7 +117,9 @@ impl<I: RuleIndex> Agent<I> {
     /// The next request proves the session abandoned. It is sent only after the gates have closed.
     pub(super) fn abandon_session(&mut self) {
         self.discard_vms();
-        self.session = None;
+        self.abandoned_session = self.session.take().map(|session| {
+            (Position { history: session.key.history, era: session.era, revision: session.received }, session.lease)
+        });
         self.schedule = Schedule::default();
         self.rotate_secret();
     }
@@ -125,7 +130,7 @@ impl<I: RuleIndex> Agent<I> {
             return;
         }
         let (deadline, cursor) = (Time::ZERO, Cursor::default());
-        self.session = Some(Session { key, lease, generation, deadline, received: 0, cursor, reported: None });
+        self.session = Some(Session { key, lease, generation, deadline, received: 0, era: 0, cursor, reported: None });
         self.schedule = Schedule::default();
         self.policies.enter_history(key.history);
         self.subscribe();
@@ -136,7 +141,7 @@ impl<I: RuleIndex> Agent<I> {
         key: SessionKey,
         sent_at: Time,
         generation: Revision,
-        progress: Option<(Cursor, Revision)>,
+        progress: Option<(Cursor, Position)>,
         now: Time,
     ) {
         let Some(session) = self.session.as_mut().filter(|session| session.key == key && !self.is_stopping) else {
@@ -153,8 +158,8 @@ impl<I: RuleIndex> Agent<I> {
             self.schedule.request_at = sent_at + session.lease / RENEWALS_PER_LEASE;
             self.schedule.is_unanswered = false;
         }
-        if let Some((_, revision)) = progress.filter(|&(cursor, _)| cursor == session.cursor) {
-            session.advance_revision(revision);
+        if let Some((_, position)) = progress.filter(|&(cursor, _)| cursor == session.cursor) {
+            session.advance_position(position);
         }
     }
 
@@ -199,6 +204,9 @@ impl<I: RuleIndex> Agent<I> {
         let is_retry = std::mem::replace(&mut self.schedule.is_unanswered, true);
         let includes_standby = is_retry || self.schedule.request_count.is_multiple_of(STANDBY_CHECK_PERIOD);
         for link in self.uplinks.await_answers(includes_standby, self.get_lease_duration(), now) {
+            if let (AgentToRelay::Open(_), Some((position, lease))) = (&request, self.abandoned_session) {
+                self.actions.push_back(AgentAction::Send(link, AgentToRelay::Abandoned { position, lease }));
+            }
             self.actions.push_back(AgentAction::Send(link, request.clone()));
         }
     }
@@ -206,13 +214,15 @@ impl<I: RuleIndex> Agent<I> {
 
 impl Session {
     /// Records that the view also holds at `revision`. Nothing waits for that, so it causes no report of its own.
-    fn advance_revision(&mut self, revision: Revision) {
+    fn advance_position(&mut self, Position { era, revision, .. }: Position) {
         if revision <= self.received {
             return;
         }
         if let Some((_, report)) = self.reported.as_mut().filter(|(_, report)| report.applied == self.received) {
             (report.received, report.applied) = (revision, revision);
+            report.era = era;
         }
+        self.era = era;
         self.received = revision;
     }
 }

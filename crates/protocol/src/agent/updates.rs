@@ -15,6 +15,7 @@ impl<I: RuleIndex> Agent<I> {
         let subscription = Subscription {
             session: session.key,
             number: session.cursor.subscription,
+            era: session.era,
             revision: session.received,
             vms: self.vms.iter().map(|(id, vm)| (id.clone(), vm.view.modified)).collect(),
             policies: self.policies.list_announced_versions(),
@@ -35,6 +36,7 @@ impl<I: RuleIndex> Agent<I> {
             return;
         }
         session.cursor = next_cursor;
+        session.era = update.era;
         if next_cursor.update_count == 1 {
             self.streaming_since = Some(now);
             self.policies.mark_work();

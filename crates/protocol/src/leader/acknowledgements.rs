@@ -105,7 +105,9 @@ impl Leader {
     }
 
     pub(super) fn retire_grants(&mut self, state: &State, host: HostIndex, now: Time) {
-        let Some(vms) = state.get_revoked_grants().get(&host) else { return };
+        let Some(vms) = state.get_revoked_grants().get(&host).filter(|_| self.get_suspension().is_none()) else {
+            return;
+        };
         let Some(report) = self.get_report(state, host) else { return };
         let mut retirements = Vec::new();
         for id in vms {

@@ -66,17 +66,18 @@ impl Leader {
     fn is_expiry_needed(&self, state: &State, host: HostIndex, now: Time) -> bool {
         let tracker = &self.hosts[host as usize];
         !tracker.awaited_revisions.is_empty()
+            || self.is_host_unverified(state, host)
             || tracker.open_requested_at.is_some_and(|time| now < time + OPEN_REQUEST_LIFETIME)
             || state.get_revoked_grants().contains_key(&host)
             // An old witness set can be retired only once no session may depend on it.
             || state.witness_sets.len() > 1 && self.list_witness_sets(state, host).count() > 1
     }
 
-    /// Expires the host's session after one lease, without the witnesses' confirmation.
+    /// Expires `session` after one lease, without the witnesses' confirmation, if it is the host's live one.
     ///
     /// This is safe only if the host is stopped, or a majority of its witnesses has been stopped for a lease.
-    pub fn force_expiry(&mut self, state: &State, host: HostIndex) {
-        if state.get_session_id(host).is_some() {
+    pub fn force_expiry(&mut self, state: &State, host: HostIndex, session: SessionId) {
+        if state.get_session_id(host) == Some(session) {
             self.expiries.entry(host).or_default().is_forced = true;
         }
     }
@@ -114,15 +115,7 @@ impl Leader {
         host: HostIndex,
         present: &BTreeSet<Id>,
     ) -> BTreeSet<Id> {
-        let mut blocking = BTreeSet::new();
-        for set in self.list_witness_sets(state, host) {
-            let ids = set.members.iter().map(|member| &member.id);
-            let missing: Vec<_> = ids.filter(|id| !present.contains(*id)).cloned().collect();
-            if !set.is_majority(set.members.len() - missing.len()) {
-                blocking.extend(missing);
-            }
-        }
-        blocking
+        list_missing_members(self.list_witness_sets(state, host), present)
     }
 
     fn send_fences(&mut self, state: &State) {
@@ -185,6 +178,23 @@ impl Leader {
             term: self.term,
             generation: state.get_witness_set().generation,
             floors: (0..state.hosts.len() as HostIndex).map(get_floor).collect(),
+            lineage: state.lineage.copy_eras(),
         }
     }
+}
+
+/// Returns the members that are not `present`, in the sets of which no majority is.
+pub(super) fn list_missing_members<'a>(
+    sets: impl Iterator<Item = &'a WitnessSet>,
+    present: &BTreeSet<Id>,
+) -> BTreeSet<Id> {
+    let mut blocking = BTreeSet::new();
+    for set in sets {
+        let ids = set.members.iter().map(|member| &member.id);
+        let missing: Vec<_> = ids.filter(|id| !present.contains(*id)).cloned().collect();
+        if !set.is_majority(set.members.len() - missing.len()) {
+            blocking.extend(missing);
+        }
+    }
+    blocking
 }

@@ -87,6 +87,6 @@ impl Leader {
         let entries = replica.copy_entries_after(feed.sent_revision, MESSAGE_LIMIT_BYTES)?;
         let first_revision = feed.sent_revision + 1;
         feed.sent_revision += entries.len() as u64;
-        Some(LeaderToRelay::Entries { history, first_revision, entries })
+        Some(LeaderToRelay::Entries { history, era: replica.state.lineage.get_era(), first_revision, entries })
     }
 }

@@ -9,6 +9,7 @@ mod feed;
 mod recovery;
 mod renewals;
 mod status;
+mod verification;
 mod watches;
 mod witnesses;
 
@@ -21,6 +22,7 @@ use smallvec::SmallVec;
 
 pub use self::bulk::BULK_ITEM_COUNT;
 pub use self::status::{AwaitedHost, ChangeStatus, HostStatus, RelayStatus};
+pub use self::verification::Suspension;
 pub use self::watches::{Condition, WatchId};
 use crate::budget::MessageBudget;
 use crate::command::Command;
@@ -72,6 +74,7 @@ pub struct Leader {
     fence_at: Time,
     /// When each recent session nonce was proposed.
     proposed_opens: BTreeMap<[u8; 32], Option<Time>>,
+    verification: verification::Verification,
     watches: watches::Watches,
     recoveries: recovery::Recoveries,
     directory: directory::DirectoryTracker,
@@ -131,6 +134,7 @@ impl Leader {
             silent_hosts: (Vec::new(), now),
             fence_at: now,
             proposed_opens: BTreeMap::new(),
+            verification: verification::Verification::new(now),
             watches: watches::Watches::default(),
             recoveries: recovery::Recoveries::new(),
             directory: directory::DirectoryTracker::new(now),
@@ -141,6 +145,7 @@ impl Leader {
         for (&revision, change) in &state.unacknowledged {
             leader.track_change(state, revision, change, now);
         }
+        leader.verify_history(state, now);
         leader
     }
 
@@ -177,16 +182,26 @@ impl Leader {
         let state = &replica.state;
         let Some(relay) = self.relays.get_mut(&link) else { return };
         match message {
-            RelayToLeader::Hello(hello) if hello.history == state.history => {
+            RelayToLeader::Position(position) | RelayToLeader::Hello(Hello { position, .. })
+                if state.is_divergent(position) =>
+            {
+                relay.hello = None;
+                relay.feed = None;
+                let id = relay.id.clone();
+                self.handle_position(state, id, position, now);
+            }
+            RelayToLeader::Hello(hello) if hello.position.history == state.history => {
+                let (id, position) = (relay.id.clone(), hello.position);
                 relay.feed = hello.stream_after.map(feed::Feed::new);
                 (relay.hello, relay.heard_at, relay.floors_generation) = (Some(hello), now, None);
                 if let Some(directory) = self.directory.current.clone() {
                     self.send(link, LeaderToRelay::Directory(directory));
                 }
+                self.handle_position(state, id, position, now);
                 self.feed_relay(replica, link);
             }
             // The hello establishes that the relay speaks of this history.
-            RelayToLeader::Hello(_) => {}
+            RelayToLeader::Hello(_) | RelayToLeader::Position(_) => {}
             _ if relay.hello.is_none() => {}
             RelayToLeader::Heartbeat { batch, revision, subscriber_count, renewals } => {
                 if now >= relay.heard_at + state.lease / 2 {
@@ -216,7 +231,18 @@ impl Leader {
                 let witness = relay.id.clone();
                 self.handle_fenced(state, &witness, &sessions, now);
             }
-            RelayToLeader::Fenced { .. } => {}
+            RelayToLeader::FloorsLoaded { term } if term == self.term => {
+                let witness = relay.id.clone();
+                self.handle_floors_loaded(witness, now);
+            }
+            RelayToLeader::Fenced { .. } | RelayToLeader::FloorsLoaded { .. } => {}
+            RelayToLeader::HostPosition { host, position, lease } => {
+                self.handle_host_position(state, host, position, lease, now);
+            }
+            RelayToLeader::EarlierStore => {
+                let id = relay.id.clone();
+                self.handle_earlier_store(state, id, now);
+            }
         }
     }
 
@@ -244,13 +270,19 @@ impl Leader {
     pub fn tick(&mut self, replica: &Replica, now: Time) {
         let state = &replica.state;
         self.track_bulk_entry(state, now);
-        self.update_directory(state, now);
-        self.update_witnesses(state, now);
+        self.verify_history(state, now);
+        // A stopped store leaves the hosts with their relays and witnesses, which may hold more than it does.
+        if !self.is_stopped() {
+            self.update_directory(state, now);
+            self.update_witnesses(state, now);
+            self.expire_sessions(state, now);
+        }
         self.actions.extend(self.rounds.start(now));
         self.proposed_opens.retain(|_, time| time.is_some_and(|time| now < time + PROPOSAL_RETRY_INTERVAL));
-        self.expire_sessions(state, now);
         self.retry_retirements(state, now);
-        self.recover_sources(state, now);
+        if self.get_suspension().is_none() {
+            self.recover_sources(state, now);
+        }
         self.log_acknowledgements(state, now);
         self.feed_all_relays(replica);
     }

@@ -80,7 +80,7 @@ impl Leader {
     fn renew_leases(&mut self, state: &State, batch: u64, renewals: &[Renewal], now: Time) -> LeaderToRelay {
         let (mut refused, mut barred) = (Vec::new(), Vec::new());
         for (position, renewal) in (0..).zip(renewals) {
-            if state.get_session_id(renewal.host) != Some(renewal.session) {
+            if state.get_session_id(renewal.host) != Some(renewal.session) || self.is_replaced(state) {
                 refused.push(position);
             } else if self.expiries.contains_key(&renewal.host) {
                 barred.push(position);
@@ -121,7 +121,8 @@ impl Leader {
             }
             return;
         }
-        if claim_proposal(self.proposed_opens.entry(request.nonce).or_default(), now) {
+        if self.get_suspension().is_none() && claim_proposal(self.proposed_opens.entry(request.nonce).or_default(), now)
+        {
             self.propose(Command::OpenSession { host: id, request });
         }
     }

@@ -56,7 +56,20 @@ impl Leader {
         }
     }
 
+    /// Call this when a suspension ends.
+    pub(super) fn check_all_watches(&mut self, state: &State) {
+        for (revision, watches) in std::mem::take(&mut self.watches.by_revision) {
+            watches.into_iter().for_each(|watch| self.watch(state, watch, Condition::Acknowledged(revision)));
+        }
+        for vm in self.watches.by_vm.keys().cloned().collect::<Vec<_>>() {
+            self.check_vm_watches(state, &vm);
+        }
+    }
+
     pub(super) fn resolve_change_watches(&mut self, revision: Revision) {
+        if self.get_suspension().is_some() {
+            return;
+        }
         let watches = self.watches.by_revision.remove(&revision).into_iter().flatten();
         self.actions.extend(watches.map(|watch| LeaderAction::Resolve { watch, is_met: true }));
     }
@@ -89,6 +102,7 @@ impl Leader {
     /// Returns `None` while the condition is undecided.
     fn evaluate(&self, state: &State, condition: &Condition) -> Option<bool> {
         let (id, epoch) = match condition {
+            _ if self.get_suspension().is_some() => return None,
             Condition::Acknowledged(revision) if *revision > state.revision => return Some(false),
             Condition::Acknowledged(revision) => return self.is_acknowledged(state, *revision).then_some(true),
             Condition::Settled { vm } => return state.vms.get(vm).is_none_or(|vm| vm.is_settled()).then_some(true),

@@ -33,7 +33,7 @@ impl Leader {
     pub(super) fn update_witnesses(&mut self, state: &State, now: Time) {
         self.request_floor_tables(state, now);
         let is_due = self.witnesses.evaluated_at.is_none_or(|time| now >= time + EVALUATION_INTERVAL);
-        if !is_due || !self.can_judge_relays(now) {
+        if !is_due || self.get_suspension().is_some() || !self.can_judge_relays(now) {
             return;
         }
         self.witnesses.evaluated_at = Some(now);

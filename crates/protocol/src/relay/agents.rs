@@ -1,12 +1,15 @@
 //! The links from agents. The host that a link speaks for comes from its certificate, never from a message.
 
+use std::time::Duration;
+
 use epochwall_policy::Id;
 
 use super::subscriber::Subscriber;
 use super::{Relay, RelayAction};
 use crate::command::SessionRequest;
+use crate::lineage::{Era, Position};
 use crate::messages::{AgentToRelay, Cursor, RelayToAgent, RelayToLeader, Renewal, Report, SessionKey, Subscription};
-use crate::{HistoryId, HostIndex, LinkId, Term, Time};
+use crate::{HistoryId, HostIndex, LinkId, Revision, Term, Time};
 
 /// A host's oldest link is closed when it has more than this many.
 const LINKS_PER_HOST_LIMIT: usize = 8;
@@ -70,13 +73,13 @@ impl Relay {
                 self.send_directory(link);
             }
             AgentToRelay::Renew { sent_at, generation, cursor, report } => {
-                if let Some(host) = self.check_session(link, report.session) {
+                if let Some(host) = self.check_position(link, report.session, report.era, report.received) {
                     self.leases.enqueue(link, sent_at, Renewal { host, session: report.session.id, generation });
                     self.handle_report(link, host, (cursor, report), false, now);
                 }
             }
             AgentToRelay::Report { cursor, report } => {
-                if let Some(host) = self.check_session(link, report.session) {
+                if let Some(host) = self.check_position(link, report.session, report.era, report.received) {
                     self.handle_report(link, host, (cursor, report), true, now);
                 }
             }
@@ -84,6 +87,16 @@ impl Relay {
                 let subscriber = agent.host.and_then(|host| self.fanout.find_subscriber(host, link));
                 let reply = subscriber.zip(self.state.as_ref()).and_then(|(to, state)| to.fetch_policy(state, policy));
                 self.actions.extend(reply.map(|reply| RelayAction::SendToAgent(link, reply)));
+            }
+            AgentToRelay::Abandoned { position, lease } => {
+                let host = agent.host_id.clone();
+                if self
+                    .state
+                    .as_ref()
+                    .is_some_and(|state| position.history != state.history || state.is_divergent(position))
+                {
+                    self.send_to_leader(RelayToLeader::HostPosition { host, position, lease });
+                }
             }
             AgentToRelay::End(session) => {
                 if let Some(host) = self.check_session(link, session) {
@@ -149,6 +162,17 @@ impl Relay {
         true
     }
 
+    /// Like [`Self::check_session`]. A host that holds entries which the replica's log lacks is reported, and not served.
+    fn check_position(&mut self, link: LinkId, session: SessionKey, era: Era, revision: Revision) -> Option<HostIndex> {
+        let position = Position { history: session.history, era, revision };
+        if !self.state.as_ref()?.is_divergent(position) {
+            return self.check_session(link, session);
+        }
+        let host = self.agents.get(&link)?.host_id.clone();
+        self.send_to_leader(RelayToLeader::HostPosition { host, position, lease: Duration::ZERO });
+        None
+    }
+
     /// Returns the link's host if `session` is live in the replica. Tells the agent if the session has ended.
     fn check_session(&mut self, link: LinkId, session: SessionKey) -> Option<HostIndex> {
         let (state, agent) = (self.state.as_ref()?, self.agents.get_mut(&link)?);
@@ -175,7 +199,9 @@ impl Relay {
         if self.get_position() < Some(required) {
             self.waiting_subscriptions.insert(link, subscription);
             self.next_retry_position = Some(self.next_retry_position.map_or(required, |other| other.min(required)));
-        } else if let Some(host) = self.check_session(link, subscription.session) {
+        } else if let Some(host) =
+            self.check_position(link, subscription.session, subscription.era, subscription.revision)
+        {
             self.fanout.add_subscriber(host, Subscriber::new(link, subscription));
         }
     }

@@ -70,6 +70,7 @@ impl Relay {
             leases.unanswered.push_back(Batch { id, created_at: now, renewals, requesters, tallies });
         }
         self.send_batch(id, renewals);
+        self.report_earlier_stores();
         self.fanout.release_all_reports();
     }
 
@@ -108,7 +109,7 @@ impl Relay {
             for set in &state.witness_sets {
                 let (generation, renewals) = (set.generation, batch.renewals.clone());
                 batch.tallies.insert(generation, (Vec::new(), vec![0; renewals.len()]));
-                let request = WitnessRequest { history: state.history, generation, batch: batch.id, renewals };
+                let request = WitnessRequest { position: state.get_position(), generation, batch: batch.id, renewals };
                 let members = set.members.iter().cloned();
                 self.actions.extend(members.map(|member| RelayAction::AskWitness(member, request.clone())));
             }
@@ -140,7 +141,7 @@ impl Relay {
     fn grant_lease(&mut self, (link, sent_at): (LinkId, Time), renewal: &Renewal, generation: Revision) {
         let Some(state) = self.state.as_ref().filter(|_| self.agents.contains_key(&link)) else { return };
         let session = SessionKey { history: state.history, id: renewal.session };
-        let progress = self.fanout.get_current_cursor(renewal.host, link).map(|cursor| (cursor, state.revision));
+        let progress = self.fanout.get_current_cursor(renewal.host, link).map(|cursor| (cursor, state.get_position()));
         self.send_to_agent(link, RelayToAgent::Lease { session, sent_at, generation, progress });
         self.send_directory(link);
     }

@@ -59,6 +59,7 @@ impl Subscriber {
         let mut update = Update {
             session: self.session,
             cursor: self.cursor,
+            era: state.lineage.get_era(),
             revision: state.revision,
             vms: Vec::new(),
             removed_vms: Vec::new(),

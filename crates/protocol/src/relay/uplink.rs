@@ -1,7 +1,10 @@
 //! Follows the newest leader. The runtime keeps a link to every store node, and the leader announces itself on its own.
 
+use std::collections::BTreeMap;
+
 use super::{Relay, RelayAction};
 use crate::command::Request;
+use crate::lineage::{Position, get_era};
 use crate::messages::{Entry, Hello, LeaderToRelay, RelayToLeader};
 use crate::{HistoryId, LinkId, Revision, Term, Time};
 
@@ -13,11 +16,14 @@ pub(super) struct Uplink {
     pub term: Term,
     /// The entry at which the replica stopped, and why, until the runtime has logged it.
     undecodable_entry: Option<(Revision, String)>,
+    /// The history that each open link has announced.
+    announced_histories: BTreeMap<LinkId, HistoryId>,
 }
 
 impl Relay {
     pub fn handle_store_link_closed(&mut self, link: LinkId) {
         self.uplink.link.take_if(|current| *current == link);
+        self.uplink.announced_histories.remove(&link);
     }
 
     /// Returns the revision of an entry that this relay has failed to decode, and the reason. It applies no later entry.
@@ -27,8 +33,13 @@ impl Relay {
 
     pub fn handle_leader_message(&mut self, link: LinkId, message: LeaderToRelay, now: Time) {
         match message {
-            LeaderToRelay::Leading { history, term } => self.follow_leader(link, history, term),
-            LeaderToRelay::Entries { history, first_revision, entries } => {
+            LeaderToRelay::Leading { history, term } => {
+                self.follow_leader(link, history, term);
+                self.answer_other_leaders(link, history, term);
+            }
+            // The leader has judged the position in the hello, and a late message of another era would falsify that.
+            LeaderToRelay::Entries { era, .. } if era != get_era(self.uplink.term) => {}
+            LeaderToRelay::Entries { history, first_revision, entries, .. } => {
                 self.apply_entries(history, first_revision, &entries);
             }
             _ if self.uplink.link != Some(link) => {}
@@ -48,7 +59,12 @@ impl Relay {
                 self.alert_standby_links();
             }
             LeaderToRelay::Directory(_) => {}
-            LeaderToRelay::Floors(table) => self.witness.handle_floors(table),
+            LeaderToRelay::Floors(table) => {
+                self.witness.handle_floors(table);
+                if self.witness.get_term() == Some((self.uplink.history, self.uplink.term)) {
+                    self.send_to_leader(RelayToLeader::FloorsLoaded { term: self.uplink.term });
+                }
+            }
             LeaderToRelay::Fence { history, term, sessions } => {
                 let sessions = self.witness.handle_fence((history, term), &sessions, now);
                 if !sessions.is_empty() {
@@ -68,9 +84,30 @@ impl Relay {
             self.discard_replica();
         }
         self.witness.handle_history(history);
-        self.uplink =
-            Uplink { link: Some(link), history, term, undecodable_entry: self.uplink.undecodable_entry.take() };
+        self.uplink.link = Some(link);
+        self.uplink.history = history;
+        self.uplink.term = term;
         self.greet_leader();
+    }
+
+    /// Tells the leaders of earlier histories and eras that a later one exists. They are deposed, or have lost it.
+    fn answer_other_leaders(&mut self, link: LinkId, history: HistoryId, term: Term) {
+        self.uplink.announced_histories.insert(link, history);
+        let followed = Position { history: self.uplink.history, era: get_era(self.uplink.term), revision: 0 };
+        let newest = self.state.as_ref().map_or(followed, |state| state.get_position().max(followed));
+        for (&other, &other_history) in &self.uplink.announced_histories {
+            if other_history < newest.history
+                || other == link && (history, get_era(term)) < (newest.history, newest.era)
+            {
+                self.actions.push_back(RelayAction::SendToLeader(other, RelayToLeader::Position(newest)));
+            }
+        }
+    }
+
+    pub(super) fn report_earlier_stores(&mut self) {
+        if self.uplink.announced_histories.values().any(|&history| history < self.uplink.history) {
+            self.send_to_leader(RelayToLeader::EarlierStore);
+        }
     }
 
     /// Sends everything that a leader must know of this relay.
@@ -82,8 +119,9 @@ impl Relay {
         if self.state.as_ref().is_some_and(|state| state.history != self.uplink.history) {
             self.uplink.link = None;
         }
+        let start = Position { history: self.uplink.history, ..Position::default() };
         self.send_to_leader(RelayToLeader::Hello(Hello {
-            history: self.uplink.history,
+            position: self.state.as_ref().map_or(start, |state| state.get_position()),
             nonce: self.config.nonce,
             address: self.config.address.clone(),
             failure_domain: self.config.failure_domain.clone(),

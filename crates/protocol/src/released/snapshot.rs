@@ -59,6 +59,7 @@ impl From<Tables> for state::Tables {
         let mut tables = Self::new(released.history, released.lease);
         tables.feature_level = FEATURE_LEVEL;
         tables.revision = released.revision;
+        tables.lineage = Default::default();
         tables.hosts = released.hosts.into_iter().map(|host| Arc::new(host.into())).collect();
         tables.unacknowledged = released.unacknowledged.into_iter().map(convert_change).collect();
         tables.witness_sets = convert_items(released.witness_sets);

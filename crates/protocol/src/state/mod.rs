@@ -2,6 +2,7 @@
 
 mod access;
 mod changes;
+mod continuity;
 mod history;
 mod indexes;
 mod key_map;
@@ -30,6 +31,7 @@ pub use self::snapshot::SnapshotError;
 pub use self::uploads::{PolicyWrite, Upload, UploadChunk, UploadId, UploadPlan};
 pub use self::vm_edits::{BulkEdit, VmEdit};
 use crate::command::{Command, FEATURE_LEVEL, FeatureLevel, Outcome, Refusal, Request};
+use crate::lineage::{Continuity, Lineage};
 use crate::{HistoryId, HostIndex, Revision, Term};
 
 /// Freeing rules of this size takes over 10 µs.
@@ -42,6 +44,9 @@ pub struct Tables {
     pub feature_level: FeatureLevel,
     pub history: HistoryId,
     pub revision: Revision,
+    pub lineage: Lineage,
+    /// Only in a backup: the id and address of each store node, which a restore checks to be stopped.
+    pub store_addresses: Vec<(Id, String)>,
     /// The lease duration of new sessions.
     pub lease: Duration,
     #[serde(skip)]
@@ -73,6 +78,8 @@ impl Tables {
             feature_level: FEATURE_LEVEL,
             history,
             revision: 0,
+            lineage: Lineage::new(Continuity::Verified),
+            store_addresses: Vec::new(),
             lease,
             policies: OrdMap::new(),
             vms: OrdMap::new(),
@@ -91,7 +98,13 @@ impl Tables {
     /// Returns tables that hold only what lease renewal needs.
     pub fn copy_hosts(&self) -> Self {
         let (hosts, witness_sets) = (self.hosts.clone(), self.witness_sets.clone());
-        Self { revision: self.revision, hosts, witness_sets, ..Self::new(self.history, self.lease) }
+        Self {
+            revision: self.revision,
+            lineage: self.lineage.clone(),
+            hosts,
+            witness_sets,
+            ..Self::new(self.history, self.lease)
+        }
     }
 
     /// Returns the VM unless it is deleted.
@@ -175,6 +188,7 @@ impl From<Tables> for State {
 impl State {
     /// Applies the next entry, which was appended in `term`. Raft's own entries have no `request`.
     pub fn apply(&mut self, term: Term, request: Option<Request>) -> (Result<Outcome, Refusal>, Effects) {
+        self.tables.lineage.record_term(term, self.tables.revision);
         self.tables.revision += 1;
         self.free_uploads_of_other_terms(term);
         if let Some(request) = &request {
@@ -226,6 +240,8 @@ impl State {
             Command::Acknowledge { through, except } => return self.acknowledge_changes(through, &except),
             Command::InstallWitnesses { members } => return self.install_witnesses(members),
             Command::RetireWitnesses { generation } => return self.retire_witnesses(generation),
+            Command::VerifyHistory { era } => return self.verify_history(era),
+            Command::StopHistory { proof } => return self.stop_history(proof),
             Command::CreateToken { digest, token } => return self.create_token(digest, token),
             Command::RevokeToken { id } => return self.revoke_token(id),
             Command::RevokeCertificate { serial } => return self.revoke_certificate(serial),

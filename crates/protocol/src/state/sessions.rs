@@ -6,6 +6,7 @@ use epochwall_policy::Id;
 
 use super::{Host, Session, State, Tables, Vm, Witness, WitnessSet};
 use crate::command::{Outcome, Refusal, SessionRequest};
+use crate::lineage::{Continuity, Lineage};
 use crate::{HistoryId, HostIndex, Revision, SessionId, compute_digest};
 
 impl Session {
@@ -31,6 +32,7 @@ impl State {
         let SessionRequest { failure_domain, handoff_address, .. } = request;
         let host = known_host.unwrap_or_else(|| self.indexes.add_host(id.clone(), None));
         self.store_host(host, Host { id, failure_domain, handoff_address, session: Some(session) });
+        self.tables.lineage.record_session(host);
         // A source must reconnect to this host, possibly at a new handoff address.
         for id in self.list_unsettled_vms(host) {
             self.store_vm(id.clone(), Vm::clone(&self.vms[&id]));
@@ -76,6 +78,9 @@ impl State {
         let sessions: Vec<_> = (0..self.hosts.len() as HostIndex).filter_map(list_session).collect();
         self.end_sessions(&sessions).expect("end_sessions refuses nothing");
         self.tables.unacknowledged.clear();
+        self.tables.lineage = Lineage::new(Continuity::Restored);
+        self.tables.store_addresses.clear();
+        self.tables.uploads.clear();
         self.tables.witness_sets = vec![WitnessSet { generation: history, members: Vec::new() }];
         // The old history may have issued later epochs and versions, which must not outrank the restored ones.
         for (id, vm) in self.tables.vms.clone() {

@@ -103,7 +103,8 @@ impl AgentFixture {
         self.update_count += 1;
         let cursor = Cursor { subscription: 1, update_count: self.update_count };
         let (vms, removed_vms, policies) = Default::default();
-        let mut update = Update { session: SESSION, cursor, revision: self.version, vms, removed_vms, policies };
+        let mut update =
+            Update { session: SESSION, cursor, era: 0, revision: self.version, vms, removed_vms, policies };
         fill_update(&mut update);
         self.receive(RelayToAgent::Update(update));
     }

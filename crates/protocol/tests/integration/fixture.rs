@@ -84,6 +84,7 @@ pub fn assert_golden(file_name: &str, actual: &[u8]) {
 /// Panics unless the tables differ in nothing but the revision.
 pub fn assert_unchanged(before: &Tables, after: &Tables) {
     let mut expected = before.clone();
+    expected.lineage.record_term(TERM, before.revision);
     expected.revision = after.revision;
     assert!(encode_snapshot(&expected) == encode_snapshot(after), "{before:?} changed to {after:?}");
 }

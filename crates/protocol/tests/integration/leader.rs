@@ -31,7 +31,8 @@ impl LeaderFixture {
         let mut leader = Leader::new(LeaderConfig { witness_limit: 0 }, TERM, &replica.state, now);
         leader.handle_link_opened(&replica.state, RELAY_LINK, parse_id("relay-0"), false, now);
         let (nonce, address, failure_domain, zone, stream_after) = Default::default();
-        let hello = Hello { history: replica.state.history, nonce, address, failure_domain, zone, stream_after };
+        let hello =
+            Hello { position: replica.state.get_position(), nonce, address, failure_domain, zone, stream_after };
         leader.handle_message(&replica, RELAY_LINK, RelayToLeader::Hello(hello), now);
         let mut fixture = Self {
             leader,
@@ -110,7 +111,7 @@ impl LeaderFixture {
         let statuses =
             vec![VmStatus { vm: parse_id("vm"), epoch, is_ready, is_open, contacted_epoch, is_handing_off, handoff }];
         let (received, applied) = (state.revision, state.revision);
-        let report = Report { session, sequence: 0, received, applied, statuses, dropped_vm_ms: 0 };
+        let report = Report { session, sequence: 0, era: 0, received, applied, statuses, dropped_vm_ms: 0 };
         self.leader.handle_message(&self.replica, RELAY_LINK, RelayToLeader::Reports(vec![(0, report)]), self.now);
     }
 
@@ -241,4 +242,17 @@ fn relay_that_is_behind_stops_bulk_loads_and_costs_no_lease_in_a_large_fleet() {
             assert!(fixture.is_renewal_refused, "the host has had a lease to apply the change");
         }
     }
+}
+
+#[test]
+fn a_forced_expiry_spares_a_later_session() {
+    let mut fixture = LeaderFixture::new();
+    let checked_session = fixture.replica.state.get_session_id(0).unwrap();
+    fixture.apply(open_session(0, 1, &[0]));
+    fixture.leader.force_expiry(&fixture.replica.state, 0, checked_session);
+    fixture.run_with_heartbeats(200);
+    assert!(!fixture.is_renewal_refused);
+    fixture.leader.force_expiry(&fixture.replica.state, 0, fixture.replica.state.get_session_id(0).unwrap());
+    fixture.run_with_heartbeats(200);
+    assert!(fixture.is_renewal_refused);
 }

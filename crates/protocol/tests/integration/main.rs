@@ -5,6 +5,7 @@ mod changes;
 mod fixture;
 mod formats;
 mod leader;
+mod lineage;
 mod peer_values;
 mod placement;
 mod properties;

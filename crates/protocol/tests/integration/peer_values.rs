@@ -165,6 +165,7 @@ fn inconsistent_and_extreme_messages_cause_no_panic() {
         grant_lease(&mut agent, NOW);
         for update_count in 1..=30 {
             let update = Update {
+                era: 0,
                 session: SESSION,
                 cursor: Cursor { subscription: 1, update_count },
                 revision: if update_count < 20 { update_count } else { u64::MAX },

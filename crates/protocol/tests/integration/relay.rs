@@ -57,7 +57,7 @@ impl RelayFixture {
     fn send_subscription(&mut self, link: LinkId, number: u64) {
         let id = self.state.get_session_id(link as HostIndex).unwrap();
         let session = SessionKey { history: self.state.history, id };
-        let subscription = Subscription { session, number, revision: 0, vms: Vec::new(), policies: Vec::new() };
+        let subscription = Subscription { session, number, era: 0, revision: 0, vms: Vec::new(), policies: Vec::new() };
         self.relay.handle_agent_message(link, AgentToRelay::Subscribe(subscription), self.now);
     }
 
@@ -74,7 +74,7 @@ impl RelayFixture {
     fn send_report(&mut self, link: LinkId) {
         let Update { session, cursor, revision, .. } = self.updates.remove(&link).expect("the host has an update");
         let (received, applied, statuses) = (revision, revision, Vec::new());
-        let report = Report { session, sequence: revision, received, applied, statuses, dropped_vm_ms: 0 };
+        let report = Report { session, sequence: revision, era: 0, received, applied, statuses, dropped_vm_ms: 0 };
         self.relay.handle_agent_message(link, AgentToRelay::Report { cursor, report }, self.now);
     }
 
@@ -205,7 +205,7 @@ fn each_waiting_subscription_starts_at_the_revision_that_it_needs() {
     for (link, lead) in [(0, 4), (1, 2), (2, 3)] {
         let session = SessionKey { history, id: fixture.state.get_session_id(link as HostIndex).unwrap() };
         let (revision, vms, policies) = (base_revision + lead, Vec::new(), Vec::new());
-        let subscription = Subscription { session, number: 2, revision, vms, policies };
+        let subscription = Subscription { session, number: 2, era: 0, revision, vms, policies };
         fixture.relay.handle_agent_message(link, AgentToRelay::Subscribe(subscription), fixture.now);
     }
     for expected_links in [&[][..], &[1], &[1, 2], &[0, 1, 2]] {
@@ -233,7 +233,7 @@ fn undecodable_entry_stops_the_replica_and_not_the_leases() {
     let payloads = [vec![0x82, 0xff].into(), Request::from(delete_vm("vm")).encode()];
     let entries = payloads.map(|data| Entry { term: TERM, data: Some(data) }).into();
     let (history, first_revision) = (state.history, state.revision + 1);
-    relay.handle_leader_message(LEADER_LINK, LeaderToRelay::Entries { history, first_revision, entries }, now);
+    relay.handle_leader_message(LEADER_LINK, LeaderToRelay::Entries { era: 0, history, first_revision, entries }, now);
     assert_eq!(relay.get_revision(), Some(state.revision));
     assert!(
         relay
@@ -242,7 +242,8 @@ fn undecodable_entry_stops_the_replica_and_not_the_leases() {
     );
 
     let session = SessionKey { history, id: state.get_session_id(0).unwrap() };
-    let report = Report { session, sequence: 1, received: 0, applied: 0, statuses: Vec::new(), dropped_vm_ms: 0 };
+    let report =
+        Report { era: 0, session, sequence: 1, received: 0, applied: 0, statuses: Vec::new(), dropped_vm_ms: 0 };
     let renewal = AgentToRelay::Renew { sent_at: now, generation: 0, cursor: Default::default(), report };
     relay.handle_agent_message(0, renewal, now);
     let mut lease_count = 0;

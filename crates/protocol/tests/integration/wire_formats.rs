@@ -7,6 +7,7 @@ use std::time::Duration;
 use epochwall_policy::{RuleDelta, VmIdentity};
 use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, RuleIndex, SavedAgent};
 use epochwall_protocol::command::{HandoffResult, SessionRequest};
+use epochwall_protocol::lineage::{Lineage, Position};
 use epochwall_protocol::messages::*;
 use epochwall_protocol::state::{GrantState, PolicyEdit};
 use serde::Serialize;
@@ -17,6 +18,7 @@ use crate::formats::build_mixed_rules;
 
 // Fields of one type have distinct values, so that a reordering changes the bytes.
 const SESSION: SessionKey = SessionKey { history: 300, id: 2 };
+const POSITION: Position = Position { history: 300, era: 68, revision: 38 };
 const CURSOR: Cursor = Cursor { subscription: 3, update_count: 4 };
 const LEASE: Duration = Duration::from_millis(5_500);
 const SENT_AT: Duration = Duration::from_millis(1_250);
@@ -37,7 +39,7 @@ fn build_report() -> Report {
         handoff: Some(HandoffResult { epoch: 9, gap_us: Some(250) }),
     };
     let statuses = (0..3).map(build_status).collect();
-    Report { session: SESSION, sequence: 10, received: 12, applied: 11, statuses, dropped_vm_ms: 13 }
+    Report { session: SESSION, sequence: 10, era: 65, received: 12, applied: 11, statuses, dropped_vm_ms: 13 }
 }
 
 fn build_directory() -> Arc<Directory> {
@@ -60,6 +62,7 @@ fn build_update(cursor: Cursor, grants: &[(u64, GrantState)]) -> Update {
     };
     let edit = PolicyEdit { base: 17, version: 18, delta: build_rules([1]).compute_delta(&build_mixed_rules()) };
     Update {
+        era: 67,
         session: SESSION,
         cursor,
         revision: 27,
@@ -98,12 +101,13 @@ fn agent_service_matches_the_golden_file() {
     let (vms, policies) = (vec![(parse_id("vm"), 31)], vec![(parse_id("acme.web"), 32)]);
     let requests = [
         AgentToRelay::Open(build_session_request()),
-        AgentToRelay::Subscribe(Subscription { session: SESSION, number: 33, revision: 34, vms, policies }),
+        AgentToRelay::Subscribe(Subscription { session: SESSION, number: 33, era: 66, revision: 34, vms, policies }),
         AgentToRelay::Standby { primary: "relay:7300".into() },
         AgentToRelay::Renew { sent_at: SENT_AT, generation: 35, cursor: CURSOR, report: build_report() },
         AgentToRelay::Report { cursor: CURSOR, report: build_report() },
         AgentToRelay::Fetch { policy: parse_id("acme.web") },
         AgentToRelay::End(SESSION),
+        AgentToRelay::Abandoned { position: POSITION, lease: LEASE },
     ];
     let states = [GrantState::Staged, GrantState::Pending, GrantState::Active, GrantState::Revoked];
     let replies = [
@@ -111,7 +115,7 @@ fn agent_service_matches_the_golden_file() {
         RelayToAgent::Opened { nonce: [5; 32], session: SESSION, lease: LEASE, generation: 36 },
         RelayToAgent::Ended(SESSION),
         RelayToAgent::Update(build_update(CURSOR, &Vec::from_iter((20..).zip(states)))),
-        RelayToAgent::Lease { session: SESSION, sent_at: SENT_AT, generation: 37, progress: Some((CURSOR, 38)) },
+        RelayToAgent::Lease { session: SESSION, sent_at: SENT_AT, generation: 37, progress: Some((CURSOR, POSITION)) },
         build_policy(),
     ];
     let encodings = [encode_variants(&requests), encode_variants(&replies), encode_variants(&states)];
@@ -123,31 +127,49 @@ fn leader_service_matches_the_golden_file() {
     let (history, term) = (SESSION.history, 39);
     let (address, failure_domain, zone) = ("relay:7300".into(), "rack-2".into(), Some("west".into()));
     let requests = [
-        RelayToLeader::Hello(Hello { history, nonce: 40, address, failure_domain, zone, stream_after: Some(41) }),
+        RelayToLeader::Hello(Hello {
+            position: POSITION,
+            nonce: 40,
+            address,
+            failure_domain,
+            zone,
+            stream_after: Some(41),
+        }),
         RelayToLeader::Heartbeat { batch: 42, revision: Some(43), subscriber_count: 44, renewals: build_renewals() },
         RelayToLeader::Reports(vec![(45, build_report())]),
         RelayToLeader::Open { host: parse_id("host-0"), request: build_session_request() },
         RelayToLeader::End { host: 46, session: SESSION },
         RelayToLeader::Fenced { term, sessions: vec![(47, 48)] },
+        RelayToLeader::FloorsLoaded { term },
+        RelayToLeader::Position(POSITION),
+        RelayToLeader::HostPosition { host: parse_id("host-0"), position: POSITION, lease: LEASE },
+        RelayToLeader::EarlierStore,
     ];
     let entries = vec![Entry { term, data: None }, Entry { term, data: Some("request".into()) }];
     let replies = [
         LeaderToRelay::Leading { history, term },
-        LeaderToRelay::Entries { history, first_revision: 49, entries },
+        LeaderToRelay::Entries { history, era: 69, first_revision: 49, entries },
         LeaderToRelay::SnapshotRequired { history, revision: 50 },
         LeaderToRelay::Renewed { batch: 51, generation: 52, refused: vec![53], barred: vec![54] },
         LeaderToRelay::Directory(build_directory()),
-        LeaderToRelay::Floors(FloorTable { nonce: 55, history, term, generation: 56, floors: vec![57] }),
+        LeaderToRelay::Floors(FloorTable {
+            nonce: 55,
+            history,
+            term,
+            generation: 56,
+            floors: vec![57],
+            lineage: Lineage::default(),
+        }),
         LeaderToRelay::Fence { history, term, sessions: vec![FencedSession { host: 58, session: 59, lease: LEASE }] },
     ];
-    assert_golden("leader-v1.bin", &[encode_variants(&requests), encode_variants(&replies)].concat());
+    assert_golden("leader-v3.bin", &[encode_variants(&requests), encode_variants(&replies)].concat());
 }
 
 #[test]
 fn witness_service_matches_the_golden_file() {
-    let request = WitnessRequest { history: SESSION.history, generation: 60, batch: 61, renewals: build_renewals() };
+    let request = WitnessRequest { position: POSITION, generation: 60, batch: 61, renewals: build_renewals() };
     let reply = WitnessReply { generation: 62, batch: 63, refused: vec![64] };
-    assert_golden("witness-v1.bin", &[encode_message(&request), encode_message(&reply)].concat());
+    assert_golden("witness-v2.bin", &[encode_message(&request), encode_message(&reply)].concat());
 }
 
 #[derive(Clone)]

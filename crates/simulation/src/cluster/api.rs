@@ -77,7 +77,11 @@ impl Cluster {
         let Some(node) = self.get_leader().filter(|&node| self.is_responsive(node)) else { return };
         self.trace(node, format_args!("FORCE the expiry of {id}"));
         self.drive_leader(node, |leader, replica, _| {
-            replica.state.find_host(id.as_str()).into_iter().for_each(|host| leader.force_expiry(&replica.state, host));
+            if let Some(host) = replica.state.find_host(id.as_str())
+                && let Some(session) = replica.state.get_session_id(host)
+            {
+                leader.force_expiry(&replica.state, host, session);
+            }
         });
     }
 

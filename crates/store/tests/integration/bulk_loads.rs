@@ -21,7 +21,7 @@ fn load_bulk(prefix: &str) -> Request {
 async fn start_relay(fixture: &Fixture) -> Arc<AtomicU64> {
     let link = fixture.connect(Role::Relay, "relay-0", services::LEADER).await;
     link.sender.send(&RelayToLeader::Hello(Hello {
-        history: fixture.store.read_state(|state| state.history).unwrap(),
+        position: fixture.store.read_state(|state| state.get_position()).unwrap(),
         nonce: 0,
         address: "relay-0.invalid:7400".to_owned(),
         failure_domain: "rack-1".to_owned(),

@@ -41,7 +41,7 @@ fn request_session(serial: u64) -> AgentToRelay {
 
 fn subscribe(session: SessionKey, number: u64, vm_count: usize) -> AgentToRelay {
     let vms = (0..vm_count).map(|index| (parse_id(&format!("vm-{index}")), 1)).collect();
-    AgentToRelay::Subscribe(Subscription { session, number, revision: 0, vms, policies: Vec::new() })
+    AgentToRelay::Subscribe(Subscription { session, number, era: 0, revision: 0, vms, policies: Vec::new() })
 }
 
 /// The leader shows `sequence` as the host's dropped time.
@@ -55,8 +55,8 @@ fn build_report(session: SessionKey, sequence: u64, status_count: usize) -> Repo
         is_handing_off: false,
         handoff: None,
     };
-    let (received, applied, statuses) = (u64::MAX, u64::MAX, vec![status; status_count]);
-    Report { session, sequence, received, applied, statuses, dropped_vm_ms: sequence }
+    let (received, applied, statuses) = (0, 0, vec![status; status_count]);
+    Report { session, sequence, era: 0, received, applied, statuses, dropped_vm_ms: sequence }
 }
 
 fn renew(report: Report) -> AgentToRelay {

@@ -4,4 +4,3 @@ mod bulk_loads;
 mod fixture;
 mod floods;
 mod snapshots;
-mod upgrades;

@@ -1,0 +1,41 @@
+//! Holds requests back while the log may be incomplete, and refuses them once it is known to be.
+
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::middleware::Next;
+use axum::response::Response;
+use epochwall_protocol::leader::Suspension;
+use tokio::time::{Instant, sleep};
+
+use crate::call::CallExtension;
+use crate::error::{ApiError, Result};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The operations with which an operator diagnoses and ends a suspension.
+const EXEMPT_PATH_PREFIXES: [&str; 2] = ["/v1/cluster", "/v1/hosts"];
+
+pub async fn wait_for_service(Extension(call): CallExtension, request: Request, next: Next) -> Result<Response> {
+    let is_exempt = EXEMPT_PATH_PREFIXES.iter().any(|prefix| call.uri.path().starts_with(prefix));
+    let get_suspension = || call.api.store.read_leader(|leader, _, _| leader.get_suspension().cloned());
+    if !is_exempt && !matches!(get_suspension(), Ok(None)) {
+        // A new leader may not have applied its log yet, and a deposed one takes a later era for a loss.
+        call.read_state(|_| Ok(())).await?;
+        while let Some(suspension) = get_suspension()? {
+            let (code, summary) = match suspension {
+                Suspension::Stopped(_) => ("history-stopped", "the store has stopped, and needs its operator"),
+                _ if Instant::now() >= call.deadline => ("history-unverified", "the store is still recovering"),
+                _ => {
+                    sleep(POLL_INTERVAL).await;
+                    continue;
+                }
+            };
+            // A tenant must not learn the nodes' ids.
+            let detail = if call.caller.get_tenant().is_some() { summary.to_owned() } else { suspension.to_string() };
+            return Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, code, detail));
+        }
+    }
+    Ok(next.run(request).await)
+}

@@ -1,0 +1,129 @@
+//! Recoveries that do or do not lose entries, restores beside running nodes, and the answer to a fence.
+
+use std::fs;
+use std::time::Duration;
+
+use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
+use serde_json::{Value, json};
+
+use crate::client::fixture::{RUNTIME, Run, TestCluster, create_rule, wait_until};
+
+const LEASE_MS: u64 = 2000;
+const STORES: [&str; 3] = ["store-0", "store-1", "store-2"];
+
+fn start_cluster(store_count: usize, relay_count: usize) -> TestCluster {
+    let cluster = TestCluster::start(&ClusterConfig::new(store_count, relay_count, 2).with_lease_ms(LEASE_MS));
+    wait_until("the witness set is complete", || {
+        cluster.get_operator().get("/v1/cluster")["lease"]["witnesses"].as_array().unwrap().len() == relay_count
+    });
+    cluster.create_vm("acme", "host-0");
+    cluster
+}
+
+fn power_off(cluster: &TestCluster, stores: &[&str]) {
+    stores.iter().for_each(|store| cluster.kill_node(store).unwrap());
+    stores.iter().for_each(|store| cluster.clear_runtime_directory(store).unwrap());
+}
+
+fn wait_for_suspension(cluster: &TestCluster, text: &str) {
+    let client = cluster.create_client().unwrap();
+    wait_until(&format!("the status says {text:?}"), || {
+        let status = RUNTIME.block_on(client.get_cluster());
+        status.is_ok_and(|status| status.suspension.is_some_and(|suspension| suspension.contains(text)))
+    });
+}
+
+/// Runs `store init` for `store-0` as the only voter, into `directory`.
+fn restore_store(cluster: &TestCluster, directory: &str, source: &str) -> Run {
+    let node = cluster.get_manifest().find_node("store-0").unwrap();
+    let voter = format!("--id store-0 --voter store-0={}:{}", node.machine, node.port);
+    cluster.get_operator().run(&format!("store init --data-directory {directory} {voter} {source}"))
+}
+
+fn revoke_rules(cluster: &TestCluster) {
+    cluster.get_operator().send("PUT /v1/policies/acme.web", json!({"rules": []})).expect(200);
+    assert!(!cluster.is_forwarded("host-0", "acme-vm", 80));
+}
+
+#[test]
+fn a_power_loss_with_intact_disks_recovers_by_itself_and_keeps_the_sessions() {
+    let cluster = start_cluster(3, 3);
+    let get_session = || cluster.get_operator().get("/v1/hosts/host-0")["session"].clone();
+    let session = get_session();
+    cluster.kill_node("host-1").unwrap();
+    power_off(&cluster, &STORES);
+    STORES.iter().for_each(|store| cluster.restart_node(store, RestartDisk::Current).unwrap());
+    let client = cluster.create_client().unwrap();
+    RUNTIME.block_on(client.get_identity()).unwrap();
+    assert_eq!(get_session(), session);
+    wait_until("the VM is forwarded", || cluster.is_forwarded("host-0", "acme-vm", 80));
+    revoke_rules(&cluster);
+}
+
+#[test]
+fn a_majority_with_empty_disks_stops_the_store_and_not_the_traffic() {
+    let cluster = start_cluster(3, 3);
+    let operator = cluster.get_operator();
+    cluster.kill_node("store-2").unwrap();
+    operator.send("PATCH /v1/policies/acme.web", json!({"add": [create_rule(22)]})).expect(200);
+    // The witnesses' floor tables follow the set's commit, and the API does not report them.
+    std::thread::sleep(Duration::from_millis(LEASE_MS));
+    power_off(&cluster, &STORES[..2]);
+    STORES[..2].iter().for_each(|store| cluster.restart_node(store, RestartDisk::Empty).unwrap());
+    cluster.restart_node("store-2", RestartDisk::Current).unwrap();
+    wait_for_suspension(&cluster, "which its log lacks");
+    operator.send("PUT /v1/policies/acme.web", json!({"rules": []})).expect_problem(503, "--from-data-directory");
+    operator.run("cluster status").expect(7, "--from-data-directory");
+    wait_until("the witnesses renew the lease", || cluster.is_forwarded("host-0", "acme-vm", 22));
+}
+
+#[test]
+fn a_host_alone_proves_a_loss_and_a_new_history_ends_the_stop() {
+    let cluster = start_cluster(1, 0);
+    let old_disk = cluster.snapshot_disk("store-0").unwrap();
+    cluster.get_operator().send("PATCH /v1/policies/acme.web", json!({"add": [create_rule(22)]})).expect(200);
+    power_off(&cluster, &["store-0"]);
+    cluster.kill_node("host-1").unwrap();
+    cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
+    wait_for_suspension(&cluster, "host-0 holds revision");
+
+    cluster.pause_node("host-0").unwrap();
+    power_off(&cluster, &["store-0"]);
+    cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+    wait_for_suspension(&cluster, "host-0 holds revision");
+    cluster.resume_node("host-0").unwrap();
+
+    cluster.kill_node("store-0").unwrap();
+    fs::rename(cluster.get_directory().join("data/store-0"), cluster.get_directory().join("stopped")).unwrap();
+    restore_store(&cluster, "data/store-0", "--from-data-directory stopped").expect(0, "Created history");
+    cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+    wait_until("the VM is open in the new history", || {
+        cluster.is_forwarded("host-0", "acme-vm", 80) && !cluster.is_forwarded("host-0", "acme-vm", 22)
+    });
+    revoke_rules(&cluster);
+}
+
+#[test]
+fn a_restore_is_refused_while_an_old_store_node_runs() {
+    let cluster = start_cluster(3, 0);
+    cluster.get_operator().run("cluster backup backup").expect(0, "wrote");
+    restore_store(&cluster, "restored", "--from-backup backup").expect(1, "store-0 still accepts connections");
+    cluster.kill_node("store-0").unwrap();
+    for source in ["--from-backup backup --confirm-stopped", "--from-data-directory data/store-0"] {
+        restore_store(&cluster, "restored", source).expect(1, "store-1 still accepts connections");
+    }
+}
+
+#[test]
+fn a_fence_does_not_call_a_pending_revision_enforced() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 2).with_lease_ms(60_000));
+    cluster.create_vm("acme", "host-0");
+    let operator = cluster.get_operator();
+    let session = operator.get("/v1/hosts/host-1")["session"].clone();
+    cluster.stop_node("host-1").unwrap();
+    cluster.pause_node("host-0").unwrap();
+    let change = operator.send("PUT /v1/policies/acme.web?wait=false", json!({"rules": []})).expect(202);
+    let fence = operator.send("POST /v1/hosts/host-1/fence", json!({"session": session})).expect(200);
+    operator.send(&format!("GET /v1/changes/{}?wait=false", change["revision"]), Value::Null).expect(202);
+    operator.send(&format!("GET /v1/changes/{}?wait=false", fence["revision"]), Value::Null).expect(200);
+}

@@ -1,0 +1,48 @@
+//! Records whether the log is complete. See [`crate::lineage`].
+
+use super::{State, Tables};
+use crate::HostIndex;
+use crate::command::{Outcome, Refusal};
+use crate::lineage::{Continuity, Era, Position, Proof};
+
+impl Tables {
+    pub fn get_position(&self) -> Position {
+        Position { history: self.history, era: self.lineage.get_era(), revision: self.revision }
+    }
+
+    /// See [`Lineage::is_divergent`](crate::lineage::Lineage::is_divergent).
+    pub fn is_divergent(&self, position: Position) -> bool {
+        self.lineage.is_divergent(self.history, position)
+    }
+
+    /// Returns whether the entries that are applied include `position`, or replace its history.
+    pub fn is_contained(&self, position: Position) -> bool {
+        !self.is_divergent(position) && (position.history != self.history || position.revision <= self.revision)
+    }
+}
+
+impl State {
+    /// Every entry that was committed before the proof arrived is applied by now, so the judgement is exact.
+    pub(super) fn stop_history(&mut self, proof: Proof) -> Result<Outcome, Refusal> {
+        let Position { history, revision, .. } = proof.position;
+        let is_this_entry = (history, revision) == (self.history, self.revision);
+        if self.is_contained(proof.position) && !is_this_entry
+            || matches!(self.lineage.continuity, Continuity::Stopped(_))
+        {
+            return Err(Refusal::Void);
+        }
+        self.tables.lineage.continuity = Continuity::Stopped(proof);
+        self.accept()
+    }
+
+    pub(super) fn verify_history(&mut self, era: Era) -> Result<Outcome, Refusal> {
+        let is_pending = matches!(self.lineage.continuity, Continuity::Recovered | Continuity::Restored);
+        if !is_pending || era != self.lineage.get_era() {
+            return Err(Refusal::Void);
+        }
+        let absent_hosts = (0..self.hosts.len() as HostIndex).filter(|&host| self.get_session_id(host).is_none());
+        let absent_hosts = absent_hosts.collect();
+        self.tables.lineage.record_verification(absent_hosts);
+        self.accept()
+    }
+}
