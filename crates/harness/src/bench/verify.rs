@@ -2,7 +2,6 @@
 //! had been told before it sent the probe.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fmt::Display;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -157,7 +156,8 @@ struct Model<'a> {
     uncertain_since: HashMap<Resource, Duration>,
     /// The revision of the last replayed write of each policy.
     policy_revisions: HashMap<&'a Id, u64>,
-    lost_changes: Vec<String>,
+    /// The policy, revision and cause of each write that contradicts the earlier ones.
+    conflicts: Vec<(&'a Id, u64, String)>,
 }
 
 impl<'a> Model<'a> {
@@ -169,7 +169,7 @@ impl<'a> Model<'a> {
             acknowledgement_times: HashMap::new(),
             uncertain_since: HashMap::new(),
             policy_revisions: HashMap::new(),
-            lost_changes: Vec::new(),
+            conflicts: Vec::new(),
         };
         let mut writes: Vec<_> = writes.iter().collect();
         // A no-op has the revision of an earlier change, and is replayed after it. Pipelined writes are sent in any order, so
@@ -199,7 +199,7 @@ impl<'a> Model<'a> {
                     let patch = RulePatch { add: patch.add.clone(), remove: patch.remove.clone() };
                     match self.policies.entry(id).or_default().apply_patch(&patch) {
                         Ok(patched) => self.set_rules(id, revision, patched),
-                        Err(error) => self.record_lost_change(id, revision, error),
+                        Err(error) => self.conflicts.push((id, revision, error.to_string())),
                     }
                 }
                 Request::PutPolicy(id, rules) => self.set_rules(id, revision, rules.clone()),
@@ -213,16 +213,9 @@ impl<'a> Model<'a> {
     /// Replays a write. Only one that changes nothing may repeat the revision of the previous write.
     fn set_rules(&mut self, policy: &'a Id, revision: u64, rules: RuleSet) {
         if self.policy_revisions.insert(policy, revision) == Some(revision) && self.policies[policy] != rules {
-            self.record_lost_change(policy, revision, "a write changes the rules, but repeats the revision");
+            self.conflicts.push((policy, revision, "a write changes the rules, but repeats the revision".to_owned()));
         }
         self.policies.insert(policy, rules);
-    }
-
-    /// Records nothing if the modelled rules of `policy` may lack a write with an unknown outcome.
-    fn record_lost_change(&mut self, policy: &Id, revision: u64, cause: impl Display) {
-        if !self.uncertain_since.contains_key(&Resource::Policy(policy.clone())) {
-            self.lost_changes.push(format!("revision {revision} of policy {policy}: {cause}"));
-        }
     }
 
     /// Returns whether `probe` is stale, and unless they are uncertain, the rule sets at its version.
@@ -244,6 +237,15 @@ impl<'a> Model<'a> {
     }
 }
 
+/// Maps each time at which the driver learned of a newer committed revision to that revision.
+fn list_known_revisions(open_probes: &[&ProbeRecord], writes: &[WriteRecord]) -> BTreeMap<Duration, u64> {
+    let mut facts: Vec<_> = open_probes.iter().map(|probe| (probe.receive_time, probe.reply.version)).collect();
+    facts.extend(writes.iter().filter_map(|write| write.acknowledgement_time.zip(write.revision)));
+    facts.sort_unstable();
+    facts.dedup_by(|later, earlier| later.1 <= earlier.1);
+    facts.into_iter().collect()
+}
+
 /// `open_probes` are sorted by version.
 fn verify_rules(workload: &Workload, open_probes: &[&ProbeRecord], writes: &[WriteRecord], findings: &mut Findings) {
     let mut model = Model::new(workload, writes);
@@ -262,8 +264,17 @@ fn verify_rules(workload: &Workload, open_probes: &[&ProbeRecord], writes: &[Wri
         findings.check_probe(probe, true, ViolationKind::WrongVerdict);
     }
     model.advance_to(u64::MAX);
-    for description in model.lost_changes {
-        findings.record_violation(ViolationKind::LostChange, || description);
+    let known_revisions = list_known_revisions(open_probes, writes);
+    for (policy, revision, cause) in model.conflicts {
+        // A write with an unknown outcome may explain the conflict, unless it was sent after `revision` was committed.
+        let is_excused = model.uncertain_since.get(&Resource::Policy(policy.clone())).is_some_and(|send_time| {
+            known_revisions.range(..send_time).next_back().is_none_or(|(_, &known)| known < revision)
+        });
+        if !is_excused {
+            findings.record_violation(ViolationKind::LostChange, || {
+                format!("revision {revision} of policy {policy}: {cause}")
+            });
+        }
     }
     for resource in model.acknowledgement_times.keys().filter(|resource| !model.uncertain_since.contains_key(resource))
     {

@@ -198,3 +198,20 @@ fn verdicts_are_uncertain_from_the_first_unknown_write_that_was_sent() {
     let findings = verify([(0, 30), (1, 10)].map(create_unknown).into(), &[create_probe("a", 20, DROPPED, 1, 10)]);
     assert_eq!((findings.violation_counts, findings.unverified_probe_count), ([].into(), 1));
 }
+
+#[test]
+fn a_write_with_an_unknown_outcome_excuses_only_revisions_that_it_can_precede() {
+    // The second write repeats revision 10, which is correct only if the unknown write added rule "other" earlier.
+    let count_lost_changes = |unknown_send_ms, acknowledgement_ms, probes: &[ProbeRecord]| {
+        let writes = vec![
+            create_write(create_addition("new"), Some(10), 1, acknowledgement_ms),
+            create_write(create_put(&["allow", "new", "other"]), Some(10), 2, None),
+            create_write(create_addition("other"), None, unknown_send_ms, None),
+        ];
+        verify(writes, probes).violation_counts.get(&LostChange).copied().unwrap_or(0)
+    };
+    assert_eq!(count_lost_changes(0, Some(20), &[]), 0);
+    assert_eq!(count_lost_changes(30, None, &[create_probe("a", 20, FORWARDED, 1, 9)]), 0);
+    assert_eq!(count_lost_changes(30, Some(20), &[]), 1);
+    assert_eq!(count_lost_changes(30, None, &[create_probe("a", 20, FORWARDED, 1, 10)]), 1);
+}
