@@ -20,9 +20,9 @@ use crate::firewall::{Firewall, Placement};
 use crate::qemu::CopyState::{self, Copying, Deferred, Finishing, Listening, Loaded, Running, Sent, Unreachable};
 use crate::qemu::Qemu;
 
-const UNREACHABLE_SOURCE: &str = "the source QEMU is unreachable and may still run the VM; if it died after the copy, \
-    run `epochwall vm migrate VM --cutover` and repeat this command; if both copies are gone, run \
-    `epochwall vm migrate VM --abort`";
+const UNREACHABLE_SOURCE: &str = "the source QEMU is unreachable and may still run the VM; if it died after the copy \
+    without resuming the VM, run `epochwall vm migrate VM --cutover` and repeat this command; if both copies are \
+    gone, run `epochwall vm migrate VM --abort`";
 
 #[derive(Debug, Serialize)]
 pub struct MigrationReport {
@@ -165,15 +165,18 @@ impl<F: Firewall> Driver<F> {
         self.source.cancel_migration().await?;
         match self.source.wait_for_copy_end().await? {
             Unreachable => bail!(UNREACHABLE_SOURCE),
-            Sent => {
+            // Only a running source proves that the target has never run, even after a cutover.
+            Running => {
+                self.discard_target().await;
+                self.firewall.return_to_source().await?;
+            }
+            source => {
                 let abort = self.firewall.abort_migration().await;
                 abort.context("the source QEMU stays paused, because the target may have run the VM")?;
                 self.discard_target().await;
-                self.source.resume_vm().await?;
-            }
-            _ => {
-                self.discard_target().await;
-                self.firewall.return_to_source().await?;
+                if source == Sent {
+                    self.source.resume_vm().await?;
+                }
             }
         }
         Ok(self.source.announce_addresses().await?)

@@ -45,7 +45,10 @@ async fn recover_migration(testbed: &Testbed) {
     let message = format!("{error:#}");
     let has_source_died_after_copy = {
         let world = testbed.world.lock();
-        world.copies[SOURCE].run_state == "exited"
+        // After a handoff the driver has its own proof, and must not need the operator's.
+        world.copies[SOURCE].was_killed
+            && world.open_gate != Some(TARGET)
+            && !world.is_target_stale
             && world.copies.iter().all(|copy| copy.migration_status == "completed")
             && world.copies[TARGET].run_state == "paused"
     };
@@ -63,12 +66,7 @@ fn migrate_with_faults(faults: &[(usize, Fault)]) -> Option<usize> {
     run_test(async {
         let testbed = Testbed::start(faults);
         if !run_until_no_crash(&testbed).await {
-            {
-                let mut world = testbed.world.lock();
-                world.is_store_down = false;
-                world.faults.clear();
-                world.copies.iter_mut().for_each(|copy| copy.is_disconnected = false);
-            }
+            testbed.repair_faults();
             recover_migration(&testbed).await;
         }
         let world = testbed.world.lock();
@@ -76,10 +74,13 @@ fn migrate_with_faults(faults: &[(usize, Fault)]) -> Option<usize> {
         let running_sides: Vec<_> = (0..2).filter(|&side| world.copies[side].run_state == "running").collect();
         let &[side] = &running_sides[..] else {
             // The VM is lost only with the process that held its newest state.
-            let was_killed = |side| faults.iter().any(|&(_, fault)| fault == Fault::Kill(side));
-            let is_source_gone =
-                world.copies[SOURCE].run_state == "exited" || world.placement == Placement::OnTarget(EPOCH);
-            let is_lost = (was_killed(SOURCE) || was_killed(TARGET)) && is_source_gone;
+            let was_killed = |side: usize| world.copies[side].was_killed;
+            // Only these faults justify a cutover while the source exists. After it, a dead target may have run.
+            let is_cutover_forced = world.placement == Placement::OnTarget(EPOCH)
+                && faults.iter().any(|(_, fault)| matches!(fault, Fault::LoseHandoff | Fault::Disconnect(SOURCE)));
+            let is_source_unusable = world.copies[SOURCE].run_state == "exited" || is_cutover_forced;
+            let is_lost =
+                (was_killed(SOURCE) && !world.copies[TARGET].has_run) || (was_killed(TARGET) && is_source_unusable);
             assert!(running_sides.is_empty() && is_lost, "{faults:?}: {world:?}");
             // A loaded target may stay paused only if it is stale: the VM returned to its source, which then died.
             let is_target_stale =
@@ -148,6 +149,46 @@ fn rollback_leaves_the_source_paused_after_the_target_has_run() {
             testbed.create_driver().abort_migration().await.unwrap_err();
             assert_eq!(testbed.world.lock().copies.each_ref().map(|copy| copy.run_state), ["postmigrate", run_state]);
         });
+    }
+}
+
+#[test]
+fn rollback_keeps_a_target_that_has_run_whatever_the_state_of_the_source() {
+    for (run_state, migration_status) in [("inmigrate", "none"), ("prelaunch", "completed"), ("paused", "completed")] {
+        run_test(async {
+            let testbed = Testbed::start(&[]);
+            testbed.run_driver().await.unwrap().unwrap();
+            {
+                // Another process serves the source's socket, and the user has paused the VM.
+                let [source, target] = &mut testbed.world.lock().copies;
+                source.run_state = run_state;
+                source.migration_status = migration_status;
+                target.run_state = "paused";
+            }
+            let result = testbed.create_driver().abort_migration().await;
+            let world = testbed.world.lock();
+            assert_eq!((world.copies[TARGET].run_state, world.open_gate), ("paused", Some(TARGET)));
+            result.unwrap_err();
+        });
+    }
+}
+
+#[test]
+fn rollback_without_the_target_never_resumes_a_stale_source() {
+    for fault in FAULTS {
+        for step in 0..count_steps(&[]) {
+            run_test(async {
+                let testbed = Testbed::start(&[(step, fault)]);
+                testbed.run_driver().await;
+                testbed.repair_faults();
+                testbed.world.lock().copies[TARGET].is_disconnected = true;
+                let result = testbed.create_driver().abort_migration().await;
+                let world = testbed.world.lock();
+                assert_eq!(world.violations, [""; 0], "{fault:?} at step {step}");
+                let is_returned = world.copies[SOURCE].run_state == "running" && world.open_gate == Some(SOURCE);
+                assert_eq!(result.is_ok(), is_returned, "{fault:?} at step {step}: {world:?}");
+            });
+        }
     }
 }
 

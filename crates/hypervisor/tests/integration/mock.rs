@@ -37,6 +37,8 @@ pub struct MockQemu {
     pub migration_status: &'static str,
     starts_when_loaded: bool,
     pub is_disconnected: bool,
+    /// A fault, not the driver, ended the process.
+    pub was_killed: bool,
     pub has_run: bool,
     pub has_announced: bool,
 }
@@ -72,7 +74,10 @@ impl World {
                     self.crash.notify_one();
                 }
                 Fault::Cancel => self.cancellation.notify_one(),
-                Fault::Kill(side) => self.end_process(side),
+                Fault::Kill(side) => {
+                    self.copies[side].was_killed |= self.copies[side].run_state != "exited";
+                    self.end_process(side);
+                }
                 Fault::Disconnect(side) => self.copies[side].is_disconnected = true,
                 Fault::FailCopy => self.end_copy("failed"),
                 Fault::BreakReturnPath => self.is_return_path_broken = true,
@@ -151,7 +156,12 @@ impl World {
             ("blockdev-set-active", "paused", _) => {}
             ("cont", "paused" | "postmigrate", _) => self.resume_copy(side),
             ("announce-self", ..) => copy.has_announced = copy.run_state == "running" && self.open_gate == Some(side),
-            ("quit", ..) => self.end_process(side),
+            ("quit", ..) => {
+                if side == TARGET && copy.has_run {
+                    self.violations.push(format!("the target was ended after it had run in {self:?}"));
+                }
+                self.end_process(side);
+            }
             _ => return None,
         }
         Some(json!({}))
@@ -176,6 +186,7 @@ impl Testbed {
             migration_status,
             starts_when_loaded: true,
             is_disconnected: false,
+            was_killed: false,
             has_run: false,
             has_announced: false,
         };
@@ -205,6 +216,15 @@ impl Testbed {
             });
         }
         testbed
+    }
+
+    /// Restores the store, the sockets and the driver, and discards the faults that have not occurred.
+    pub fn repair_faults(&self) {
+        let mut world = self.world.lock();
+        world.is_store_down = false;
+        world.is_driver_crashed = false;
+        world.faults.clear();
+        world.copies.iter_mut().for_each(|copy| copy.is_disconnected = false);
     }
 
     fn get_socket(&self, side: usize) -> PathBuf {
