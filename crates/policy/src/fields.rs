@@ -226,7 +226,6 @@ impl RuleFields {
 }
 
 /// Refuses a protocol that stands for an IPv6 extension header, which no packet matches. Stored rules are not checked.
-#[cfg(feature = "files")]
 pub(crate) fn check_protocol_can_match(rule: &Rule) -> Result<(), RuleError> {
     let Some(number) = rule.protocol.filter(|&number| protocol::is_ipv6_extension(number)) else { return Ok(()) };
     // Of these numbers, only AH is also an IPv4 protocol.

@@ -137,11 +137,6 @@ pub fn parse_json_document<'a, T: Deserialize<'a>>(text: &'a str) -> anyhow::Res
         .map_err(|error| anyhow!("{} at line {} column {}", json::format_reason(&error), error.line(), error.column()))
 }
 
-/// Applies the checks that a rule file adds to those of a [`RuleSet`].
-pub fn check_rules(rules: &RuleSet) -> Result<(), RuleError> {
-    rules.iter().try_for_each(|rule| check_protocol_can_match(&rule))
-}
-
 pub(crate) fn format_path(path: &Path) -> String {
     if path == Path::new("-") { "standard input".to_owned() } else { path.display().to_string() }
 }

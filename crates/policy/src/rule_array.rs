@@ -7,7 +7,11 @@ use serde::{
     de::{Error, SeqAccess, Visitor},
 };
 
-use crate::{RuleSet, fields::RuleFields, rule_set::RuleCollector};
+use crate::{
+    RuleSet,
+    fields::{RuleFields, check_protocol_can_match},
+    rule_set::RuleCollector,
+};
 
 /// Writes the rules in evaluation order: by priority, then action, then id.
 pub fn serialize<S: Serializer>(rules: &RuleSet, serializer: S) -> Result<S::Ok, S::Error> {
@@ -17,6 +21,14 @@ pub fn serialize<S: Serializer>(rules: &RuleSet, serializer: S) -> Result<S::Ok,
 /// Validates and packs each rule as it is read, and stops at the first error or at the rule limit.
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<RuleSet, D::Error> {
     deserializer.deserialize_seq(ArrayVisitor)
+}
+
+/// Like [`deserialize`], for rules that are about to be written: also refuses a rule that no packet can match. A stored
+/// policy may hold such a rule, and must stay readable.
+pub fn deserialize_input<'de, D: Deserializer<'de>>(deserializer: D) -> Result<RuleSet, D::Error> {
+    let rules = deserialize(deserializer)?;
+    rules.iter().try_for_each(|rule| check_protocol_can_match(&rule)).map_err(D::Error::custom)?;
+    Ok(rules)
 }
 
 struct ArrayVisitor;

@@ -154,9 +154,6 @@ pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) 
     let document: Document = files::parse_json_document(&files::read_text(file)?)
         .with_context(|| format!("{} is not valid output of `policy convert`", file.display()))?;
     ensure!(!document.policies.is_empty(), "{}: the file holds no policy", file.display());
-    for BulkPolicy { id, rules } in &document.policies {
-        files::check_rules(rules).with_context(|| format!("{}: policy {id}", file.display()))?;
-    }
     let mut ids = BTreeSet::new();
     if let Some(policy) = document.policies.iter().find(|policy| !ids.insert(&policy.id)) {
         bail!("{}: policy {} appears more than once", file.display(), policy.id);

@@ -17,7 +17,7 @@ use crate::{MAX_BULK_POLICY_COUNT, MAX_BULK_VM_COUNT};
 #[serde(deny_unknown_fields)]
 pub struct PolicyRules {
     #[schema(value_type = Vec<Rule>, max_items = 100000)]
-    #[serde(with = "rule_array")]
+    #[serde(serialize_with = "rule_array::serialize", deserialize_with = "rule_array::deserialize_input")]
     pub rules: RuleSet,
 }
 
@@ -25,7 +25,8 @@ pub struct PolicyRules {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PolicyPatch {
-    #[serde(default, skip_serializing_if = "RuleSet::is_empty", with = "rule_array")]
+    #[serde(default, skip_serializing_if = "RuleSet::is_empty")]
+    #[serde(serialize_with = "rule_array::serialize", deserialize_with = "rule_array::deserialize_input")]
     #[schema(value_type = Vec<Rule>)]
     pub add: RuleSet,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -141,7 +142,7 @@ pub struct ItemVersion {
 pub struct BulkPolicy {
     pub id: Id,
     #[schema(value_type = Vec<Rule>, max_items = 100000)]
-    #[serde(with = "rule_array")]
+    #[serde(serialize_with = "rule_array::serialize", deserialize_with = "rule_array::deserialize_input")]
     pub rules: RuleSet,
 }
 

@@ -110,8 +110,7 @@ fn a_protocol_that_no_packet_matches_is_refused() {
         assert_contains(&read_file(name, json).unwrap_err(), &["line 1", "rule \"x\"", "protocol 44"]);
     }
     // A stored policy with such a rule stays readable.
-    let stored_rules = epochwall_policy::rule_array::parse_json(json.as_bytes()).unwrap();
-    assert!(epochwall_policy::files::check_rules(&stored_rules).is_err());
+    assert_eq!(epochwall_policy::rule_array::parse_json(json.as_bytes()).unwrap().len(), 1);
 }
 
 #[test]

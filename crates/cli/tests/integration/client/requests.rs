@@ -69,6 +69,27 @@ fn conditional_write_needs_the_current_version() {
 }
 
 #[test]
+fn every_write_refuses_a_protocol_that_no_packet_matches() {
+    let operator = SHARED.get_operator();
+    let path = "/v1/policies/unmatchable";
+    operator.send(&format!("PUT {path}"), json!({"rules": []})).expect(200);
+    let create_rules = |protocol: u8, source: &str| json!([{"id": "x", "priority": 1, "direction": "ingress", "action": "deny", "protocol": protocol, "source": source}]);
+    for protocol in [0, 43, 44, 51, 60] {
+        let rules = create_rules(protocol, "::/0");
+        for (request, body) in [
+            (format!("PUT {path}"), json!({"rules": rules})),
+            (format!("PATCH {path}"), json!({"add": rules})),
+            ("POST /v1/bulk".to_owned(), json!({"policies": [{"id": "unmatchable", "rules": rules}]})),
+        ] {
+            let detail = format!("rule \"x\": protocol {protocol}: this is an IPv6 extension header");
+            operator.send(&request, body).expect_problem(400, &detail);
+        }
+    }
+    assert_eq!(operator.get(path)["rules"], json!([]));
+    operator.send(&format!("PATCH {path}"), json!({"add": create_rules(51, "0.0.0.0/0")})).expect(200);
+}
+
+#[test]
 fn refused_requests_name_their_cause_and_change_nothing() {
     SHARED.create_vm("refused", "host-1");
     let operator = SHARED.get_operator();
