@@ -75,3 +75,14 @@ their command lines: a recorded pid misses a node that was restarted by hand, an
 The first estimates assumed that a narrow change reaches 15 hosts. The fleet's own ratios (600,000 VMs, 3.3 policies
 each, 40,000 policies) give about 50 VMs per policy, and the generated storm reaches 41 hosts per change at 1,000 hosts.
 For etcd, where each acknowledgement is a write, that is 12,000 writes/s instead of 4,500. Its driver runs either shape.
+
+## Writes that share a revision
+
+The check orders writes that share a revision by their events, and reports one that changes the rules. A differential test compared it with
+the order of sending, on seeded histories of up to 8 writes (pipelined, no-op, refused and unknown) with 11 kinds of corruption. The first
+version was weaker in one case: any unknown write to the policy, even a later one, excused the conflict, where the old check could still
+report a wrong verdict. An unknown write now excuses only revisions that the driver had not seen when it was sent.
+
+Of 10,000 correct histories the old check reported 708, and the new one none. Of 60,546 corrupted ones they reported 38,477 and 46,032. The
+367 that only the old one reported were its false `lost_change`: a replay of every outcome of the unknown writes explained their writes.
+Neither check knows a policy's revision after the load, so a first change that repeats that revision passes.

@@ -53,3 +53,12 @@ the firewall. The target never ran by itself. Two cases changed the recipe:
 - With the finish reply lost, the source runs and a stale target stays paused. The old recipe did not say to destroy it.
 
 Deciding by whether the source's domain is still active left one running copy that agreed with the disk in all 20.
+
+## Review
+
+An independent reading found one more guess: a rollback took every source that was not `Sent` for a running one. With an idle QEMU on the
+source's socket and a target that its user had paused, `--roll-back` ended the target after the cutover (reproduced with the mock). Now only a
+running source skips the store's abort.
+
+The fault test had become looser than the design needs. It accepted a loss after any cutover, and an operator's `--cutover` after any exit of
+the source. It now requires a cutover that a lost handoff or an unreachable source forced, and a source that died before the handoff.
