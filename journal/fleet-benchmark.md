@@ -83,6 +83,6 @@ the order of sending, on seeded histories of up to 8 writes (pipelined, no-op, r
 version was weaker in one case: any unknown write to the policy, even a later one, excused the conflict, where the old check could still
 report a wrong verdict. An unknown write now excuses only revisions that the driver had not seen when it was sent.
 
-Of 10,000 correct histories the old check reported 708, and the new one none. Of 60,546 corrupted ones they reported 38,477 and 46,032. The
+Of 10,000 correct histories the old check reported 708, and the new one none. Of 60,546 corrupted ones they reported 38,477 and 45,128. The
 367 that only the old one reported were its false `lost_change`: a replay of every outcome of the unknown writes explained their writes.
 Neither check knows a policy's revision after the load, so a first change that repeats that revision passes.
