@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use epochwall_classifier::PolicyIndex;
 use epochwall_policy::{RuleDelta, RuleSet};
-use epochwall_protocol::agent::{BuildPriority, RuleIndex};
+use epochwall_protocol::agent::{BuildPriority, EditJob, RuleIndex};
 use tokio::sync::oneshot;
 
 use crate::AgentNode;
@@ -20,10 +20,13 @@ const REBUILD_NICE_INCREMENT: i32 = 10;
 pub struct Index(pub Arc<PolicyIndex>);
 
 impl Index {
-    /// Patches the index of `base` if that is possible.
+    /// Patches the index of `base` unless most of the rules are new.
     pub(crate) fn build(rules: &RuleSet, base: Option<&(RuleSet, Index)>) -> Self {
-        let patched = base.and_then(|(base_rules, index)| index.apply_delta(&base_rules.compute_delta(rules)));
-        patched.unwrap_or_else(|| Self(Arc::new(PolicyIndex::build(rules))))
+        let patched = base.and_then(|(base_rules, index)| {
+            let delta = base_rules.compute_delta(rules);
+            (delta.added.len() <= rules.len() / 2).then(|| index.0.apply_large_delta(&delta))?
+        });
+        Self(Arc::new(patched.unwrap_or_else(|| PolicyIndex::build(rules))))
     }
 }
 
@@ -54,6 +57,13 @@ impl AgentNode {
         tokio::task::yield_now().await;
         let index = index.unwrap_or_else(|| Index::build(&rules, None));
         self.update(|agent, now| agent.handle_index_built(build, index, now));
+    }
+
+    pub(crate) async fn apply_edits(self: Arc<Self>, job: EditJob) {
+        // The task is cancelled only when the runtime shuts down.
+        if let Ok(result) = tokio::task::spawn_blocking(|| job.run()).await {
+            self.update(|agent, now| agent.handle_edits_applied(result, now));
+        }
     }
 }
 

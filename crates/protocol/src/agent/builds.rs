@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochwall_policy::Id;
 
-use super::{Agent, AgentAction, RuleIndex};
-use crate::Revision;
+use super::{Agent, AgentAction, EditResult, RuleIndex};
+use crate::{Revision, Time};
 use crate::messages::AgentToRelay;
 use crate::state::get_policy_owner;
 
@@ -161,5 +161,11 @@ impl<I: RuleIndex> Agent<I> {
             }
         }
         self.actions.extend(self.policies.start_builds(&urgent_ids));
+        self.actions.extend(self.policies.start_edit_jobs().into_iter().map(AgentAction::ApplyEdits));
+    }
+
+    pub fn handle_edits_applied(&mut self, result: EditResult, now: Time) {
+        self.policies.handle_edits_applied(result);
+        self.reconcile(now);
     }
 }

@@ -1,5 +1,6 @@
 //! The host's policies: one copy of the rules and one index for each, however many VMs use it.
 
+mod edits;
 mod prepared;
 mod tasks;
 #[cfg(test)]
@@ -8,8 +9,10 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use epochwall_policy::{Id, RuleDelta, RuleSet};
+use epochwall_policy::{Id, RuleSet};
 
+use self::edits::RunningEditJob;
+pub use self::edits::{EditJob, EditResult};
 use self::prepared::PreparedBody;
 use self::tasks::{Build, OutdatedIndex};
 use super::RuleIndex;
@@ -20,9 +23,12 @@ use crate::{HistoryId, Revision};
 
 /// Beyond this many edits that lack their base, the policy is fetched again instead.
 const BUFFERED_EDIT_LIMIT: usize = 1024;
-/// A rebuild waits for the agent's timer until the deferred edits have this many rules. Every host that has a policy
-/// needs its rebuild after the same edit, and the timers spread that work over a renewal interval.
-const REBUILD_DEFERRAL_RULE_LIMIT: usize = 16;
+/// Deferred edits, and a rebuild that they ask for, wait for the agent's timer until their [`estimate_patch_cost`] is this
+/// high. Every host that has a policy needs its rebuild after the same edit, and the timers spread that work over a
+/// renewal interval.
+const DEFERRED_COST_LIMIT: usize = 512;
+/// What an edit costs beside its rules, in rules.
+const EDIT_OVERHEAD_RULES: usize = 16;
 
 #[derive(Clone, Debug)]
 struct CachedPolicy<I> {
@@ -36,11 +42,12 @@ struct CachedPolicy<I> {
     needs_rebuild: bool,
     /// The policy is replaced faster than it can be fetched and indexed.
     is_contended: bool,
-    /// Grows with each change of `rules` by at least the size of its delta, in rules.
-    change_count: u64,
     /// The result of a build that `rules` have moved on from. The next build starts from it.
     outdated_index: Option<OutdatedIndex<I>>,
+    /// The number of the latest build or edit job.
     last_build: u64,
+    /// Builds up to this number started from rules that were discarded since.
+    last_discarded_build: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -53,6 +60,8 @@ pub(super) struct PolicyCache<I> {
     fetches: Vec<(Task, Option<Revision>)>,
     /// The builds in flight.
     builds: BTreeMap<u64, Build>,
+    edit_jobs: BTreeMap<u64, RunningEditJob>,
+    edit_scheduler: Scheduler,
     fetch_scheduler: Scheduler,
     build_scheduler: Scheduler,
     next_build: u64,
@@ -71,6 +80,8 @@ impl<I> Default for PolicyCache<I> {
             prepared: BTreeMap::new(),
             fetches: Vec::new(),
             builds: BTreeMap::new(),
+            edit_jobs: BTreeMap::new(),
+            edit_scheduler: Scheduler::default(),
             fetch_scheduler: Scheduler::default(),
             build_scheduler: Scheduler::default(),
             next_build: 0,
@@ -86,6 +97,7 @@ impl<I: RuleIndex> PolicyCache<I> {
         if std::mem::replace(&mut self.history, history) != history {
             self.policies.clear();
             self.prepared.clear();
+            self.edit_jobs.clear();
             self.fetches.clear();
             self.builds.values_mut().for_each(Build::abandon);
         }
@@ -143,31 +155,33 @@ impl<I: RuleIndex> PolicyCache<I> {
             index: None,
             needs_rebuild: false,
             is_contended: false,
-            change_count: 0,
             outdated_index: None,
             last_build: 0,
+            last_discarded_build: 0,
         });
-        policy.announced = update.version;
-        if update.edits.is_empty() || policy.edits.len() > BUFFERED_EDIT_LIMIT {
+        let previous_version = std::mem::replace(&mut policy.announced, update.version);
+        if (update.edits.is_empty() && previous_version != update.version) || policy.edits.len() > BUFFERED_EDIT_LIMIT {
             policy.apply_edits();
             policy.edits.clear();
+            self.has_work = true;
         }
-        update.edits.iter().for_each(|edit| policy.patch_index(edit.base, edit.version, &edit.delta));
+        update.edits.iter().for_each(|edit| policy.patch_index(edit));
+        self.builds.values_mut().for_each(|build| build.record_edits(update));
         if policy.edits.is_empty() {
             self.deferred_ids.push(update.id.clone());
         }
         policy.edits.extend(update.edits.iter().cloned());
         policy.is_contended &= !policy.is_current();
-        self.has_work |= !policy.is_current() || policy.is_rebuild_urgent();
+        self.has_work |= !policy.is_current() || estimate_patch_cost(&policy.edits) >= DEFERRED_COST_LIMIT;
         policy.is_current()
     }
 
-    /// Brings the rules up to date with the indexes. Call this before a fetch or a build is decided.
+    /// Brings the rules up to date with the indexes, unless that needs a job. Call this before a fetch or a build is decided.
     pub fn apply_deferred_edits(&mut self) {
         for id in self.deferred_ids.drain(..) {
             let Some(policy) = self.policies.get_mut(&id) else { continue };
             policy.apply_edits();
-            self.has_work |= policy.rules.is_none() || policy.needs_rebuild;
+            self.has_work |= policy.rules.is_none() || policy.needs_rebuild || policy.needs_edit_job();
         }
     }
 
@@ -202,10 +216,9 @@ impl<I: RuleIndex> CachedPolicy<I> {
     /// Does nothing unless `version` is newer.
     fn replace_rules(&mut self, version: Revision, rules: RuleSet) {
         if self.get_rules_version() < version {
-            self.change_count += (self.get_rule_count() + rules.len()) as u64;
             self.rules = Some((version, rules));
             self.apply_edits();
-            self.is_contended |= self.get_rules_version() < self.announced;
+            self.is_contended |= self.get_reachable_version() < self.announced;
         }
     }
 
@@ -217,42 +230,16 @@ impl<I: RuleIndex> CachedPolicy<I> {
         self.get_index_version() == self.announced
     }
 
-    fn is_rebuild_urgent(&self) -> bool {
-        let rule_counts = self.edits.iter().map(|edit| edit.delta.count_rules());
-        self.needs_rebuild && rule_counts.sum::<usize>() >= REBUILD_DEFERRAL_RULE_LIMIT
-    }
-
-    /// Returns the newest rules that the edits lead to.
-    fn derive_rules(&self) -> Option<(Revision, RuleSet)> {
-        let mut copy =
-            Self { rules: self.rules.clone(), edits: self.edits.clone(), index: None, outdated_index: None, ..*self };
-        copy.apply_edits();
-        copy.rules
-    }
-
-    fn apply_edits(&mut self) {
-        while let Some((version, rules)) = &mut self.rules
-            && let Some(edit) = self.edits.pop_front_if(|edit| edit.base <= *version)
-        {
-            if edit.base == *version {
-                // Rules that an edit does not fit are discarded with their index, and so fetched and indexed again.
-                *version = edit.version;
-                if rules.apply_delta_in_place(&edit.delta).is_err() {
-                    self.rules = None;
-                    self.index = None;
-                }
-                self.change_count += edit.delta.count_rules() as u64;
-                self.patch_index(edit.base, edit.version, &edit.delta);
-            }
-        }
-        self.is_contended &= !self.is_current();
-    }
-
-    fn patch_index(&mut self, base: Revision, version: Revision, delta: &RuleDelta) {
-        let index = self.index.as_ref().filter(|(indexed, _)| *indexed == base);
-        if let Some(patched) = index.and_then(|(_, index)| index.apply_delta(delta)) {
+    fn patch_index(&mut self, edit: &PolicyEdit) {
+        let index = self.index.as_ref().filter(|(indexed, _)| *indexed == edit.base);
+        if let Some(patched) = index.and_then(|(_, index)| index.apply_delta(&edit.delta)) {
             self.needs_rebuild = patched.needs_rebuild();
-            self.index = Some((version, patched));
+            self.index = Some((edit.version, patched));
         }
     }
+}
+
+/// The unit is the time to patch one rule.
+fn estimate_patch_cost<'a>(edits: impl IntoIterator<Item = &'a Arc<PolicyEdit>>) -> usize {
+    edits.into_iter().map(|edit| EDIT_OVERHEAD_RULES + edit.delta.count_rules()).sum()
 }

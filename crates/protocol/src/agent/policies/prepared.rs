@@ -87,7 +87,6 @@ impl<I: RuleIndex> PolicyCache<I> {
             cached.is_contended = false;
         } else if let Some(build) = self.builds.values_mut().find(|build| is_build_of(build, policy, key)) {
             build.target = BuildTarget::Version(version);
-            build.input.change_count = cached.change_count;
         }
         cached.is_current()
     }

@@ -1,17 +1,21 @@
 //! Lists the fetches and builds that the cache needs, starts those that the scheduler selects, and installs the indexes.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use epochwall_policy::{Id, RuleSet};
 
-use super::{CachedPolicy, PolicyCache};
+use super::edits::iter_edit_chain;
+use super::{CachedPolicy, PolicyCache, estimate_patch_cost};
 use crate::Revision;
 use crate::agent::builds::Task;
 use crate::agent::{AgentAction, BuildPriority, RuleIndex};
+use crate::messages::PolicyUpdate;
+use crate::state::PolicyEdit;
 
-/// The largest delta, in rules, with which a built index catches up on the caller's thread, by the number of catch-up
-/// builds before it. The limit grows so that a steady stream of edits cannot keep the index behind.
-const INLINE_CATCH_UP_LIMITS: [u64; 4] = [32, 128, 512, 2_048];
+/// The highest [`estimate_patch_cost`] of the edits with which a built index catches up on the caller's thread, by the number
+/// of catch-up builds before it. The limit grows so that a steady stream of edits cannot keep the index behind.
+const INLINE_CATCH_UP_LIMITS: [usize; 4] = [128, 512, 2_048, 4_096];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum BuildTarget {
@@ -26,28 +30,39 @@ pub(super) enum BuildTarget {
 pub(super) struct Build {
     pub task: Task,
     pub target: BuildTarget,
-    pub input: BuildInput,
+    rules: RuleSet,
+    /// The edits after `rules`. `None` once they exceed the inline limit.
+    missed_edits: Option<Vec<Arc<PolicyEdit>>>,
+    /// The number of consecutive builds, up to this one, that started from an outdated index.
+    catch_up_count: usize,
 }
 
 impl Build {
     pub fn abandon(&mut self) {
         self.target = BuildTarget::Abandoned;
     }
-}
 
-#[derive(Clone, Debug)]
-pub(super) struct BuildInput {
-    rules: RuleSet,
-    /// The policy's `change_count` when it had these rules.
-    pub change_count: u64,
-    /// The number of consecutive builds, up to this one, that started from an outdated index.
-    catch_up_count: usize,
+    pub fn record_edits(&mut self, update: &PolicyUpdate) {
+        if self.task.policy == update.id && matches!(self.target, BuildTarget::Version(_)) {
+            self.add_missed_edits(&update.edits);
+        }
+    }
+
+    fn add_missed_edits<'a>(&mut self, edits: impl IntoIterator<Item = &'a Arc<PolicyEdit>>) {
+        if let Some(missed_edits) = &mut self.missed_edits {
+            missed_edits.extend(edits.into_iter().cloned());
+        }
+        let limit = INLINE_CATCH_UP_LIMITS[self.catch_up_count.min(INLINE_CATCH_UP_LIMITS.len() - 1)];
+        self.missed_edits.take_if(|missed_edits| estimate_patch_cost(&*missed_edits) > limit);
+    }
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct OutdatedIndex<I> {
-    input: BuildInput,
+    version: Revision,
+    rules: RuleSet,
     index: I,
+    catch_up_count: usize,
 }
 
 fn get_gate_priority(id: &Id, urgent_ids: &BTreeSet<&Id>) -> BuildPriority {
@@ -57,12 +72,12 @@ fn get_gate_priority(id: &Id, urgent_ids: &BTreeSet<&Id>) -> BuildPriority {
 impl<I: RuleIndex> PolicyCache<I> {
     /// Returns the fetches that the caller must send now. `urgent_ids` are the policies of closed gates and migrations.
     pub fn start_fetches(&mut self, urgent_ids: &BTreeSet<&Id>) -> Vec<Task> {
-        let is_in_flight = |id: &Id, policy: &CachedPolicy<I>| {
-            let mut fetches = self.fetches.iter().filter(|(task, _)| task.policy == *id);
-            fetches.any(|(task, version)| task.key.is_none() || version.is_some_and(|v| v > policy.get_rules_version()))
+        let is_missing = |(id, policy): &(&Id, &CachedPolicy<I>)| {
+            let reachable = policy.get_reachable_version();
+            let mut fetches = self.fetches.iter().filter(|(task, _)| task.policy == **id);
+            reachable < policy.announced && !fetches.any(|(task, version)| task.key.is_none() || *version > Some(reachable))
         };
-        let missing = (self.policies.iter())
-            .filter(|(id, policy)| policy.get_rules_version() < policy.announced && !is_in_flight(id, policy));
+        let missing = self.policies.iter().filter(is_missing);
         let missing = missing.map(|(id, policy)| policy.create_task(id, get_gate_priority(id, urgent_ids)));
         let waiting = missing.chain(self.list_prepared_fetches()).collect();
         let running: Vec<_> = self.fetches.iter().map(|(task, _)| task).collect();
@@ -74,11 +89,14 @@ impl<I: RuleIndex> PolicyCache<I> {
     /// Returns the builds that the caller must start now.
     pub fn start_builds(&mut self, urgent_ids: &BTreeSet<&Id>) -> Vec<AgentAction<I>> {
         let needed = self.policies.iter().filter_map(|(id, policy)| {
-            let (version, _) = policy.rules.as_ref()?;
+            // An outdated index can catch up only with newer rules.
+            let outdated_version = policy.outdated_index.as_ref().map_or(0, |outdated| outdated.version);
+            let (version, _) = policy.rules.as_ref().filter(|(version, _)| *version > outdated_version)?;
             if policy.get_index_version() < *version {
                 return Some(policy.create_task(id, get_gate_priority(id, urgent_ids)));
             }
-            policy.needs_rebuild.then(|| policy.create_task(id, BuildPriority::Rebuild))
+            let can_rebuild = policy.needs_rebuild && policy.get_reachable_version() >= policy.get_index_version();
+            can_rebuild.then(|| policy.create_task(id, BuildPriority::Rebuild))
         });
         let waiting =
             needed.filter(|task| !self.has_preceding_build(task)).chain(self.list_prepared_builds()).collect();
@@ -98,35 +116,36 @@ impl<I: RuleIndex> PolicyCache<I> {
 
     fn start_build(&mut self, task: Task) -> AgentAction<I> {
         self.next_build += 1;
-        let (target, rules, change_count, base) = if let Some(key) = task.key {
+        let (target, rules, edits, base) = if let Some(key) = task.key {
             let rules = self.prepared[&(task.policy.clone(), key)].rules.clone();
-            (BuildTarget::Prepared(key), rules.expect("a body that waits for a build has rules"), 0, None)
+            (BuildTarget::Prepared(key), rules.expect("a body that waits for a build has rules"), None, None)
         } else {
             let policy = self.policies.get_mut(&task.policy).expect("a policy that waits for a build is cached");
             let (version, rules) = policy.rules.clone().expect("a policy that waits for a build has rules");
             policy.last_build = self.next_build;
-            (BuildTarget::Version(version), rules, policy.change_count, policy.outdated_index.take())
+            (BuildTarget::Version(version), rules, Some(&policy.edits), policy.outdated_index.take())
         };
-        let catch_up_count = base.as_ref().map_or(0, |base| base.input.catch_up_count + 1);
-        let (input, priority) = (BuildInput { rules: rules.clone(), change_count, catch_up_count }, task.priority);
-        self.builds.insert(self.next_build, Build { task, target, input });
-        let base = base.map(|base| (base.input.rules, base.index));
+        let (priority, catch_up_count) = (task.priority, base.as_ref().map_or(0, |base| base.catch_up_count + 1));
+        let mut build = Build { task, target, rules: rules.clone(), missed_edits: Some(Vec::new()), catch_up_count };
+        build.add_missed_edits(edits.into_iter().flatten());
+        self.builds.insert(self.next_build, build);
+        let base = base.map(|base| (base.rules, base.index));
         AgentAction::BuildIndex { build: self.next_build, rules, base, priority }
     }
 
     /// Returns each version whose index has become available.
-    pub fn handle_built(&mut self, build: u64, index: I) -> Vec<(Id, Revision, I)> {
-        self.apply_deferred_edits();
+    pub fn handle_built(&mut self, number: u64, index: I) -> Vec<(Id, Revision, I)> {
         self.has_work = true;
-        let Some(Build { task, target, input }) = self.builds.remove(&build) else { return Vec::new() };
-        match target {
+        let Some(build) = self.builds.remove(&number) else { return Vec::new() };
+        let id = build.task.policy.clone();
+        match build.target {
             BuildTarget::Version(version) => {
-                let policy = self.policies.get_mut(&task.policy);
-                let indexes = policy.map(|policy| policy.install_index(version, index, input)).unwrap_or_default();
-                return indexes.into_iter().map(|(version, index)| (task.policy.clone(), version, index)).collect();
+                let policy = self.policies.get_mut(&id).filter(|policy| number > policy.last_discarded_build);
+                let indexes = policy.map(|policy| policy.install_index(version, index, build)).unwrap_or_default();
+                return indexes.into_iter().map(|(version, index)| (id.clone(), version, index)).collect();
             }
             BuildTarget::Prepared(key) => {
-                self.prepared.entry((task.policy, key)).and_modify(|body| body.index = Some(index));
+                self.prepared.entry((id, key)).and_modify(|body| body.index = Some(index));
             }
             BuildTarget::Abandoned => {}
         }
@@ -135,35 +154,34 @@ impl<I: RuleIndex> PolicyCache<I> {
 }
 
 impl<I: RuleIndex> CachedPolicy<I> {
-    fn create_task(&self, id: &Id, priority: BuildPriority) -> Task {
-        Task { policy: id.clone(), key: None, priority, rule_count: self.get_rule_count(), turn: self.last_build }
+    pub(super) fn create_task(&self, id: &Id, priority: BuildPriority) -> Task {
+        // An outdated index goes first, because it takes memory and falls further behind.
+        let turn = if self.outdated_index.is_some() { 0 } else { self.last_build };
+        Task { policy: id.clone(), key: None, priority, rule_count: self.get_rule_count(), turn }
     }
 
     /// Returns each version whose index has become available.
-    fn install_index(&mut self, version: Revision, index: I, input: BuildInput) -> Vec<(Revision, I)> {
+    fn install_index(&mut self, version: Revision, index: I, build: Build) -> Vec<(Revision, I)> {
         // The policy was dropped and announced again during the build. An index without its rules would be patched when
         // they are fetched, and no VM would be given the result.
-        let Some((rules_version, rules)) = self.rules.as_ref().filter(|(newest, _)| *newest >= version) else {
+        if self.get_rules_version() < version {
             return Vec::new();
-        };
-        let mut is_patched = input.catch_up_count > 0;
+        }
+        let Build { rules, missed_edits, catch_up_count, .. } = build;
         let mut available = vec![(version, index.clone())];
-        let mut outdated_index = None;
-        if *rules_version > version {
-            let inline_limit = INLINE_CATCH_UP_LIMITS[input.catch_up_count.min(INLINE_CATCH_UP_LIMITS.len() - 1)];
-            if self.change_count.abs_diff(input.change_count) > inline_limit {
-                outdated_index = Some(OutdatedIndex { input, index });
-            } else if let Some(patched) = index.apply_delta(&input.rules.compute_delta(rules)) {
-                available.push((*rules_version, patched));
-                is_patched = true;
-            }
+        for edit in iter_edit_chain(missed_edits.iter().flatten(), version) {
+            let Some(patched) = available.last().and_then(|(_, index)| index.apply_delta(&edit.delta)) else { break };
+            available.truncate(1);
+            available.push((edit.version, patched));
         }
         // An index that was patched during a rebuild stays until the rebuilt one has caught up with it.
         if let Some(newest) = available.last().filter(|(newest, _)| *newest >= self.get_index_version()) {
-            self.needs_rebuild = is_patched && newest.1.needs_rebuild();
+            self.needs_rebuild = (catch_up_count > 0 || newest.0 > version) && newest.1.needs_rebuild();
             self.index = Some(newest.clone());
         }
-        self.outdated_index = outdated_index.filter(|_| self.needs_rebuild || self.get_index_version() == version);
+        let is_useful = version < self.announced && (self.needs_rebuild || self.get_index_version() == version);
+        self.outdated_index =
+            (is_useful && missed_edits.is_none()).then_some(OutdatedIndex { version, rules, index, catch_up_count });
         self.is_contended = self.get_index_version() < self.announced;
         available
     }

@@ -1,6 +1,7 @@
 use std::ops::Range;
 
-use epochwall_policy::{Action, Direction, Rule};
+use epochwall_policy::{Action, Direction, Rule, RuleDelta};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
 use crate::agent::{AgentAction, BuildPriority};
@@ -17,13 +18,14 @@ struct TestIndex {
 }
 
 impl RuleIndex for TestIndex {
+    /// Like the real index, it accepts a rule twice.
     fn apply_delta(&self, delta: &RuleDelta) -> Option<Self> {
-        let rules = self.rules.apply_delta(delta).expect("the delta has the index as its base");
+        let rules = self.rules.apply_delta(delta).unwrap_or_else(|_| self.rules.clone());
         Some(Self { rules, patched_rule_count: self.patched_rule_count + delta.count_rules() })
     }
 
     fn needs_rebuild(&self) -> bool {
-        self.patched_rule_count >= 200
+        self.patched_rule_count >= 280
     }
 }
 
@@ -62,6 +64,22 @@ impl Fixture {
         fixture.replace_policy(POLICY, &build_rules(0..1));
         fixture.run_only_build();
         fixture
+    }
+
+    /// [`POLICY`] has so many rules that edits need jobs, and is indexed.
+    fn with_large_policy() -> Self {
+        let mut fixture = Self::new();
+        fixture.replace_policy(POLICY, &build_rules(0..3_000));
+        fixture.run_only_build();
+        fixture
+    }
+
+    #[track_caller]
+    fn start_only_edit_job(&mut self) -> EditJob {
+        self.cache.apply_deferred_edits();
+        let mut jobs = self.cache.start_edit_jobs();
+        assert_eq!(jobs.len(), 1);
+        jobs.remove(0)
     }
 
     fn allocate_version(&mut self) -> Revision {
@@ -152,6 +170,7 @@ impl Fixture {
     #[track_caller]
     fn assert_idle(&mut self) {
         assert!(self.start_fetches().is_empty() && self.start_builds().is_empty());
+        assert!(self.cache.start_edit_jobs().is_empty());
     }
 }
 
@@ -227,16 +246,94 @@ fn rebuilt_index_catches_up_with_a_large_delta_in_another_build() {
     let mut fixture = Fixture::with_indexed_policy();
     assert!(fixture.add_rules(1..300));
     let rebuild = fixture.start_only_build();
-    assert!(fixture.add_rules(300..400));
+    assert!(fixture.add_rules(300..450));
     fixture.finish_build(rebuild);
-    assert_eq!(fixture.get_index().unwrap().patched_rule_count, 399);
+    assert_eq!(fixture.get_index().unwrap().patched_rule_count, 449);
     let catch_up = fixture.start_only_build();
     assert_eq!(catch_up.base.as_ref().map(|(rules, _)| rules.len()), Some(300));
-    assert!(fixture.add_rules(400..450));
+    assert!(fixture.add_rules(450..500));
     fixture.finish_build(catch_up);
     let index = fixture.get_index().unwrap();
-    assert_eq!((index.rules, index.patched_rule_count), (build_rules(0..450), 150));
+    assert_eq!((index.rules, index.patched_rule_count), (build_rules(0..500), 200));
     fixture.assert_idle();
+}
+
+#[test]
+fn edits_of_a_large_policy_reach_its_index_at_once_and_its_rules_in_a_job() {
+    let (mut fixture, id) = (Fixture::with_large_policy(), parse_id(POLICY));
+    assert!(fixture.add_rules(3_000..3_100));
+    let job = fixture.start_only_edit_job();
+    assert!(fixture.add_rules(3_100..3_101));
+    fixture.assert_idle();
+    assert_eq!(fixture.cache.policies[&id].get_rule_count(), 3_000);
+    assert_eq!(fixture.cache.list_rules(), [(id.clone(), fixture.last_version, build_rules(0..3_101))]);
+    fixture.cache.handle_edits_applied(job.run());
+    fixture.assert_idle();
+    assert_eq!(fixture.cache.policies[&id].rules, Some((fixture.last_version, build_rules(0..3_101))));
+}
+
+#[test]
+fn result_of_an_edit_job_is_ignored_after_a_replacement() {
+    let mut fixture = Fixture::with_large_policy();
+    fixture.add_rules(3_000..3_100);
+    let job = fixture.start_only_edit_job();
+    fixture.replace_policy(POLICY, &build_rules(0..2));
+    fixture.cache.handle_edits_applied(job.run());
+    fixture.run_only_build();
+    assert_eq!(fixture.count_indexed_rules(), Some(2));
+}
+
+#[test]
+fn edit_that_does_not_fit_in_a_job_discards_the_rules_the_index_and_the_running_build() {
+    let mut fixture = Fixture::with_large_policy();
+    fixture.add_rules(3_000..3_300);
+    let job = fixture.start_only_edit_job();
+    fixture.cache.handle_edits_applied(job.run());
+    let rebuild = fixture.start_only_build();
+    fixture.add_rules(0..20);
+    let job = fixture.start_only_edit_job();
+    fixture.cache.handle_edits_applied(job.run());
+    assert_eq!((fixture.count_indexed_rules(), fixture.start_fetches()), (None, vec![(POLICY.to_owned(), None)]));
+    fixture.cache.handle_fetched(HISTORY, &parse_id(POLICY), fixture.last_version, build_rules(0..5));
+    assert_eq!(fixture.finish_build(rebuild), []);
+    fixture.run_only_build();
+    assert_eq!(fixture.count_indexed_rules(), Some(5));
+}
+
+/// Jobs and builds finish in random order, between edits and replacements.
+#[test]
+fn index_of_an_edited_policy_is_always_current_and_is_eventually_rebuilt() {
+    for seed in 0..30 {
+        let (mut fixture, mut random) = (Fixture::with_large_policy(), StdRng::seed_from_u64(seed));
+        let (mut jobs, mut builds, mut rule_count) = (Vec::new(), Vec::new(), 3_000);
+        for step in 0..160 {
+            let was_current = fixture.get_index().is_some();
+            match random.random_range(if step < 100 { 0..100 } else { 50..100 }) {
+                0..2 => {
+                    rule_count = random.random_range(2_000..2_100);
+                    fixture.replace_policy(POLICY, &build_rules(0..rule_count));
+                }
+                2..50 => {
+                    let added_count = [1, 20, 150][random.random_range(0..3)];
+                    assert_eq!(fixture.add_rules(rule_count..rule_count + added_count), was_current, "seed {seed}");
+                    rule_count += added_count;
+                }
+                50..80 => jobs.pop().into_iter().for_each(|job: EditJob| fixture.cache.handle_edits_applied(job.run())),
+                _ if builds.is_empty() => {}
+                _ => {
+                    fixture.finish_build(builds.swap_remove(random.random_range(0..builds.len())));
+                    assert!(fixture.get_index().is_some() || !was_current, "seed {seed}");
+                }
+            }
+            builds.extend(fixture.start_builds());
+            jobs.extend(fixture.cache.start_edit_jobs());
+            assert_eq!(fixture.start_fetches(), [], "seed {seed}");
+            assert!(fixture.count_indexed_rules().is_none_or(|count| count == rule_count as usize), "seed {seed}");
+        }
+        assert!(jobs.is_empty() && builds.is_empty(), "seed {seed}");
+        let index = fixture.get_index().expect("no build is left");
+        assert!(!index.needs_rebuild() && index.rules == build_rules(0..rule_count), "seed {seed}");
+    }
 }
 
 #[test]
