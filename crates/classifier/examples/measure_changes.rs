@@ -1,4 +1,4 @@
-//! Measures builds and one-rule changes on ClassBench rule files, and prints a Markdown table.
+//! Measures builds and changes on ClassBench rule files, and prints a Markdown table.
 //!
 //! `cargo run --release -p epochwall-classifier --example measure_changes -- FILE...`
 
@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 const BUILD_COUNT: usize = 21;
 const WARM_CHANGE_COUNT: usize = 10_000;
+const LARGE_CHANGE_COUNT: usize = 300;
 const COLD_CHANGE_COUNT: usize = 300;
 /// Larger than the last-level cache.
 const EVICTION_BYTES: usize = 96 << 20;
@@ -44,9 +45,9 @@ static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!(
-        "| File | Build, ns per rule | Peak bytes per rule | Change, µs: p50 / p99 | Cold data | Cold data and code | Changes per rebuild |"
+        "| File | Build, ns per rule | Peak bytes per rule | Change, µs: p50 / p99 | Cold data | Cold data and code | Changes per rebuild | 100 rules, µs |"
     );
-    println!("|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|");
     for path in std::env::args().skip(1) {
         let rules = classbench::parse_rules(&std::fs::read_to_string(&path)?)?;
         let set = RuleSet::from_rules(rules.clone())?;
@@ -56,34 +57,36 @@ fn main() -> Result<(), Box<dyn Error>> {
         let peak_bytes = (PEAK_BYTES.load(Relaxed) - initial_bytes) / set.len();
         let build_ns = get_percentile(&mut build_times, 50).as_nanos() / set.len() as u128;
 
-        let (warm_times, rebuild_count) = measure_changes(rules.clone(), WARM_CHANGE_COUNT, &mut [], false)?;
+        let (warm_times, rebuild_count) = measure_changes(rules.clone(), 1, WARM_CHANGE_COUNT, &mut [], false)?;
+        let (large_times, _) = measure_changes(rules.clone(), 100, LARGE_CHANGE_COUNT, &mut [], false)?;
         let mut eviction_buffer = vec![0; EVICTION_BYTES];
-        let (cold_data_times, _) = measure_changes(rules.clone(), COLD_CHANGE_COUNT, &mut eviction_buffer, true)?;
-        let (cold_times, _) = measure_changes(rules, COLD_CHANGE_COUNT, &mut eviction_buffer, false)?;
-        let [warm, cold_data, cold] = [warm_times, cold_data_times, cold_times].map(|mut times| {
+        let (cold_data_times, _) = measure_changes(rules.clone(), 1, COLD_CHANGE_COUNT, &mut eviction_buffer, true)?;
+        let (cold_times, _) = measure_changes(rules, 1, COLD_CHANGE_COUNT, &mut eviction_buffer, false)?;
+        let [warm, cold_data, cold, large] = [warm_times, cold_data_times, cold_times, large_times].map(|mut times| {
             let [median, tail] = [50, 99].map(|percent| get_percentile(&mut times, percent).as_secs_f64() * 1e6);
             format!("{median:.1} / {tail:.1}")
         });
         println!(
-            "| {path} | {build_ns} | {peak_bytes} | {warm} | {cold_data} | {cold} | {} |",
+            "| {path} | {build_ns} | {peak_bytes} | {warm} | {cold_data} | {cold} | {} | {large} |",
             WARM_CHANGE_COUNT / rebuild_count.max(1)
         );
     }
     Ok(())
 }
 
-/// Holds back a tenth of `rules`, then alternately adds one of those and removes a random rule. Each time includes
+/// Holds back some `rules`, then alternately adds `change_size` of those and removes as many. Each time includes
 /// freeing the old version. Returns the times, and how often the index asked for a rebuild. `warms_code` changes another
 /// index between the eviction and the timed change, as on a machine where changes are frequent.
 fn measure_changes(
     mut rules: Vec<Rule>,
+    change_size: usize,
     change_count: usize,
     eviction_buffer: &mut [u8],
     warms_code: bool,
 ) -> Result<(Vec<Duration>, usize), Box<dyn Error>> {
     let mut random = StdRng::seed_from_u64(1);
     rules.shuffle(&mut random);
-    let mut absent_rules = rules.split_off(rules.len() * 9 / 10);
+    let mut absent_rules = rules.split_off(rules.len() - change_size.max(rules.len() / 10));
     let mut index = PolicyIndex::build(&RuleSet::from_rules(rules.clone())?);
     let other_index = PolicyIndex::build(&RuleSet::from_rules(rules[..rules.len().min(100)].to_vec())?);
     let other_delta = RuleDelta { added: RuleSet::from_rules(absent_rules[..1].to_vec())?, ..RuleDelta::default() };
@@ -95,16 +98,16 @@ fn measure_changes(
         } else {
             (&mut rules, &mut absent_rules, &mut delta.removed)
         };
-        let rule = source.swap_remove(random.random_range(0..source.len()));
-        *changed = RuleSet::from_rules(vec![rule.clone()])?;
-        target.push(rule);
+        let moved = Vec::from_iter((0..change_size).map(|_| source.swap_remove(random.random_range(0..source.len()))));
+        *changed = RuleSet::from_rules(moved.clone())?;
+        target.extend(moved);
         black_box(&mut *eviction_buffer).iter_mut().step_by(64).for_each(|byte| *byte = byte.wrapping_add(1));
         if warms_code {
             black_box(other_index.apply_delta(&other_delta).and_then(|index| index.apply_delta(&other_delta.invert())));
         }
         // A delta has just been decoded when an agent applies it.
         black_box(delta.iter_ids().count());
-        times.push(time_call(|| index = index.apply_delta(&delta).expect("the index is rebuilt when it asks")));
+        times.push(time_call(|| index = index.apply_delta(&delta).expect("a small delta is patched")));
         if index.needs_rebuild() {
             index = PolicyIndex::build(&RuleSet::from_rules(rules.clone())?);
             rebuild_count += 1;

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use epochwall_policy::{Id, Rule, RuleErrorKind, RulePatch, RuleSet, rule_array, testing::RuleGenerator};
+use epochwall_policy::{
+    Action, Direction, Id, PortRange, Rule, RuleErrorKind, RuleFields, RulePatch, RuleSet, rule_array,
+    testing::RuleGenerator,
+};
 use rand::Rng;
 
 fn copy_through_binary_form(rules: &RuleSet) -> RuleSet {
@@ -112,4 +115,19 @@ fn damaged_bytes_are_refused_or_decode_to_a_canonical_set() {
         }
     }
     assert!(accepted_count > 100 && accepted_count < encoded.len() * 7, "{accepted_count} accepted");
+}
+
+/// A record at the end of a chunk has no bytes after it, and the longest record fills the decoder's window.
+#[test]
+fn decoded_fields_equal_those_of_the_encoded_rules() {
+    let mut rules = RuleGenerator::new(9).generate_rules(2_000);
+    let (prefix, ports) = ("ffff::ffff/128".parse().ok(), PortRange { first: 1, last: u16::MAX });
+    let mut longest = Rule::new("z".repeat(Id::MAX_LENGTH).parse().unwrap(), u32::MAX, Direction::Egress, Action::Deny);
+    longest = Rule { protocol: Some(6), source: prefix, destination: prefix, ..longest };
+    rules.push(Rule { source_ports: ports, destination_ports: ports, ..longest });
+    rules.sort_by(|left, right| left.id.cmp(&right.id));
+    let (set, mut fields) = (RuleSet::from_rules(rules.clone()).unwrap(), Vec::new());
+    set.visit_fields(|rule| fields.push(*rule));
+    assert_eq!(fields, Vec::from_iter(rules.iter().map(RuleFields::from)));
+    assert_eq!(Vec::from_iter(set.iter()), rules);
 }

@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use epochwall_policy::Id;
 
 use super::{Agent, AgentAction, EditResult, RuleIndex};
-use crate::{Revision, Time};
 use crate::messages::AgentToRelay;
 use crate::state::get_policy_owner;
+use crate::{Revision, Time};
 
 /// The largest rule count of each size class but the last.
 const SIZE_CLASS_LIMITS: [usize; 2] = [2_048, 24_576];

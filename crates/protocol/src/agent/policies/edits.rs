@@ -102,7 +102,8 @@ impl<I: RuleIndex> CachedPolicy<I> {
 
     pub(super) fn needs_edit_job(&self) -> bool {
         self.get_rule_count() > MAX_INLINE_POLICY_RULES
-            && self.iter_applicable_edits().map(|edit| edit.delta.count_rules()).sum::<usize>() > MAX_INLINE_EDITED_RULES
+            && self.iter_applicable_edits().map(|edit| edit.delta.count_rules()).sum::<usize>()
+                > MAX_INLINE_EDITED_RULES
     }
 
     /// Returns the newest rules that the edits lead to.

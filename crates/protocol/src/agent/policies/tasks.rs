@@ -75,7 +75,8 @@ impl<I: RuleIndex> PolicyCache<I> {
         let is_missing = |(id, policy): &(&Id, &CachedPolicy<I>)| {
             let reachable = policy.get_reachable_version();
             let mut fetches = self.fetches.iter().filter(|(task, _)| task.policy == **id);
-            reachable < policy.announced && !fetches.any(|(task, version)| task.key.is_none() || *version > Some(reachable))
+            reachable < policy.announced
+                && !fetches.any(|(task, version)| task.key.is_none() || *version > Some(reachable))
         };
         let missing = self.policies.iter().filter(is_missing);
         let missing = missing.map(|(id, policy)| policy.create_task(id, get_gate_priority(id, urgent_ids)));
