@@ -44,6 +44,7 @@ impl AgentNode {
             AgentAction::BuildIndex { build, rules, base, priority } => {
                 tokio::spawn(self.clone().build_index(build, rules, base, priority));
             }
+            AgentAction::ApplyEdits(job) => drop(tokio::spawn(self.clone().apply_edits(job))),
             AgentAction::CreateTable(vm) => {
                 let table = self.datapath.create_connection_table();
                 if let Some(status) = core.agent.list_vm_statuses(Time::ZERO).find(|status| status.vm == vm) {

@@ -22,6 +22,7 @@ use epochwall_policy::{Id, RuleDelta, RuleSet, VmIdentity};
 
 pub use self::builds::BuildPriority;
 pub use self::grants::{Admission, ReleaseError, TABLE_DELIVERY_TIMEOUT};
+pub use self::policies::{EditJob, EditResult};
 pub use self::restart::SavedAgent;
 use crate::command::SessionSecret;
 use crate::messages::{AgentToRelay, Handoff, Peer, RelayToAgent};
@@ -89,6 +90,8 @@ pub enum AgentAction<I> {
         base: Option<(RuleSet, I)>,
         priority: BuildPriority,
     },
+    /// Run the job on another thread, and pass the result to [`Agent::handle_edits_applied`].
+    ApplyEdits(EditJob),
     /// Give the VM an empty connection table.
     CreateTable(Id),
     DropTable(Id),

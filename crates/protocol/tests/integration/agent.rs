@@ -273,9 +273,9 @@ fn rebuilt_index_catches_up_with_edits_that_were_deferred_during_the_rebuild() {
 #[test]
 fn rebuild_does_not_wait_for_the_timer_after_many_changed_rules() {
     let mut fixture = AgentFixture::open_gate();
-    fixture.edit_policy(&[], &Vec::from_iter(2..2_000));
+    fixture.edit_policy(&[], &Vec::from_iter(2..1_000));
     assert!(fixture.builds.is_empty());
-    fixture.edit_policy(&[], &[2_000]);
+    fixture.edit_policy(&[], &Vec::from_iter(1_000..=2_000));
     fixture.finish_build(&Vec::from_iter(1..=2_000));
 }
 

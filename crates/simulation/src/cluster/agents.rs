@@ -215,6 +215,7 @@ impl Cluster {
                 let delay = self.config.build_duration + self.generate_latency();
                 self.schedule(node, delay, Input::IndexBuilt(build, rules));
             }
+            AgentAction::ApplyEdits(_) => unreachable!("no simulated policy is large enough for an edit job"),
             AgentAction::CreateTable(vm) => drop(self.oracle.get_tables(node).insert(vm, BTreeSet::new())),
             AgentAction::DropTable(vm) => drop(self.oracle.get_tables(node).remove(&vm)),
             AgentAction::SetGates { lease_deadline, gates } => {
