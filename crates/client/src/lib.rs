@@ -14,6 +14,8 @@ pub use self::request::{Client, WriteOptions};
 
 /// The response header that holds the API URL of the current leader.
 pub const LEADER_HEADER: &str = "epochwall-leader";
+/// The response header of `/healthz` on a leader that has lost contact with the majority.
+pub const ISOLATED_HEADER: &str = "epochwall-isolated";
 /// The request header that makes a repeated write take effect once.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// The request header that makes a write take effect only after the write with this idempotency key has.

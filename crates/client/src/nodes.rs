@@ -17,14 +17,20 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::ClientError;
 use crate::connector::LimitedConnector;
+use crate::{ClientError, ISOLATED_HEADER};
 
 /// Shorter than the server's idle timeout, so that the client closes an idle connection first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a node may be quiet while a request is outstanding before it is probed.
-const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// The time for a probe that needs a new connection, in round trips.
+const PROBE_ROUND_TRIP_COUNT: u32 = 5;
+/// Added to that time, for the node's scheduling delays.
+const PROBE_MARGIN: Duration = Duration::from_millis(100);
+/// The limit of that sum, which also applies to a node that has not answered yet.
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(750);
 /// How long a failed node is passed over, even if another node names it as the leader.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
 
@@ -68,6 +74,8 @@ pub(crate) struct Node {
     pub url: String,
     health_uri: Uri,
     last_response: Mutex<Option<Instant>>,
+    /// An upper bound of the round trip.
+    shortest_exchange: Mutex<Duration>,
     last_failure: Mutex<Option<Instant>>,
     /// Lets all requests that are outstanding on this node share one probe.
     probe_lock: tokio::sync::Mutex<()>,
@@ -84,12 +92,15 @@ impl Node {
             url: url.to_owned(),
             health_uri,
             last_response: Mutex::default(),
+            shortest_exchange: Mutex::new(MAX_PROBE_TIMEOUT),
             last_failure: Mutex::default(),
             probe_lock: tokio::sync::Mutex::default(),
         })
     }
 
-    pub fn record_response(&self) {
+    pub fn record_response(&self, sent_at: Instant) {
+        let mut shortest_exchange = self.shortest_exchange.lock();
+        *shortest_exchange = sent_at.elapsed().min(*shortest_exchange);
         *self.last_response.lock() = Some(Instant::now());
     }
 
@@ -97,25 +108,28 @@ impl Node {
         self.last_failure.lock().is_some_and(|time| time.elapsed() < AVOIDANCE_PERIOD)
     }
 
-    /// Returns once the node has left a health probe unanswered for `probe_timeout`. A write may rightly wait for many
-    /// seconds, so its own duration says nothing about the node.
-    pub async fn wait_until_silent(&self, http: &HttpClient, probe_timeout: Duration) {
+    /// Returns once the node has been silent, or has led without a majority, for `timeout_factor` probe
+    /// timeouts. A write may rightly wait for many seconds, so its own duration says nothing.
+    pub async fn wait_until_silent(&self, http: &HttpClient, timeout_factor: u32) {
         let probe = || async {
             let _guard = self.probe_lock.lock().await;
             while self.last_response.lock().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL) {
-                match http.get(self.health_uri.clone()).await {
-                    Ok(response) => {
-                        self.record_response();
-                        // Reading the body returns the connection to the pool.
-                        let _ = response.into_body().collect().await;
+                let sent_at = Instant::now();
+                if let Ok(response) = http.get(self.health_uri.clone()).await {
+                    let is_isolated = response.headers().contains_key(ISOLATED_HEADER);
+                    // Reading the body returns the connection to the pool.
+                    let _ = response.into_body().collect().await;
+                    if !is_isolated {
+                        return self.record_response(sent_at);
                     }
-                    Err(_) => sleep(PROBE_INTERVAL).await,
                 }
+                sleep(PROBE_INTERVAL).await;
             }
         };
         loop {
             sleep(PROBE_INTERVAL).await;
-            if timeout(probe_timeout, probe()).await.is_err() {
+            let probe_timeout = PROBE_MARGIN + *self.shortest_exchange.lock() * PROBE_ROUND_TRIP_COUNT;
+            if timeout(probe_timeout.min(MAX_PROBE_TIMEOUT).saturating_mul(timeout_factor), probe()).await.is_err() {
                 return;
             }
         }

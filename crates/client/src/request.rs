@@ -22,8 +22,8 @@ use crate::{
 
 /// How long after its timeout a call still waits for the server's 504, which says whether the write was committed.
 const TIMEOUT_GRACE: Duration = Duration::from_secs(2);
-/// Doubles each time that all nodes have failed, so that a slow network is not mistaken for silent nodes forever.
-const INITIAL_PROBE_TIMEOUT: Duration = Duration::from_millis(750);
+/// How long a refusal waits for an overdue attempt, which may be its cause and have the real answer.
+const OVERDUE_ANSWER_TIMEOUT: Duration = Duration::from_millis(750);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// How a write is applied and awaited.
@@ -157,23 +157,28 @@ impl Client {
         decode_json(self.send(call).await?).await
     }
 
+    /// An attempt on a node that seems silent becomes *overdue*: it stays open beside the next one, and the first success
+    /// counts. So suspecting a node that is only slow costs no time, and the idempotency key makes it safe.
     async fn send(&self, call: Call) -> Result<Response<Incoming>, ClientError> {
         let deadline = Instant::now() + call.timeout;
         let node_count = self.nodes.nodes.len();
-        let mut probe_timeout = INITIAL_PROBE_TIMEOUT;
+        // It doubles each time that all nodes have failed, so that a slow network is not mistaken for silent nodes forever.
+        let mut probe_timeout_factor: u32 = 1;
         let mut effect = PossibleEffect::default();
+        let mut overdue_attempt = None;
         let mut outage_start = None;
         let mut attempt_count = 0;
         loop {
             let attempt_start = Instant::now();
             let index = self.nodes.get_preferred_index();
             let node = &self.nodes.nodes[index];
+            let mut attempt = Box::pin(timeout_at(deadline + TIMEOUT_GRACE, self.send_attempt(node, &call, deadline)));
             let result = tokio::select! {
                 biased;
-                result = timeout_at(deadline + TIMEOUT_GRACE, self.send_attempt(node, &call, deadline)) => {
-                    result.unwrap_or_else(|_| Err(Failure::from_message(node, "the request timed out")))
-                }
-                () = node.wait_until_silent(&self.nodes.http, probe_timeout), if node_count > 1 => {
+                response = wait_for_success(&mut overdue_attempt) => return Ok(response),
+                result = &mut attempt => result.unwrap_or_else(|_| Err(Failure::from_message(node, "the request timed out"))),
+                () = node.wait_until_silent(&self.nodes.http, probe_timeout_factor), if node_count > 1 => {
+                    overdue_attempt = Some(Box::pin(async move { attempt.await.ok()?.ok() }));
                     Err(Failure::from_message(node, "the node stopped responding"))
                 }
             };
@@ -185,12 +190,18 @@ impl Client {
                 effect.record_attempt(&error);
             }
             if !is_retryable {
+                let wait_until = deadline.min(Instant::now() + OVERDUE_ANSWER_TIMEOUT);
+                if let Some(attempt) = overdue_attempt
+                    && let Ok(Some(response)) = timeout_at(wait_until, attempt).await
+                {
+                    return Ok(response);
+                }
                 return Err(effect.annotate_error(error));
             }
             self.nodes.record_failure(index);
             attempt_count += 1;
             if attempt_count % node_count == 0 {
-                probe_timeout = (probe_timeout * 2).min(call.timeout.max(INITIAL_PROBE_TIMEOUT));
+                probe_timeout_factor = probe_timeout_factor.saturating_mul(2);
                 sleep(RETRY_DELAY).await;
             }
             if was_sent && attempt_start.elapsed() > self.connect_timeout {
@@ -212,9 +223,10 @@ impl Client {
         *request.headers_mut() = call.headers.clone();
         request.headers_mut().insert(AUTHORIZATION, self.authorization.clone());
         request.headers_mut().insert(FAILOVER_HEADER, HeaderValue::from_static("true"));
+        let sent_at = Instant::now();
         let response =
             self.nodes.http.request(request).await.map_err(|error| Failure::from_http_error(node, &error))?;
-        node.record_response();
+        node.record_response(sent_at);
         if let Some(leader) = response.headers().get(LEADER_HEADER).and_then(|value| value.to_str().ok()) {
             self.nodes.record_leader(leader);
         }
@@ -227,6 +239,17 @@ impl Client {
         let is_retryable = status == StatusCode::SERVICE_UNAVAILABLE || matches!(error, ClientError::Unreachable(_));
         Err(Failure { error, is_retryable, was_sent: true })
     }
+}
+
+/// Never returns if there is no `attempt`, or if it fails.
+async fn wait_for_success<T>(attempt: &mut Option<impl Future<Output = Option<T>> + Unpin>) -> T {
+    if let Some(future) = attempt
+        && let Some(response) = future.await
+    {
+        return response;
+    }
+    *attempt = None;
+    std::future::pending().await
 }
 
 /// What the failed attempts at one write may have done.

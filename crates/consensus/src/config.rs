@@ -17,7 +17,7 @@ pub struct ConsensusConfig {
     /// Memory-backed directory that survives a process restart but not a reboot [default: /dev/shm/epochwall-UID]
     #[arg(long, env = "EPOCHWALL_RUNTIME_DIRECTORY", value_name = "DIRECTORY")]
     pub runtime_directory: Option<PathBuf>,
-    /// An election starts after the leader has been silent for 1.5 to 2 times this long
+    /// An election starts after the leader has been silent for this long, or at once if its process exits
     #[arg(long, env = "EPOCHWALL_ELECTION_TIMEOUT_MS", value_name = "MS")]
     #[arg(default_value_t = DEFAULT_ELECTION_TIMEOUT_MS, value_parser = value_parser!(u64).range(60..=60_000))]
     pub election_timeout_ms: u64,
@@ -51,7 +51,7 @@ impl ConsensusConfig {
             election_timeout_min: self.election_timeout_ms / 2,
             election_timeout_max: self.election_timeout_ms,
             heartbeat_interval: self.get_heartbeat_interval().as_millis() as u64,
-            // Admission enables elections.
+            // `elections` starts every campaign.
             enable_elect: false,
             enable_pre_vote: Some(true),
             // A restored leader would skip the pre-vote.

@@ -26,7 +26,7 @@ use crate::storage::Storage;
 use crate::types::{Data, Peer};
 use crate::{
     ConsensusConfig, MAX_ENTRY_BYTES, MembershipError, ProposeError, QuorumError, StateMachine, Status, admission,
-    maintenance, status,
+    elections, maintenance, status,
 };
 
 const QUEUE_CAPACITY: usize = 1 << 16;
@@ -216,16 +216,23 @@ impl<M: StateMachine> Consensus<M> {
         self.node.remove_voter(id).await
     }
 
-    /// On the leader, returns once the voter `id` leads.
-    pub async fn transfer_leadership(&self, id: &Id) -> Result<(), MembershipError> {
+    /// On the leader, hands over to the voter `id`, or with `None` to the responsive voter with the longest log. Returns
+    /// the successor once it leads. Writes pause for one election, and no transfer starts toward a voter that lags.
+    pub async fn transfer_leadership(&self, id: Option<&Id>) -> Result<Id, MembershipError> {
         self.node.transfer_leadership(id).await
+    }
+
+    /// Returns whether this node leads, but has lacked a majority for so long that the others may soon replace it.
+    pub fn is_isolated_leader(&self) -> bool {
+        let quorum_age = self.node.get_leading_instance().and_then(|instance| instance.get_quorum_age());
+        quorum_age.is_some_and(|age| age > self.node.config.get_election_timeout() / 2)
     }
 
     /// Transfers leadership if this node leads, stops the node and releases its data directory.
     pub async fn shut_down(&self) {
         if let Some(successor) =
             self.node.get_leading_instance().and_then(|instance| self.node.find_successor(&instance))
-            && let Err(error) = self.node.transfer_leadership(&successor).await
+            && let Err(error) = self.node.transfer_leadership(Some(&successor)).await
         {
             tracing::warn!(%successor, %error, "stopping without a transfer of leadership");
         }
@@ -258,7 +265,8 @@ async fn run_tasks(
     tasks.spawn(admission::run_admission(Arc::clone(node)));
     tasks.spawn(status::run_status_updates(Arc::clone(node)));
     tasks.spawn(maintenance::run_compaction(Arc::clone(node)));
-    tasks.spawn(maintenance::run_campaign_delays(Arc::clone(node)));
+    tasks.spawn(elections::run_elections(Arc::clone(node)));
+    tasks.spawn(elections::run_campaign_delays(Arc::clone(node)));
     tasks.spawn(maintenance::run_leader_checks(Arc::clone(node)));
     tasks.spawn(run_read_index_requests(Arc::clone(node), read_index_requests));
     tasks.spawn(run_detached_proposals(Arc::clone(node), detached_proposals));

@@ -36,6 +36,8 @@ pub enum MembershipError {
     NotVoter(Id),
     #[error("store {0} is unreachable or has not caught up with the log; repeat the request when it has")]
     Lagging(Id),
+    #[error("no other voter is responsive")]
+    NoSuccessor,
     #[error("without store {0}, no majority of the remaining voters would be reachable")]
     QuorumAtRisk(Id),
     #[error("the change did not complete within the timeout and may still take effect")]

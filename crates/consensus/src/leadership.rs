@@ -62,14 +62,15 @@ impl Node {
         caught_up.await.is_ok() && self.is_responsive(instance, raft_id)
     }
 
-    pub async fn transfer_leadership(&self, name: &Id) -> Result<(), MembershipError> {
+    pub async fn transfer_leadership(&self, name: Option<&Id>) -> Result<Id, MembershipError> {
         // A leader that has removed itself is about to step down, and would never learn who succeeds it.
         let is_member = |instance: &Arc<Instance>| is_voter(instance.get_membership().membership(), instance.raft_id);
         let instance = self.get_leading_instance().filter(is_member).ok_or(MembershipError::NotLeader)?;
+        let name = &name.cloned().or_else(|| self.find_best_follower(&instance)).ok_or(MembershipError::NoSuccessor)?;
         let target = find_voter_id(instance.get_membership().membership(), name);
         let target = target.ok_or_else(|| MembershipError::NotVoter(name.clone()))?;
         if target == instance.raft_id {
-            return Ok(());
+            return Ok(name.clone());
         }
         // Writes stop during a transfer, so one that cannot succeed must not start.
         if !self.wait_until_caught_up(&instance, target).await {
@@ -79,7 +80,7 @@ impl Node {
         let mut status = self.status.subscribe();
         let transfer = async {
             instance.raft.trigger().transfer_leader(target).await.ok()?;
-            status.wait_for(|status| status.leader.as_ref() == Some(name)).await.ok().map(drop)
+            status.wait_for(|status| status.leader.as_ref() == Some(name)).await.ok().map(|_| name.clone())
         };
         timeout(4 * self.config.get_election_timeout(), transfer)
             .await
@@ -88,14 +89,20 @@ impl Node {
             .ok_or(MembershipError::OutcomeUnknown)
     }
 
-    /// The responsive voter with the longest log, provided that the responsive voters can elect it without this node.
+    /// The best follower, provided that the responsive voters can elect it without this node.
     pub fn find_successor(&self, instance: &Instance) -> Option<Id> {
         let stored = instance.get_membership();
         let membership = stored.membership();
         let is_available = |raft_id| raft_id != instance.raft_id && self.is_responsive(instance, raft_id);
-        if !membership.get_joint_config().iter().all(|voters| is_majority(voters, is_available)) {
-            return None;
-        }
+        let is_electable = membership.get_joint_config().iter().all(|voters| is_majority(voters, is_available));
+        self.find_best_follower(instance).filter(|_| is_electable)
+    }
+
+    /// The responsive voter with the longest log.
+    fn find_best_follower(&self, instance: &Instance) -> Option<Id> {
+        let stored = instance.get_membership();
+        let membership = stored.membership();
+        let is_available = |raft_id| raft_id != instance.raft_id && self.is_responsive(instance, raft_id);
         let matched = instance.raft.data_metrics().borrow_watched().replication.clone()?;
         let candidates = membership.voter_ids().filter(|raft_id| is_available(*raft_id));
         let successor = candidates.max_by_key(|raft_id| matched.get(raft_id).map(LogIdOptionExt::next_index))?;

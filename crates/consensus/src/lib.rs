@@ -7,6 +7,7 @@
 mod admission;
 mod config;
 mod consensus;
+mod elections;
 mod error;
 mod leadership;
 mod machine;

@@ -1,4 +1,4 @@
-//! Periodic work: compaction, election delays, and the checks by which a leader notices that it should not lead.
+//! Periodic work: compaction, and the checks by which a leader notices that it should not lead.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::node::{Instance, Node};
 use crate::types::LogId;
@@ -17,8 +17,6 @@ const MAX_INTERVALS_WITHOUT_QUORUM: u32 = 12;
 /// A leader hands over when its disk is this far behind the commits. The followers commit without it meanwhile, but it
 /// must hold the unwritten entries in memory.
 const MAX_DISK_LAG: Duration = Duration::from_secs(2);
-/// Keeps one long stall of the disk from delaying elections long after it has ended.
-const MAX_CAMPAIGN_DELAY: Duration = Duration::from_secs(10);
 
 pub(crate) async fn run_compaction(node: Arc<Node>) -> anyhow::Result<()> {
     // Voters apply the same entries, and should not all write their snapshots at the same time.
@@ -46,31 +44,6 @@ pub(crate) async fn run_compaction(node: Arc<Node>) -> anyhow::Result<()> {
     }
 }
 
-/// Stretches the election timeout with the time that a vote takes to save. Otherwise every election on disks slower
-/// than the timeout is superseded by the next before its votes arrive.
-pub(crate) async fn run_campaign_delays(node: Arc<Node>) -> anyhow::Result<()> {
-    let mut votes = node.storage.log.watch_vote();
-    loop {
-        votes.changed().await?;
-        let Some(instance) = node.get_instance() else { continue };
-        let set_delayed = |is_delayed| {
-            instance.is_campaign_delayed.store(is_delayed, Ordering::Relaxed);
-            instance.update_campaign_permission();
-        };
-        set_delayed(true);
-        // A committed vote ends the election, and the leader's lease takes over.
-        while votes.borrow_and_update().is_some_and(|vote| !vote.committed) {
-            let start = Instant::now();
-            node.storage.log.flush().await?;
-            let delay = start.elapsed().mul_f64(rand::random_range(2.0..4.0)).min(MAX_CAMPAIGN_DELAY);
-            if timeout(delay, votes.changed()).await.is_err() {
-                break;
-            }
-        }
-        set_delayed(false);
-    }
-}
-
 pub(crate) async fn run_leader_checks(node: Arc<Node>) -> anyhow::Result<()> {
     let (mut intervals_without_quorum, mut unwritten_commit) = (0, None);
     loop {
@@ -92,7 +65,7 @@ pub(crate) async fn run_leader_checks(node: Arc<Node>) -> anyhow::Result<()> {
         {
             tracing::warn!(?disk_lag, %successor, "handing over leadership: the disk is slower than the followers'");
             // It times out if this node cannot save the successor's vote.
-            let _ = node.transfer_leadership(&successor).await;
+            let _ = node.transfer_leadership(Some(&successor)).await;
         } else if instance.get_membership().membership().get_joint_config().len() > 1 {
             let node = Arc::clone(&node);
             tokio::spawn(async move { node.finish_abandoned_change(&instance).await });

@@ -48,13 +48,13 @@ pub(crate) struct Instance {
     pub is_excluded: AtomicBool,
     /// Set while an election in which this node has voted may still be waiting for slow disks.
     pub is_campaign_delayed: AtomicBool,
+    /// Set while this node considers its leader failed.
+    pub suspected_since: watch::Sender<Option<tokio::time::Instant>>,
 }
 
 impl Instance {
-    /// Must follow every change of `required_log_id` to `None`, and of `is_campaign_delayed`.
-    pub fn update_campaign_permission(&self) {
-        let may_campaign = self.required_log_id.lock().is_none() && !self.is_campaign_delayed.load(Ordering::Relaxed);
-        self.raft.runtime_config().elect(may_campaign);
+    pub fn may_campaign(&self) -> bool {
+        self.required_log_id.lock().is_none() && !self.is_campaign_delayed.load(Ordering::Relaxed)
     }
 
     /// The newest membership, committed or not.

@@ -127,7 +127,8 @@ pub async fn remove_voter(Extension(call): CallExtension, PathId(id): PathId) ->
 pub async fn transfer_leadership(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
     let leadership: Leadership = call.parse_body().await?;
-    change_membership(&call, call.api.store.get_consensus().transfer_leadership(&leadership.leader)).await?;
+    let transfer = call.api.store.get_consensus().transfer_leadership(Some(&leadership.leader));
+    change_membership(&call, async { transfer.await.map(drop) }).await?;
     Ok(encode_json(&leadership))
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use epochwall_client::ISOLATED_HEADER;
 use epochwall_client::types::Problem;
 
 use crate::Api;
@@ -12,8 +13,8 @@ use crate::error::{ApiError, Result};
 
 /// Succeeds while the process runs.
 #[utoipa::path(get, path = "/healthz", tag = "node", responses((status = 200, description = "Alive.", body = String)))]
-pub async fn get_health() -> &'static str {
-    "ok\n"
+pub async fn get_health(State(api): State<Arc<Api>>) -> impl IntoResponse {
+    (api.store.get_consensus().is_isolated_leader().then_some([(ISOLATED_HEADER, "true")]), "ok\n")
 }
 
 /// Succeeds while this node is an admitted voter and knows a leader.

@@ -190,6 +190,7 @@ async fn start_instance(
         required_log_id: required_log_id.into(),
         is_excluded: false.into(),
         is_campaign_delayed: false.into(),
+        suspected_since: Default::default(),
     });
     if required_log_id.is_none() {
         enable_instance(node, &instance).await?;
@@ -202,7 +203,6 @@ async fn start_instance(
 async fn enable_instance(node: &Node, instance: &Instance) -> anyhow::Result<()> {
     node.storage.log.set_mark_owner(Some((instance.cluster_id, instance.raft_id))).await?;
     *instance.required_log_id.lock() = None;
-    instance.update_campaign_permission();
     let is_sole_voter = |membership: &_| is_voter(membership, instance.raft_id) && membership.voter_ids().count() == 1;
     if node.storage.get_membership().as_ref().is_some_and(is_sole_voter) {
         instance.raft.trigger().elect(false).await?;

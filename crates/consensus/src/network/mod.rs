@@ -20,7 +20,7 @@ use crate::MAX_ENTRY_BYTES;
 use crate::types::{Peer, RaftId, Types, Vote};
 
 pub(crate) const RAFT_SERVICE: Service = Service {
-    name: "epochwall/raft/1",
+    name: "epochwall/raft/2",
     client_roles: &[Role::Store],
     max_client_message_bytes: MAX_ENTRY_BYTES,
     max_server_message_bytes: 1 << 20,
@@ -42,6 +42,8 @@ pub(crate) enum Request {
     ReadIndex { cluster_id: u64 },
     /// Closes the link unless the receiver runs under exactly these ids.
     Raft { cluster_id: u64, target: RaftId, request: RaftRequest },
+    /// Never answered. The sender waits for the link to close.
+    Idle,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use epochwall_transport::Link;
 use super::append::serve_append_stream;
 use super::snapshot::receive_snapshot;
 use super::{REQUEST_TIMEOUT, RaftRequest, Request, run_with_timeout};
+use crate::elections::admit_pre_vote;
 use crate::node::{Instance, Node};
 use crate::types::{LogId, Peer, RaftId};
 
@@ -39,6 +40,7 @@ async fn serve_requests(node: &Node, mut link: Link) -> anyhow::Result<()> {
                 check_cluster_id(node, cluster_id)?;
                 link.sender.send(&node.confirm_leadership().await.ok().map(|confirmation| confirmation.read_index));
             }
+            Request::Idle => {}
             Request::Raft { cluster_id, target, request } => {
                 check_cluster_id(node, cluster_id)?;
                 let instance = find_instance(node, target)?;
@@ -52,6 +54,10 @@ async fn serve_requests(node: &Node, mut link: Link) -> anyhow::Result<()> {
                     }
                     RaftRequest::PreVote(request) => {
                         check_candidate(&instance, request.last_log_id)?;
+                        ensure!(
+                            admit_pre_vote(node, &instance, &request).await,
+                            "this node supports its leader or itself"
+                        );
                         link.sender.send(&raft.pre_vote(request).await?);
                     }
                     RaftRequest::TransferLeader(request) => {

@@ -266,7 +266,7 @@ impl Cluster {
             while let leader = self.wait_for_leader().await
                 && leader != index
             {
-                let _ = self.get_consensus(leader).transfer_leadership(&self.stores[index].id).await;
+                let _ = self.get_consensus(leader).transfer_leadership(Some(&self.stores[index].id)).await;
             }
         };
         tokio::time::timeout(TEST_TIMEOUT, transfer).await.expect("leadership was not transferred");

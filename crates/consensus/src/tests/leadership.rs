@@ -6,7 +6,7 @@ use tokio::time::timeout;
 
 use super::cluster::{Cluster, ELECTION_TIMEOUT};
 use super::{TEST_TIMEOUT, wait_until};
-use crate::ProposeError;
+use crate::{MembershipError, ProposeError};
 
 #[tokio::test]
 async fn an_isolated_leader_confirms_nothing_and_its_entries_are_replaced() {
@@ -76,4 +76,45 @@ async fn confirmation_does_not_wait_for_the_state_machine_or_the_log() {
     }
     set_stalled(&cluster, false, 3);
     cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn a_leader_hands_over_to_its_only_responsive_follower() {
+    let mut cluster = Cluster::start_with_stable_leader().await;
+    cluster.kill_stores([1]).await;
+    cluster.write_entries(3).await;
+    assert_eq!(cluster.get_consensus(0).transfer_leadership(None).await, Ok(cluster.stores[2].id.clone()));
+    assert_eq!(cluster.get_consensus(0).transfer_leadership(None).await, Err(MembershipError::NotLeader));
+    cluster.write_entry(2).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_exits_is_replaced_without_the_election_timeout() {
+    let mut cluster = Cluster::create(3, 3).await;
+    // Only a detected exit can start an election before the test times out.
+    let election_timeout = TEST_TIMEOUT + std::time::Duration::from_secs(10);
+    cluster.stores.iter_mut().for_each(|store| store.config.election_timeout_ms = election_timeout.as_millis() as u64);
+    cluster.start_stores(0..3).await;
+    wait_until("every store runs Raft", || (0..3).all(|index| cluster.get_raft_id(index).is_some())).await;
+    cluster.get_consensus(0).node.get_instance().unwrap().raft.trigger().elect(false).await.unwrap();
+    wait_until("store 0 leads", || cluster.get_status(0).is_leader).await;
+    // After a transfer, both followers have their membership, and link to the leader at once.
+    cluster.move_leadership(1).await;
+    cluster.move_leadership(0).await;
+    cluster.write_entries(20).await;
+    let term = cluster.get_status(0).term;
+    cluster.kill_stores([0]).await;
+    wait_until("another store leads", || [1, 2].iter().any(|index| cluster.get_status(*index).is_leader)).await;
+    assert_eq!(cluster.get_status(cluster.wait_for_leader().await).term, term + 1, "the vote must not split");
+}
+
+#[tokio::test]
+async fn a_follower_that_alone_suspects_the_leader_deposes_nobody() {
+    let mut cluster = Cluster::start_with_stable_leader().await;
+    let (term, follower) = (cluster.get_status(0).term, cluster.get_consensus(1).node.get_instance().unwrap());
+    cluster.block_connections(&[0], &[1]);
+    wait_until("store 1 suspects the leader", || follower.suspected_since.borrow().is_some()).await;
+    tokio::time::sleep(cluster.stores[1].config.get_election_timeout()).await;
+    assert_eq!(cluster.get_consensus(0).confirm_leadership().await, Ok(term));
+    cluster.write_entry(0).await;
 }

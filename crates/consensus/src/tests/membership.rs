@@ -57,8 +57,8 @@ async fn impossible_changes_are_refused() {
     let leader = cluster.get_consensus(0);
     assert_eq!(cluster.get_consensus(1).remove_voter(&stopped).await, Err(MembershipError::NotLeader));
     assert_eq!(leader.remove_voter(&running).await, Err(MembershipError::QuorumAtRisk(running)));
-    assert_eq!(leader.transfer_leadership(&stopped).await, Err(MembershipError::Lagging(stopped.clone())));
-    assert_eq!(leader.transfer_leadership(&unknown).await, Err(MembershipError::NotVoter(unknown.clone())));
+    assert_eq!(leader.transfer_leadership(Some(&stopped)).await, Err(MembershipError::Lagging(stopped.clone())));
+    assert_eq!(leader.transfer_leadership(Some(&unknown)).await, Err(MembershipError::NotVoter(unknown.clone())));
     assert_eq!(leader.remove_voter(&unknown).await, Err(MembershipError::NotVoter(unknown.clone())));
     assert_eq!(leader.add_voter(&unknown).await, Err(MembershipError::UnknownNode(unknown)));
     assert_eq!(leader.remove_voter(&stopped).await, Ok(()));
