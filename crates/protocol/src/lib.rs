@@ -1,20 +1,21 @@
 //! The Epochwall control protocol as state machines with no I/O and no clock: events and time in, actions out.
 //!
 //! A rule change flows through the modules in this order: a [`command`] is committed and applied to the replicated
-//! [`state`]; the [`leader`] streams it to each [`relay`]; the relay sends each affected [`agent`] an update; the agent enforces
-//! it and reports back; the leader acknowledges it.
+//! [`state`]; each [`store`] node derives its effects; the [`leader`] sends them through a [`relay`] to each affected [`agent`];
+//! the agent enforces them and reports back; the leader acknowledges the change. A [`lease`] bounds the wait for a silent host.
 
 pub mod agent;
 pub mod budget;
 pub mod command;
 pub mod leader;
+pub mod lease;
 pub mod lineage;
 pub mod messages;
 pub mod relay;
 pub mod released;
-pub mod replica;
 pub mod state;
-pub mod witness;
+pub mod store;
+pub mod timing;
 
 /// A position in the replicated log.
 pub type Revision = u64;
@@ -33,11 +34,8 @@ pub type Time = std::time::Duration;
 /// Names one connection of a node. A link delivers in order until it closes, and its id is never reused.
 pub type LinkId = u64;
 
-/// The longest lease that a cluster can have.
-pub const MAX_LEASE: std::time::Duration = std::time::Duration::from_secs(600);
-
 /// Where a node is, and how other nodes reach it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Location {
     pub address: String,
     /// Names the nodes that fail together.

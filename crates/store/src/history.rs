@@ -7,13 +7,12 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use epochwall_clock::sleep_on_authority_clock;
 use epochwall_consensus::{CommittedEntry, StateMachine};
 use epochwall_policy::Id;
+use epochwall_protocol::HistoryId;
+use epochwall_protocol::lease::{LeaseCommand, SetKind, SetStatus};
 use epochwall_protocol::lineage::{Continuity, Proof};
-use epochwall_protocol::messages::Entry;
 use epochwall_protocol::state::{State, Tables};
-use epochwall_protocol::{HistoryId, add_drift_margin};
 use parking_lot::Mutex;
 
 const _: () = assert!(epochwall_consensus::TERMS_PER_ERA == epochwall_protocol::lineage::TERMS_PER_ERA);
@@ -39,26 +38,21 @@ pub struct RestoreOptions<'a> {
     pub is_stop_confirmed: bool,
 }
 
-/// Starts a new history from `tables`, after waiting out the leases of the old one.
+/// Starts a new history from `tables`. Its first leader waits out the leases of the old one.
 ///
-/// Every store node and relay of the old history must be stopped, which is checked for those whose addresses are known.
+/// Every store node of the old history must be stopped, which is checked for those whose addresses are known.
 pub fn restore_tables(tables: Tables, options: &RestoreOptions) -> anyhow::Result<Tables> {
-    let lease = options.lease.unwrap_or(tables.lease);
-    // An earlier restore of the same backup may have raised the lease.
-    let wait = add_drift_margin(lease.max(tables.lease));
-    check_nodes_stopped(&tables, options)?;
-    eprintln!("Read revision {}. Waiting {wait:.1?} for the old cluster's leases to end.", tables.revision);
-    sleep_on_authority_clock(wait);
-    // A supervisor may have restarted one meanwhile.
     check_nodes_stopped(&tables, options)?;
     let history = choose_history_id(&tables, read_unix_time_us());
     let mut tables = State::from(tables).start_history(history);
-    tables.lease = lease;
+    if let Some(lease) = options.lease {
+        tables.leases.apply(history, &LeaseCommand::SetLease(lease));
+    }
     Ok(tables)
 }
 
 /// No history commits a million entries per second, so a correct time in microseconds exceeds every earlier revision.
-/// If a wrong one goes unnoticed here, an agent or a relay proves it to the new leader, which stops.
+/// If a wrong one goes unnoticed here, an agent, relay or witness proves it to the new leader, which stops.
 fn choose_history_id(tables: &Tables, unix_time_us: u64) -> HistoryId {
     let mut known_revision = tables.history.max(tables.revision);
     if let Continuity::Stopped(Proof { position, .. }) = &tables.lineage.continuity {
@@ -73,9 +67,12 @@ fn choose_history_id(tables: &Tables, unix_time_us: u64) -> HistoryId {
 
 /// Only a refused connection proves that a node is stopped. A machine that does not answer may be cut off and running.
 fn check_nodes_stopped(tables: &Tables, options: &RestoreOptions) -> anyhow::Result<()> {
-    let witnesses = tables.witness_sets.iter().flat_map(|set| &set.members);
-    let old_stores = tables.store_addresses.iter().map(|(id, address)| (id, address));
-    let old_nodes: BTreeSet<_> = witnesses.map(|witness| (&witness.id, &witness.address)).chain(old_stores).collect();
+    // Dedicated witnesses may keep running, because the new leader waits until they confirm its history.
+    let sets = tables.leases.list_sets().iter();
+    let members = sets
+        .filter(|set| set.kind != SetKind::Dedicated && set.status != SetStatus::Stopped)
+        .flat_map(|set| &set.members);
+    let old_nodes: BTreeSet<_> = members.map(|member| (&member.id, &member.address)).collect();
     let new_nodes = options.voters.iter().map(|(id, address)| (id, address));
     let mut silent_nodes = Vec::new();
     for node @ (id, address) in old_nodes.iter().copied().chain(new_nodes.filter(|node| !old_nodes.contains(node))) {
@@ -83,7 +80,7 @@ fn check_nodes_stopped(tables: &Tables, options: &RestoreOptions) -> anyhow::Res
         let outcomes: Vec<_> = address.to_socket_addrs().into_iter().flatten().map(connect).collect();
         ensure!(
             !outcomes.contains(&Ok(())),
-            "{id} still accepts connections at {address}, and may be renewing leases; stop every relay and store node first"
+            "{id} still accepts connections at {address}, and may be renewing leases; stop it first"
         );
         if !outcomes.contains(&Err(io::ErrorKind::ConnectionRefused)) && old_nodes.contains(&node) {
             silent_nodes.push(format!("{id} at {address}"));
@@ -101,11 +98,9 @@ fn check_nodes_stopped(tables: &Tables, options: &RestoreOptions) -> anyhow::Res
 /// Returns everything that a stopped store node holds, including entries that it does not know to be committed.
 pub fn read_stopped_node(data_directory: &Path) -> anyhow::Result<Tables> {
     let machine = OfflineMachine::default();
-    let store_addresses = epochwall_consensus::read_stopped_node(data_directory, &machine)?;
+    epochwall_consensus::read_stopped_node(data_directory, &machine)?;
     let state = machine.0.into_inner().with_context(|| format!("{} holds no state", data_directory.display()))?;
-    let mut tables = Tables::clone(&state);
-    tables.store_addresses = store_addresses;
-    Ok(tables)
+    Ok(Tables::clone(&state))
 }
 
 #[derive(Default)]
@@ -118,7 +113,7 @@ impl StateMachine for OfflineMachine {
         let mut state = self.0.lock();
         let state = state.as_mut().expect("a snapshot is restored before any entry is applied");
         let apply_entry =
-            |CommittedEntry { term, data }| drop(state.apply(term, Entry { term, data }.decode_request()));
+            |CommittedEntry { term, data }| drop(state.apply(term, crate::machine::decode_request(data.as_deref())));
         entries.into_iter().map(apply_entry).collect()
     }
 

@@ -9,13 +9,14 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use epochwall_client::types::{Cluster, HostState, Leadership, LeaseSettings, Member, Relay, Voters};
+use epochwall_client::types::{Cluster, HostState, Leadership, Member, Relay, Voters};
 use epochwall_consensus::{MembershipError, Status};
 use epochwall_protocol::state::State;
 use tokio::sync::mpsc;
 use tokio::time::timeout_at;
 
 use super::hosts::scan_hosts;
+use super::leases::describe_leases;
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::parameters::{Paging, PathId};
@@ -32,18 +33,19 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
     let (store, status) = (call.api.store.clone(), get_status(&call));
     call.run_blocking(move || {
         let mut cluster = store.read_leader(|leader, state, now| {
-            let relays = leader.list_relays(state, now).into_iter().map(|relay| Relay {
+            let relays = leader.list_relays(now).into_iter().map(|relay| Relay {
                 id: relay.id,
                 address: relay.address,
                 failure_domain: relay.failure_domain,
-                host_count: relay.host_count as usize,
+                host_count: relay.host_count,
                 is_healthy: relay.is_healthy,
-                lag: relay.revision.map(|revision| state.revision.saturating_sub(revision)),
+                lag: relay.is_healthy.then_some(0),
             });
             Cluster {
                 leader: Some(store.get_id().clone()),
                 suspension: leader.get_suspension().map(ToString::to_string),
                 relays: relays.collect(),
+                lease: describe_leases(state, &leader.list_witnesses(state, now)),
                 waiting_change_count: leader.list_pending_revisions().len(),
                 ..describe_cluster(status, state)
             }
@@ -90,10 +92,7 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         suspension: None,
         members: members.collect(),
         relays: Vec::new(),
-        lease: LeaseSettings {
-            duration_ms: state.lease.as_millis() as u64,
-            witnesses: state.get_witness_set().members.iter().map(|witness| witness.id.clone()).collect(),
-        },
+        lease: describe_leases(state, &[]),
         host_count: state.hosts.len(),
         live_host_count: 0,
         silent_host_count: 0,
@@ -162,8 +161,7 @@ struct Backup(Vec<u8>);
     responses((status = 200, description = "The backup.", body = inline(Backup), content_type = "application/octet-stream")))]
 pub async fn download_backup(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
-    let mut tables = call.read_tables().await?;
-    tables.store_addresses = get_status(&call).members.into_iter().map(|member| (member.id, member.address)).collect();
+    let tables = call.read_tables().await?;
     let (sender, mut receiver) = mpsc::channel(BACKUP_QUEUE_LENGTH);
     // The thread mostly waits for the reader, so it takes no job permit.
     tokio::task::spawn_blocking(move || {

@@ -38,7 +38,8 @@ pub async fn prepare_migration(Extension(call): CallExtension, PathId(id): PathI
 /// Names the link between the two hosts, if that is what a timed-out staging waits for.
 fn explain_staging_timeout(call: &Call, id: &Id, target: &Id, mut error: ApiError) -> ApiError {
     let Some(epoch) = error.0.epoch.filter(|_| error.0.status == StatusCode::GATEWAY_TIMEOUT) else { return error };
-    let link = call.api.store.read_leader(|leader, state, _| {
+    let link = call.api.store.read_leader(|leader, replica, _| {
+        let state = &replica.state;
         let source = state.get_host(leader.find_unconnected_source(state, id, epoch)?).id.clone();
         Some((source, state.get_host(state.find_host(target.as_str())?).handoff_address.clone()))
     });
