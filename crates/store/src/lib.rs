@@ -12,6 +12,7 @@ mod uploads;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use epochwall_consensus::{Consensus, ConsensusConfig};
 use epochwall_policy::Id;
@@ -111,7 +112,18 @@ impl Store {
     pub fn is_ready(&self) -> bool {
         let status = self.0.consensus.watch_status().borrow().clone();
         let is_stopped = self.read_state(|state| matches!(state.lineage.continuity, Continuity::Stopped(_)));
-        status.is_admitted && status.leader.is_some() && is_stopped == Some(false)
+        status.is_admitted && status.leader.is_some() && is_stopped == Some(false) && !self.has_undecodable_entry()
+    }
+
+    /// Returns the error after which the process should exit. An undecodable entry is none: every store node may meet it
+    /// at once, a restart would meet it again, and hosts still need the node's witness.
+    pub async fn wait_for_failure(&self) -> anyhow::Error {
+        let error = self.0.consensus.wait_for_failure().await;
+        if self.has_undecodable_entry() { std::future::pending().await } else { error }
+    }
+
+    fn has_undecodable_entry(&self) -> bool {
+        self.0.machine.has_undecodable_entry.load(Ordering::Acquire)
     }
 
     pub fn get_consensus(&self) -> &Consensus<Machine> {

@@ -28,6 +28,8 @@ pub enum AgentToRelay {
         report: Option<Report>,
     },
     Fetch(BodyKey),
+    /// Answers each body, so that the relay sends the next.
+    BodyReceived,
     Ping,
     /// Precedes `Open`, and describes the agent's last session.
     Abandoned {
