@@ -196,6 +196,7 @@ fn a_lost_position_stays_outside_the_log_however_far_it_grows() {
 #[test]
 fn a_recovery_is_verified_a_lease_after_a_witness_majority_and_once_every_host_has_reported() {
     let mut world = World::start();
+    assert!(world.renew(2, world.get_state().get_session_id(2).unwrap(), world.get_state().get_position()));
     let survived = world.recover();
     world.connected_count = 1;
     let current = world.get_state().get_position();
@@ -204,7 +205,7 @@ fn a_recovery_is_verified_a_lease_after_a_witness_majority_and_once_every_host_h
     world.run_for(LEASE / 2);
     let missing = vec![parse_id("witness-1"), parse_id("witness-2")];
     assert_eq!(world.get_suspension(), Some(&Suspension::Witnesses(missing)));
-    assert!(world.renew(2, world.get_state().get_session_id(2).unwrap(), survived));
+    assert!(world.renew(0, world.get_state().get_session_id(0).unwrap(), survived));
     world.connected_count = 2;
     world.run_for(LEASE / 50);
     assert_eq!(world.get_suspension(), Some(&Suspension::Hosts(vec![parse_id("host-2")])));
