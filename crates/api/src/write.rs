@@ -20,6 +20,7 @@ use crate::call::{Call, encode_json};
 use crate::error::{ApiError, Result};
 use crate::index_work::IndexWork;
 use crate::sequencing::Slot;
+use crate::timing::SERVER_TIMING;
 
 /// The greatest number of awaited hosts that a response names.
 const NAMED_HOST_LIMIT: usize = 100;
@@ -71,7 +72,12 @@ impl Attempt<'_> {
     }
 
     pub async fn submit(&self, command: Command) -> LogResult {
-        self.call.api.store.submit(self.build_request(command), || self.mark_queued()).await
+        let store = &self.call.api.store;
+        if let Some(preparation) = store.plan_attachment_staging(&command) {
+            self.mark_uploading();
+            store.stage_bodies(preparation).await?;
+        }
+        store.submit(self.build_request(command), || self.mark_queued()).await
     }
 
     pub fn mark_queued(&self) {
@@ -109,6 +115,8 @@ impl Call {
         if !self.parameters.should_wait {
             return Ok(encode_change(&change));
         }
+        let commit_time = (self.deadline - self.parameters.timeout).elapsed();
+        let mut trace = None;
         let acknowledged = Condition::Acknowledged(outcome.revision);
         let epoch = outcome.epoch.unwrap_or_default();
         let conditions = match completion {
@@ -117,9 +125,12 @@ impl Call {
             Completion::Open(vm) => [Some(Condition::Open { vm, epoch }), Some(acknowledged)],
         };
         for condition in conditions.into_iter().flatten() {
-            let error = match self.wait_for(condition.clone()).await {
-                Ok(Some(true)) => continue,
-                Ok(Some(false)) => {
+            let error = match self.wait_for_resolution(condition.clone()).await {
+                Ok(Some(resolution)) if resolution.is_met => {
+                    trace = resolution.trace;
+                    continue;
+                }
+                Ok(Some(_)) => {
                     let detail = format!("a later change revoked epoch {epoch} before its host was ready");
                     ApiError::new(StatusCode::CONFLICT, "superseded", detail)
                 }
@@ -131,7 +142,9 @@ impl Call {
             return Err(error.with_change(change));
         }
         change.state = ChangeState::Enforced;
-        Ok(encode_change(&change))
+        let mut response = encode_change(&change);
+        response.headers_mut().insert(SERVER_TIMING, self.format_timing(commit_time, trace));
+        Ok(response)
     }
 
     /// Returns once the command is stored on a majority and applied here.

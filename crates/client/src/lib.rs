@@ -3,6 +3,7 @@
 mod connector;
 mod endpoints;
 mod error;
+mod leases;
 pub mod local;
 mod nodes;
 mod request;
@@ -14,6 +15,8 @@ pub use self::request::{Client, WriteOptions};
 
 /// The response header that holds the API URL of the current leader.
 pub const LEADER_HEADER: &str = "epochwall-leader";
+/// The response header of `/healthz` on a leader that has lost contact with the majority.
+pub const ISOLATED_HEADER: &str = "epochwall-isolated";
 /// The request header that makes a repeated write take effect once.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// The request header that makes a write take effect only after the write with this idempotency key has.
@@ -21,6 +24,8 @@ pub const PREDECESSOR_HEADER: &str = "epochwall-after";
 /// The request header by which a client says that it repeats a 503 on another node. The server then answers 503 as soon
 /// as it lacks a leader, with `state` set if the write may have taken effect, instead of retrying until the timeout.
 pub const FAILOVER_HEADER: &str = "epochwall-failover";
+/// The response header that says where an acknowledged write waited.
+pub const SERVER_TIMING_HEADER: &str = "server-timing";
 /// How long a write waits for its acknowledgement unless `timeout_ms` is given.
 pub const DEFAULT_TIMEOUT_MS: u64 = 30_000;
 /// The greatest `timeout_ms`.

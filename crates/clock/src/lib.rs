@@ -59,7 +59,7 @@ pub fn sleep_on_authority_clock(duration: Duration) {
     }
 }
 
-/// Reads `CLOCK_BOOTTIME`, which is slewed. It is the clock of times in saved connection tables and in a takeover.
+/// Reads `CLOCK_BOOTTIME`, which is slewed. It is the clock of times in saved connection tables, and of the previous release.
 pub fn read_boot_clock() -> Duration {
     to_duration(read_system_clock(ClockId::Boottime))
 }
@@ -68,11 +68,6 @@ pub fn read_boot_clock() -> Duration {
 /// lease that starts at the result therefore ends no later than it should, however the boot clock was slewed since.
 pub fn convert_boot_time_to_lease_time(boot_time: Duration) -> Duration {
     convert_boot_time(boot_time, &read_system_clock, &SUSPENDED_TIME_NS)
-}
-
-/// Converts a past reading of [`read_lease_clock`] to the time of [`read_boot_clock`] that is at least as old.
-pub fn convert_lease_time_to_boot_time(lease_time: Duration) -> Duration {
-    read_boot_clock().saturating_sub(read_lease_clock().saturating_sub(lease_time))
 }
 
 #[inline]

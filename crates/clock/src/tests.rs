@@ -129,6 +129,6 @@ fn system_clocks_agree_with_each_other() {
     sleep_on_authority_clock(Duration::from_millis(5));
     assert!(read_authority_clock() - authority_start >= Duration::from_millis(5));
     assert!(read_lease_clock() - start >= Duration::from_millis(5));
-    let converted = convert_boot_time_to_lease_time(convert_lease_time_to_boot_time(start));
-    assert!((start - Duration::from_secs(60)..=start).contains(&converted));
+    let converted = convert_boot_time_to_lease_time(read_boot_clock());
+    assert!((start - Duration::from_secs(60)..=read_lease_clock()).contains(&converted));
 }

@@ -59,6 +59,8 @@ pub struct Lineage {
     /// No leader has appended an entry yet. Its election is a recovery, but has nothing to lose.
     is_unused: bool,
     pub continuity: Continuity,
+    /// The last era in which a change can have been acknowledged.
+    serving_era: Era,
     /// The hosts that have had no session since the last verification. `None` if none was ever needed.
     absent_hosts: Option<OrdSet<HostIndex>>,
 }
@@ -72,16 +74,31 @@ impl Lineage {
         self.era
     }
 
-    /// Call this for each entry, with the revision before it.
-    pub fn record_term(&mut self, term: Term, previous_revision: Revision) {
-        if get_era(term) > self.era {
+    /// Returns the revision of the current era's first entry.
+    pub fn get_first_revision(&self) -> Revision {
+        self.ended_eras.last().map_or(0, |&(_, last)| last + 1)
+    }
+
+    /// Returns the era of the entry at `revision`.
+    pub fn find_era(&self, revision: Revision) -> Era {
+        self.ended_eras.iter().find(|&&(_, last)| revision <= last).map_or(self.era, |&(era, _)| era)
+    }
+
+    /// Call this for each entry, with the revision before it. Returns whether the entry starts an era.
+    pub fn record_term(&mut self, term: Term, previous_revision: Revision) -> bool {
+        let is_new_era = get_era(term) > self.era;
+        if is_new_era {
             self.ended_eras.push((self.era, previous_revision));
             self.era = get_era(term);
             if !self.is_unused && !matches!(self.continuity, Continuity::Stopped(_)) {
                 self.continuity = Continuity::Recovered;
             }
         }
+        if self.continuity == Continuity::Verified {
+            self.serving_era = self.era;
+        }
         self.is_unused &= term == 0;
+        is_new_era
     }
 
     /// Returns whether `position` is off this lineage of `history`, as opposed to on it or ahead of it in its last era.
@@ -96,6 +113,17 @@ impl Lineage {
             && !self.ended_eras.iter().any(|&(era, last)| era == position.era && position.revision <= last)
     }
 
+    /// Returns whether a host at `position` of `history` may have a lease.
+    pub fn permits_lease(&self, history: HistoryId, position: Position) -> bool {
+        match &self.continuity {
+            // A later history acknowledges changes that this one's hosts lack.
+            Continuity::Stopped(proof) if proof.position.history > history => false,
+            // No acknowledged change is newer than this era's lost entries, and none will be.
+            Continuity::Stopped(_) if position.era == self.serving_era => true,
+            _ => !self.is_divergent(history, position),
+        }
+    }
+
     /// Returns whether `host` can honestly hold a divergent position. Any other host's claim is ignored, or one
     /// compromised host could stop the store at any time. `None` is a host that the log does not know.
     pub fn is_host_credible(&self, host: Option<HostIndex>) -> bool {
@@ -105,6 +133,7 @@ impl Lineage {
 
     pub(crate) fn record_verification(&mut self, absent_hosts: OrdSet<HostIndex>) {
         self.continuity = Continuity::Verified;
+        self.serving_era = self.era;
         self.absent_hosts = Some(absent_hosts);
     }
 
@@ -114,9 +143,9 @@ impl Lineage {
         }
     }
 
-    /// Returns a copy that serves only [`Self::is_divergent`].
+    /// Returns a copy for witnesses and hosts, which lacks the list of absent hosts.
     pub fn copy_eras(&self) -> Self {
-        Self { ended_eras: self.ended_eras.clone(), era: self.era, ..Self::default() }
+        Self { absent_hosts: None, ..self.clone() }
     }
 }
 
@@ -126,7 +155,7 @@ impl fmt::Display for Proof {
         write!(
             formatter,
             "the store has stopped, because {node} holds revision {revision} of history {history}, which its log lacks; \
-             unless a newer cluster has replaced this one, stop every store node and relay, and start a new history \
+             unless a newer cluster has replaced this one, stop every store node, and start a new history \
              with `epochwall store init --from-data-directory` or `--from-backup`"
         )
     }

@@ -61,12 +61,6 @@ impl Store {
         self.submit(build_request(plan.build_commit_command(guard.upload)), on_queued).await
     }
 
-    /// The step between a complete upload and its commit. Only the write's author, and later writes of the same policy,
-    /// wait for it. `upload` is in the replicated state, with the policy's id, its complete new rules and their delta.
-    async fn stage_upload(&self, _id: UploadId, _upload: &Upload) -> Result<(), StoreError> {
-        self.wait_for_relays().await
-    }
-
     /// Returns `refusal`, which was derived from version `base` of `policy`, unless the log has another answer: an earlier
     /// attempt's outcome, a failed condition, or [`Refusal::BaseMoved`].
     pub async fn confirm_refusal(
@@ -102,7 +96,6 @@ impl Store {
         let tenant_turn = uploads.tenant_locks.get(&tenant).write_owned().await;
         let mut proposals = Vec::with_capacity(chunks.len());
         for chunk in chunks {
-            self.wait_for_relays().await?;
             let permit = uploads.window.clone().acquire_owned().await;
             let request = Request::from(Command::ExtendUpload { upload: guard.upload, chunk });
             let (store, (queued_sender, queued)) = (self.clone(), oneshot::channel());

@@ -10,12 +10,13 @@ use epochwall_policy::Id;
 use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Leader;
 use epochwall_protocol::state::State;
+use epochwall_protocol::store::Replica;
 use epochwall_protocol::{HostIndex, Time};
 use epochwall_store::Store;
 use tokio::time::timeout_at;
 
 use super::ROWS_PER_LOCK;
-use crate::call::{CallExtension, encode_json};
+use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::parameters::{Paging, PathId, parse_query};
 
@@ -104,15 +105,22 @@ pub async fn fence_host(Extension(call): CallExtension, PathId(id): PathId) -> R
         Some(_) => store.force_expiry(host, session)?,
         None => {}
     }
+    let has_ended = |state: &State| state.get_session_id(host) != Some(session);
+    wait_for_fence(&call, has_ended, &format!("the lease of host {id} has not yet expired")).await
+}
+
+/// Answers once `has_ended` holds on the leader, or with `timeout_detail`.
+pub async fn wait_for_fence(call: &Call, has_ended: impl Fn(&State) -> bool, timeout_detail: &str) -> Result<Response> {
+    let store = &call.api.store;
     let wait_until_ended = async {
-        while store.read_leader(|_, state, _| state.get_session_id(host) == Some(session))? {
+        while !store.read_leader(|_, state, _| has_ended(state))? {
             tokio::time::sleep(FENCE_POLL_INTERVAL).await;
         }
         // The newest revision may be another caller's pending change, so the answer names an entry that changes nothing.
         store.submit(Command::Acknowledge { through: 0, except: Vec::new() }.into(), || ()).await
     };
     let result = timeout_at(call.deadline, wait_until_ended).await;
-    let result = result.map_err(|_| ApiError::timeout(format!("the lease of host {id} has not yet expired")));
+    let result = result.map_err(|_| ApiError::timeout(timeout_detail));
     let outcome = result.and_then(|result| Ok(result?)).map_err(ApiError::with_unknown_state)?;
     Ok(encode_json(&Change::new(outcome.revision, ChangeState::Enforced)))
 }
@@ -126,14 +134,16 @@ fn find_host(state: &State, id: &Id) -> Result<HostIndex> {
 fn get_host_state(leader: &Leader, state: &State, index: HostIndex, now: Time) -> HostState {
     match leader.get_silence(state, index, now) {
         None => HostState::Down,
-        Some(silence) if silence < state.lease / 2 && leader.is_session_active(state, index) => HostState::Live,
+        Some(silence) if silence < state.leases.get_lease() && leader.is_session_active(state, index) => {
+            HostState::Live
+        }
         Some(_) => HostState::Silent,
     }
 }
 
-fn describe_host(leader: &Leader, state: &State, index: HostIndex, now: Time) -> Host {
+fn describe_host(leader: &Leader, state: &Replica, index: HostIndex, now: Time) -> Host {
     let host = state.get_host(index);
-    let status = leader.get_host_status(state, index);
+    let status = leader.get_host_status(state, index, now);
     Host {
         id: host.id.clone(),
         failure_domain: host.failure_domain.clone(),
@@ -144,5 +154,7 @@ fn describe_host(leader: &Leader, state: &State, index: HostIndex, now: Time) ->
         vm_count: state.get_host_vms(index).len(),
         closed_gate_count: status.closed_gate_count as u32,
         dropped_vm_seconds: status.dropped_vm_ms as f64 / 1000.0,
+        last_renewal_ms: status.silence.map(|silence| silence.as_millis() as u64),
+        is_on_probation: state.leases.is_on_probation(index),
     }
 }

@@ -10,7 +10,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use epochwall_policy::Id;
-use epochwall_protocol::MAX_LEASE;
 use epochwall_protocol::state::{State, Tables, TokenRole};
 use epochwall_store::{RestoreOptions, create_tables, read_stopped_node, restore_tables};
 
@@ -34,15 +33,15 @@ pub struct InitArgs {
     #[arg(long, value_name = "FILE", required_unless_present = "source")]
     token_file: Option<PathBuf>,
     /// How long a host may forward without contact, and so how long a silent host delays a change [default: 5000]
-    #[arg(long, value_parser = clap::value_parser!(u64).range(500..=MAX_LEASE.as_millis() as u64))]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(500..=600_000))]
     lease_ms: Option<u64>,
-    /// Restore this backup as a new history. First stop every store node and relay of the old cluster
+    /// Restore this backup as a new history. First stop every store node of the old cluster
     #[arg(long, group = "source", value_name = "FILE")]
     from_backup: Option<PathBuf>,
     /// Like --from-backup, from the data directory of a stopped store node
     #[arg(long, group = "source", value_name = "DIRECTORY")]
     from_data_directory: Option<PathBuf>,
-    /// Attest that the old store nodes and relays whose machines do not answer are stopped
+    /// Attest that the old store nodes whose machines do not answer are stopped
     #[arg(long, requires = "source")]
     confirm_stopped: bool,
 }

@@ -11,11 +11,10 @@ use crate::client::fixture::{RUNTIME, Run, TestCluster, create_rule, wait_until}
 const LEASE_MS: u64 = 2000;
 const STORES: [&str; 3] = ["store-0", "store-1", "store-2"];
 
-fn start_cluster(store_count: usize, relay_count: usize) -> TestCluster {
-    let cluster = TestCluster::start(&ClusterConfig::new(store_count, relay_count, 2).with_lease_ms(LEASE_MS));
-    wait_until("the witness set is complete", || {
-        cluster.get_operator().get("/v1/cluster")["lease"]["witnesses"].as_array().unwrap().len() == relay_count
-    });
+fn start_cluster(store_count: usize, witness_count: usize) -> TestCluster {
+    let mut config = ClusterConfig::new(store_count, 1, 2).with_lease_ms(LEASE_MS);
+    config.options.witnesses = Some(witness_count);
+    let cluster = TestCluster::start(&config);
     cluster.create_vm("acme", "host-0");
     cluster
 }
@@ -64,16 +63,15 @@ fn a_power_loss_with_intact_disks_recovers_by_itself_and_keeps_the_sessions() {
 fn a_majority_with_empty_disks_stops_the_store_and_not_the_traffic() {
     let cluster = start_cluster(3, 3);
     let operator = cluster.get_operator();
-    cluster.kill_node("store-2").unwrap();
+    cluster.stop_node("store-2").unwrap();
     operator.send("PATCH /v1/policies/acme.web", json!({"add": [create_rule(22)]})).expect(200);
-    // The witnesses' floor tables follow the set's commit, and the API does not report them.
-    std::thread::sleep(Duration::from_millis(LEASE_MS));
     power_off(&cluster, &STORES[..2]);
     STORES[..2].iter().for_each(|store| cluster.restart_node(store, RestartDisk::Empty).unwrap());
     cluster.restart_node("store-2", RestartDisk::Current).unwrap();
     wait_for_suspension(&cluster, "which its log lacks");
     operator.send("PUT /v1/policies/acme.web", json!({"rules": []})).expect_problem(503, "--from-data-directory");
     operator.run("cluster status").expect(7, "--from-data-directory");
+    std::thread::sleep(Duration::from_millis(LEASE_MS));
     wait_until("the witnesses renew the lease", || cluster.is_forwarded("host-0", "acme-vm", 22));
 }
 

@@ -17,7 +17,6 @@ use self::prepared::PreparedBody;
 use self::tasks::{Build, OutdatedIndex};
 use super::RuleIndex;
 use super::builds::{Scheduler, Task};
-use crate::messages::PolicyUpdate;
 use crate::state::PolicyEdit;
 use crate::{HistoryId, Revision};
 
@@ -29,6 +28,14 @@ const BUFFERED_EDIT_LIMIT: usize = 1024;
 const DEFERRED_COST_LIMIT: usize = 512;
 /// What an edit costs beside its rules, in rules.
 const EDIT_OVERHEAD_RULES: usize = 16;
+
+#[derive(Clone, Debug)]
+pub(super) struct PolicyUpdate {
+    pub id: Id,
+    pub version: Revision,
+    /// The edits since the version that was last announced. Empty if the whole policy must be fetched.
+    pub edits: Vec<Arc<PolicyEdit>>,
+}
 
 #[derive(Clone, Debug)]
 struct CachedPolicy<I> {
@@ -136,12 +143,7 @@ impl<I: RuleIndex> PolicyCache<I> {
         self.has_work = true;
     }
 
-    /// Whether an announced version is being fetched.
-    pub fn has_fetches(&self) -> bool {
-        self.fetches.iter().any(|(task, version)| task.key.is_none() || version.is_some())
-    }
-
-    /// A new subscription does not answer the fetches of the previous one.
+    /// A new session gets no answer to the fetches of the previous one.
     pub fn forget_fetches(&mut self) {
         self.fetches.clear();
     }
@@ -190,10 +192,6 @@ impl<I: RuleIndex> PolicyCache<I> {
         self.fetches.retain(|(task, _)| task.policy != *id || task.key.is_some());
         self.has_work = true;
         policy.replace_rules(version, rules);
-    }
-
-    pub fn mark_work(&mut self) {
-        self.has_work = true;
     }
 
     pub fn take_has_work(&mut self) -> bool {

@@ -7,44 +7,56 @@ use std::collections::BTreeMap;
 
 use epochwall_policy::Id;
 
-use super::{Leader, claim_proposal};
-use crate::Time;
+use super::proposals::ProposalTimer;
+use super::reports::Reports;
 use crate::command::Command;
 use crate::state::{Migration, State};
+use crate::{Epoch, Revision, Time};
 
-/// When each recovery that is due was last proposed.
-pub(super) type Recoveries = BTreeMap<Id, Option<Time>>;
+/// The migrations whose source has lost its grant and has a session again.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Recoveries(BTreeMap<(Id, Epoch), Recovery>);
 
-impl Leader {
-    /// Part of [`Self::tick`].
-    pub fn recover_sources(&mut self, state: &State, now: Time) {
-        let mut previous = std::mem::take(&mut self.recoveries);
+#[derive(Clone, Debug)]
+struct Recovery {
+    /// A target that has received this revision has seen the source's grant removed, and refuses its handoff.
+    revision: Revision,
+    /// A target that has not reported that revision by this time is not waited for.
+    deadline: Time,
+    timer: ProposalTimer,
+}
+
+impl Recoveries {
+    pub fn plan_recoveries(&mut self, state: &State, reports: &Reports, now: Time) -> Vec<Command> {
+        let mut previous = std::mem::take(&mut self.0);
+        let mut commands = Vec::new();
         for id in state.get_migrating_vms() {
             let vm = &state.vms[&id];
-            let migration = vm.get_open_migration().filter(|_| vm.get_placement().is_none());
-            let Some(migration) = migration.filter(|migration| self.is_recovery_due(state, &id, migration, now)) else {
-                continue;
+            let is_recoverable = |migration: &&Migration| {
+                vm.get_placement().is_none() && state.get_session_id(migration.source).is_some()
             };
-            let mut proposed_at = previous.remove(&id).flatten();
-            if claim_proposal(&mut proposed_at, now) {
-                self.propose(Command::RecoverSource { id: id.clone(), epoch: migration.epoch });
+            let Some(migration) = vm.get_open_migration().filter(is_recoverable) else { continue };
+            let key = (id.clone(), migration.epoch);
+            let mut recovery = previous.remove(&key).unwrap_or(Recovery {
+                revision: vm.modified,
+                deadline: now + state.leases.get_lease(),
+                timer: ProposalTimer::default(),
+            });
+            if recovery.is_due(state, reports, &id, migration, now) && recovery.timer.claim_proposal(now) {
+                commands.push(Command::RecoverSource { id, epoch: migration.epoch });
             }
-            self.recoveries.insert(id, proposed_at);
+            self.0.insert(key, recovery);
         }
+        commands
     }
+}
 
-    /// Returns whether the source is back, and the target neither holds a handoff nor can still accept one.
-    fn is_recovery_due(&self, state: &State, id: &Id, migration: &Migration, now: Time) -> bool {
-        if state.get_session_id(migration.source).is_none() {
-            return false;
+impl Recovery {
+    fn is_due(&self, state: &State, reports: &Reports, id: &Id, migration: &Migration, now: Time) -> bool {
+        let report = reports.find_live_report(state, migration.target);
+        match report.filter(|report| report.received >= self.revision).and_then(|report| report.find_status(id)) {
+            Some(status) => status.handoff.is_none_or(|handoff| handoff.epoch != migration.epoch),
+            None => state.get_session_id(migration.target).is_none() || now >= self.deadline,
         }
-        if self.get_silence(state, migration.target, now).is_none_or(|silence| silence > state.lease) {
-            return true;
-        }
-        // A target that has received the VM's newest view has seen the source's grant removed.
-        let report =
-            self.get_report(state, migration.target).filter(|report| report.received >= state.vms[id].modified);
-        let status = report.and_then(|report| report.statuses.iter().find(|status| status.vm == *id));
-        status.is_some_and(|status| status.handoff.is_none_or(|handoff| handoff.epoch != migration.epoch))
     }
 }

@@ -22,6 +22,17 @@ impl Tables {
 }
 
 impl State {
+    /// Every session must acknowledge a new era, because it can refuse lost entries only afterwards.
+    pub(super) fn start_era(&mut self) {
+        self.publish_lineage();
+        self.effects.has_new_era = true;
+        self.record_change();
+    }
+
+    fn publish_lineage(&mut self) {
+        self.tables.leases.set_lineage(self.tables.revision, self.tables.lineage.copy_eras());
+    }
+
     /// Every entry that was committed before the proof arrived is applied by now, so the judgement is exact.
     pub(super) fn stop_history(&mut self, proof: Proof) -> Result<Outcome, Refusal> {
         let Position { history, revision, .. } = proof.position;
@@ -32,6 +43,7 @@ impl State {
             return Err(Refusal::Void);
         }
         self.tables.lineage.continuity = Continuity::Stopped(proof);
+        self.publish_lineage();
         self.accept()
     }
 
@@ -43,6 +55,7 @@ impl State {
         let absent_hosts = (0..self.hosts.len() as HostIndex).filter(|&host| self.get_session_id(host).is_none());
         let absent_hosts = absent_hosts.collect();
         self.tables.lineage.record_verification(absent_hosts);
+        self.publish_lineage();
         self.accept()
     }
 }

@@ -1,117 +1,173 @@
-//! What the leader and a witness do after a recovery that may have lost entries, and after a restore.
+//! What the leader and the witnesses do after a recovery that may have lost entries, and after a restore.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use epochwall_protocol::command::{Command, Refusal, Request};
-use epochwall_protocol::leader::{Condition, Leader, LeaderAction, LeaderConfig, Suspension, TICK_INTERVAL};
+use epochwall_protocol::command::{Command, Refusal};
+use epochwall_protocol::leader::{Condition, LeaderConfig, Suspension};
+use epochwall_protocol::lease::*;
 use epochwall_protocol::lineage::{Continuity, Position, Proof, TERMS_PER_ERA};
 use epochwall_protocol::messages::*;
-use epochwall_protocol::replica::{BACKLOG_LIMIT_BYTES, Replica};
-use epochwall_protocol::state::{State, Witness};
-use epochwall_protocol::witness::WitnessRole;
-use epochwall_protocol::{HostIndex, LinkId, Term, Time};
+use epochwall_protocol::state::State;
+use epochwall_protocol::store::{EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
+use epochwall_protocol::timing::LEADER_TICK_INTERVAL;
+use epochwall_protocol::{HostIndex, LinkId, Location, Term, Time};
 
 use crate::fixture::*;
 
 const LEASE: Duration = Duration::from_secs(5);
 const RECOVERY_TERM: Term = 7 * TERMS_PER_ERA + 1;
+/// The links below it belong to the witnesses.
+const RELAY_LINK: LinkId = 3;
 
-/// A leader whose proposals commit at once. Link `n` belongs to `relay-n`.
-struct Store {
-    leader: Leader,
-    replica: Replica,
+/// One store node whose proposals commit at once, one relay with every host, and three dedicated witnesses.
+struct World {
+    node: StoreNode,
+    term: Term,
+    witnesses: Vec<Witness>,
+    /// The first this many witnesses reach the store node.
+    connected_count: usize,
     now: Time,
-    floors: Option<FloorTable>,
     is_watch_resolved: bool,
 }
 
-impl Store {
-    /// Elects a leader in `term`, and watches the entry that starts it.
-    fn elect(state: State, term: Term) -> Self {
-        let mut replica = Replica::new(state, BACKLOG_LIMIT_BYTES);
-        let _ = replica.apply(Entry { term, data: None }, None);
-        let mut leader = Leader::new(LeaderConfig { witness_limit: 3 }, term, &replica.state, Time::ZERO);
-        leader.watch(&replica.state, 0, Condition::Acknowledged(replica.state.revision));
-        Self { leader, replica, now: Time::ZERO, floors: None, is_watch_resolved: false }
-    }
-
-    /// Returns a recovered store with three hosts and three witnesses, and the end of the log that survived.
-    fn recover() -> (Self, Position) {
-        let mut fixture = Fixture::new();
-        let build_witness = |index| {
-            let id = parse_id(&format!("relay-{index}"));
-            Witness { id, address: String::new(), failure_domain: String::new() }
+impl World {
+    /// Returns a world whose witnesses form a set that every host knows.
+    fn start() -> Self {
+        let create_witness = |index: u64| {
+            let (id, address) = (format!("witness-{index}"), format!("witness-{index}:7400"));
+            Witness::new(Member { id: parse_id(&id), address, failure_domain: id }, index, Time::ZERO)
         };
-        fixture.accept(Command::InstallWitnesses { members: (0..3).map(build_witness).collect() });
-        let position = fixture.state.get_position();
-        (Self::elect(fixture.state, RECOVERY_TERM), position)
+        let mut world = Self {
+            node: create_node(),
+            term: TERM,
+            witnesses: (0..3).map(create_witness).collect(),
+            connected_count: 3,
+            now: Time::ZERO,
+            is_watch_resolved: false,
+        };
+        world.elect(Fixture::new().state, TERM);
+        world.run_for(LEASE / 10);
+        (0..3).for_each(|host| world.report(host, world.get_state().get_position()));
+        world.run_for(2 * LEASE);
+        assert!(world.witnesses.iter().all(Witness::is_member));
+        world
     }
 
-    fn send(&mut self, link: LinkId, message: RelayToLeader) {
-        self.leader.handle_message(&self.replica, link, message, self.now);
+    /// Starts a new store node on `state`, and watches the entry that elects it.
+    fn elect(&mut self, state: State, term: Term) {
+        let (history, now) = (state.history, self.now);
+        self.node = create_node();
+        self.term = term;
+        self.is_watch_resolved = false;
+        self.node.restore_state(state);
+        self.node.handle_raft_status(Some(term), Vec::new(), now);
+        let _ = self.node.apply_entry(term, None, now);
+        let (leader, replica) = self.node.get_leader_mut().unwrap();
+        leader.watch(replica, 0, Condition::Acknowledged(replica.revision));
+        for link in 0..RELAY_LINK {
+            self.node.handle_witness_link_opened(link, parse_id(&format!("witness-{link}")), SetKind::Dedicated);
+        }
+        self.node.handle_relay_link_opened(RELAY_LINK, parse_id("relay-0"), false, now);
+        let location = Location { address: String::new(), failure_domain: String::new(), zone: None };
+        self.send(RelayToStore::Hello(Hello { history, term, location, capacity: 10 }));
+        for (slot, host) in (0..).zip(HOSTS) {
+            self.send_event(slot, HostEvent::Attached { host: parse_id(host), is_primary: true });
+        }
     }
 
-    fn connect_relay(&mut self, link: LinkId, position: Position) {
-        self.leader.handle_link_opened(&self.replica.state, link, parse_id(&format!("relay-{link}")), false, self.now);
-        let (nonce, address, failure_domain, zone, stream_after) = Default::default();
-        self.send(link, RelayToLeader::Hello(Hello { position, nonce, address, failure_domain, zone, stream_after }));
+    /// Returns the end of the log that survived.
+    fn recover(&mut self) -> Position {
+        let state = self.get_state().clone();
+        let survived = state.get_position();
+        self.elect(state, RECOVERY_TERM);
+        survived
+    }
+
+    fn get_state(&self) -> &State {
+        self.node.get_state().unwrap()
+    }
+
+    fn get_suspension(&self) -> Option<&Suspension> {
+        self.node.get_leader().unwrap().0.get_suspension()
+    }
+
+    fn is_stopped(&self) -> bool {
+        matches!(self.get_state().lineage.continuity, Continuity::Stopped(_))
+    }
+
+    fn commit(&mut self, command: Command) {
+        let _ = self.node.apply_entry(self.term, Some(command.into()), self.now);
+    }
+
+    fn send(&mut self, message: RelayToStore) {
+        self.node.handle_relay_message(RELAY_LINK, message, self.now);
+    }
+
+    fn send_event(&mut self, slot: Slot, event: HostEvent) {
+        self.send(RelayToStore::Hosts(HostBatch { events: vec![(slot, event)], ..HostBatch::default() }));
     }
 
     fn report(&mut self, host: HostIndex, Position { history, era, revision }: Position) {
-        let session = SessionKey { history, id: self.replica.state.get_session_id(host).unwrap() };
-        let (sequence, statuses, dropped_vm_ms) = Default::default();
-        let report = Report { session, sequence, era, received: revision, applied: revision, statuses, dropped_vm_ms };
-        self.send(0, RelayToLeader::Reports(vec![(host, report)]));
+        let session = SessionKey { history, id: self.get_state().get_session_id(host).unwrap() };
+        let (sequence, lagging, preparing, statuses, dropped_vm_ms) = Default::default();
+        let report = Report { session, sequence, era, received: revision, lagging, preparing, statuses, dropped_vm_ms };
+        self.send_event(host, HostEvent::Report(report));
     }
 
-    fn send_host_position(&mut self, host: &str, position: Position, lease: Duration) {
-        self.send(0, RelayToLeader::HostPosition { host: parse_id(host), position, lease });
+    /// Returns whether a host of `session` gets a lease at `position`.
+    fn renew(&mut self, host: HostIndex, session: u64, position: Position) -> bool {
+        self.now += Duration::from_millis(1);
+        let leases = &self.get_state().leases;
+        let terms = leases.get_session_terms(host, session).unwrap();
+        let mut renewer = Renewer::new(terms, leases.get_witness_view(), Time::ZERO);
+        renewer.set_era(position.era);
+        renewer.handle_timeout(position.revision, self.now);
+        while let Some(action) = renewer.poll_action() {
+            if let RenewerAction::Send { datagram, .. } = action {
+                let replies = self.witnesses.iter_mut().filter_map(|one| one.handle_datagram(&datagram, self.now));
+                replies.for_each(|reply| renewer.handle_datagram(&reply, self.now));
+            }
+        }
+        renewer.get_lease_deadline() > self.now
     }
 
     fn run_for(&mut self, duration: Duration) {
-        let (deadline, term) = (self.now + duration, self.leader.get_term());
+        let deadline = self.now + duration;
         while self.now < deadline {
-            self.now += TICK_INTERVAL;
-            self.leader.tick(&self.replica, self.now);
-            while let Some(action) = self.leader.poll_action() {
+            self.now += LEADER_TICK_INTERVAL;
+            let now = self.now;
+            for (link, witness) in (0..).zip(&self.witnesses).take(self.connected_count) {
+                self.node.handle_witness_message(link, &WitnessToStore::Status(witness.get_status(now)), now);
+            }
+            self.send(RelayToStore::Pong { best_store: None });
+            self.node.handle_timeout(now);
+            while let Some(action) = self.node.poll_action(now) {
                 match action {
-                    LeaderAction::StartQuorumRound(round) => {
-                        self.leader.handle_quorum_round(&self.replica.state, round, self.now);
+                    StoreAction::Propose(command) => self.commit(command),
+                    StoreAction::SendToWitness(link, message) => {
+                        if let Some(reply) = self.witnesses[link as usize].handle_message(&message, now) {
+                            self.node.handle_witness_message(link, &reply, now);
+                        }
                     }
-                    LeaderAction::Propose(command) => {
-                        let (_, effects) = self.replica.apply(Entry { term, data: None }, Some(Request::from(command)));
-                        self.leader.handle_applied(&self.replica, &effects, self.now);
-                    }
-                    LeaderAction::Send(link, LeaderToRelay::Floors(table)) => {
-                        self.floors = Some(table);
-                        self.send(link, RelayToLeader::FloorsLoaded { term });
-                    }
-                    LeaderAction::Resolve { .. } => self.is_watch_resolved = true,
-                    LeaderAction::Send(..) => {}
+                    StoreAction::Resolve(..) => self.is_watch_resolved = true,
+                    _ => {}
                 }
             }
         }
     }
 
-    /// Returns a store that has verified its recovery, while host 2 had no session.
-    fn recover_and_verify() -> (Self, Position) {
-        let mut fixture = Fixture::new();
-        fixture.accept(Command::EndSession { host: 2, session: fixture.state.get_session_id(2).unwrap() });
-        let survived = fixture.state.get_position();
-        let mut store = Self::elect(fixture.state, RECOVERY_TERM);
-        store.connect_relay(0, survived);
-        (0..2).for_each(|host| store.report(host, store.replica.state.get_position()));
-        store.run_for(LEASE);
-        assert!(!store.is_watch_resolved, "a session that only lost entries knew may still hold a lease");
-        store.run_for(LEASE);
-        assert!(store.is_watch_resolved);
-        (store, survived)
+    fn report_every_session(&mut self) {
+        for host in 0..3 {
+            if self.get_state().get_session_id(host).is_some() {
+                self.report(host, self.get_state().get_position());
+            }
+        }
     }
+}
 
-    fn is_stopped(&self) -> bool {
-        matches!(self.replica.state.lineage.continuity, Continuity::Stopped(_))
-    }
+fn create_node() -> StoreNode {
+    let fencer = FencerConfig { witness_limit: 3, ..FencerConfig::default() };
+    StoreNode::new(LeaderConfig { fencer, secret: [1; 32] }, EFFECT_LOG_LIMIT_BYTES)
 }
 
 fn advance_position(position: Position) -> Position {
@@ -139,100 +195,136 @@ fn a_lost_position_stays_outside_the_log_however_far_it_grows() {
 
 #[test]
 fn a_recovery_is_verified_a_lease_after_a_witness_majority_and_once_every_host_has_reported() {
-    let (mut store, survived) = Store::recover();
-    let current = store.replica.state.get_position();
-    store.connect_relay(0, survived);
-    (0..2).for_each(|host| store.report(host, current));
-    store.report(2, survived);
-    store.run_for(3 * LEASE);
-    let missing = vec![parse_id("relay-1"), parse_id("relay-2")];
-    assert_eq!(store.leader.get_suspension(), Some(&Suspension::Witnesses(missing)));
-    store.connect_relay(1, survived);
-    store.run_for(LEASE / 10);
-    assert_eq!(store.leader.get_suspension(), Some(&Suspension::Hosts(vec![parse_id("host-2")])));
-    store.report(2, current);
-    store.run_for(LEASE * 9 / 10);
-    assert!(!store.is_watch_resolved);
-    store.run_for(LEASE / 5);
-    assert!(store.is_watch_resolved && store.leader.get_suspension().is_none());
+    let mut world = World::start();
+    assert!(world.renew(2, world.get_state().get_session_id(2).unwrap(), world.get_state().get_position()));
+    let survived = world.recover();
+    world.connected_count = 1;
+    let current = world.get_state().get_position();
+    (0..2).for_each(|host| world.report(host, current));
+    world.report(2, survived);
+    world.run_for(LEASE / 2);
+    let missing = vec![parse_id("witness-1"), parse_id("witness-2")];
+    assert_eq!(world.get_suspension(), Some(&Suspension::Witnesses(missing)));
+    assert!(world.renew(0, world.get_state().get_session_id(0).unwrap(), survived));
+    world.connected_count = 2;
+    world.run_for(LEASE / 50);
+    assert_eq!(world.get_suspension(), Some(&Suspension::Hosts(vec![parse_id("host-2")])));
+    world.report(2, current);
+    world.run_for(LEASE * 9 / 10);
+    assert!(!world.is_watch_resolved, "a session that only lost entries knew may still hold a lease");
+    world.run_for(LEASE / 5);
+    assert!(world.is_watch_resolved && world.get_suspension().is_none());
 }
 
 #[test]
-fn a_relay_with_a_lost_position_stops_the_history_for_every_later_leader() {
-    let (mut store, survived) = Store::recover();
-    store.connect_relay(0, advance_position(survived));
-    store.run_for(TICK_INTERVAL);
-    let mut store = Store::elect(store.replica.state, RECOVERY_TERM + 1);
-    (0..3).for_each(|link| store.connect_relay(link, survived));
-    (0..3).for_each(|host| store.report(host, store.replica.state.get_position()));
-    store.run_for(3 * LEASE);
-    assert!(!store.is_watch_resolved);
-    assert!(store.leader.get_suspension().unwrap().to_string().contains("store init --from-data-directory"));
+fn silent_witnesses_hold_a_recovery_until_a_lease_after_an_operator_attests_their_stop() {
+    let mut world = World::start();
+    let set = world.get_state().leases.list_sets()[0].id;
+    world.recover();
+    world.connected_count = 0;
+    for _ in 0..10 {
+        world.report_every_session();
+        world.run_for(LEASE);
+    }
+    world.commit(Command::Lease(LeaseCommand::AttestStopped { set }));
+    world.run_for(LEASE);
+    assert!(!world.is_watch_resolved);
+    world.run_for(LEASE / 5);
+    assert!(world.is_watch_resolved);
 }
 
 #[test]
-fn a_witness_of_the_new_era_refuses_a_lost_position() {
-    let (mut store, survived) = Store::recover();
-    store.connect_relay(0, survived);
-    store.run_for(LEASE / 10);
-    let mut witness = WitnessRole::new(0, Time::ZERO);
-    witness.handle_floors(store.floors.unwrap());
-    let mut is_answered = |position| {
-        let request = WitnessRequest { position, generation: 0, batch: 0, renewals: Arc::default() };
-        witness.handle_request(&request, Time::ZERO).is_some()
-    };
-    assert!(is_answered(survived) && is_answered(store.replica.state.get_position()));
-    assert!(!is_answered(advance_position(survived)));
+fn a_host_with_a_lost_position_stops_the_history_for_every_later_leader_and_keeps_its_lease() {
+    let mut world = World::start();
+    let lost = advance_position(world.recover());
+    world.report(0, lost);
+    world.run_for(LEASE / 10);
+    world.elect(world.get_state().clone(), RECOVERY_TERM + 1);
+    world.report_every_session();
+    world.run_for(3 * LEASE);
+    assert!(!world.is_watch_resolved);
+    assert!(world.get_suspension().unwrap().to_string().contains("store init --from-data-directory"));
+    assert!(world.renew(0, world.get_state().get_session_id(0).unwrap(), lost));
 }
 
 #[test]
-fn a_late_proof_counts_only_from_a_host_that_was_absent() {
-    for (host, is_stop_expected) in [("host-0", false), ("host-2", true), ("unknown-host", true)] {
-        let (mut store, survived) = Store::recover_and_verify();
-        store.send_host_position(host, advance_position(survived), Duration::ZERO);
-        store.run_for(LEASE);
-        assert_eq!(store.is_stopped(), is_stop_expected, "{host}");
+fn a_witness_with_a_lost_table_stops_the_history() {
+    let mut world = World::start();
+    let old_state = world.get_state().clone();
+    world.commit(Command::Lease(LeaseCommand::SetLease(2 * LEASE)));
+    world.run_for(LEASE / 10);
+    world.connected_count = 0;
+    world.elect(old_state, RECOVERY_TERM);
+    (0..10).for_each(|step| world.commit(Command::Lease(LeaseCommand::SetLease(LEASE - Duration::from_millis(step)))));
+    world.connected_count = 1;
+    world.run_for(LEASE / 10);
+    assert!(world.is_stopped());
+}
+
+#[test]
+fn a_late_lost_session_gets_no_lease_and_stops_the_history_unless_its_host_is_verified() {
+    for (host, is_stop_expected) in [(0, false), (2, true), (7, true)] {
+        let mut world = World::start();
+        world.commit(Command::EndSession { host: 2, session: world.get_state().get_session_id(2).unwrap() });
+        let lost = advance_position(world.recover());
+        world.report_every_session();
+        world.run_for(2 * LEASE);
+        assert!(world.is_watch_resolved);
+        assert!(!world.renew(host, lost.revision, lost));
+        world.run_for(LEASE / 10);
+        assert_eq!(world.is_stopped(), is_stop_expected, "host {host}");
+        assert!(!world.renew(host, lost.revision, lost), "it lacks the changes that were acknowledged meanwhile");
     }
 }
 
-/// Returns a restored store with one relay, and a position of the history that it replaces.
-fn restore_store() -> (Store, Position) {
-    let state = Fixture::new().state;
+#[test]
+fn a_replaced_history_stops_and_grants_no_lease() {
+    let mut world = World::start();
+    let (position, session) = (world.get_state().get_position(), world.get_state().get_session_id(0).unwrap());
+    assert!(world.renew(0, session, position));
+    world.send(RelayToStore::LaterLeader(Position { history: 1000, era: 0, revision: 0 }));
+    world.run_for(LEASE / 10);
+    assert!(world.is_stopped() && !world.renew(0, session, position));
+}
+
+/// Returns a restored world, and a position of the history that it replaces.
+fn restore_world() -> (World, Position) {
+    let mut world = World::start();
+    let state = world.get_state().clone();
     let replaced = state.get_position();
-    let mut store = Store::elect(state.start_history(1000).into(), RECOVERY_TERM);
-    store.connect_relay(0, store.replica.state.get_position());
-    (store, replaced)
+    world.elect(state.start_history(1000).into(), RECOVERY_TERM);
+    (world, replaced)
 }
 
 #[test]
 fn a_restore_outlasts_the_longer_lease_that_a_host_reports() {
-    let (mut store, replaced) = restore_store();
-    store.run_for(Duration::from_secs(1));
-    store.send_host_position("host-1", replaced, 6 * LEASE);
-    store.run_for(6 * LEASE - Duration::from_secs(1));
-    assert!(!store.is_watch_resolved);
-    store.run_for(LEASE / 5);
-    assert!(store.is_watch_resolved);
+    let (mut world, position) = restore_world();
+    world.run_for(Duration::from_secs(1));
+    world.send_event(1, HostEvent::Abandoned { position, lease: 6 * LEASE });
+    world.run_for(6 * LEASE - Duration::from_secs(1));
+    assert!(!world.is_watch_resolved);
+    world.run_for(LEASE / 5);
+    assert!(world.is_watch_resolved);
 }
 
 #[test]
 fn a_restore_waits_while_a_relay_reaches_an_earlier_store() {
-    let (mut store, _) = restore_store();
+    let (mut world, _) = restore_world();
     for _ in 0..3 {
-        store.send(0, RelayToLeader::EarlierStore);
-        store.run_for(LEASE);
-        assert_eq!(store.leader.get_suspension(), Some(&Suspension::EarlierStore(parse_id("relay-0"))));
+        world.send(RelayToStore::EarlierStore);
+        world.run_for(LEASE);
+        assert_eq!(world.get_suspension(), Some(&Suspension::EarlierStore(parse_id("relay-0"))));
     }
-    store.run_for(LEASE / 5);
-    assert!(store.is_watch_resolved);
+    world.run_for(LEASE / 5);
+    assert!(world.is_watch_resolved);
 }
 
 #[test]
 fn a_restore_stops_if_its_revisions_were_issued_before() {
     for (history, revision) in [(2000, 2000), (900, 1000)] {
-        let (mut store, _) = restore_store();
-        store.send_host_position("host-1", Position { history, era: 0, revision }, LEASE);
-        store.run_for(2 * LEASE);
-        assert!(store.is_stopped() && !store.is_watch_resolved);
+        let (mut world, _) = restore_world();
+        world.send_event(1, HostEvent::Abandoned { position: Position { history, era: 0, revision }, lease: LEASE });
+        world.run_for(2 * LEASE);
+        assert!(world.is_stopped() && !world.is_watch_resolved);
     }
 }

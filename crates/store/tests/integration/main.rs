@@ -4,3 +4,4 @@ mod bulk_loads;
 mod fixture;
 mod floods;
 mod snapshots;
+mod upgrades;
