@@ -4,7 +4,8 @@ use epochwall_policy::{Action, Direction, PortRange, Rule, RulePatch, RuleSet, V
 use epochwall_protocol::command::{
     Author, BulkVm, Command, DecodeError, FEATURE_LEVEL, HandoffResult, Idempotency, Request,
 };
-use epochwall_protocol::state::{Decision, Quota, SnapshotError, State, Tables, Token, TokenRole, VmSpec, Witness};
+use epochwall_protocol::lease::Member;
+use epochwall_protocol::state::{Decision, Quota, SnapshotError, State, Tables, Token, TokenRole, VmSpec};
 
 use crate::fixture::*;
 
@@ -36,7 +37,7 @@ fn list_requests() -> Vec<Request> {
     };
     let (mac, addresses) = (Some("52:54:00:12:34:56".parse().unwrap()), vec!["10.0.0.2/32".parse().unwrap()]);
     let spec = VmSpec { identity: VmIdentity { mac, addresses, ..VmIdentity::default() }, ..build_spec(&["mixed"]) };
-    let witness = Witness { id: parse_id("relay"), address: "relay:7300".into(), failure_domain: "rack-2".into() };
+    let witness = Member { id: parse_id("relay"), address: "relay:7300".into(), failure_domain: "rack-2".into() };
     let commands = [
         prepare_migration("vm", 1),
         finish_migration("vm", 9, Decision::Cutover),
@@ -54,8 +55,8 @@ fn list_requests() -> Vec<Request> {
         Command::EndSession { host: 2, session: 21 },
         Command::ExpireSessions { term: TERM, sessions: vec![(1, 2)] },
         Command::Acknowledge { through: 14, except: vec![10] },
-        Command::InstallWitnesses { members: vec![witness] },
-        Command::RetireWitnesses { generation: 0 },
+        Command::InstallReleasedWitnesses { members: vec![witness] },
+        Command::RetireReleasedWitnesses { generation: 0 },
         create_token("operator", 1, TokenRole::Operator),
         create_token("tenant", 2, TokenRole::Tenant(parse_id("acme"))),
         create_token("orchestrator", 3, TokenRole::Orchestrator),

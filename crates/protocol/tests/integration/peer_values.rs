@@ -36,7 +36,7 @@ impl RuleIndex for EmptyIndex {
 }
 
 fn send_effect(agent: &mut Agent<EmptyIndex>, revision: u64, kind: EffectKind) {
-    let effect = Arc::new(Effect { history: 1, revision, kind });
+    let effect = Arc::new(Effect { history: 1, era: 0, revision, kind });
     agent.handle_relay_message(0, RelayToAgent::Update(vec![ChainedEffect { previous: 0, effect }]), NOW);
 }
 
@@ -65,7 +65,11 @@ fn open_session(offered_lease: Duration) -> Agent<EmptyIndex> {
                 send_effect(
                     &mut agent,
                     1,
-                    EffectKind::Host(Box::new(HostState { session, rules: Default::default() })),
+                    EffectKind::Host(Box::new(HostState {
+                        session,
+                        rules: Default::default(),
+                        lineage: Default::default(),
+                    })),
                 );
             }
             AgentAction::SendToWitness { datagram, .. } => {

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use epochwall_policy::{Id, RuleSet};
 
 use super::edits::iter_edit_chain;
-use super::{CachedPolicy, PolicyCache, estimate_patch_cost};
+use super::{CachedPolicy, PolicyCache, PolicyUpdate, estimate_patch_cost};
 use crate::Revision;
 use crate::agent::builds::Task;
 use crate::agent::{AgentAction, BuildPriority, RuleIndex};
-use crate::messages::PolicyUpdate;
 use crate::state::PolicyEdit;
 
 /// The highest [`estimate_patch_cost`] of the edits with which a built index catches up on the caller's thread, by the number

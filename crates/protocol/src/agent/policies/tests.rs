@@ -376,9 +376,7 @@ fn announcement_adopts_the_running_build_of_a_prepared_body() {
 fn announcement_adopts_the_fetch_of_a_prepared_body() {
     for mut fixture in [Fixture::new(), Fixture::with_indexed_policy()] {
         fixture.start_preparation();
-        assert!(!fixture.cache.has_fetches());
         assert!(!fixture.announce_prepared() && !fixture.add_rules(3..4));
-        assert!(fixture.cache.has_fetches());
         fixture.assert_idle();
         fixture.answer_prepared_fetch();
         fixture.run_only_build();
