@@ -48,13 +48,13 @@ pub(crate) struct Instance {
     pub is_excluded: AtomicBool,
     /// Set while an election in which this node has voted may still be waiting for slow disks.
     pub is_campaign_delayed: AtomicBool,
+    /// Set while this node considers its leader failed.
+    pub suspected_since: watch::Sender<Option<tokio::time::Instant>>,
 }
 
 impl Instance {
-    /// Must follow every change of `required_log_id` to `None`, and of `is_campaign_delayed`.
-    pub fn update_campaign_permission(&self) {
-        let may_campaign = self.required_log_id.lock().is_none() && !self.is_campaign_delayed.load(Ordering::Relaxed);
-        self.raft.runtime_config().elect(may_campaign);
+    pub fn may_campaign(&self) -> bool {
+        self.required_log_id.lock().is_none() && !self.is_campaign_delayed.load(Ordering::Relaxed)
     }
 
     /// The newest membership, committed or not.
@@ -97,6 +97,13 @@ impl Node {
         self.get_instance().filter(|_| is_leader)
     }
 
+    fn get_proven_raft_id(&self) -> Option<RaftId> {
+        match self.get_instance() {
+            Some(instance) => instance.required_log_id.lock().is_none().then_some(instance.raft_id),
+            None => self.storage.proven_raft_id,
+        }
+    }
+
     pub fn create_report(&self) -> Report {
         let (vote, last_log_id) = self.storage.log.shared.get_position();
         let quorum_age = self.get_leading_instance().and_then(|instance| instance.get_quorum_age());
@@ -105,6 +112,7 @@ impl Node {
             process_nonce: self.process_nonce,
             cluster_id: self.storage.get_cluster_id(),
             is_leader: quorum_age.is_some_and(|age| age < self.config.get_election_timeout()),
+            proven_raft_id: self.get_proven_raft_id(),
             vote,
             last_log_id,
             membership: self.storage.get_membership(),

@@ -19,13 +19,14 @@ use epochwall_policy::Id;
 use epochwall_protocol::Location;
 use epochwall_protocol::leader::LeaderConfig;
 use epochwall_protocol::lease::FencerConfig;
+use epochwall_protocol::lineage::Continuity;
 use epochwall_relay::RelayNode;
 use epochwall_transport::{Endpoint, Link, Service, services};
 use epochwall_witness::{WitnessConfig, WitnessNode};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
-pub use self::history::{create_tables, read_stopped_node, restore_tables};
+pub use self::history::{RestoreOptions, create_tables, read_stopped_node, restore_tables};
 pub use self::machine::Machine;
 pub use self::requests::StoreError;
 
@@ -107,13 +108,11 @@ impl Store {
         &self.0.id
     }
 
-    /// Returns whether this node is admitted, has its state and knows a leader.
+    /// Returns whether this node is admitted, knows a leader, and has a state that is not stopped.
     pub fn is_ready(&self) -> bool {
         let status = self.0.consensus.watch_status().borrow().clone();
-        status.is_admitted
-            && status.leader.is_some()
-            && self.read_state(|_| ()).is_some()
-            && !self.has_undecodable_entry()
+        let is_stopped = self.read_state(|state| matches!(state.lineage.continuity, Continuity::Stopped(_)));
+        status.is_admitted && status.leader.is_some() && is_stopped == Some(false) && !self.has_undecodable_entry()
     }
 
     /// Returns the error after which the process should exit. An undecodable entry is none: every store node may meet it

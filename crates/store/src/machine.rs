@@ -154,7 +154,7 @@ async fn serve_body(permits: Arc<Semaphore>, sender: Sender, job: BodyJob) {
 
 async fn transfer_leadership(consensus: Consensus<Machine>, voter: Id) {
     tracing::warn!(%voter, "another voter reaches far more relays; transferring the leadership to it");
-    if let Err(error) = consensus.transfer_leadership(&voter).await {
+    if let Err(error) = consensus.transfer_leadership(Some(&voter)).await {
         tracing::warn!(%voter, %error, "the leadership was not transferred");
     }
 }

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochwall_policy::Id;
+use epochwall_protocol::leader::Suspension;
+use epochwall_protocol::lineage::Continuity;
 use epochwall_transport::Endpoint;
 use tokio::time::MissedTickBehavior;
 
@@ -42,14 +44,37 @@ impl Store {
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut revoked_count = 0;
         let mut healthy_relays = BTreeSet::new();
+        let mut suspension = None;
         loop {
             interval.tick().await;
+            self.log_suspension(&mut suspension);
             self.log_relay_health(&mut healthy_relays);
             // A node must refuse revoked certificates even while no leader publishes them.
             if let Some(serials) = self.read_state(|state| state.revoked_serials.clone())
                 && std::mem::replace(&mut revoked_count, serials.len()) != serials.len()
             {
                 endpoint.set_revoked_serials(serials.into_iter().collect());
+            }
+        }
+    }
+
+    /// Logs the leader's suspension if it differs from `logged`, and updates that.
+    fn log_suspension(&self, logged: &mut Option<Suspension>) {
+        // A deposed leader takes a later era for a loss, so a stop is logged only once it is committed.
+        let current = self.read_leader(|leader, state, _| match (leader.get_suspension(), &state.lineage.continuity) {
+            (Some(Suspension::Stopped(_)), Continuity::Verified | Continuity::Recovered | Continuity::Restored) => {
+                logged.clone()
+            }
+            (suspension, _) => suspension.cloned(),
+        });
+        let Ok(current) = current else {
+            return *logged = None;
+        };
+        if std::mem::replace(logged, current) != *logged {
+            match logged {
+                Some(stopped @ Suspension::Stopped(_)) => tracing::error!("{stopped}"),
+                Some(suspension) => tracing::warn!("{suspension}"),
+                None => tracing::info!("the store serves requests again"),
             }
         }
     }

@@ -43,6 +43,7 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
             });
             Cluster {
                 leader: Some(store.get_id().clone()),
+                suspension: leader.get_suspension().map(ToString::to_string),
                 relays: relays.collect(),
                 lease: describe_leases(state, &leader.list_witnesses(state, now)),
                 waiting_change_count: leader.list_pending_revisions().len(),
@@ -88,6 +89,7 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         term: status.term,
         revision: state.revision,
         history_id: state.history,
+        suspension: None,
         members: members.collect(),
         relays: Vec::new(),
         lease: describe_leases(state, &[]),
@@ -124,7 +126,8 @@ pub async fn remove_voter(Extension(call): CallExtension, PathId(id): PathId) ->
 pub async fn transfer_leadership(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
     let leadership: Leadership = call.parse_body().await?;
-    change_membership(&call, call.api.store.get_consensus().transfer_leadership(&leadership.leader)).await?;
+    let transfer = call.api.store.get_consensus().transfer_leadership(Some(&leadership.leader));
+    change_membership(&call, async { transfer.await.map(drop) }).await?;
     Ok(encode_json(&leadership))
 }
 

@@ -171,6 +171,11 @@ fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result 
                 deliveries.state_count as f64,
             ),
             (
+                "leader_is_suspended",
+                "1 while the store serves no policies or VMs, after a recovery or a restore",
+                leader.get_suspension().is_some().into(),
+            ),
+            (
                 "leader_waiting_changes",
                 "Changes that are not yet enforced",
                 leader.list_pending_revisions().len() as f64,

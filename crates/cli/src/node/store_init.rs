@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use epochwall_policy::Id;
 use epochwall_protocol::state::{State, Tables, TokenRole};
-use epochwall_store::{create_tables, read_stopped_node, restore_tables};
+use epochwall_store::{RestoreOptions, create_tables, read_stopped_node, restore_tables};
 
 use super::parse_address;
 
@@ -35,12 +35,15 @@ pub struct InitArgs {
     /// How long a host may forward without contact, and so how long a silent host delays a change [default: 5000]
     #[arg(long, value_parser = clap::value_parser!(u64).range(500..=600_000))]
     lease_ms: Option<u64>,
-    /// Restore this backup as a new history. First stop every store node and relay of the old cluster
+    /// Restore this backup as a new history. First stop every store node of the old cluster
     #[arg(long, group = "source", value_name = "FILE")]
     from_backup: Option<PathBuf>,
     /// Like --from-backup, from the data directory of a stopped store node
     #[arg(long, group = "source", value_name = "DIRECTORY")]
     from_data_directory: Option<PathBuf>,
+    /// Attest that the old store nodes whose machines do not answer are stopped
+    #[arg(long, requires = "source")]
+    confirm_stopped: bool,
 }
 
 fn parse_voter(text: &str) -> Result<(Id, String)> {
@@ -102,12 +105,10 @@ fn load_tables(arguments: &InitArgs) -> Result<Tables> {
         (_, Some(directory)) => read_stopped_node(directory)?,
         (None, None) => return Ok(create_tables(lease.unwrap_or(DEFAULT_LEASE))),
     };
-    eprintln!(
-        "Read revision {}. Waiting {:?} for the old cluster's leases to end.",
-        tables.revision,
-        tables.leases.get_lease()
-    );
-    restore_tables(tables, lease)
+    restore_tables(
+        tables,
+        &RestoreOptions { lease, voters: &arguments.voters, is_stop_confirmed: arguments.confirm_stopped },
+    )
 }
 
 fn add_operator_token(tables: Tables, path: &Path) -> Result<Tables> {

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochwall_policy::Id;
 
-use super::{Agent, RuleIndex};
-use crate::Revision;
+use super::{Agent, AgentAction, EditResult, RuleIndex};
 use crate::state::get_policy_owner;
+use crate::{Revision, Time};
 
 /// The largest rule count of each size class but the last.
 const SIZE_CLASS_LIMITS: [usize; 2] = [2_048, 24_576];
@@ -160,5 +160,11 @@ impl<I: RuleIndex> Agent<I> {
             }
         }
         self.actions.extend(self.policies.start_builds(&urgent_ids));
+        self.actions.extend(self.policies.start_edit_jobs().into_iter().map(AgentAction::ApplyEdits));
+    }
+
+    pub fn handle_edits_applied(&mut self, result: EditResult, now: Time) {
+        self.policies.handle_edits_applied(result);
+        self.reconcile(now);
     }
 }

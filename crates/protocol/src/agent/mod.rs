@@ -24,6 +24,7 @@ use epochwall_policy::{Id, RuleDelta, RuleSet, VmIdentity};
 
 pub use self::builds::BuildPriority;
 pub use self::grants::{Admission, ReleaseError, TABLE_DELIVERY_TIMEOUT};
+pub use self::policies::{EditJob, EditResult};
 pub use self::restart::SavedAgent;
 use crate::command::SessionSecret;
 use crate::lease::{Datagram, Renewer, WitnessView};
@@ -99,6 +100,8 @@ pub enum AgentAction<I> {
         base: Option<(RuleSet, I)>,
         priority: BuildPriority,
     },
+    /// Run the job on another thread, and pass the result to [`Agent::handle_edits_applied`].
+    ApplyEdits(EditJob),
     /// Give the VM an empty connection table.
     CreateTable(Id),
     DropTable(Id),
@@ -133,6 +136,8 @@ pub struct Agent<I> {
     config: AgentConfig,
     uplinks: uplinks::Uplinks,
     secrets: session::Secrets,
+    /// The position and the lease duration of the last session that was abandoned.
+    abandoned_session: Option<(crate::lineage::Position, std::time::Duration)>,
     session: Option<session::Session>,
     /// When the request to open or end the session is next sent.
     request_at: Time,
@@ -171,6 +176,7 @@ impl<I: RuleIndex> Agent<I> {
             uplinks: uplinks::Uplinks::new(&config),
             config,
             secrets: session::Secrets::new(secrets),
+            abandoned_session: None,
             session: None,
             request_at: Time::ZERO,
             is_stopping: false,

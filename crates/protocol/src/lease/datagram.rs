@@ -1,6 +1,6 @@
 //! The authenticated datagrams between agents and witnesses, and their keys.
 //!
-//! Requests and replies have one size and one layout: nine little-endian 64-bit fields and a truncated HMAC-SHA256.
+//! Requests and replies have one size and one layout: ten little-endian 64-bit fields and a truncated HMAC-SHA256.
 
 use std::fmt;
 use std::ops::Deref;
@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::sets::{MemberTag, SetId};
 use super::table::Floor;
+use crate::lineage::Era;
 use crate::{HistoryId, HostIndex, SessionId, Time};
 
-const FIELD_COUNT: usize = 9;
+const FIELD_COUNT: usize = 10;
 const BODY_BYTES: usize = FIELD_COUNT * 8;
 const TAG_BYTES: usize = 16;
 pub const DATAGRAM_BYTES: usize = BODY_BYTES + TAG_BYTES;
@@ -52,6 +53,7 @@ pub struct SessionTerms {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Request {
     pub history: HistoryId,
+    pub era: Era,
     pub host: HostIndex,
     pub claim: Floor,
     pub set: SetId,
@@ -81,7 +83,7 @@ impl Datagram {
     /// Returns the request and, for a reply, its verdict. Neither is authentic until [`Signer::verify_datagram`] says so.
     pub(super) fn parse(bytes: &[u8]) -> Option<(Request, Option<Verdict>)> {
         let (fields, _) = <&[u8; DATAGRAM_BYTES]>::try_from(bytes).ok()?.as_chunks::<8>();
-        let [head, history, session, revision, set, member, sent_at, first, second] =
+        let [head, history, era, session, revision, set, member, sent_at, first, second] =
             std::array::from_fn(|index| u64::from_le_bytes(fields[index]));
         let verdict = match head as u32 {
             REQUEST => None,
@@ -91,7 +93,7 @@ impl Datagram {
         };
         let host = (head >> 32) as HostIndex;
         let claim = Floor { session, revision };
-        Some((Request { history, host, claim, set, member, sent_at: Duration::from_nanos(sent_at) }, verdict))
+        Some((Request { history, era, host, claim, set, member, sent_at: Duration::from_nanos(sent_at) }, verdict))
     }
 }
 
@@ -115,10 +117,10 @@ impl Signer {
             Some(Verdict::Approved { lease }) => (APPROVAL, lease.as_nanos() as u64, 0),
             Some(Verdict::Refused { floor }) => (REFUSAL, floor.session, floor.revision),
         };
-        let Request { history, host, claim, set, member, sent_at } = *request;
+        let Request { history, era, host, claim, set, member, sent_at } = *request;
         let head = u64::from(host) << 32 | u64::from(kind);
         let fields: [u64; FIELD_COUNT] =
-            [head, history, claim.session, claim.revision, set, member, sent_at.as_nanos() as u64, first, second];
+            [head, history, era, claim.session, claim.revision, set, member, sent_at.as_nanos() as u64, first, second];
         let mut bytes = [0; DATAGRAM_BYTES];
         let (body, tag) = bytes.split_at_mut(BODY_BYTES);
         body.copy_from_slice(fields.map(u64::to_le_bytes).as_flattened());

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::table::{Floor, HostTerms, LeaseTable, Settings};
 use super::witness::WitnessPhase;
+use crate::lineage::{Era, Position};
 use crate::{HistoryId, HostIndex, Revision};
 
 /// Most ages then encode in one byte.
@@ -38,15 +39,26 @@ pub struct WitnessStatus {
     pub nonce: u64,
     /// The history and revision of its table.
     pub table: Option<(HistoryId, Revision)>,
+    /// The era of its table.
+    pub era: Era,
+    /// The last host in that era whose position the table's lineage lacked.
+    pub divergent_claim: Option<(HostIndex, Position)>,
     pub phase: WitnessPhase,
     /// How long approvals from before this process or this history can still last, including the drift margin.
     pub inherited_wait: Duration,
+}
+
+impl WitnessStatus {
+    pub fn get_position(&self) -> Option<Position> {
+        self.table.map(|(history, revision)| Position { history, era: self.era, revision })
+    }
 }
 
 /// The committed changes of the lease table after `base`, through `revision`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableUpdate {
     pub(super) history: HistoryId,
+    pub(super) era: Era,
     /// `None` for the whole table.
     pub(super) base: Option<Revision>,
     pub(super) revision: Revision,

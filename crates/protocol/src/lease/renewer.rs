@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::datagram::{Datagram, Request, SessionTerms, Verdict};
 use super::sets::{MemberTag, SetId, WitnessView};
 use super::table::Floor;
+use crate::lineage::Era;
 use crate::{Revision, Time, compute_digest};
 
 const RENEWALS_PER_LEASE: u32 = 3;
@@ -79,6 +80,7 @@ pub struct Renewer {
     grant_count: u64,
     /// The revision in the latest request.
     claimed: Revision,
+    era: Era,
     /// The highest floor that a witness has stated.
     floor: Floor,
     #[serde(skip)]
@@ -98,6 +100,7 @@ impl Renewer {
             next_attempt_at: Time::ZERO,
             grant_count: 0,
             claimed: 0,
+            era: 0,
             floor: Floor::default(),
             actions: VecDeque::new(),
         };
@@ -129,6 +132,11 @@ impl Renewer {
         if old_sets.is_empty() || self.attempts.len() > 1 {
             self.next_attempt_at = Time::ZERO;
         }
+    }
+
+    /// Must be called before the host claims a revision of `era`.
+    pub fn set_era(&mut self, era: Era) {
+        self.era = era;
     }
 
     /// Sends the requests that are due. Call it at the next deadline, and whenever `enforced_revision` rises.
@@ -248,7 +256,8 @@ impl Renewer {
                 let is_probed = is_probe && (target.is_suspect || !is_responsive);
                 if is_chosen || is_probed || retry_count > 0 {
                     target.is_awaited = true;
-                    let request = Request { history, host, claim, set: set.id, member: target.tag, sent_at: now };
+                    let request =
+                        Request { history, era: self.era, host, claim, set: set.id, member: target.tag, sent_at: now };
                     let datagram = signer.sign_datagram(&request, None);
                     self.actions.push_back(RenewerAction::Send { address: target.address.clone(), datagram });
                 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::datagram::{Secret, SessionTerms};
 use super::feed::TableUpdate;
 use super::sets::{Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
+use crate::lineage::Lineage;
 use crate::{HistoryId, HostIndex, Revision, SessionId};
 
 pub const MIN_LEASE: Duration = Duration::from_millis(100);
@@ -86,6 +87,7 @@ pub(super) struct Settings {
     pub lease_secret: Option<Secret>,
     pub sets: Vec<WitnessSet>,
     pub registrations: OrdMap<Id, Registration>,
+    pub lineage: Lineage,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +122,7 @@ impl LeaseTable {
             lease_secret: None,
             sets: Vec::new(),
             registrations: OrdMap::new(),
+            lineage: Lineage::default(),
         };
         Self {
             history,
@@ -229,6 +232,10 @@ impl LeaseTable {
         self.settings_revision == revision && self.update_view(revision)
     }
 
+    pub fn set_lineage(&mut self, revision: Revision, lineage: Lineage) {
+        self.edit_settings(revision).lineage = lineage;
+    }
+
     pub fn has_secret(&self) -> bool {
         self.secret.is_some()
     }
@@ -249,6 +256,10 @@ impl LeaseTable {
 
     pub fn get_lease(&self) -> Duration {
         self.settings.lease
+    }
+
+    pub fn get_longest_lease(&self) -> Duration {
+        self.settings.longest_lease
     }
 
     /// Returns what the agent of a committed session needs to renew, or `None` until a secret is installed.
@@ -292,6 +303,7 @@ impl LeaseTable {
         let hosts = self.host_changes.range((first_revision, 0)..).map(|&(_, host)| (host, self.get_terms(host)));
         TableUpdate {
             history: self.history,
+            era: self.settings.lineage.get_era(),
             base,
             revision: self.revision,
             settings: (self.settings_revision >= first_revision).then(|| self.settings.clone()),

@@ -13,6 +13,7 @@ use super::feed::{
 };
 use super::sets::{Member, MemberTag, SetId, SetKind, SetStatus};
 use super::table::{Floor, HostTerms, Settings};
+use crate::lineage::Position;
 use crate::{HistoryId, HostIndex, Revision, Time, add_drift_margin};
 
 /// The interval between a witness's status messages on each link.
@@ -70,6 +71,7 @@ pub struct Witness {
     phase: WitnessPhase,
     table: Option<Table>,
     hosts: Vec<HostRecord>,
+    divergent_claim: Option<(HostIndex, Position)>,
     counters: WitnessCounters,
 }
 
@@ -85,6 +87,7 @@ impl Witness {
             phase: WitnessPhase::Starting,
             table: None,
             hosts: Vec::new(),
+            divergent_claim: None,
             counters: WitnessCounters::default(),
         }
     }
@@ -125,6 +128,8 @@ impl Witness {
             failure_domain: self.member.failure_domain.clone(),
             nonce: self.nonce,
             table: self.table.as_ref().map(|table| (table.history, table.revision)),
+            era: self.table.as_ref().map_or(0, |table| table.get_position().era),
+            divergent_claim: self.divergent_claim,
             phase: self.phase,
             inherited_wait: self.inherited_end_at.saturating_sub(now),
         }
@@ -157,7 +162,7 @@ impl Witness {
 
     fn judge_request(&mut self, datagram: &[u8], now: Time) -> Option<Datagram> {
         let (request, None) = Datagram::parse(datagram)? else { return None };
-        let Request { history, host, claim, set, member, sent_at } = request;
+        let Request { history, era, host, claim, set, member, sent_at } = request;
         let table = self.get_active_table()?;
         // The highest revision would meet a bar.
         if claim.revision == Revision::MAX
@@ -169,6 +174,11 @@ impl Witness {
         }
         let signer = table.signer.as_ref()?.derive_session_key(host, claim.session).create_signer();
         if !signer.verify_datagram(datagram) {
+            return None;
+        }
+        let position = Position { history, era, revision: claim.revision.max(claim.session) };
+        if !table.settings.lineage.permits_lease(history, position) {
+            self.divergent_claim = Some((host, position));
             return None;
         }
         let lease = table.settings.lease;
@@ -207,7 +217,7 @@ impl Witness {
     }
 
     fn apply_update(&mut self, update: &TableUpdate, now: Time) {
-        let &TableUpdate { history, base, revision, .. } = update;
+        let &TableUpdate { history, era, base, revision, .. } = update;
         let held = self.table.as_ref().map(|table| (table.history, table.revision));
         let same_history = self.table.as_ref().filter(|table| table.history == history);
         if held >= Some((history, revision)) || base > same_history.map(|table| table.revision) {
@@ -216,6 +226,14 @@ impl Witness {
         let Some(settings) = update.settings.as_ref().or(same_history.map(|table| &table.settings)).cloned() else {
             return;
         };
+        // A table with lost entries stays as it is, and proves the loss. A late update with lost entries is dropped.
+        let is_divergent = |table: &Table| settings.lineage.is_divergent(history, table.get_position());
+        if settings.lineage.get_era() != era || same_history.is_some_and(is_divergent) {
+            return;
+        }
+        if same_history.is_none_or(|table| table.get_position().era != era) {
+            self.divergent_claim = None;
+        }
         if same_history.is_none() {
             if held.is_some() {
                 self.started_at = now;
@@ -259,6 +277,10 @@ impl Witness {
 }
 
 impl Table {
+    fn get_position(&self) -> Position {
+        Position { history: self.history, era: self.settings.lineage.get_era(), revision: self.revision }
+    }
+
     /// Fences from before a set's installation did not cover it, so its members need the table at its id or later.
     fn may_approve_for(&self, set: SetId) -> bool {
         self.revision == set

@@ -6,6 +6,7 @@ use epochwall_policy::{Id, RuleSet, VmIdentity};
 use serde::{Deserialize, Serialize};
 
 use crate::lease::{SessionTerms, WitnessView};
+use crate::lineage::{Era, Lineage};
 use crate::state::{GrantState, PolicyEdit};
 use crate::{Epoch, HistoryId, Revision, SessionId};
 
@@ -20,6 +21,7 @@ pub struct SessionKey {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Effect {
     pub history: HistoryId,
+    pub era: Era,
     pub revision: Revision,
     pub kind: EffectKind,
 }
@@ -57,6 +59,8 @@ pub struct HostState {
     pub session: Option<SessionOffer>,
     /// Every VM on which the host holds a grant.
     pub rules: RuleChanges,
+    /// A host enters another era only through its whole state, and only if this contains its position.
+    pub lineage: Lineage,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

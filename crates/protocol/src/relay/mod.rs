@@ -167,6 +167,8 @@ impl Relay {
                 self.stores.record_ping(link, relay_count, now);
                 let best_store = self.stores.find_best_store(now);
                 self.actions.push_back(RelayAction::SendToStore(link, RelayToStore::Pong { best_store }));
+                let notices = self.stores.list_era_notices(link).into_iter();
+                self.actions.extend(notices.map(|(link, notice)| RelayAction::SendToStore(link, notice)));
             }
             StoreToRelay::Leading { history, term } => self.follow_leader(link, history, term, now),
             // Effects are committed, whichever leader sent them.
@@ -219,6 +221,9 @@ impl Relay {
             AgentToRelay::Open(request) => self.batcher.add_event(slot, HostEvent::Open(request), true, now),
             AgentToRelay::End(session) => self.batcher.add_event(slot, HostEvent::End(session), true, now),
             AgentToRelay::Report { update_count, report } => self.handle_report(slot, link, update_count, report, now),
+            AgentToRelay::Abandoned { position, lease } => {
+                self.batcher.add_event(slot, HostEvent::Abandoned { position, lease }, false, now);
+            }
             AgentToRelay::Fetch(key) => self.bodies.handle_fetch(&self.stores, link, key, now),
             AgentToRelay::BodyReceived => self.bodies.transfers.confirm_transfer(link),
             AgentToRelay::Ping => self.actions.push_back(RelayAction::SendToAgent(link, RelayToAgent::Pong)),
@@ -234,7 +239,7 @@ impl Relay {
         let is_urgent = answer.timing.is_none() || answer.has_completed_effect;
         let Some(report) = report else { return };
         let previous = self.fanout.replace_report(slot, link, report.clone());
-        let is_routine = report.session.history == self.stores.get_history()
+        let is_routine = (report.session.history, report.era) == self.stores.get_era()
             && report.lagging.is_empty()
             && report.preparing.is_empty()
             && previous.is_some_and(|old| (old.session, old.sequence) == (report.session, report.sequence));

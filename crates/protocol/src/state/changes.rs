@@ -15,7 +15,7 @@ impl State {
             holders.extend(self.list_policy_hosts(policy.as_str()));
             prerequisites.extend(self.indexes.detachments.get(policy).into_iter().flatten());
         }
-        if self.effects.has_new_witnesses {
+        if self.effects.has_new_witnesses || self.effects.has_new_era {
             holders.extend(0..self.hosts.len() as HostIndex);
         }
         holders.retain(|&host| self.get_session_id(host).is_some());

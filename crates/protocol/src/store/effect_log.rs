@@ -63,13 +63,13 @@ impl EffectLog {
             let link = |host: HostIndex| (host, std::mem::replace(&mut self.last_revisions[host as usize], revision));
             let hosts: Vec<_> = hosts.into_iter().map(link).collect();
             if !hosts.is_empty() {
-                let effect = Arc::new(Effect { history: state.history, revision, kind });
+                let effect = Arc::new(Effect { history: state.history, era: state.lineage.get_era(), revision, kind });
                 effects.push(AddressedEffect { effect, hosts });
             }
         }
         // This ends the chain, so that no session can follow it past its own end.
         changed.sessions.iter().for_each(|&host| self.last_revisions[host as usize] = revision);
-        if changed.has_new_secret {
+        if changed.has_new_secret || changed.has_new_era {
             self.last_revisions.fill(revision);
         }
         if effects.is_empty() {

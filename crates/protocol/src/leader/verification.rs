@@ -1,0 +1,201 @@
+//! Suspends service after a recovery or a restore, until no host can forward under entries that the log lacks.
+//!
+//! After a recovery, that holds once every session has acknowledged the new era or is fenced, and a lease has passed
+//! since a majority of every witness set began to refuse divergent positions. The second condition ends the sessions that
+//! only the lost entries knew. A divergent position, from whichever node and however late, stops the history.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use epochwall_policy::Id;
+
+use super::acknowledgements::Acknowledgements;
+use super::proposals::ProposalTimer;
+use crate::command::Command;
+use crate::lease::{MAX_LEASE, SetKind, SetStatus, WitnessSet, WitnessStatus};
+use crate::lineage::{Continuity, Position, Proof};
+use crate::state::State;
+use crate::{Time, add_drift_margin};
+
+/// After a restore, the time for the agents and relays to connect and say what they hold.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The greatest number of hosts that a [`Suspension`] names.
+const NAMED_HOST_LIMIT: usize = 5;
+
+/// Why the leader acknowledges nothing and opens no session.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Suspension {
+    #[error("{0}")]
+    Stopped(Proof),
+    #[error("relay {0} has reached a store node of an earlier history, which may be renewing leases; stop that node")]
+    EarlierStore(Id),
+    #[error(
+        "after a recovery or a restore, the store waits to hear from the witnesses {}; start them, or if they stay \
+         stopped, run `epochwall cluster fence-witnesses`",
+        join_ids(.0)
+    )]
+    Witnesses(Vec<Id>),
+    #[error("after a recovery, the store waits for hosts to report or lose their leases: {}", join_ids(.0))]
+    Hosts(Vec<Id>),
+    #[error("the store waits out the leases that were granted before its recovery or restore")]
+    Leases,
+}
+
+fn join_ids(ids: &[Id]) -> String {
+    ids.iter().map(Id::as_str).collect::<Vec<_>>().join(", ")
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Verification {
+    started_at: Time,
+    /// When each witness, by its id and address, first reported a table of this era.
+    witnesses: BTreeMap<(Id, String), Time>,
+    /// A lease that no witness accounts for may be valid until this time.
+    lease_end: Time,
+    /// The relay that last reached a store node of an earlier history, and when that node's leases end.
+    earlier_store: Option<(Id, Time)>,
+    /// Not yet in the log.
+    proof: Option<Proof>,
+    /// The number of sets that an operator has attested to be stopped.
+    stopped_set_count: usize,
+    timer: ProposalTimer,
+    suspension: Option<Suspension>,
+}
+
+impl Verification {
+    pub(super) fn new(state: &State, acknowledgements: &Acknowledgements, now: Time) -> Self {
+        let mut verification = Self {
+            started_at: now,
+            witnesses: BTreeMap::new(),
+            lease_end: now,
+            earlier_store: None,
+            proof: None,
+            stopped_set_count: 0,
+            timer: ProposalTimer::default(),
+            suspension: None,
+        };
+        verification.update_suspension(state, acknowledgements, now);
+        verification
+    }
+
+    pub fn get_suspension(&self) -> Option<&Suspension> {
+        self.suspension.as_ref()
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        matches!(self.suspension, Some(Suspension::Stopped(_)))
+    }
+
+    /// Takes what a relay or a witness holds.
+    pub fn record_position(&mut self, state: &State, node: &Id, position: Position) {
+        if self.proof.is_none() && !self.is_stopped() && state.is_divergent(position) {
+            let proof = self.proof.insert(Proof { node: node.clone(), position });
+            self.suspension = Some(Suspension::Stopped(proof.clone()));
+        }
+    }
+
+    /// `lease` is that of the host's last session, if it has ended.
+    pub fn record_host_position(&mut self, state: &State, host: &Id, position: Position, lease: Duration) {
+        if !state.lineage.is_host_credible(state.find_host(host.as_str())) {
+            return;
+        }
+        // The backup may predate this lease. The hosts that are cut off hold the same one.
+        if position.history < state.history && lease > state.leases.get_longest_lease() {
+            self.lease_end = self.lease_end.max(self.started_at + add_drift_margin(lease.min(MAX_LEASE)));
+        }
+        self.record_position(state, host, position);
+    }
+
+    pub fn record_witness_status(&mut self, state: &State, id: &Id, status: &WitnessStatus, now: Time) {
+        if let Some(position) = status.get_position() {
+            self.record_position(state, id, position);
+            if (position.history, position.era) == (state.history, state.lineage.get_era()) {
+                self.witnesses.entry((id.clone(), status.address.clone())).or_insert(now);
+            }
+        }
+        // A host that only the lost entries knew has no id here.
+        match status.divergent_claim {
+            Some((host, position)) if (host as usize) < state.hosts.len() => {
+                self.record_host_position(state, &state.get_host(host).id, position, Duration::ZERO);
+            }
+            Some((_, position)) => self.record_position(state, id, position),
+            None => {}
+        }
+    }
+
+    pub fn record_earlier_store(&mut self, state: &State, relay: Id, now: Time) {
+        self.earlier_store = Some((relay.clone(), now + add_drift_margin(state.leases.get_longest_lease())));
+        self.suspension.get_or_insert(Suspension::EarlierStore(relay));
+    }
+
+    /// Returns the entry, if one is due, that ends the suspension or makes it final.
+    pub(super) fn handle_tick(
+        &mut self,
+        state: &State,
+        acknowledgements: &Acknowledgements,
+        now: Time,
+    ) -> Option<Command> {
+        self.update_suspension(state, acknowledgements, now).filter(|_| self.timer.claim_proposal(now))
+    }
+
+    fn update_suspension(&mut self, state: &State, acknowledgements: &Acknowledgements, now: Time) -> Option<Command> {
+        let stopped_set_count = state.leases.list_sets().iter().filter(|set| set.status == SetStatus::Stopped).count();
+        let has_new_attestation = std::mem::replace(&mut self.stopped_set_count, stopped_set_count) < stopped_set_count;
+        if has_new_attestation && state.lineage.continuity == Continuity::Recovered {
+            self.lease_end = self.lease_end.max(now + add_drift_margin(state.leases.get_longest_lease()));
+        }
+        self.suspension = self.find_suspension(state, acknowledgements, now);
+        match (&self.suspension, &state.lineage.continuity) {
+            (_, Continuity::Stopped(_)) => None,
+            (Some(Suspension::Stopped(proof)), _) => Some(Command::StopHistory { proof: proof.clone() }),
+            (Some(_), _) | (None, Continuity::Verified) => None,
+            (None, _) => {
+                self.suspension = Some(Suspension::Leases);
+                Some(Command::VerifyHistory { era: state.lineage.get_era() })
+            }
+        }
+    }
+
+    fn find_suspension(&self, state: &State, acknowledgements: &Acknowledgements, now: Time) -> Option<Suspension> {
+        let lease = add_drift_margin(state.leases.get_longest_lease());
+        let continuity = &state.lineage.continuity;
+        if let (Continuity::Stopped(proof), _) | (_, Some(proof)) = (continuity, &self.proof) {
+            return Some(Suspension::Stopped(proof.clone()));
+        }
+        if let Some((relay, _)) = self.earlier_store.as_ref().filter(|(_, lease_end)| now < *lease_end) {
+            return Some(Suspension::EarlierStore(relay.clone()));
+        }
+        let mut is_waiting = now < self.lease_end || state.leases.has_leases_of_other_history();
+        if *continuity != Continuity::Verified {
+            let missing = self.list_missing_witnesses(state, now);
+            if !missing.is_empty() {
+                return Some(Suspension::Witnesses(missing));
+            }
+        }
+        if *continuity == Continuity::Recovered {
+            if let Some((_, hosts)) = acknowledgements.list_awaited_hosts(state.lineage.get_first_revision()) {
+                let ids = hosts.into_iter().take(NAMED_HOST_LIMIT).map(|host| state.get_host(host).id.clone());
+                return Some(Suspension::Hosts(ids.collect()));
+            }
+            let cutoff = now.checked_sub(lease).filter(|cutoff| *cutoff >= self.started_at);
+            is_waiting |= cutoff.is_none_or(|cutoff| !self.list_missing_witnesses(state, cutoff).is_empty());
+        }
+        is_waiting |= *continuity == Continuity::Restored && now < self.started_at + RECONNECTION_TIMEOUT;
+        is_waiting.then_some(Suspension::Leases)
+    }
+
+    /// Returns the members that lacked this era at `time`, in the sets of which no majority had it.
+    fn list_missing_witnesses(&self, state: &State, time: Time) -> Vec<Id> {
+        let can_answer = |set: &&WitnessSet| set.status != SetStatus::Stopped && set.kind != SetKind::Inherited;
+        let mut ids = Vec::new();
+        for set in state.leases.list_sets().iter().filter(can_answer) {
+            let missing = set.members.iter().filter(|member| {
+                self.witnesses.get(&(member.id.clone(), member.address.clone())).is_none_or(|since| *since > time)
+            });
+            if set.members.len() - missing.clone().count() < set.get_majority() {
+                ids.extend(missing.map(|member| member.id.clone()));
+            }
+        }
+        ids
+    }
+}
