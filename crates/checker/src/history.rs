@@ -28,6 +28,8 @@ pub enum Record {
     Probe(Probe),
     Release(Release),
     Fault(Fault),
+    Restore(Restore),
+    Probation(Probation),
     ClockStep(ClockStep),
     TimerDelay(TimerDelay),
     /// A violation that shows during the run, such as a node that exits or does not rejoin.
@@ -102,6 +104,9 @@ pub struct Write {
     pub acknowledged: Option<Time>,
     /// The problem code of a 4xx response.
     pub refusal: Option<String>,
+    /// The stores were rolled back before the acknowledgement, so the load stopped asking for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_abandoned: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -183,6 +188,9 @@ pub struct Release {
 pub struct Fault {
     pub name: String,
     pub nodes: Vec<Id>,
+    /// In a partition of single links, the nodes at their other ends.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub peers: Vec<Id>,
     pub start: Time,
     pub end: Time,
     /// When the nodes had rejoined.
@@ -208,8 +216,28 @@ pub enum Effect {
     GracefulRestart,
     /// A second agent ran for the host. It may get the session only if another fault ends the first agent's.
     Duplicate,
+    /// Two hosts could not reach each other. A migration between them may lose what it had not copied when it was staged.
+    HandoffPartition,
     /// Excuses nothing.
     Transparent,
+}
+
+/// An operator started a new history from the state at `source_revision`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Restore {
+    pub source_revision: u64,
+    /// The id of the new history, which is its first revision.
+    pub revision: u64,
+    /// When the first store of the new history was started.
+    pub sent: Time,
+}
+
+/// The cluster's status named the host as on probation, at most between these times.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probation {
+    pub host: Id,
+    pub from: Time,
+    pub until: Time,
 }
 
 /// A node's wall clock was set to differ from the machine's by `offset_seconds`. This excuses nothing.
@@ -258,6 +286,8 @@ pub struct History {
     pub probes: Vec<Probe>,
     pub releases: Vec<Release>,
     pub faults: Vec<Fault>,
+    pub restores: Vec<Restore>,
+    pub probations: Vec<Probation>,
     pub clock_steps: Vec<ClockStep>,
     pub timer_delays: Vec<TimerDelay>,
     pub violations: Vec<Violation>,
@@ -280,6 +310,8 @@ impl History {
                 Record::Probe(probe) => history.probes.push(probe),
                 Record::Release(release) => history.releases.push(release),
                 Record::Fault(fault) => history.faults.push(fault),
+                Record::Restore(restore) => history.restores.push(restore),
+                Record::Probation(probation) => history.probations.push(probation),
                 Record::ClockStep(step) => history.clock_steps.push(step),
                 Record::TimerDelay(delay) => history.timer_delays.push(delay),
                 Record::Violation(violation) => history.violations.push(violation),

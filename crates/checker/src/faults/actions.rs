@@ -12,9 +12,9 @@ use rand::Rng;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use super::catalog::Action;
+use super::catalog::{Action, Scope};
 use super::disk::{choose_file_size_limit, damage_file, limit_file_size};
-use super::nodes::{Majorities, get_cluster_status};
+use super::nodes::{Majorities, Targets, get_cluster_status, is_isolating};
 use super::stall::DiskStall;
 use super::{Injector, retry_until_recovered};
 use crate::history::{Effect, Promise};
@@ -24,7 +24,10 @@ use crate::load::ReachedStep;
 pub struct FaultPlan {
     pub name: String,
     pub action: Action,
+    pub scope: Scope,
     pub nodes: Vec<Id>,
+    /// If only single links are cut, the nodes at their other ends.
+    pub peers: Option<Vec<Id>>,
     pub majorities: Majorities,
     pub duration: Duration,
     /// The fault does not end until the policy changes that it delayed are acknowledged.
@@ -52,6 +55,8 @@ impl Injector<'_> {
             Action::RemoveVoter => self.remove_and_add_voter(plan).await.map(|()| Effect::Transparent),
             Action::TakeOver => self.take_over_agents(plan).await.map(|()| Effect::Transparent),
             Action::Duplicate | Action::PauseAndDuplicate => self.run_duplicate_agent(plan).await,
+            Action::EmptyMajority | Action::OldMajority => self.lose_majority(plan).await.map(|()| Effect::Outage),
+            Action::Restore | Action::RestoreShorterLease => self.restore_backup(plan).await.map(|()| Effect::Outage),
         }
     }
 
@@ -68,23 +73,34 @@ impl Injector<'_> {
         }
     }
 
-    fn apply_to_nodes(&self, nodes: &[Id], method: impl Fn(&LocalCluster, &str) -> Result<()>) -> Result<()> {
+    pub(super) fn apply_to_nodes(
+        &self,
+        nodes: &[Id],
+        method: impl Fn(&LocalCluster, &str) -> Result<()>,
+    ) -> Result<()> {
         block_in_place(|| nodes.iter().try_for_each(|id| method(self.cluster, id.as_str())))
     }
 
-    fn restart_nodes(&self, nodes: &[Id]) -> Result<()> {
+    pub(super) fn restart_nodes(&self, nodes: &[Id]) -> Result<()> {
         self.apply_to_nodes(nodes, |cluster, id| cluster.restart_node(id, RestartDisk::Current))
     }
 
     async fn partition_nodes(&self, plan: &mut FaultPlan, direction: PartitionDirection) -> Result<Effect> {
-        let _partition = self.cluster.partition_nodes(&plan.nodes, direction)?;
+        let _partition = match &plan.peers {
+            Some(peers) => self.cluster.partition_links(&plan.nodes, peers, direction)?,
+            None => self.cluster.partition_nodes(&plan.nodes, direction)?,
+        };
         let from = self.load.recorder.read_clock();
         self.wait_for_end(plan).await;
-        let has_only_hosts = plan.nodes.iter().all(|id| self.load.agents.contains_key(id));
-        Ok(if has_only_hosts {
-            Effect::Isolation { from, until: self.load.recorder.read_clock() }
-        } else {
-            Effect::Outage
+        let targets = Targets { nodes: plan.nodes.clone(), peers: plan.peers.clone() };
+        Ok(match plan.scope {
+            _ if is_isolating(&targets, self.cluster.get_manifest()) => {
+                Effect::Isolation { from, until: self.load.recorder.read_clock() }
+            }
+            Scope::SourceToTarget => Effect::HandoffPartition,
+            Scope::HostToRelays | Scope::HostToRelaysAndStores => Effect::Outage,
+            _ if plan.peers.is_some() => Effect::Transparent,
+            _ => Effect::Outage,
         })
     }
 

@@ -1,4 +1,4 @@
-//! The kinds of fault. None destroys more than one store's disk.
+//! The kinds of fault.
 
 use std::fmt;
 
@@ -35,6 +35,21 @@ pub enum Action {
     Duplicate,
     /// The same while the first agent is paused. Both run for a while after it resumes.
     PauseAndDuplicate,
+    /// A minority of the stores falls behind, and the others return with empty disks. If the store then stops, an
+    /// operator starts a new history.
+    EmptyMajority,
+    /// The same with old disks.
+    OldMajority,
+    /// An earlier backup is restored. The hosts among the nodes are cut off meanwhile.
+    Restore,
+    /// The same after the lease was raised above the backup's.
+    RestoreShorterLease,
+}
+
+impl Action {
+    pub fn rolls_stores_back(self) -> bool {
+        matches!(self, Self::EmptyMajority | Self::OldMajority | Self::Restore | Self::RestoreShorterLease)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +61,11 @@ pub enum Scope {
     /// With a step, the relay of the migration's source or target.
     Relay,
     AllRelays,
+    StoresAndRelays,
+    StoresAndHost,
+    Witness,
     WitnessMajority,
+    AllWitnesses,
     StoresAndWitness,
     StoresAndWitnessMajority,
     /// Under a partition, the rack reaches only a deposed leader and that relay.
@@ -60,6 +79,27 @@ pub enum Scope {
     Rack,
     Source,
     Target,
+    // In these scopes a partition cuts only the links between the two parts of the name.
+    LeaderToFollower,
+    LeaderToRelay,
+    LeaderToRelays,
+    LeaderToWitnesses,
+    StoresToRelays,
+    StoresToWitnesses,
+    RelayToStores,
+    RelayToHosts,
+    WitnessToStores,
+    WitnessToHosts,
+    /// The relay is the one that the host uses.
+    HostToRelay,
+    HostToRelays,
+    HostToStores,
+    HostToWitnesses,
+    /// The host keeps only its witnesses.
+    HostToRelaysAndStores,
+    /// The host keeps only its relays.
+    HostToWitnessesAndStores,
+    SourceToTarget,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,7 +111,7 @@ pub struct FaultKind {
 
 impl Scope {
     pub fn has_only_hosts(self) -> bool {
-        matches!(self, Self::Host | Self::Rack | Self::Source | Self::Target)
+        matches!(self, Self::Host | Self::Rack | Self::Source | Self::Target | Self::SourceToTarget)
     }
 }
 
@@ -121,7 +161,12 @@ fn list_kinds() -> Vec<FaultKind> {
         (Scope::AllStores, store_actions),
         (Scope::Relay, without_disks),
         (Scope::AllRelays, basic),
+        (Scope::AllStores, &[EmptyMajority, OldMajority, Restore]),
+        (Scope::StoresAndHost, &[EmptyMajority, OldMajority, Restore, RestoreShorterLease]),
+        (Scope::StoresAndRelays, basic),
+        (Scope::Witness, without_disks),
         (Scope::WitnessMajority, without_disks),
+        (Scope::AllWitnesses, basic),
         (Scope::StoresAndWitness, &[Kill, Pause]),
         (Scope::StoresAndWitnessMajority, &[Kill, Pause]),
         (Scope::LeaderRelayAndRack, partitions),
@@ -133,8 +178,26 @@ fn list_kinds() -> Vec<FaultKind> {
         (Scope::Rack, without_disks),
         (Scope::Rack, &[TakeOver]),
     ];
+    let links = [
+        Scope::LeaderToFollower,
+        Scope::LeaderToRelay,
+        Scope::LeaderToRelays,
+        Scope::LeaderToWitnesses,
+        Scope::StoresToRelays,
+        Scope::StoresToWitnesses,
+        Scope::RelayToStores,
+        Scope::RelayToHosts,
+        Scope::WitnessToStores,
+        Scope::WitnessToHosts,
+        Scope::HostToRelay,
+        Scope::HostToRelays,
+        Scope::HostToStores,
+        Scope::HostToWitnesses,
+        Scope::HostToRelaysAndStores,
+        Scope::HostToWitnessesAndStores,
+    ];
     let mut kinds = Vec::new();
-    for (scope, actions) in untimed {
+    for (scope, actions) in untimed.into_iter().chain(links.map(|scope| (scope, partitions))) {
         kinds.extend(actions.iter().map(|&action| FaultKind { action, scope, step: None }));
     }
     let host_actions = &[Kill, Pause, Partition, TakeOver][..];
@@ -144,6 +207,7 @@ fn list_kinds() -> Vec<FaultKind> {
         (Scope::Relay, basic),
         (Scope::Source, host_actions),
         (Scope::Target, host_actions),
+        (Scope::SourceToTarget, partitions),
     ];
     for (scope, actions) in timed {
         for step in [Prepare, Staged, Release, Cutover, Abort] {

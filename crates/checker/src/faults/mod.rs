@@ -1,10 +1,11 @@
-//! Injects faults in two concurrent sequences: one of stores and relays, and one of hosts.
+//! Injects faults in two concurrent sequences: one of hosts, and one of the other nodes and of the links to them.
 
 mod actions;
 mod catalog;
 mod clocks;
 mod disk;
 mod nodes;
+mod rollbacks;
 mod stall;
 
 use std::collections::HashMap;
@@ -25,7 +26,8 @@ use self::catalog::{Action, Scope};
 pub use self::catalog::{FaultKind, select_kinds};
 pub use self::clocks::FakeClocks;
 pub use self::disk::block_file_size_signal;
-use self::nodes::Majorities;
+use self::nodes::{Majorities, Targets};
+use self::rollbacks::Backup;
 use self::stall::DiskStall;
 use crate::history::{Fault, Promise, Record, format_time};
 use crate::load::Load;
@@ -45,11 +47,13 @@ struct Injector<'a> {
     random: StdRng,
     locks: &'a SequenceLocks,
     old_disks: HashMap<Id, DiskSnapshot>,
+    /// The backup of the previous restore.
+    backup: Option<Backup>,
 }
 
 #[derive(Default)]
 struct SequenceLocks {
-    /// Held during each fault, and exclusively during a fault of all nodes.
+    /// Held during each fault, and exclusively during a fault of all nodes or a rollback of the stores.
     fault: RwLock<()>,
     /// Shared by the faults that wait for progress. A new fault, which could delay it again, first waits for them.
     progress: RwLock<()>,
@@ -84,7 +88,7 @@ pub async fn inject_faults(cluster: &LocalCluster, load: &Load, kinds: &[FaultKi
     let locks = &SequenceLocks::default();
     let run_sequence = async |index, kinds: Vec<FaultKind>| {
         let random = load.create_random("injector", index);
-        let mut injector = Injector { cluster, load, random, locks, old_disks: HashMap::new() };
+        let mut injector = Injector { cluster, load, random, locks, old_disks: HashMap::new(), backup: None };
         let start = Instant::now();
         for (fault_index, kind) in kinds.iter().enumerate() {
             sleep_until(start + duration.mul_f64((fault_index as f64 + 0.5) / kinds.len() as f64)).await;
@@ -101,13 +105,17 @@ pub async fn inject_faults(cluster: &LocalCluster, load: &Load, kinds: &[FaultKi
 impl Injector<'_> {
     async fn run_fault(&mut self, kind: FaultKind) -> Result<()> {
         let (load, manifest) = (self.load, self.cluster.get_manifest());
-        let _guards = match kind.scope {
-            Scope::AllNodes => (Some(self.locks.fault.write().await), None),
-            _ => (None, Some(self.locks.fault.read().await)),
+        let _guards = match kind.scope == Scope::AllNodes || kind.action.rolls_stores_back() {
+            true => (Some(self.locks.fault.write().await), None),
+            false => (None, Some(self.locks.fault.read().await)),
         };
         drop(self.locks.progress.write().await);
         let status = retry_until_recovered(load, async || nodes::get_cluster_status(load).await).await?;
-        let mut nodes = nodes::choose_nodes(kind.scope, manifest, &status, &mut self.random);
+        let Targets { mut nodes, mut peers } = nodes::choose_targets(kind.scope, manifest, &status, &mut self.random);
+        if kind.scope == Scope::HostToRelay {
+            let relay = load.injector_client.get_host(&nodes[0]).await.ok().and_then(|host| host.relay);
+            peers = relay.map(|relay| vec![relay]).or(peers);
+        }
         let old_disk = match nodes.first().filter(|_| kind.action == Action::OldDisk) {
             Some(id) => Some(self.take_old_disk(id).await?),
             None => None,
@@ -122,7 +130,10 @@ impl Injector<'_> {
             let reached = reached_step.insert(reached.context("no migration reached this step")??);
             let is_source = kind.scope == Scope::Source || kind.scope == Scope::Relay && self.random.random();
             let host = if is_source { &reached.source } else { &reached.target };
-            if kind.scope.has_only_hosts() {
+            if kind.scope == Scope::SourceToTarget {
+                nodes = vec![reached.source.clone()];
+                peers = Some(vec![reached.target.clone()]);
+            } else if kind.scope.has_only_hosts() {
                 nodes = vec![host.clone()];
             } else if kind.scope == Scope::Relay
                 && let Some(relay) = load.injector_client.get_host(host).await.ok().and_then(|host| host.relay)
@@ -133,12 +144,20 @@ impl Injector<'_> {
             block_in_place(|| std::thread::sleep(delay));
         }
 
-        let majorities = Majorities::find_remaining(&nodes, manifest, &status);
+        let failed_nodes = match (kind.scope, &peers) {
+            // The hosts still reach these witnesses, but the leader cannot wait out a lease.
+            (Scope::LeaderToWitnesses | Scope::StoresToWitnesses, Some(witnesses)) => &witnesses[..],
+            (_, Some(_)) => &[],
+            (_, None) => &nodes,
+        };
+        let majorities = Majorities::find_remaining(failed_nodes, manifest);
         let lease_count = *FAULT_LEASE_COUNTS.choose(&mut self.random).expect("the list is not empty");
         let mut plan = FaultPlan {
             name: kind.to_string(),
             action: kind.action,
+            scope: kind.scope,
             nodes,
+            peers,
             majorities,
             duration: load.settings.lease.mul_f64(lease_count),
             requires_progress: lease_count >= MIN_PROGRESS_LEASE_COUNT && majorities.can_acknowledge_changes(),
@@ -149,10 +168,20 @@ impl Injector<'_> {
         load.faulty_nodes.lock().extend(plan.nodes.iter().filter(|_| kind.scope != Scope::AllNodes).cloned());
         let result = self.run_action(&mut plan).await;
         let effect = result.as_ref().copied().unwrap_or_default();
-        let (FaultPlan { name, nodes, .. }, mut result) = (plan, result.map(drop));
+        let FaultPlan { name, nodes, peers, .. } = plan;
+        let peers = peers.unwrap_or_default();
+        let mut result = result.map(drop);
+        let affected_nodes = match kind.action.rolls_stores_back() {
+            true => manifest.nodes.iter().map(|node| node.id.clone()).collect(),
+            false => [&nodes[..], &peers].concat(),
+        };
+        // A host may be down because of the other sequence's fault.
+        let is_awaited = |id: &Id| !peers.contains(id) || !load.agents.contains_key(id);
+        let awaited_nodes: Vec<_> = affected_nodes.into_iter().filter(is_awaited).collect();
         let (end, recovery_deadline) = (load.recorder.read_clock(), Instant::now() + load.settings.recovery_timeout);
         if result.is_ok() {
-            result = retry_until_recovered(load, async || nodes::check_rejoined(load, manifest, &nodes).await).await;
+            result =
+                retry_until_recovered(load, async || nodes::check_rejoined(load, manifest, &awaited_nodes).await).await;
         }
         load.faulty_nodes.lock().retain(|id| !nodes.contains(id));
 
@@ -162,7 +191,16 @@ impl Injector<'_> {
         let ellipsis = if nodes.len() > 6 { " …" } else { "" };
         eprintln!("{}: {name} ({names}{ellipsis}) for {duration_ms} ms, recovery {recovery_ms} ms", format_time(start));
         let suspends_leases = !majorities.can_renew_leases();
-        load.recorder.append(Record::Fault(Fault { name, nodes, start, end, recovered, suspends_leases, effect }));
+        load.recorder.append(Record::Fault(Fault {
+            name,
+            nodes,
+            peers,
+            start,
+            end,
+            recovered,
+            suspends_leases,
+            effect,
+        }));
         if result.is_ok() {
             // The load's client must work off its backlog within the same timeout, although that is not timed.
             let answer = retry_until_recovered(load, async || Ok(load.client.get_cluster().await.map(drop)?));

@@ -1,7 +1,7 @@
 //! Chooses the nodes of a fault, and tells when they have rejoined.
 
 use anyhow::{Context, Result, ensure};
-use epochwall_client::types::{Cluster, HostState};
+use epochwall_client::types::{Cluster, HostState, WitnessSetState};
 use epochwall_client::{create_http_client, load_tls_config};
 use epochwall_harness::cluster::{Manifest, Role};
 use epochwall_policy::Id;
@@ -11,14 +11,21 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use super::catalog::Scope;
 use crate::load::Load;
 
-fn list_ids(manifest: &Manifest, role: Role) -> Vec<Id> {
+pub fn list_ids(manifest: &Manifest, role: Role) -> Vec<Id> {
     manifest.iter_nodes(role).map(|node| node.id.clone()).collect()
 }
 
+#[derive(Clone)]
+pub struct Targets {
+    pub nodes: Vec<Id>,
+    /// If only single links are cut, the nodes at their other ends.
+    pub peers: Option<Vec<Id>>,
+}
+
 /// For the source or target of a migration, which are not yet known, returns any host.
-pub fn choose_nodes(scope: Scope, manifest: &Manifest, status: &Cluster, random: &mut StdRng) -> Vec<Id> {
-    let [mut stores, mut relays, hosts] = [Role::Store, Role::Relay, Role::Agent].map(|role| list_ids(manifest, role));
-    let mut witnesses = status.lease.witnesses.clone();
+pub fn choose_targets(scope: Scope, manifest: &Manifest, status: &Cluster, random: &mut StdRng) -> Targets {
+    let [mut stores, mut relays, mut witnesses, hosts] =
+        [Role::Store, Role::Relay, Role::Witness, Role::Agent].map(|role| list_ids(manifest, role));
     [&mut stores, &mut relays, &mut witnesses].into_iter().for_each(|ids| ids.shuffle(random));
     let (leader, followers): (Vec<_>, Vec<_>) =
         stores.iter().cloned().partition(|id| status.leader.as_ref() == Some(id));
@@ -28,23 +35,47 @@ pub fn choose_nodes(scope: Scope, manifest: &Manifest, status: &Cluster, random:
     let rack: Vec<_> = rack.map(|node| node.id.clone()).collect();
     let take = |ids: &[Id], count| ids.iter().take(count).cloned().collect::<Vec<_>>();
     let take_majority = |ids: &[Id]| take(ids, ids.len() / 2 + 1);
-    match scope {
+    let cut_links = |nodes, peers| Targets { nodes, peers: Some(peers) };
+    let host = vec![host.clone()];
+    let nodes = match scope {
         Scope::Leader => leader,
         Scope::Follower => take(&followers, 1),
         Scope::StoreMajority => take_majority(&stores),
         Scope::AllStores => stores,
         Scope::Relay => take(&relays, 1),
         Scope::AllRelays => relays,
+        Scope::StoresAndRelays => [stores, relays].concat(),
+        Scope::StoresAndHost => [stores, host].concat(),
+        Scope::Witness => take(&witnesses, 1),
         Scope::WitnessMajority => take_majority(&witnesses),
+        Scope::AllWitnesses => witnesses,
         Scope::StoresAndWitness => [stores, take(&witnesses, 1)].concat(),
         Scope::StoresAndWitnessMajority => [stores, take_majority(&witnesses)].concat(),
         Scope::LeaderRelayAndRack => [leader, take(&relays, 1), rack].concat(),
         Scope::WitnessMajorityAndRack => [take_majority(&witnesses), rack].concat(),
         Scope::WitnessMinorityAndRack => [take(&witnesses, witnesses.len() / 2), rack].concat(),
-        Scope::AllNodes => [stores, relays, hosts].concat(),
-        Scope::Host | Scope::Source | Scope::Target => vec![host.clone()],
+        Scope::AllNodes => [stores, relays, witnesses, hosts].concat(),
+        Scope::Host | Scope::Source | Scope::Target => host,
         Scope::Rack => rack,
-    }
+        Scope::LeaderToFollower => return cut_links(leader, take(&followers, 1)),
+        Scope::LeaderToRelay => return cut_links(leader, take(&relays, 1)),
+        Scope::LeaderToRelays => return cut_links(leader, relays),
+        Scope::LeaderToWitnesses => return cut_links(leader, witnesses),
+        Scope::StoresToRelays => return cut_links(stores, relays),
+        Scope::StoresToWitnesses => return cut_links(stores, witnesses),
+        Scope::RelayToStores => return cut_links(take(&relays, 1), stores),
+        Scope::RelayToHosts => return cut_links(take(&relays, 1), hosts),
+        Scope::WitnessToStores => return cut_links(take(&witnesses, 1), stores),
+        Scope::WitnessToHosts => return cut_links(take(&witnesses, 1), hosts),
+        Scope::HostToRelay => return cut_links(host, take(&relays, 1)),
+        Scope::HostToRelays => return cut_links(host, relays),
+        Scope::HostToStores => return cut_links(host, stores),
+        Scope::HostToWitnesses => return cut_links(host, witnesses),
+        Scope::HostToRelaysAndStores => return cut_links(host, [relays, stores].concat()),
+        Scope::HostToWitnessesAndStores => return cut_links(host, [witnesses, stores].concat()),
+        Scope::SourceToTarget => return cut_links(host, Vec::new()),
+    };
+    Targets { nodes, peers: None }
 }
 
 /// What a fault of some nodes leaves running.
@@ -56,9 +87,9 @@ pub struct Majorities {
 }
 
 impl Majorities {
-    pub fn find_remaining(failed_nodes: &[Id], manifest: &Manifest, status: &Cluster) -> Self {
+    pub fn find_remaining(failed_nodes: &[Id], manifest: &Manifest) -> Self {
         let has_majority = |ids: &[Id]| 2 * ids.iter().filter(|id| !failed_nodes.contains(id)).count() > ids.len();
-        let witnesses = &status.lease.witnesses;
+        let witnesses = &list_ids(manifest, Role::Witness);
         Self {
             has_stores: has_majority(&list_ids(manifest, Role::Store)),
             has_witnesses: (!witnesses.is_empty()).then(|| has_majority(witnesses)),
@@ -73,6 +104,14 @@ impl Majorities {
     pub fn can_acknowledge_changes(self) -> bool {
         self.has_stores && self.has_witnesses != Some(false)
     }
+}
+
+/// Returns whether the fault keeps the hosts among its nodes from a majority of the stores and of the witnesses.
+pub fn is_isolating(targets: &Targets, manifest: &Manifest) -> bool {
+    let is_unreachable =
+        |id: &Id| targets.peers.as_ref().map_or(!targets.nodes.contains(id), |peers| peers.contains(id));
+    let unreachable_ids: Vec<_> = manifest.nodes.iter().map(|node| node.id.clone()).filter(is_unreachable).collect();
+    !Majorities::find_remaining(&unreachable_ids, manifest).can_renew_leases()
 }
 
 /// Fails unless the stores have a leader.
@@ -91,6 +130,7 @@ pub async fn check_lease(load: &Load, host: &Id) -> Result<()> {
 /// Fails unless each of `nodes` serves again.
 pub async fn check_rejoined(load: &Load, manifest: &Manifest, nodes: &[Id]) -> Result<()> {
     let status = get_cluster_status(load).await?;
+    ensure!(status.suspension.is_none(), "the store is suspended: {}", status.suspension.unwrap_or_default());
     let hosts = load.injector_client.list_all_hosts(&Default::default()).await?;
     for id in nodes {
         let role = manifest.find_node(id.as_str())?.role;
@@ -99,8 +139,11 @@ pub async fn check_rejoined(load: &Load, manifest: &Manifest, nodes: &[Id]) -> R
             check_lease(load, id).await?;
             continue;
         }
-        let relay = status.relays.iter().find(|relay| relay.id == *id);
-        ensure!(relay.is_some_and(|relay| relay.is_healthy && relay.lag.is_some()), "{id} does not serve as a relay");
+        let is_relay = status.relays.iter().any(|relay| relay.id == *id && relay.is_healthy);
+        ensure!(is_relay || role == Role::Witness, "{id} does not serve as a relay");
+        let sets = status.lease.witness_sets.iter().filter(|set| set.state == WitnessSetState::Current);
+        let is_witness = sets.flat_map(|set| &set.members).any(|member| member.id == *id && member.is_healthy);
+        ensure!(is_witness || role == Role::Relay, "{id} does not serve as a witness");
         if role == Role::Store {
             let member = status.members.iter().find(|member| member.id == *id && member.is_voter);
             let url = format!("{}/readyz", member.with_context(|| format!("{id} is not a voter"))?.api_url);

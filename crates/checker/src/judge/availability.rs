@@ -5,12 +5,17 @@ use std::collections::HashMap;
 use epochwall_policy::Id;
 
 use super::Report;
-use super::model::{Grant, VmModel};
-use crate::history::{Effect, History, Probe, Promise, Time, format_time};
+use super::model::{Grant, Model, VmModel};
+use crate::history::{Effect, Fault, History, Probe, Promise, Time, format_time};
 
-/// A host that was cut off may lose its session this many leases after the fault has ended: the leader goes on renewing
-/// for one lease while a change is unapplied, and the last renewal lasts another.
+/// A host that was cut off may lose its lease this many leases after the fault has ended: its floor rises at most one
+/// lease after a change that it lacks, and the last renewal lasts another.
 const AFTEREFFECT_LEASE_COUNT: u64 = 2;
+/// The interval in which a host's delays count toward its probation.
+const PROBATION_WINDOW: Time = 30_000_000;
+
+/// The drop reason of a probe's reply.
+const LEASE_EXPIRED: u8 = 2;
 
 /// An interval in which a host may drop traffic.
 #[derive(Clone, Copy)]
@@ -24,6 +29,8 @@ struct Outage {
 pub struct Outages {
     by_node: HashMap<Id, Vec<Outage>>,
     fleet_wide: Vec<Outage>,
+    handoff_partitions: Vec<(Vec<Id>, Outage)>,
+    probations: Vec<(Id, Time, Time)>,
     pub is_complete: bool,
 }
 
@@ -36,6 +43,10 @@ impl Outages {
             let end = fault.end + AFTEREFFECT_LEASE_COUNT * history.settings.get_lease_duration();
             let outage =
                 Outage { start: fault.start, end, is_graceful_restart: fault.effect == Effect::GracefulRestart };
+            if fault.effect == Effect::HandoffPartition {
+                outages.handoff_partitions.push(([&fault.nodes[..], &fault.peers].concat(), outage));
+                continue;
+            }
             outages.fleet_wide.extend(fault.suspends_leases.then_some(Outage { is_graceful_restart: false, ..outage }));
             for node in &fault.nodes {
                 if fault.effect != Effect::Duplicate || !outages.is_healthy(node, fault.start, fault.end) {
@@ -43,7 +54,21 @@ impl Outages {
                 }
             }
         }
+        for probation in &history.probations {
+            let end = probation.until + history.settings.get_lease_duration();
+            outages.probations.push((probation.host.clone(), probation.from, end));
+        }
         outages
+    }
+
+    pub fn can_hand_off(&self, source: &Id, target: &Id, from: Time, until: Time) -> bool {
+        !self.handoff_partitions.iter().any(|(hosts, outage)| {
+            hosts.contains(source) && hosts.contains(target) && outage.start <= until && from <= outage.end
+        })
+    }
+
+    fn is_on_probation(&self, host: &Id, time: Time) -> bool {
+        self.probations.iter().any(|(other, from, until)| other == host && (*from..=*until).contains(&time))
     }
 
     pub fn is_healthy(&self, host: &Id, from: Time, until: Time) -> bool {
@@ -57,6 +82,39 @@ impl Outages {
     fn iter_overlapping(&self, host: &Id, from: Time, until: Time) -> impl Iterator<Item = &Outage> {
         let outages = self.by_node.get(host).into_iter().flatten().chain(&self.fleet_wide);
         outages.filter(move |outage| outage.start <= until && from <= outage.end)
+    }
+}
+
+/// Only a fault of a host itself justifies its probation, or the end of its session during a migration.
+pub fn check_sanctions(history: &History, model: &Model, report: &mut Report) {
+    if !history.settings.are_faults_known {
+        return;
+    }
+    let aftereffect = AFTEREFFECT_LEASE_COUNT * history.settings.get_lease_duration();
+    let list_faults = |from: Time, until: Time| {
+        let is_outage = |fault: &&Fault| !matches!(fault.effect, Effect::Transparent | Effect::HandoffPartition);
+        let faults = history.faults.iter().filter(is_outage);
+        faults.filter(move |fault| fault.start <= until && from <= fault.recovered + aftereffect)
+    };
+    for probation in &history.probations {
+        let is_restored =
+            history.restores.iter().any(|restore| (probation.from..probation.until).contains(&restore.sent));
+        let mut faults = list_faults(probation.from.saturating_sub(PROBATION_WINDOW), probation.until);
+        if !is_restored && !faults.any(|fault| fault.nodes.contains(&probation.host)) {
+            report.add_violation(Promise::P6, probation.from, "a healthy host was put on probation", probation);
+        }
+    }
+    for source in model.vms.values().flat_map(|vm| &vm.lost_sources) {
+        let is_restored = history.restores.iter().any(|restore| restore.sent == source.from);
+        let mut faults = list_faults(source.from, source.until);
+        if !is_restored && !faults.any(|fault| fault.suspends_leases || fault.nodes.contains(&source.host)) {
+            report.add_violation(
+                Promise::P6,
+                source.until,
+                "a healthy source lost its grant during a migration",
+                source,
+            );
+        }
     }
 }
 
@@ -86,6 +144,13 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], outages: &Outages, report: 
         let is_dropped = probe.get_open_reply().is_none();
         if !outages.is_complete || !outages.is_healthy(&probe.host, gate.sent, probe.received) {
             report.counts.excused_drops += u64::from(is_dropped);
+            continue;
+        }
+        // A lease of probation may run out in a short stall. The gate stays, and the host goes on answering.
+        if probe.reply.is_some_and(|reply| reply.verdict == LEASE_EXPIRED)
+            && outages.is_on_probation(&probe.host, probe.sent)
+        {
+            report.counts.probation_drops += 1;
             continue;
         }
         report.counts.healthy_host_probes += 1;

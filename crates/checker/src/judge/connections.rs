@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::Report;
 use super::availability::Outages;
-use super::model::VmModel;
+use super::model::{Grant, VmModel};
 use crate::history::{Probe, Promise, Time, format_time};
 use crate::packet::Packet;
 use crate::rules::is_permitted;
@@ -47,11 +47,17 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], outages: &Outages, report: 
             false => (vm.grants.range(first_epoch..=reply.epoch))
                 .all(|(_, grant)| outages.is_healthy(&grant.host, opening.sent, probe.received)),
         };
+        // An acknowledged staging has copied the connections that existed when it was sent.
+        let is_transferable = |grant: &Grant| {
+            let Some(staging) = grant.staging.filter(|staging| staging.sent < opening.received) else { return true };
+            outages.can_hand_off(&vm.grants[&staging.source_epoch].host, &grant.host, staging.sent, probe.received)
+        };
         let must_survive = opening.received < probe.sent
             && probe.received - opening.sent < CONNECTION_LIFETIME
             && first_grant.table_epoch == grant.table_epoch
             && first_epoch <= reply.epoch
-            && are_hosts_healthy();
+            && are_hosts_healthy()
+            && vm.grants.range(first_epoch..=reply.epoch).skip(1).all(|(_, grant)| is_transferable(grant));
         if must_survive && reply.verdict == 0 {
             report.counts.migrated_connection_replies += u64::from(opening.host != probe.host);
         } else if must_survive && outages.is_complete {

@@ -3,10 +3,12 @@
 mod availability;
 mod connections;
 mod exclusion;
+mod grants;
 mod maximum;
 mod model;
 mod reads;
 mod report;
+mod restores;
 mod safety;
 #[cfg(test)]
 mod tests;
@@ -31,6 +33,7 @@ pub fn judge_history(mut history: History) -> Report {
     reads::check_order(&history, &model, &mut report);
     exclusion::check_history(&history, &mut report);
     let outages = Outages::new(&history);
+    availability::check_sanctions(&history, &model, &mut report);
     let mut probes_by_vm = HashMap::<_, Vec<_>>::new();
     history.probes.iter().for_each(|probe| probes_by_vm.entry(&probe.vm).or_default().push(probe));
     let unknown_vm = VmModel::default();
@@ -61,7 +64,7 @@ fn check_completion(history: &History, report: &mut Report) {
             (None, None) => (Promise::Recovery, "the write was neither committed nor refused"),
             (Some(_), Some(_)) => (Promise::Durability, "the repeat of a committed write was refused"),
             (None, Some(_)) if is_policy_write => (Promise::Linearizability, "a valid write was refused"),
-            (Some(_), None) if must_be_acknowledged && write.acknowledged.is_none() => {
+            (Some(_), None) if must_be_acknowledged && write.acknowledged.is_none() && !write.is_abandoned => {
                 (Promise::Recovery, "the write was never acknowledged")
             }
             _ => continue,

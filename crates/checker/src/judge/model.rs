@@ -8,11 +8,14 @@ use std::sync::Arc;
 use epochwall_policy::Id;
 
 use super::Report;
-use crate::history::{Commit, History, NEVER, Operation, Promise, Time, Write};
+use crate::history::{Commit, History, NEVER, Operation, Promise, ReadValue, Restore, Time, Write};
 use crate::rules::PolicyContent;
 
+#[derive(Clone)]
 pub struct PolicyState {
     pub revision: u64,
+    /// Differs from `revision` after a restore.
+    pub version: u64,
     pub sent: Time,
     pub content: Arc<PolicyContent>,
 }
@@ -47,8 +50,14 @@ pub struct Grant {
     pub table_epoch: u64,
 }
 
+#[derive(Clone, Copy)]
 pub struct Staging {
+    /// The epoch that names the migration.
+    pub epoch: u64,
+    /// The epoch under which the source forwards. After a recovery it is later than `epoch`.
     pub source_epoch: u64,
+    /// When the call was sent that began the migration.
+    pub sent: Time,
     /// The revision and send time of the write that ended the migration.
     pub resolution: Option<(u64, Time)>,
 }
@@ -57,6 +66,23 @@ pub struct Staging {
 pub struct VmModel {
     pub states: Vec<VmState>,
     pub grants: BTreeMap<u64, Grant>,
+    pub lost_sources: Vec<LostSource>,
+}
+
+/// The store treated a migration's source as having lost its session between these times.
+#[derive(serde::Serialize)]
+pub struct LostSource {
+    pub host: Id,
+    pub from: Time,
+    pub until: Time,
+}
+
+/// What changed the store's state at one revision.
+enum Event<'a> {
+    Restore(&'a Restore),
+    Write(&'a Write, Commit),
+    /// No recorded call issued this epoch of the VM, which a read or a gate first showed at this time.
+    Recovery(&'a Id, Time),
 }
 
 #[derive(Default)]
@@ -64,20 +90,32 @@ pub struct Model {
     pub policies: HashMap<Id, Vec<PolicyState>>,
     pub vms: HashMap<Id, VmModel>,
     /// For each policy, the VMs that have ever had it, each with the index of its last state that does.
-    attachments: HashMap<Id, HashMap<Id, usize>>,
+    pub(super) attachments: HashMap<Id, HashMap<Id, usize>>,
 }
 
 impl Model {
     pub fn build(history: &History, report: &mut Report) -> Self {
-        let mut writes: Vec<_> = history.writes.iter().filter_map(|write| Some((write.commit?, write))).collect();
-        writes.sort_by_key(|(commit, _)| commit.revision);
         let mut release_times = HashMap::new();
         for release in &history.releases {
             let time = release_times.entry(release.epoch).or_insert(NEVER);
             *time = release.sent.min(*time);
         }
         let (mut model, mut revisions) = (Self::default(), HashSet::new());
-        for (commit, write) in writes {
+        for (revision, event) in list_events(history) {
+            let (write, commit) = match event {
+                Event::Write(write, commit) => (write, commit),
+                Event::Restore(restore) => {
+                    model.apply_restore(restore, history);
+                    continue;
+                }
+                Event::Recovery(vm_id, time) => {
+                    model.vms.get_mut(vm_id).into_iter().for_each(|vm| vm.recover_source(revision, time));
+                    continue;
+                }
+            };
+            if model.is_unchanged_since_restore(write, commit, history) {
+                continue;
+            }
             let result = match revisions.insert(commit.revision) {
                 true => model.apply_write(write, commit, &release_times),
                 false => Err((Promise::Durability, "another write has the same revision")),
@@ -126,7 +164,12 @@ impl Model {
     }
 
     fn add_policy_state(&mut self, write: &Write, commit: Commit, content: PolicyContent) {
-        let state = PolicyState { revision: commit.revision, sent: write.sent, content: Arc::new(content) };
+        let state = PolicyState {
+            revision: commit.revision,
+            version: commit.revision,
+            sent: write.sent,
+            content: Arc::new(content),
+        };
         self.policies.entry(write.object.clone()).or_default().push(state);
         for (vm_id, state_index) in self.attachments.get(&write.object).cloned().unwrap_or_default() {
             let states = &mut self.vms.get_mut(&vm_id).expect("an attached VM has states").states;
@@ -163,96 +206,38 @@ impl Model {
     }
 }
 
+/// Returns the events in the order of their revisions.
+fn list_events(history: &History) -> Vec<(u64, Event<'_>)> {
+    let restores = history.restores.iter().map(|restore| (restore.revision, Event::Restore(restore)));
+    let commits = history.writes.iter().filter_map(|write| Some((write, write.commit?)));
+    let writes = commits.map(|(write, commit)| (commit.revision, Event::Write(write, commit)));
+    let mut events: Vec<_> = restores.chain(writes).collect();
+    let revisions: HashSet<_> = events.iter().map(|(revision, _)| *revision).collect();
+    let probed_epochs =
+        history.probes.iter().filter_map(|probe| Some((probe.get_open_reply()?.epoch, &probe.vm, probe.received)));
+    let read_epochs = history.reads.iter().filter_map(|read| match &read.value {
+        ReadValue::Vm(value) => Some((value.latest_epoch, &read.object, read.received)),
+        _ => None,
+    });
+    let mut recoveries: Vec<_> =
+        probed_epochs.chain(read_epochs).filter(|(epoch, ..)| !revisions.contains(epoch)).collect();
+    recoveries.sort();
+    recoveries.dedup_by_key(|(epoch, ..)| *epoch);
+    events.extend(recoveries.into_iter().map(|(epoch, vm_id, time)| (epoch, Event::Recovery(vm_id, time))));
+    events.sort_by_key(|(revision, _)| *revision);
+    events
+}
+
 /// Why the store should have refused a write that it committed.
 type Rejection = (Promise, &'static str);
-type WriteResult = Result<(), Rejection>;
+pub type WriteResult = Result<(), Rejection>;
 
 impl VmModel {
     pub fn find_state_index(&self, version: u64) -> Option<usize> {
         self.states.binary_search_by_key(&version, |state| state.revision).ok()
     }
 
-    fn get_incarnation(&self) -> Option<u64> {
+    pub fn get_incarnation(&self) -> Option<u64> {
         self.states.last()?.incarnation
-    }
-
-    fn apply_placement(&mut self, write: &Write, commit: Commit, release_times: &HashMap<u64, Time>) -> WriteResult {
-        let incarnation = self.get_incarnation().ok_or((Promise::Linearizability, "the VM did not exist"))?;
-        let latest = self.grants.last_key_value().filter(|(_, grant)| grant.incarnation == incarnation);
-        let latest_epoch = latest.map(|(epoch, _)| *epoch);
-        let staging = latest.and_then(|(_, grant)| grant.staging.as_ref());
-        let source_epoch = staging.filter(|staging| staging.resolution.is_none()).map(|staging| staging.source_epoch);
-        let new_epoch = commit.epoch.filter(|epoch| self.grants.range(epoch..).next().is_none());
-        let new_epoch = new_epoch.ok_or((Promise::P3, "the new epoch is not greater than every earlier one"));
-        let create_grant = |host: &Id, table_epoch| Grant {
-            host: host.clone(),
-            incarnation,
-            revision: commit.revision,
-            sent: write.sent,
-            staging: None,
-            may_open_from: write.sent,
-            confirmed_open: write.acknowledged,
-            may_close_from: NEVER,
-            fenced_from: NEVER,
-            table_epoch,
-        };
-        match (&write.operation, source_epoch) {
-            (Operation::Place { host, expected_epoch }, _) if *expected_epoch == latest_epoch => {
-                let epoch = new_epoch?;
-                self.revoke_grants(write, commit, epoch);
-                self.grants.insert(epoch, create_grant(host, epoch));
-            }
-            (Operation::Prepare { target }, None) => {
-                let source_epoch = latest_epoch.ok_or((Promise::P3, "the VM was not placed"))?;
-                let epoch = new_epoch?;
-                let released = release_times.get(&epoch).copied().unwrap_or(NEVER);
-                self.allow_closing(released);
-                let grant = Grant {
-                    staging: Some(Staging { source_epoch, resolution: None }),
-                    may_open_from: released,
-                    confirmed_open: None,
-                    ..create_grant(target, self.grants[&source_epoch].table_epoch)
-                };
-                self.grants.insert(epoch, grant);
-            }
-            (Operation::Cutover { epoch }, Some(_)) if Some(*epoch) == latest_epoch => {
-                self.revoke_grants(write, commit, *epoch);
-                let grant = self.grants.get_mut(epoch).expect("the latest epoch has a grant");
-                grant.may_open_from = grant.may_open_from.min(write.sent);
-                grant.confirmed_open = write.acknowledged;
-            }
-            (Operation::Abort { epoch: staged_epoch }, Some(source_epoch)) if Some(*staged_epoch) == latest_epoch => {
-                let epoch = new_epoch?;
-                let source = &self.grants[&source_epoch];
-                let is_released = release_times.contains_key(staged_epoch);
-                let grant = create_grant(&source.host, if is_released { epoch } else { source.table_epoch });
-                let source_grants = self.grants.iter().filter(|(_, other)| other.host == grant.host);
-                let open_epochs: Vec<_> =
-                    source_grants.filter(|(_, other)| other.may_close_from == NEVER).map(|(epoch, _)| *epoch).collect();
-                self.revoke_grants(write, commit, epoch);
-                // A source that has not released the VM changes its epoch without a gap.
-                for open_epoch in open_epochs {
-                    self.grants.entry(open_epoch).and_modify(|grant| grant.may_close_from = NEVER);
-                }
-                self.grants.insert(epoch, grant);
-            }
-            _ => return Err((Promise::P3, "the write was committed although it did not name the VM's current epoch")),
-        }
-        Ok(())
-    }
-
-    /// Records that `write` ends any migration and revokes the grants before `next_epoch`.
-    fn revoke_grants(&mut self, write: &Write, commit: Commit, next_epoch: u64) {
-        if let Some(staging) = self.grants.values_mut().next_back().and_then(|grant| grant.staging.as_mut()) {
-            staging.resolution.get_or_insert((commit.revision, write.sent));
-        }
-        for (_, grant) in self.grants.range_mut(..next_epoch) {
-            grant.may_close_from = grant.may_close_from.min(write.sent);
-            grant.fenced_from = grant.fenced_from.min(write.acknowledged.unwrap_or(NEVER));
-        }
-    }
-
-    fn allow_closing(&mut self, time: Time) {
-        self.grants.values_mut().for_each(|grant| grant.may_close_from = grant.may_close_from.min(time));
     }
 }

@@ -82,7 +82,9 @@ fn find_validity(model: &Model, read: &Read, padding_digests: &mut HashMap<Paddi
     match &read.value {
         ReadValue::NoPolicy => validity.end_at(policy_states.first().map(|state| state.revision)),
         ReadValue::Policy { version, digest } => {
-            let index = policy_states.binary_search_by_key(version, |state| state.revision).ok()?;
+            // A restore repeats a version.
+            let index =
+                policy_states.iter().rposition(|state| state.version == *version && state.sent <= read.received)?;
             let state = &policy_states[index];
             let padding = state.content.padding;
             let padding_digest = padding_digests.entry(padding).or_insert_with(|| compute_digest(padding.iter_rules()));
@@ -123,7 +125,7 @@ fn find_vm_validity(vm: &VmModel, value: &VmValue) -> Option<Validity> {
             validity.start_at(revision, sent);
             value.latest_epoch
         }
-        (Some(staging), Some(epoch)) if epoch == value.latest_epoch => {
+        (Some(staging), Some(epoch)) if epoch == staging.epoch => {
             validity.end_at(staging.resolution.map(|(revision, _)| revision));
             // A migration that has lost its source shows no host.
             if value.host.is_none() {

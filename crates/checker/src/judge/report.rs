@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::history::{History, Operation, Promise, Settings, Time, TimerDelay, Violation, format_time};
+use crate::history::{History, Operation, Promise, Settings, Time, TimerDelay, Violation, Write, format_time};
 
 const EXAMPLES_PER_PROMISE: usize = 20;
 /// One example is kept from each such interval, so that a burst of violations does not hide a later cause.
@@ -16,7 +16,11 @@ const MAX_MESSAGE_LENGTH: usize = 600;
 pub struct Counts {
     pub faults: usize,
     pub clock_steps: usize,
+    pub restores: usize,
+    pub probations: usize,
     pub acknowledged_writes: usize,
+    /// Committed replacements of a policy with thousands of rules.
+    pub large_replacements: usize,
     pub reads: usize,
     pub probes: usize,
     pub forwarded_probes: u64,
@@ -29,6 +33,8 @@ pub struct Counts {
     pub healthy_host_probes: u64,
     /// Probes that found a placed VM's gate closed, or got no reply, where a fault may explain it.
     pub excused_drops: u64,
+    /// Probes that found the short lease of a host on probation expired.
+    pub probation_drops: u64,
     /// Probes of a host that had been cut off for longer than a lease.
     pub isolated_host_probes: u64,
     /// Writes that were sent while a majority of the stores could not synchronize its log.
@@ -59,10 +65,17 @@ pub struct Report {
 
 impl Report {
     pub(super) fn new(history: &History) -> Self {
+        let is_large_replacement = |write: &&Write| {
+            write.commit.is_some()
+                && matches!(write.operation, Operation::PutPolicy { padding, .. } if padding.count > 0)
+        };
         let counts = Counts {
             faults: history.faults.len(),
             clock_steps: history.clock_steps.len(),
             acknowledged_writes: history.writes.iter().filter(|write| write.acknowledged.is_some()).count(),
+            restores: history.restores.len(),
+            probations: history.probations.len(),
+            large_replacements: history.writes.iter().filter(is_large_replacement).count(),
             reads: history.reads.len(),
             probes: history.probes.len(),
             ..Counts::default()
@@ -147,13 +160,20 @@ impl fmt::Display for Report {
         writeln!(output, "             {} in all; the longest recovery took {longest_recovery_ms} ms", counts.faults)?;
         let observations = [
             ("clock steps", counts.clock_steps as u64),
+            ("restores", counts.restores as u64),
+            ("probations", counts.probations as u64),
+            ("drops on probation", counts.probation_drops),
             ("probes of isolated hosts", counts.isolated_host_probes),
             ("writes to a stalled majority", counts.stalled_majority_writes),
             ("probes at a duplicate agent's open gate", counts.open_duplicate_probes),
         ];
         writeln!(output, "             {}", format_counts(observations))?;
         writeln!(output, "Writes:      {}", format_counts(&self.committed_writes))?;
-        writeln!(output, "             {} acknowledged", counts.acknowledged_writes)?;
+        writeln!(
+            output,
+            "             {} acknowledged; {} large replacements",
+            counts.acknowledged_writes, counts.large_replacements
+        )?;
         writeln!(output, "Refusals:    {}", format_counts(&self.refusals))?;
         writeln!(output, "Reads:       {}", counts.reads)?;
         let verdicts = [

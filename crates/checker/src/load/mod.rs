@@ -1,6 +1,7 @@
 //! The concurrent load: policy writers, VM drivers, probers and readers. They record, and judge nothing.
 
 mod policies;
+mod probation;
 mod probes;
 mod reads;
 mod steps;
@@ -23,7 +24,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, RwLock};
 use tokio::task::JoinSet;
 
 pub use self::steps::{MigrationStep, ReachedStep, StepWatchers};
@@ -54,9 +55,11 @@ pub struct Load {
     /// Has connections of its own, so that a recovery is not timed behind the writes that the fault has delayed.
     pub injector_client: Client,
     /// Each of these clients reaches only one store.
-    stores: Vec<(Id, Client)>,
+    pub stores: Vec<(Id, Client)>,
     pub settings: LoadSettings,
     pub steps: StepWatchers,
+    /// How often the stores have been rolled back. A write holds it shared until its outcome is known.
+    pub rollback_count: RwLock<u32>,
     /// The VMs on the hosts among these are probed and changed more often.
     pub faulty_nodes: Mutex<HashSet<Id>>,
     /// One socket for each host, so that the backlog of a resumed host cannot displace another host's replies.
@@ -131,6 +134,7 @@ impl Load {
             injector_client: manifest.create_client()?.with_timeout(CALL_TIMEOUT),
             stores,
             steps: StepWatchers::default(),
+            rollback_count: RwLock::default(),
             faulty_nodes: Mutex::default(),
             probers,
             duplicate_probers: Mutex::default(),
@@ -157,6 +161,7 @@ impl Load {
             for index in 0..self.stores.len() {
                 observers.spawn(reads::read_continuously(self.clone(), index));
             }
+            observers.spawn(probation::record_probations(self.clone()));
             observers.spawn(self.clone().record_timer_delays());
             writers.join_all().await;
             observers.join_all().await;

@@ -20,8 +20,10 @@ pub const WIDE_POLICY_INDEX: usize = 0;
 const CHANGES_PER_SECOND: u32 = 100;
 const MIN_CHANGE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_UNACKNOWLEDGED_WRITES: usize = 3;
-/// Over 64 KiB, so that these policies travel apart from the ordered stream.
+/// Enough that a replacement or an attachment of the policy is staged on its hosts before it is committed.
 const PADDING_RULE_COUNT: u32 = 3000;
+/// Enough that a replacement is uploaded in chunks, and that VMs lag while their host indexes the policy.
+const LARGE_PADDING_RULE_COUNT: u32 = 40_000;
 const PROBED_VM_COUNT: usize = 3;
 
 impl Load {
@@ -64,10 +66,9 @@ async fn change_policy(load: Arc<Load>, index: usize, mut random: StdRng) {
             true => create_put(&load, index, generation, &mut random),
             false => create_patch(index, generation, &mut random),
         };
-        let mut pending = load.commit_write(&policy.id, operation.clone(), random.random()).await;
+        let mut pending = load.commit_write(&policy.id, operation, random.random()).await;
         if index != WIDE_POLICY_INDEX && pending.write.acknowledged.is_none() && random.random_bool(0.2) {
-            // A write that changes nothing must wait for the one that it repeats.
-            pending.write.acknowledged = load.commit_write(&policy.id, operation, true).await.write.acknowledged;
+            load.repeat_with_new_key(&mut pending).await;
         }
         confirmations.spawn(confirm_change(load.clone(), pending, index, generation, StdRng::from_rng(&mut random)));
         if confirmations.len() >= MAX_UNACKNOWLEDGED_WRITES {
@@ -78,7 +79,11 @@ async fn change_policy(load: Arc<Load>, index: usize, mut random: StdRng) {
 }
 
 fn create_put(load: &Load, index: usize, generation: u32, random: &mut StdRng) -> Operation {
-    let count = if index % 8 == 1 { PADDING_RULE_COUNT } else { 0 };
+    let count = match index {
+        _ if index % 8 == 1 => PADDING_RULE_COUNT,
+        _ if index % 64 == 7 => LARGE_PADDING_RULE_COUNT,
+        _ => 0,
+    };
     let padding = Padding { count, port: traffic::get_generation_port(generation) };
     *load.policies[index].padding.lock() = padding;
     let mut rules = vec![traffic::create_marker_rule(index, generation)];

@@ -73,13 +73,25 @@ impl Driver<'_> {
             self.put_vm().await;
             return None;
         };
-        self.vm.view.lock().host = vm.host.clone();
+        self.update_view(&vm);
         match (&vm.migration, &vm.host) {
             (Some(migration), _) => drop(self.move_gate(Operation::Abort { epoch: migration.epoch }).await),
             (None, None) => self.place_vm(&[], (vm.latest_epoch != 0).then_some(vm.latest_epoch)).await,
             (None, Some(_)) => return Some(vm),
         }
         None
+    }
+
+    /// A restore may have changed the VM's host and policies.
+    fn update_view(&self, vm: &Vm) {
+        let find_index = |id: &Id| self.load.policies.iter().position(|policy| policy.id == *id);
+        let mut view = self.vm.view.lock();
+        view.policy_indexes = vm.operator_policies.iter().chain(&vm.policies).filter_map(find_index).collect();
+        view.host = vm.host.clone();
+        if let Some(host) = vm.host.as_ref().filter(|host| !view.recent_hosts.contains(host)) {
+            view.recent_hosts.push_front(host.clone());
+            view.recent_hosts.truncate(RECENT_HOST_COUNT);
+        }
     }
 
     async fn is_gate_open(&mut self, vm: &Vm) -> bool {

@@ -20,15 +20,39 @@ pub struct PendingWrite {
     pub write: Write,
     idempotency_key: String,
     is_superseded: bool,
+    /// [`Load::rollback_count`] at the first attempt.
+    rollback_count: u32,
 }
 
 impl Load {
     /// Returns when the write is committed or refused, or recovery is overdue. With `wait` it may be acknowledged too.
     pub(super) async fn commit_write(&self, object: &Id, operation: Operation, wait: bool) -> PendingWrite {
+        let rollback_count = self.rollback_count.read().await;
+        self.send_until_decided(object, operation, wait, *rollback_count).await
+    }
+
+    /// Sends a committed write under a new idempotency key. That changes nothing, and must wait for the first one.
+    pub(super) async fn repeat_with_new_key(&self, pending: &mut PendingWrite) {
+        let rollback_count = self.rollback_count.read().await;
+        if *rollback_count == pending.rollback_count {
+            let Write { object, operation, .. } = &pending.write;
+            let repeat = self.send_until_decided(object, operation.clone(), true, *rollback_count).await;
+            pending.write.acknowledged = repeat.write.acknowledged;
+        }
+    }
+
+    async fn send_until_decided(
+        &self,
+        object: &Id,
+        operation: Operation,
+        wait: bool,
+        rollback_count: u32,
+    ) -> PendingWrite {
         let (object, sent) = (object.clone(), self.recorder.read_clock());
-        let write = Write { object, operation, sent, commit: None, acknowledged: None, refusal: None };
+        let write =
+            Write { object, operation, sent, commit: None, acknowledged: None, refusal: None, is_abandoned: false };
         let idempotency_key = format!("{:032x}", rand::random::<u128>());
-        let mut pending = PendingWrite { write, idempotency_key, is_superseded: false };
+        let mut pending = PendingWrite { write, idempotency_key, is_superseded: false, rollback_count };
         while pending.write.commit.is_none() && pending.write.refusal.is_none() && !self.is_overdue() {
             let result = self.send_write(&pending, wait).await;
             self.handle_response(&mut pending, result, wait).await;
@@ -49,6 +73,11 @@ impl Load {
             && start.elapsed() < timeout
             && !self.is_overdue()
         {
+            let rollback_count = self.rollback_count.read().await;
+            if *rollback_count != pending.rollback_count {
+                pending.write.is_abandoned = true;
+                break;
+            }
             let result = match method {
                 Confirmation::RepeatWrite => self.send_write(&pending, true).await,
                 Confirmation::GetChange => self.client.get_change(commit.revision, &WriteOptions::default()).await,

@@ -239,14 +239,26 @@ pub(super) fn initialize_store(
 ) -> Result<String> {
     let token_directory = tempfile::tempdir()?;
     let token_file = token_directory.path().join("token");
-    let mut command = Command::new(binary);
-    command.args(["store", "init", "--id", manifest.nodes[0].id.as_str()]);
+    let mut command = create_init_command(manifest, binary, &manifest.nodes[0], has_proxies);
     command.arg("--data-directory").arg(data_directory).arg("--token-file").arg(&token_file);
+    command.args(manifest.options.lease_ms.map(|lease_ms| format!("--lease-ms={lease_ms}")));
+    run_init_command(command)?;
+    Ok(fs::read_to_string(token_file)?.trim().to_owned())
+}
+
+/// Returns `store init` for `node`, with the cluster's stores as the voters.
+pub(super) fn create_init_command(manifest: &Manifest, binary: &Path, node: &Node, has_proxies: bool) -> Command {
+    let mut command = Command::new(binary);
+    command.args(["store", "init", "--id", node.id.as_str()]);
     for store in manifest.iter_nodes(Role::Store) {
         command.arg(format!("--voter={}={}", store.id, store.get_advertised_address(has_proxies)));
     }
-    command.args(manifest.options.lease_ms.map(|lease_ms| format!("--lease-ms={lease_ms}")));
-    let output = command.output().with_context(|| format!("cannot run {}", binary.display()))?;
+    command
+}
+
+/// Returns the standard output.
+pub(super) fn run_init_command(mut command: Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot run {}", command.get_program().display()))?;
     ensure!(output.status.success(), "`store init` failed: {}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(fs::read_to_string(token_file)?.trim().to_owned())
+    Ok(String::from_utf8(output.stdout)?)
 }

@@ -1,5 +1,6 @@
 //! A cluster that belongs to this process, with fault injection.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::process::CommandExt;
@@ -12,11 +13,11 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use super::launch::{create_cluster, create_directory, ensure_empty};
+use super::launch::{create_cluster, create_directory, create_init_command, ensure_empty, run_init_command};
 use super::process::{Processes, read_log_tail};
 use super::proxy::{Partition, Proxies};
 use super::readiness::wait_for_processes;
-use super::{ClusterConfig, Manifest, Node};
+use super::{ClusterConfig, Manifest, Node, Role};
 use crate::workload::PartitionDirection;
 
 /// A running cluster. Its processes and temporary files are removed when it is dropped or this process dies.
@@ -39,6 +40,12 @@ pub struct LocalCluster {
 
 /// A copy of a node's data directory.
 pub struct DiskSnapshot(TempDir);
+
+impl DiskSnapshot {
+    pub fn get_path(&self) -> &Path {
+        self.0.path()
+    }
+}
 
 #[derive(Clone, Copy)]
 pub enum RestartDisk<'a> {
@@ -196,9 +203,48 @@ impl LocalCluster {
     ///
     /// The API and probe ports stay reachable. The cluster needs [`ClusterConfig::has_proxies`].
     pub fn partition_nodes(&self, ids: &[impl AsRef<str>], direction: PartitionDirection) -> Result<Partition> {
-        let proxies = self.proxies.as_ref().context("partitions need a cluster that was started with proxies")?;
-        let nodes = ids.iter().map(|id| self.manifest.find_node(id.as_ref())).collect::<Result<Vec<&Node>>>()?;
-        Ok(proxies.partition_nodes(&nodes, direction))
+        Ok(self.get_proxies()?.partition_nodes(&self.find_nodes(ids)?, None, direction))
+    }
+
+    /// As [`Self::partition_nodes`], for only the links between `ids` and `peer_ids`.
+    pub fn partition_links(
+        &self,
+        ids: &[impl AsRef<str>],
+        peer_ids: &[impl AsRef<str>],
+        direction: PartitionDirection,
+    ) -> Result<Partition> {
+        Ok(self.get_proxies()?.partition_nodes(&self.find_nodes(ids)?, Some(&self.find_nodes(peer_ids)?), direction))
+    }
+
+    /// Runs `store init` with `arguments`, which name the source, into the emptied data directory of store `id`.
+    /// Every store must be stopped. Returns the id of the new history, and starts no node.
+    pub fn restore_store(&self, id: &str, arguments: &[&OsStr]) -> Result<u64> {
+        let node = self.manifest.find_node(id)?;
+        ignore_not_found(fs::remove_dir_all(&node.data_directory))?;
+        fs::create_dir(&node.data_directory)?;
+        let mut command =
+            create_init_command(&self.manifest, Path::new(&node.command[0]), node, self.proxies.is_some());
+        command.arg("--data-directory").arg(&node.data_directory).args(arguments);
+        // `store init` takes an accepted connection for a running store.
+        let store_proxies = || {
+            self.proxies
+                .iter()
+                .flat_map(|proxies| self.manifest.iter_nodes(Role::Store).map(move |node| (proxies, node)))
+        };
+        store_proxies().for_each(|(proxies, node)| proxies.close_listener(node));
+        let result = run_init_command(command);
+        store_proxies().try_for_each(|(proxies, node)| proxies.open_listener(node))?;
+        let output = result?;
+        let history = output.strip_prefix("Created history ").and_then(|rest| rest.split(' ').next()?.parse().ok());
+        history.with_context(|| format!("`store init` printed no history id: {output:?}"))
+    }
+
+    fn get_proxies(&self) -> Result<&Proxies> {
+        self.proxies.as_ref().context("partitions need a cluster that was started with proxies")
+    }
+
+    fn find_nodes(&self, ids: &[impl AsRef<str>]) -> Result<Vec<&Node>> {
+        ids.iter().map(|id| self.manifest.find_node(id.as_ref())).collect()
     }
 
     fn end_process(&self, id: &str, signals: &[Signal]) -> Result<()> {

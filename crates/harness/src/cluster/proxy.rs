@@ -12,11 +12,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use epochwall_transport::Role;
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 
 use super::Node;
 use crate::workload::PartitionDirection;
@@ -27,6 +29,8 @@ const DATAGRAM_BUFFER_BYTES: usize = 256;
 
 struct PartitionRule {
     members: HashSet<IpAddr>,
+    /// The other side of the partition. `None` stands for every other node.
+    peers: Option<HashSet<IpAddr>>,
     direction: PartitionDirection,
 }
 
@@ -34,9 +38,10 @@ type PartitionRules = Vec<Arc<PartitionRule>>;
 
 impl PartitionRule {
     fn is_blocked(&self, sender: IpAddr, receiver: IpAddr) -> bool {
+        let is_peer = |address| self.peers.as_ref().is_none_or(|peers| peers.contains(&address));
         match (self.members.contains(&sender), self.members.contains(&receiver)) {
-            (true, false) => self.direction != PartitionDirection::Inbound,
-            (false, true) => self.direction != PartitionDirection::Outbound,
+            (true, false) => is_peer(receiver) && self.direction != PartitionDirection::Inbound,
+            (false, true) => is_peer(sender) && self.direction != PartitionDirection::Outbound,
             _ => false,
         }
     }
@@ -57,6 +62,8 @@ impl Drop for Partition {
 
 pub(super) struct Proxies {
     rules: watch::Sender<PartitionRules>,
+    /// The task that accepts connections at each proxy address.
+    listeners: Mutex<HashMap<SocketAddr, JoinHandle<()>>>,
     /// `None` only while dropping.
     runtime: Option<Runtime>,
 }
@@ -66,19 +73,11 @@ impl Proxies {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
         let handle = runtime.handle().clone();
-        let proxies = Self { rules: watch::Sender::default(), runtime: Some(runtime) };
+        let proxies = Self { rules: watch::Sender::default(), listeners: Mutex::default(), runtime: Some(runtime) };
         let _context = handle.enter();
         for node in nodes {
             let address = node.get_proxy_listen_address();
-            let listen = || {
-                let socket = TcpSocket::new_v4()?;
-                socket.set_reuseaddr(true)?;
-                socket.bind(address)?;
-                socket.listen(4096)
-            };
-            let listener =
-                listen().with_context(|| format!("cannot listen on {address} for the proxy of {}", node.id))?;
-            handle.spawn(accept_connections(listener, node.get_listen_address(), proxies.rules.subscribe()));
+            proxies.open_listener(node)?;
             if matches!(node.role, Role::Store | Role::Witness) {
                 let socket = bind_datagram_socket(address)
                     .with_context(|| format!("cannot listen on UDP {address} for the proxy of {}", node.id))?;
@@ -88,9 +87,40 @@ impl Proxies {
         Ok(proxies)
     }
 
-    pub fn partition_nodes(&self, nodes: &[&Node], direction: PartitionDirection) -> Partition {
-        let members = nodes.iter().map(|node| node.get_listen_address().ip()).collect();
-        let rule = Arc::new(PartitionRule { members, direction });
+    pub fn open_listener(&self, node: &Node) -> Result<()> {
+        let runtime = self.runtime.as_ref().expect("the proxies are not being dropped");
+        let _context = runtime.enter();
+        let address = node.get_proxy_listen_address();
+        let listen = || {
+            let socket = TcpSocket::new_v4()?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(4096)
+        };
+        let listener = listen().with_context(|| format!("cannot listen on {address} for the proxy of {}", node.id))?;
+        let task = runtime.spawn(accept_connections(listener, node.get_listen_address(), self.rules.subscribe()));
+        self.listeners.lock().insert(address, task);
+        Ok(())
+    }
+
+    /// Blocks until the node's advertised address refuses connections.
+    pub fn close_listener(&self, node: &Node) {
+        let Some(task) = self.listeners.lock().remove(&node.get_proxy_listen_address()) else { return };
+        task.abort();
+        while !task.is_finished() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    pub fn partition_nodes(
+        &self,
+        nodes: &[&Node],
+        peers: Option<&[&Node]>,
+        direction: PartitionDirection,
+    ) -> Partition {
+        let list_addresses = |nodes: &[&Node]| nodes.iter().map(|node| node.get_listen_address().ip()).collect();
+        let rule =
+            Arc::new(PartitionRule { members: list_addresses(nodes), peers: peers.map(list_addresses), direction });
         self.rules.send_modify(|rules| rules.push(rule.clone()));
         Partition { rule, rules: self.rules.clone() }
     }
@@ -220,7 +250,7 @@ mod tests {
         tokio::spawn(forward_requests(proxy, server.local_addr().unwrap(), rules.subscribe()));
         let set_direction = |direction| {
             let members = [client.local_addr().unwrap().ip()].into();
-            rules.send_replace(vec![Arc::new(PartitionRule { members, direction })]);
+            rules.send_replace(vec![Arc::new(PartitionRule { members, peers: None, direction })]);
         };
         let timeout = Duration::from_millis(50);
         let mut buffer = [0];
@@ -244,12 +274,18 @@ mod tests {
             (PartitionDirection::Inbound, true, false),
             (PartitionDirection::Outbound, false, true),
         ] {
-            let rule = PartitionRule { members: [inside, neighbor].into(), direction };
+            let rule = PartitionRule { members: [inside, neighbor].into(), peers: None, direction };
             assert_eq!(
                 (rule.is_blocked(outside, inside), rule.is_blocked(inside, outside)),
                 (blocks_inbound, blocks_outbound)
             );
             assert!(!rule.is_blocked(inside, neighbor) && !rule.is_blocked(outside, outside));
+            let rule = PartitionRule { members: [inside].into(), peers: Some([outside].into()), direction };
+            assert_eq!(
+                (rule.is_blocked(outside, inside), rule.is_blocked(inside, outside)),
+                (blocks_inbound, blocks_outbound)
+            );
+            assert!(!rule.is_blocked(inside, neighbor) && !rule.is_blocked(neighbor, inside));
         }
     }
 }

@@ -86,7 +86,15 @@ impl History {
     pub fn add_write(&mut self, sent: Time, revision: u64, operation: Operation) -> &mut Write {
         let object = create_id(if operation.is_policy_write() { "web" } else { "vm" });
         let commit = Some(Commit { received: sent + 10, revision, epoch: Some(revision) });
-        self.writes.push_mut(Write { object, operation, sent, commit, acknowledged: Some(sent + 50), refusal: None })
+        self.writes.push_mut(Write {
+            object,
+            operation,
+            sent,
+            commit,
+            acknowledged: Some(sent + 50),
+            refusal: None,
+            is_abandoned: false,
+        })
     }
 
     pub fn get_write(&mut self, revision: usize) -> &mut Write {
@@ -116,6 +124,7 @@ impl History {
         self.faults.push_mut(Fault {
             name: "kill".into(),
             nodes,
+            peers: Vec::new(),
             start,
             end,
             recovered: end,
