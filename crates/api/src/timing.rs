@@ -17,11 +17,13 @@ impl Call {
         let find_host_id = |host| can_see_nodes.then(|| store.read_state(|state| state.get_host(host).id.clone()))?;
         let convert = |microseconds: u32| Duration::from_micros(microseconds.into());
         let mut metrics = vec![("commit", commit_time, None)];
-        match trace.map(|trace| (trace.duration, trace.last_hop)) {
+        match trace.map(|trace| (trace.duration, trace.last_hop, trace.timing)) {
             None => {}
-            Some((duration, LastHop::Fence(host))) => metrics.push(("fence", duration, find_host_id(host))),
-            Some((duration, LastHop::SessionEnd(host))) => metrics.push(("session-end", duration, find_host_id(host))),
-            Some((duration, LastHop::Report { host, relay, timing, is_retransmitted })) => {
+            Some((duration, LastHop::Fence(host), _)) => metrics.push(("fence", duration, find_host_id(host))),
+            Some((duration, LastHop::SessionEnd(host), _)) => {
+                metrics.push(("session-end", duration, find_host_id(host)))
+            }
+            Some((duration, LastHop::Report { host, relay, is_retransmitted }, timing)) => {
                 let [queue_time, host_time, batch_time] =
                     [timing.queue_us, timing.host_us, timing.batch_us].map(convert);
                 let remainder = duration.saturating_sub(queue_time + host_time + batch_time);

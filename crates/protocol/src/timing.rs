@@ -25,6 +25,11 @@ pub const RECONNECT_GRACE: Duration = Duration::from_secs(2);
 pub const HEDGE_DELAY_RANGE: RangeInclusive<Duration> = Duration::from_millis(4)..=Duration::from_millis(40);
 /// The longest interval between retransmissions to a host that has a route.
 pub const RETRANSMISSION_DELAY_LIMIT: Duration = Duration::from_millis(500);
+/// Allows 10,000 effects per second to be sent again to hosts that are late, and half a second's worth at once.
+pub const RETRANSMISSION_COST: Duration = Duration::from_micros(100);
+pub const RETRANSMISSION_BURST: Duration = Duration::from_millis(500);
+/// Tenants' writes are refused while many hosts have yet to receive changes of this age.
+pub const OVERLOAD_DELAY: Duration = Duration::from_millis(300);
 /// The longest time for which a relay holds a report while other hosts of the same change have not answered.
 pub const REPORT_HOLD_LIMIT: Duration = Duration::from_millis(3);
 /// Allows the leader to send, and all relays together to send it, 20,000 messages per second. More load makes them larger.

@@ -23,7 +23,7 @@ pub enum StoreError {
     NotLeader,
     #[error("the leader changed before the write was known to be committed")]
     OutcomeUnknown,
-    #[error("the store has more than {UNCOMMITTED_WRITE_LIMIT} uncommitted writes")]
+    #[error("the store is accepting changes faster than it can commit and distribute them")]
     Overloaded,
     #[error(transparent)]
     Refused(#[from] Refusal),
@@ -64,6 +64,10 @@ impl Store {
 
     /// Returns once the request is committed and applied. Calls `on_queued` once no later request can overtake it.
     pub async fn submit(&self, request: Request, on_queued: impl FnOnce()) -> Result<Outcome, StoreError> {
+        let is_tenant = request.author.as_ref().is_some_and(|author| author.is_tenant);
+        if is_tenant && self.read_leader(|leader, _, _| leader.is_overloaded()).unwrap_or(false) {
+            return Err(StoreError::Overloaded);
+        }
         let admission = &self.0.admission;
         let _permit = admission.writes.try_acquire().map_err(|_| StoreError::Overloaded)?;
         let is_chunk = matches!(request.command, Command::ExtendUpload { .. });

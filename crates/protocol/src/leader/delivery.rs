@@ -12,13 +12,23 @@ use crate::lineage::Position;
 use crate::messages::{Delivery, Effect, EffectKind, HostState, RuleChanges};
 use crate::state::State;
 use crate::store::{EffectLog, Replica, build_host_state};
-use crate::timing::{LEADER_MESSAGE_COST, RETRANSMISSION_DELAY_LIMIT};
+use crate::timing::{LEADER_MESSAGE_COST, RETRANSMISSION_BURST, RETRANSMISSION_COST, RETRANSMISSION_DELAY_LIMIT};
 use crate::{HostIndex, Revision, Time};
 
 /// The number of whole host states, of about 80 µs each, that are built between two other events.
 const STATE_BATCH_SIZE: usize = 8;
 /// A larger batch for one relay is split, so that it stays far below the link's message limit.
 const BATCH_DELIVERY_LIMIT: usize = 512;
+
+/// An entry is hedged once no more than this many of its hosts, or this fraction of them, lack it.
+const STRAGGLER_COUNT: usize = 16;
+const STRAGGLER_DIVISOR: usize = 16;
+/// After this many postponements, an entry is hedged however many hosts lack it.
+const POSTPONEMENT_LIMIT: u32 = 4;
+/// A whole state costs as much as this many effects.
+const STATE_COST_FACTOR: u32 = 32;
+
+type Timers<T> = BinaryHeap<Reverse<(Time, T)>>;
 
 #[derive(Clone, Debug, Default)]
 struct Retransmission {
@@ -33,9 +43,9 @@ pub(super) struct Deliveries {
     /// What each host's live session has reported in this term, or 0.
     received: Vec<Revision>,
     retransmissions: Vec<Retransmission>,
-    /// When to check that the hosts of each recent entry have received it.
-    hedge_timers: BinaryHeap<Reverse<(Time, Revision)>>,
-    retransmission_timers: BinaryHeap<Reverse<(Time, HostIndex)>>,
+    /// When to check that the hosts of each recent entry have received it, and how often that was postponed.
+    hedge_timers: Timers<(Revision, u32)>,
+    retransmission_timers: Timers<HostIndex>,
     delays: HedgeDelays,
     /// The hosts that need their whole state.
     state_queue: VecDeque<HostIndex>,
@@ -44,6 +54,8 @@ pub(super) struct Deliveries {
     /// The relays whose batch is not empty.
     due_relays: VecDeque<RelayIndex>,
     budget: MessageBudget,
+    /// Lateness can mean overload, which retransmissions would worsen.
+    retransmission_budget: MessageBudget,
     pub retransmission_count: u64,
     pub state_count: u64,
 }
@@ -80,7 +92,7 @@ impl Deliveries {
                 }
             }
         }
-        self.hedge_timers.push(Reverse((now + self.delays.get_delay(host_count), revision)));
+        self.hedge_timers.push(Reverse((now + self.delays.get_delay(host_count), (revision, 0))));
     }
 
     pub fn record_received(&mut self, log: &EffectLog, host: HostIndex, revision: Revision, now: Time) {
@@ -120,22 +132,36 @@ impl Deliveries {
         self.retransmit_effects(replica, routes, host, now);
     }
 
+    /// Like [`Self::resume_host`], for a host or a relay that is merely late.
+    pub fn hedge_host(&mut self, replica: &Replica, routes: &mut Routes, host: HostIndex, now: Time) {
+        self.retransmissions[host as usize].attempt_count = 0;
+        self.retransmit_within_budget(replica, routes, host, now);
+    }
+
     pub fn handle_timeout(&mut self, replica: &Replica, routes: &mut Routes, now: Time) {
-        while let Some(revision) = pop_due(&mut self.hedge_timers, now).map(|(_, revision)| revision) {
+        while let Some((_, (revision, attempt_count))) = pop_due(&mut self.hedge_timers, now) {
             let Some(entry) = replica.effects.find_entry(revision) else { continue };
-            let mut was_hedged = false;
-            for host in entry.list_hosts() {
-                // A host that is already late has its own timer, and says nothing about the usual delay.
-                if self.received[host as usize] < revision && !self.is_retransmitting(host) {
-                    self.resume_host(replica, routes, host, now);
-                    was_hedged |= self.is_retransmitting(host);
-                }
+            let host_count = entry.effects.iter().map(|addressed| addressed.hosts.len()).sum();
+            // A host that is already late has its own timer, and says nothing about the usual delay.
+            let is_late = |host: &HostIndex| self.received[*host as usize] < revision && !self.is_retransmitting(*host);
+            let straggler_limit = STRAGGLER_COUNT.max(host_count / STRAGGLER_DIVISOR);
+            let late_hosts: Vec<_> = entry.list_hosts().filter(is_late).collect();
+            let is_routed = |host: &&HostIndex| routes.get_selected_route(**host).is_some();
+            let routed_count = late_hosts.iter().filter(is_routed).count();
+            if attempt_count == 0 {
+                self.delays.record_result(host_count, routed_count > 0);
             }
-            self.delays.record_result(entry.effects.iter().map(|addressed| addressed.hosts.len()).sum(), was_hedged);
+            // An entry that many hosts lack is usually still being sent.
+            if routed_count > straggler_limit && attempt_count < POSTPONEMENT_LIMIT {
+                let delay = self.delays.get_delay(host_count) * (1 << attempt_count) / 2;
+                self.hedge_timers.push(Reverse((now + delay, (revision, attempt_count + 1))));
+                continue;
+            }
+            late_hosts.into_iter().for_each(|host| self.hedge_host(replica, routes, host, now));
         }
         while let Some((due_at, host)) = pop_due(&mut self.retransmission_timers, now) {
             if self.retransmissions[host as usize].due_at == Some(due_at) {
-                self.retransmit_effects(replica, routes, host, now);
+                self.retransmit_within_budget(replica, routes, host, now);
             }
         }
         for _ in 0..STATE_BATCH_SIZE {
@@ -172,21 +198,39 @@ impl Deliveries {
         }
     }
 
-    fn retransmit_effects(&mut self, replica: &Replica, routes: &mut Routes, host: HostIndex, now: Time) {
-        let received = self.received[host as usize];
+    fn retransmit_within_budget(&mut self, replica: &Replica, routes: &mut Routes, host: HostIndex, now: Time) {
+        if self.retransmission_budget.get_delay(RETRANSMISSION_BURST, now).is_none() || self.is_current(replica, host) {
+            let effect_count = self.retransmit_effects(replica, routes, host, now);
+            self.retransmission_budget.spend(RETRANSMISSION_COST * effect_count, now);
+        } else {
+            self.start_timer(host, now + RETRANSMISSION_DELAY_LIMIT);
+        }
+    }
+
+    fn is_current(&self, replica: &Replica, host: HostIndex) -> bool {
+        self.received[host as usize] >= replica.effects.get_last_revision(host)
+            || replica.get_session_id(host).is_none()
+    }
+
+    /// Returns the cost, in effects.
+    fn retransmit_effects(&mut self, replica: &Replica, routes: &mut Routes, host: HostIndex, now: Time) -> u32 {
         self.retransmissions[host as usize].due_at = None;
-        if received >= replica.effects.get_last_revision(host) || replica.state.get_session_id(host).is_none() {
-            return;
+        if self.is_current(replica, host) {
+            return 0;
         }
         // A new route resumes the host.
-        let Some(route) = routes.switch_route(host) else { return };
-        let Some(chain) = replica.effects.list_effects_after(host, received) else { return self.queue_state(host) };
+        let Some(route) = routes.switch_route(host) else { return 0 };
+        let Some(chain) = replica.effects.list_effects_after(host, self.received[host as usize]) else {
+            self.queue_state(host);
+            return STATE_COST_FACTOR;
+        };
         chain.iter().for_each(|link| self.add_target(route, link.previous, &link.effect));
         self.retransmission_count += 1;
         let attempt_count = &mut self.retransmissions[host as usize].attempt_count;
         *attempt_count = attempt_count.saturating_add(1);
         let backoff = self.delays.get_backoff(*attempt_count);
         self.start_timer(host, now + backoff);
+        chain.len() as u32
     }
 
     fn send_state(&mut self, replica: &Replica, routes: &Routes, host: HostIndex, now: Time) {
@@ -213,16 +257,26 @@ impl Deliveries {
             self.batches.resize_with(index + 1, Vec::new);
         }
         let target = (route.slot, effect.revision - previous);
-        match self.batches[index].last_mut() {
-            Some(last) if Arc::ptr_eq(&last.effect, effect) => return last.targets.push(target),
-            Some(_) => {}
-            None => self.due_relays.push_back(route.relay),
+        let batch = &mut self.batches[index];
+        // An effect is in a batch once, however many hosts it is sent to again, and a host's effects stay in order.
+        let end = match batch.last() {
+            Some(last) if last.effect.revision > effect.revision => {
+                batch.partition_point(|other| other.effect.revision <= effect.revision)
+            }
+            Some(_) => batch.len(),
+            None => {
+                self.due_relays.push_back(route.relay);
+                0
+            }
+        };
+        match batch[..end].last_mut().filter(|other| Arc::ptr_eq(&other.effect, effect)) {
+            Some(delivery) => delivery.targets.push(target),
+            None => batch.insert(end, Delivery { effect: effect.clone(), targets: vec![target] }),
         }
-        self.batches[index].push(Delivery { effect: effect.clone(), targets: vec![target] });
     }
 }
 
-fn pop_due<T: Ord>(timers: &mut BinaryHeap<Reverse<(Time, T)>>, now: Time) -> Option<(Time, T)> {
+fn pop_due<T: Ord>(timers: &mut Timers<T>, now: Time) -> Option<(Time, T)> {
     timers.peek().filter(|Reverse((time, _))| *time <= now)?;
     timers.pop().map(|Reverse(timer)| timer)
 }

@@ -8,6 +8,7 @@ mod delivery;
 mod directory;
 mod fencing;
 mod hedging;
+mod overload;
 mod preparations;
 mod proposals;
 mod recovery;
@@ -39,7 +40,7 @@ pub use self::watches::{ChangeTrace, Condition, LastHop, Resolution, WatchId};
 use crate::command::{Command, SessionRequest};
 use crate::lease::{ClusterSecret, FencerAction, FencerConfig, LeaseCommand, SetKind, WitnessToStore};
 use crate::lineage::Position;
-use crate::messages::{Hello, HostBatch, HostEvent, Report, StoreToRelay};
+use crate::messages::{Hello, HostBatch, HostEvent, RelayTiming, Report, StoreToRelay};
 use crate::state::{Effects, State};
 use crate::store::{RelayLinks, Replica, StoreAction};
 use crate::timing::{HANDOVER_DELAY, LEADER_TICK_INTERVAL, RELAY_STALL_TIMEOUT};
@@ -76,6 +77,7 @@ pub struct Leader {
     /// Keyed by the session's nonce.
     open_timers: ProposalTimers<[u8; 32]>,
     retirement_timers: ProposalTimers<(Id, Epoch)>,
+    is_overloaded: bool,
     tick_at: Time,
     ticked_at: Time,
     /// When the leader hands over, while another voter reaches far more relays.
@@ -102,6 +104,7 @@ impl Leader {
             secret_timer: ProposalTimer::default(),
             open_timers: ProposalTimers::default(),
             retirement_timers: ProposalTimers::default(),
+            is_overloaded: false,
             tick_at: now,
             ticked_at: now,
             handover_at: None,
@@ -142,6 +145,11 @@ impl Leader {
         revision <= state.revision && !self.acknowledgements.is_pending(revision) && self.get_suspension().is_none()
     }
 
+    /// Returns whether changes are being committed faster than the hosts receive them.
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded
+    }
+
     /// Expires `session` without the witnesses' confirmation.
     ///
     /// This is safe only if the host is stopped, or a majority of each witness set has been stopped for a lease.
@@ -173,10 +181,11 @@ impl Leader {
                 self.evaluate_relays(replica, relays, now);
             }
             self.verify_history(&replica.state, now);
+            self.is_overloaded = overload::is_overloaded(&replica.state, &self.get_progress(), now);
             self.make_proposals(&replica.state, now);
             self.fence_late_hosts(replica, voters, now);
             self.preparations.expire_waits(&self.deliveries, now);
-            self.resolve_watches(&replica.state, None, now);
+            self.resolve_watches(&replica.state, None, &[], now);
         }
         self.deliveries.handle_timeout(replica, &mut self.routes, now);
     }
@@ -225,14 +234,13 @@ impl Leader {
         let describe_hop = |leader: &Self, host| LastHop::Report {
             host,
             relay: link,
-            timing: batch.timing,
             is_retransmitted: leader.deliveries.is_retransmitting(host),
         };
         for (slot, event) in batch.events {
             let route = Route { relay, slot };
             let hop = self.routes.find_host(route).map(|host| describe_hop(self, host));
             self.handle_host_event(replica, route, event, now);
-            self.resolve_watches(state, hop, now);
+            self.resolve_watches(state, hop, &batch.timings, now);
         }
         for confirmation in batch.confirmations.iter().filter(|confirmation| confirmation.revision <= state.revision) {
             for &slot in &confirmation.slots {
@@ -240,12 +248,12 @@ impl Leader {
                 self.acknowledgements.confirm_changes(host, confirmation.revision, &[]);
                 self.preparations.confirm_host(host, confirmation.revision, &[]);
                 if self.acknowledgements.has_completed() {
-                    self.resolve_watches(state, Some(describe_hop(self, host)), now);
+                    self.resolve_watches(state, Some(describe_hop(self, host)), &batch.timings, now);
                 }
                 self.deliveries.record_received(&replica.effects, host, confirmation.revision, now);
             }
         }
-        self.resolve_watches(state, None, now);
+        self.resolve_watches(state, None, &[], now);
     }
 
     pub(crate) fn handle_applied(&mut self, replica: &Replica, changed: &Effects, now: Time) {
@@ -258,7 +266,7 @@ impl Leader {
             self.fencing.handle_session_change(host);
             self.acknowledgements.confirm_changes(host, Revision::MAX, &[]);
             self.preparations.confirm_host(host, Revision::MAX, &[]);
-            self.resolve_watches(state, Some(LastHop::SessionEnd(host)), now);
+            self.resolve_watches(state, Some(LastHop::SessionEnd(host)), &[], now);
         }
         if let Some(change) = &changed.change {
             self.acknowledgements.track_change(state, state.revision, change, now);
@@ -373,7 +381,7 @@ impl Leader {
         let indexes: Vec<(LinkId, RelayIndex)> = self.routes.list_relays().collect();
         for &(link, relay) in &indexes {
             for host in self.routes.set_responsive(relay, relays.is_responsive(link, now), now) {
-                self.deliveries.resume_host(replica, &mut self.routes, host, now);
+                self.deliveries.hedge_host(replica, &mut self.routes, host, now);
             }
         }
         if let Some(directory) = self.directory.update_directory(&replica.state, relays, self.term, now) {
@@ -429,7 +437,7 @@ impl Leader {
                 FencerAction::Send(link, message) => self.actions.push_back(StoreAction::SendToWitness(link, message)),
                 FencerAction::Enforced { host, session, revision } if state.get_session_id(host) == Some(session) => {
                     self.acknowledgements.confirm_changes(host, revision, &[]);
-                    self.resolve_watches(state, Some(LastHop::Fence(host)), now);
+                    self.resolve_watches(state, Some(LastHop::Fence(host)), &[], now);
                 }
                 FencerAction::Enforced { .. } => {}
                 FencerAction::Expire { host, session } => sessions.push((host, session)),
@@ -441,11 +449,20 @@ impl Leader {
     }
 
     /// Resolves the watches of the changes and preparations that `last_hop` has completed.
-    fn resolve_watches(&mut self, state: &State, last_hop: Option<LastHop>, now: Time) {
+    fn resolve_watches(
+        &mut self,
+        state: &State,
+        last_hop: Option<LastHop>,
+        timings: &[(Revision, RelayTiming)],
+        now: Time,
+    ) {
         for (revision, started_at) in self.acknowledgements.take_completed() {
             let duration = now.saturating_sub(started_at);
             if self.is_acknowledged(state, revision) {
-                self.watches.resolve_revision(revision, last_hop.map(|last_hop| ChangeTrace { duration, last_hop }));
+                let timing =
+                    timings.iter().find(|(other, _)| *other == revision).map(|&(_, timing)| timing).unwrap_or_default();
+                self.watches
+                    .resolve_revision(revision, last_hop.map(|last_hop| ChangeTrace { duration, last_hop, timing }));
             }
         }
         self.preparations

@@ -46,6 +46,8 @@ pub struct ChangeTrace {
     /// Until its acknowledgement.
     pub duration: Duration,
     pub last_hop: LastHop,
+    /// Zero unless the last hop was the report of its relay's last host.
+    pub timing: RelayTiming,
 }
 
 /// What completed a change.
@@ -54,7 +56,6 @@ pub enum LastHop {
     Report {
         host: HostIndex,
         relay: LinkId,
-        timing: RelayTiming,
         is_retransmitted: bool,
     },
     /// The host's leases below the change ran out.

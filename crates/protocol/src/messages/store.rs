@@ -72,8 +72,8 @@ pub struct Hello {
 pub struct HostBatch {
     pub events: Vec<(Slot, HostEvent)>,
     pub confirmations: Vec<Confirmation>,
-    /// Of the host that answered last.
-    pub timing: RelayTiming,
+    /// The effects that their last host on this relay has answered, each with that host's timing.
+    pub timings: Vec<(Revision, RelayTiming)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

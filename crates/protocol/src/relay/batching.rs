@@ -15,8 +15,8 @@ pub(super) struct ReportBatcher {
     batch: HostBatch,
     /// When the batch is sent if the budget allows, unless it is empty.
     due_at: Option<Time>,
-    /// When the report that `batch.timing` describes was read.
-    answered_at: Option<Time>,
+    /// When the report behind each of `batch.timings` was read.
+    answer_times: Vec<Time>,
     budget: MessageBudget,
 }
 
@@ -35,9 +35,9 @@ impl ReportBatcher {
         self.schedule_batch(is_urgent, now);
     }
 
-    pub fn record_timing(&mut self, timing: RelayTiming, now: Time) {
-        self.batch.timing = timing;
-        self.answered_at = Some(now);
+    pub fn add_timings(&mut self, timings: Vec<(Revision, RelayTiming)>, now: Time) {
+        self.batch.timings.extend(timings);
+        self.answer_times.resize(self.batch.timings.len(), now);
     }
 
     pub fn get_next_deadline(&self) -> Option<Time> {
@@ -48,8 +48,9 @@ impl ReportBatcher {
     pub fn take_due_batch(&mut self, relay_count: usize, now: Time) -> Option<HostBatch> {
         self.due_at.take_if(|due_at| now >= *due_at && self.budget.is_available(now))?;
         self.budget.spend(LEADER_MESSAGE_COST * relay_count as u32, now);
-        self.batch.timing.batch_us =
-            self.answered_at.take().map_or(0, |time| to_microseconds(now.saturating_sub(time)));
+        for ((_, timing), answered_at) in self.batch.timings.iter_mut().zip(self.answer_times.drain(..)) {
+            timing.batch_us = to_microseconds(now.saturating_sub(answered_at));
+        }
         Some(std::mem::take(&mut self.batch))
     }
 

@@ -28,7 +28,6 @@ enum Priority {
 #[derive(Clone, Debug)]
 struct SentUpdate {
     revisions: SmallVec<[Revision; 2]>,
-    queued_at: Time,
     sent_at: Time,
     priority: Priority,
     /// No paced update was ahead of it.
@@ -41,8 +40,8 @@ struct AgentLink {
     /// Whether the agent has made this its primary link. `None` until it subscribes.
     is_primary: Option<bool>,
     effects: Vec<ChainedEffect>,
-    /// The highest priority among `effects`, and when the first of them arrived.
-    waiting: Option<(Priority, Time)>,
+    /// The highest priority among `effects`.
+    priority: Option<Priority>,
     in_flight: VecDeque<SentUpdate>,
     answered_count: u64,
     report: Option<Report>,
@@ -51,38 +50,34 @@ struct AgentLink {
 impl AgentLink {
     /// Returns the priority of the next update, if it may be sent.
     fn get_due_priority(&self) -> Option<Priority> {
-        let (priority, _) = self.waiting?;
+        let priority = self.priority?;
         let limit = if priority == Priority::Urgent { IN_FLIGHT_LIMIT } else { 1 };
         (self.in_flight.len() < limit).then_some(priority)
     }
 }
 
 /// What an agent's report answered.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Answer {
-    /// `None` if it answered no update.
-    pub timing: Option<RelayTiming>,
-    /// Every link has now answered one of the effects.
-    pub has_completed_effect: bool,
+    pub has_answered_update: bool,
+    /// The effects that every link has now answered.
+    pub completed: Vec<(Revision, RelayTiming)>,
 }
 
-/// The number of links that have yet to answer each effect.
+/// The number of links that have yet to answer each effect, and when it arrived.
 #[derive(Clone, Debug, Default)]
-struct OutstandingCounts(BTreeMap<Revision, usize>);
+struct OutstandingCounts(BTreeMap<Revision, (usize, Time)>);
 
 impl OutstandingCounts {
-    /// Returns whether one of `revisions` has no link left.
-    fn count_down(&mut self, revisions: impl IntoIterator<Item = Revision>) -> bool {
-        let mut has_completed = false;
-        for revision in revisions {
-            let count = self.0.get_mut(&revision).expect("an effect is counted until its last link answers");
-            *count -= 1;
-            if *count == 0 {
-                self.0.remove(&revision);
-                has_completed = true;
-            }
-        }
-        has_completed
+    fn count_up(&mut self, revision: Revision, now: Time) {
+        self.0.entry(revision).or_insert((0, now)).0 += 1;
+    }
+
+    /// Returns the effect's time of arrival if it has no link left.
+    fn count_down(&mut self, revision: Revision) -> Option<Time> {
+        let (count, _) = self.0.get_mut(&revision).expect("an effect is counted until its last link answers");
+        *count -= 1;
+        (*count == 0).then(|| self.0.remove(&revision))?.map(|(_, arrived_at)| arrived_at)
     }
 }
 
@@ -108,7 +103,7 @@ impl Fanout {
             id,
             is_primary: None,
             effects: Vec::new(),
-            waiting: None,
+            priority: None,
             in_flight: VecDeque::new(),
             answered_count: 0,
             report: None,
@@ -121,8 +116,10 @@ impl Fanout {
                 self.subscriber_counts[usize::from(is_primary)] -= 1;
             }
             self.pacer.remove_update(id);
-            self.outstanding.count_down(link.effects.iter().map(|chained| chained.effect.revision));
-            self.outstanding.count_down(link.in_flight.into_iter().flat_map(|update| update.revisions));
+            let sent = link.in_flight.into_iter().flat_map(|update| update.revisions);
+            for revision in link.effects.iter().map(|chained| chained.effect.revision).chain(sent) {
+                self.outstanding.count_down(revision);
+            }
         }
     }
 
@@ -166,18 +163,19 @@ impl Fanout {
                 let chained =
                     ChainedEffect { previous: effect.revision.saturating_sub(distance), effect: effect.clone() };
                 // A retransmission, or a whole state, replaces the queued effects that it covers.
-                let covered = link.effects.extract_if(.., |queued| queued.effect.revision > chained.previous);
-                self.outstanding.count_down(covered.map(|queued| queued.effect.revision));
+                while let Some(covered) = link.effects.pop_if(|queued| queued.effect.revision > chained.previous) {
+                    self.outstanding.count_down(covered.effect.revision);
+                }
                 if link.effects.len() >= QUEUED_EFFECT_LIMIT {
                     continue;
                 }
                 link.effects.push(chained);
-                *self.outstanding.0.entry(effect.revision).or_default() += 1;
+                self.outstanding.count_up(effect.revision, now);
                 // A cutover waits for its target to have every change that its source has.
                 let has_migration = link.report.as_ref().is_some_and(|report| !report.statuses.is_empty());
                 let priority = if is_wide && !has_migration { Priority::Paced } else { Priority::Urgent };
                 let previous_priority = link.get_due_priority();
-                link.waiting = Some(link.waiting.map_or((priority, now), |(other, time)| (other.min(priority), time)));
+                link.priority = Some(link.priority.map_or(priority, |other| other.min(priority)));
                 if let Some(priority) = link.get_due_priority().filter(|&priority| Some(priority) != previous_priority)
                 {
                     self.queues[priority as usize].push_back((slot, link.id));
@@ -202,9 +200,9 @@ impl Fanout {
                 let link =
                     find_link(&mut self.slots, slot, id).filter(|link| link.get_due_priority() == Some(priority));
                 let Some(link) = link else { continue };
+                link.priority = None;
                 link.in_flight.push_back(SentUpdate {
                     revisions: link.effects.iter().map(|chained| chained.effect.revision).collect(),
-                    queued_at: link.waiting.take().map_or(now, |(_, time)| time),
                     sent_at: now,
                     priority,
                     is_round_trip_sample: self.pacer.is_idle(),
@@ -233,9 +231,14 @@ impl Fanout {
             if update.is_round_trip_sample {
                 self.pacer.record_idle_round_trip(round_trip);
             }
-            let queue_us = to_microseconds(update.sent_at.saturating_sub(update.queued_at));
-            answer.timing = Some(RelayTiming { queue_us, host_us: to_microseconds(round_trip), batch_us: 0 });
-            answer.has_completed_effect |= self.outstanding.count_down(update.revisions);
+            answer.has_answered_update = true;
+            for revision in update.revisions {
+                let Some(arrived_at) = self.outstanding.count_down(revision) else { continue };
+                let queue_us = to_microseconds(update.sent_at.saturating_sub(arrived_at));
+                answer
+                    .completed
+                    .push((revision, RelayTiming { queue_us, host_us: to_microseconds(round_trip), batch_us: 0 }));
+            }
         }
         if let Some(priority) = link.get_due_priority().filter(|_| previous_priority.is_none()) {
             self.queues[priority as usize].push_back((slot, id));

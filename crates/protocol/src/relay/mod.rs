@@ -232,11 +232,9 @@ impl Relay {
 
     fn handle_report(&mut self, slot: Slot, link: LinkId, update_count: u64, report: Option<Report>, now: Time) {
         let answer = self.fanout.acknowledge_updates(slot, link, update_count, now);
-        if let Some(timing) = answer.timing {
-            self.batcher.record_timing(timing, now);
-        }
         // The leader needs every host of a change, so their reports travel together.
-        let is_urgent = answer.timing.is_none() || answer.has_completed_effect;
+        let is_urgent = !answer.has_answered_update || !answer.completed.is_empty();
+        self.batcher.add_timings(answer.completed, now);
         let Some(report) = report else { return };
         let previous = self.fanout.replace_report(slot, link, report.clone());
         let is_routine = (report.session.history, report.era) == self.stores.get_era()
