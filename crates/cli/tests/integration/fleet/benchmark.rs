@@ -150,6 +150,22 @@ fn fault_events_take_effect_and_break_no_promise() {
     assert_eq!(report["dropped_vm_seconds"], 0.0, "{report}");
 }
 
+#[test]
+fn outstanding_calls_do_not_hold_back_later_ones() {
+    let create_addition = |time_ms: u64, policy: &str, port| json!({"time_ms": time_ms, "label": policy, "type": "add_rules", "policy": policy, "rules": [create_rule(port)]});
+    // These wait for the paused host, and outnumber the requests that the client lets wait for a connection.
+    let mut events: Vec<_> = (1000..1100).map(|port| create_addition(500, "t.p3", port)).collect();
+    events.push(json!({"time_ms": 0, "type": "pause", "target": "host", "name": "h3", "duration_ms": 4000}));
+    events.push(create_addition(600, "t.p0", 22));
+    let (workload, samples) = (write_workload(events), tempfile::NamedTempFile::new().unwrap());
+    let options = "--stores 1 --lease-ms 10000 --workload";
+    run_clean_benchmark(options, &[workload.path(), Path::new("--samples"), samples.path()]);
+    // Samples are in order of completion.
+    let samples = std::fs::read_to_string(samples.path()).unwrap();
+    let first_sample: Value = serde_json::from_str(samples.lines().next().unwrap()).unwrap();
+    assert_eq!(first_sample["label"], "t.p0");
+}
+
 #[tokio::test]
 async fn the_violation_counter_fires_when_rules_change_behind_the_benchmark() {
     let mut config = ClusterConfig::new(1, 0, 4).with_lease_ms(2000);
