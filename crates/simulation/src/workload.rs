@@ -2,10 +2,13 @@
 
 use std::sync::LazyLock;
 
-use epochwall_policy::{Action, Direction, Id, Rule, RuleDelta, RulePatch, RuleSet, VmIdentity};
+use epochwall_policy::{Action, Direction, Id, MAX_PATCHED_RULES, Rule, RuleDelta, RulePatch, RuleSet, VmIdentity};
 use epochwall_protocol::agent::RuleIndex;
 use epochwall_protocol::command::{BulkVm, Command};
 use epochwall_protocol::state::VmSpec;
+
+/// A policy of this size is fetched whole.
+pub const LARGE_RULE_COUNT: usize = MAX_PATCHED_RULES + 1;
 
 /// An index that is its own rules, so that the oracle can read what a gate enforces.
 #[derive(Clone, Debug)]
@@ -47,7 +50,7 @@ fn build_rules(prefix: &str, rule_count: u32) -> RuleSet {
 /// The rules differ for each `serial`.
 pub fn put_policy(id: &str, edit: Edit, serial: u64) -> Command {
     static LARGE_SETS: LazyLock<[RuleSet; 2]> =
-        LazyLock::new(|| ["a", "b"].map(|text| build_rules(&text.repeat(58), 1000)));
+        LazyLock::new(|| ["a", "b"].map(|text| build_rules(text, LARGE_RULE_COUNT as u32)));
     let build_marker = |rule_count| build_rules(&format!("r{serial}"), rule_count);
     let rules = match edit {
         Edit::Patch => build_marker(1),

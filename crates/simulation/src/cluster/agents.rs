@@ -1,22 +1,20 @@
 //! The runtime of an agent. The oracle stands in for its datapath.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::agent::{Admission, Agent, AgentAction, AgentConfig, ReleaseError};
 use epochwall_protocol::command::SessionSecret;
+use epochwall_protocol::lease::Datagram;
 use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent};
-use epochwall_protocol::{Epoch, LinkId, Time};
+use epochwall_protocol::{Epoch, LinkId, Location, Time};
 use rand::Rng;
 
+use super::events::{Machine, STALL_POLL_INTERVAL};
 use super::network::{CLIENT, Message, SERVER, Service};
 use super::{Cluster, Exit, Fault, Input, NodeId};
 use crate::oracle::ConnectionTables;
-use crate::workload::LinearIndex;
-
-/// How often a held index build checks whether its fault has ended.
-const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(20);
+use crate::workload::{LARGE_RULE_COUNT, LinearIndex};
 
 #[derive(Debug, Default)]
 pub(super) struct AgentNode {
@@ -32,10 +30,8 @@ struct AgentProcess {
     agent: Agent<LinearIndex>,
     /// The network's id for each of the agent's link ids.
     links: BTreeMap<LinkId, LinkId>,
-    /// The relay of the last subscription.
-    primary: Option<NodeId>,
-    addresses: BTreeMap<LinkId, NodeId>,
-    timeout_at: Option<Time>,
+    /// The datagrams that wait in the socket.
+    datagrams: Vec<Datagram>,
     /// Every handoff that has arrived, with its sender. The index is the link id.
     handoffs: Vec<(NodeId, Handoff, BTreeSet<Epoch>)>,
     /// The handoffs that are ahead of the agent's view.
@@ -44,12 +40,14 @@ struct AgentProcess {
 
 impl Cluster {
     pub(super) fn start_agent(&mut self, node: NodeId) {
+        let Location { address, failure_domain, zone } = self.get_location(node);
+        let relays = &self.nodes[..self.list_dedicated_relays().end];
         let config = AgentConfig {
             host: self.get_identity(node).clone(),
-            failure_domain: "rack-0".to_owned(),
-            zone: self.config.has_zones.then(|| format!("zone-{}", node % 2)),
-            handoff_address: self.nodes[node].name.to_string(),
-            seed_addresses: self.nodes[..self.relays.len()].iter().map(|node| node.name.to_string()).collect(),
+            failure_domain,
+            zone,
+            handoff_address: address,
+            seed_addresses: relays.iter().map(|relay| relay.name.to_string()).collect(),
             random_seed: self.random.random(),
         };
         let (host, now) = (config.host.clone(), self.read_clock(node));
@@ -60,10 +58,8 @@ impl Cluster {
             }
             None => (Agent::new(config, machine.secrets.clone(), now), BTreeMap::new()),
         };
-        let (links, addresses, handoffs, early_handoffs) = Default::default();
-        let process =
-            AgentProcess { agent, links, addresses, primary: None, timeout_at: None, handoffs, early_handoffs };
-        machine.process = Some(process);
+        let (links, datagrams, handoffs, early_handoffs) = Default::default();
+        machine.process = Some(AgentProcess { agent, links, datagrams, handoffs, early_handoffs });
         self.oracle.record_start(node, host, tables);
         self.drive_agent(node, |_, _| {});
     }
@@ -93,9 +89,8 @@ impl Cluster {
         machines.iter().all(|machine| machine.process.is_none() && machine.saved.is_none())
     }
 
-    /// Returns the relay to which the agent last subscribed.
     pub fn find_primary_relay(&self, node: NodeId) -> Option<NodeId> {
-        self.agents[&node].process.as_ref()?.primary
+        self.find_agent(node)?.get_primary_link().map(|(_, address)| self.find_node(address))
     }
 
     /// The hypervisor's local call at a cutover. An agent that is stopped or paused does not answer.
@@ -127,24 +122,23 @@ impl Cluster {
         }
     }
 
+    pub(super) fn receive_lease_reply(&mut self, node: NodeId, datagram: Datagram) {
+        self.get_process(node).datagrams.push(datagram);
+        self.drive_agent(node, |_, _| {});
+    }
+
     pub(super) fn handle_agent_timeout(&mut self, node: NodeId) {
-        let now = self.now;
-        if self.get_process(node).timeout_at.take_if(|time| *time <= now).is_none() {
-            return;
-        }
-        let mut is_spinning = false;
+        let datagrams = std::mem::take(&mut self.get_process(node).datagrams);
         self.drive_agent(node, |agent, now| {
+            datagrams.iter().for_each(|datagram| agent.handle_lease_datagram(datagram, now));
             agent.handle_timeout(now);
-            is_spinning = agent.get_next_deadline().is_some_and(|deadline| deadline <= now);
         });
-        if is_spinning {
-            self.oracle.record_result(Err(format!("liveness: the timer of {} is always due", self.nodes[node].name)));
-        }
     }
 
     pub(super) fn finish_build(&mut self, node: NodeId, build: u64, rules: RuleSet) {
-        if self.has_fault(Fault::StalledBuilds(node)) {
-            return self.schedule(node, BUILD_POLL_INTERVAL, Input::IndexBuilt(build, rules));
+        let is_large = rules.len() >= LARGE_RULE_COUNT;
+        if self.has_fault(Fault::StalledBuilds(node)) || is_large && self.has_fault(Fault::StalledLargeBuilds(node)) {
+            return self.schedule(node, STALL_POLL_INTERVAL, Input::IndexBuilt(build, rules));
         }
         self.drive_agent(node, |agent, now| agent.handle_index_built(build, LinearIndex(rules), now));
     }
@@ -169,21 +163,19 @@ impl Cluster {
     }
 
     pub(super) fn drive_agent(&mut self, node: NodeId, handle: impl FnOnce(&mut Agent<LinearIndex>, Time)) {
-        let (clock, now) = (self.nodes[node].clock, self.now);
-        handle(&mut self.get_process(node).agent, clock.read(now));
+        let now = self.read_clock(node);
+        handle(&mut self.get_process(node).agent, now);
         while let Some(action) = self.get_process(node).agent.poll_action() {
             self.perform_action(node, action);
         }
-        let process = self.get_process(node);
-        let due_at = process.agent.get_next_deadline().map(|deadline| clock.find_time(deadline).max(now));
-        if let Some(due_at) = due_at.filter(|&due_at| process.timeout_at.is_none_or(|time| due_at < time)) {
-            process.timeout_at = Some(due_at);
-            self.schedule(node, due_at - now, Input::AgentTimeout);
-        }
+        let AgentProcess { agent, datagrams, .. } = self.get_process(node);
+        let is_prompt = !datagrams.is_empty() && agent.needs_prompt_datagrams(now);
+        let deadline = if is_prompt { now } else { agent.get_next_deadline() };
+        self.set_timer(node, Machine::Agent, deadline);
     }
 
     fn perform_action(&mut self, node: NodeId, action: AgentAction<LinearIndex>) {
-        if !matches!(action, AgentAction::Send(..) | AgentAction::StoreSecrets(_)) {
+        if !matches!(action, AgentAction::Send(..) | AgentAction::SendToWitness { .. } | AgentAction::StoreSecrets(_)) {
             self.trace(node, format_args!("{action:?}"));
         }
         let (clock, session) = (self.nodes[node].clock, self.get_process(node).agent.get_session_key());
@@ -193,7 +185,6 @@ impl Cluster {
                 let global = self.connect(node, relay, Service::Relay);
                 self.count("agent connections");
                 self.get_process(node).links.insert(link, global);
-                self.get_process(node).addresses.insert(link, relay);
             }
             AgentAction::Disconnect(link) => {
                 let global = self.get_process(node).links.remove(&link).expect("the agent opened the link");
@@ -201,14 +192,15 @@ impl Cluster {
             }
             AgentAction::Send(link, message) => {
                 self.oracle.record_message(node, &message);
-                let process = self.get_process(node);
-                let global = process.links[&link];
-                match message {
-                    AgentToRelay::Subscribe(_) => process.primary = Some(process.addresses[&link]),
-                    AgentToRelay::Fetch { .. } => self.count("policy fetches"),
-                    _ => {}
+                if matches!(message, AgentToRelay::Fetch(_)) {
+                    self.count("policy fetches");
                 }
+                let global = self.get_process(node).links[&link];
                 self.send(global, SERVER, Message::FromAgent(message));
+            }
+            AgentAction::SendToWitness { address, datagram } => {
+                self.oracle.record_lease_request(node, &datagram);
+                self.send_unlinked(node, self.find_node(&address), Message::LeaseRequest(datagram));
             }
             AgentAction::StoreSecrets(secrets) => self.get_agent_node(node).secrets = secrets,
             AgentAction::BuildIndex { build, rules, .. } => {
@@ -239,7 +231,7 @@ impl Cluster {
                 let (source, Handoff { vm, epoch, .. }, _) = self.get_process(node).handoffs[link as usize].clone();
                 self.send_unlinked(node, source, Message::HandoffConfirmed(vm, epoch));
             }
-            AgentAction::CancelTransfer(_) | AgentAction::SetRevokedSerials(_) => {}
+            AgentAction::CancelTransfer(_) | AgentAction::SetRevokedSerials(_) | AgentAction::SetWitnesses(_) => {}
         }
     }
 

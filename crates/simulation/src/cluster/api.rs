@@ -1,20 +1,16 @@
-//! What API callers and operators do. A caller waits on every node that believes that it leads, and takes the first answer.
+//! What API callers do. A caller waits on every node that believes that it leads, and takes the first answer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use epochwall_protocol::command::{Command, Idempotency, Outcome, Refusal, Request};
 use epochwall_protocol::leader::{ChangeStatus, Condition, WatchId};
-use epochwall_protocol::state::{State, Tables};
-use epochwall_protocol::{Revision, Term, add_drift_margin};
+use epochwall_protocol::lease::{LeaseCommand, SetStatus};
+use epochwall_protocol::{Revision, Term};
 
-use super::raft::Raft;
-use super::stores::Store;
-use super::{Cluster, Exit, Fault, Input, NodeId};
-use crate::oracle::Ledger;
+use super::staging::StagedWrites;
+use super::{Cluster, Input, NodeId};
 
-/// A restore takes its history id from the wall clock, which is far beyond any revision.
-const HISTORY_SPACING: u64 = 1_000_000;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
@@ -32,10 +28,28 @@ pub(super) struct Api {
     next_watch: WatchId,
     /// The result of each request that had an idempotency key.
     results: BTreeMap<u128, Result<Outcome, Refusal>>,
+    next_key: u128,
+    pub staged_writes: StagedWrites,
 }
 
-#[derive(Clone, Debug)]
-pub struct Backup(Tables, Ledger);
+impl Api {
+    /// Returns `command` as a request with a new idempotency key, and that key.
+    pub fn build_request(&mut self, command: Command) -> (u128, Request) {
+        self.next_key += 1;
+        let key = u128::MAX - self.next_key;
+        (key, Request { idempotency: Some(Idempotency { key, fingerprint: 0 }), ..command.into() })
+    }
+
+    pub fn add_watch(&mut self, revision: Revision, condition: Condition) {
+        self.next_watch += 1;
+        self.watches.insert(self.next_watch, Watch { revision, condition, terms: Vec::new() });
+    }
+
+    /// Ends the calls that wait for entries which the log no longer has.
+    pub fn cancel_watches(&mut self) {
+        self.watches.clear();
+    }
+}
 
 impl Cluster {
     /// Sends the request once to the current leader. It may be lost.
@@ -47,8 +61,7 @@ impl Cluster {
 
     /// Repeats the command under one idempotency key until it is committed.
     pub fn execute(&mut self, command: Command, timeout: Duration) -> Result<Result<Outcome, Refusal>, String> {
-        let (key, deadline) = (u128::MAX - self.api.results.len() as u128, self.now + timeout);
-        let request = Request { idempotency: Some(Idempotency { key, fingerprint: 0 }), ..command.into() };
+        let ((key, request), deadline) = (self.api.build_request(command), self.now + timeout);
         while !self.api.results.contains_key(&key) {
             if self.now >= deadline {
                 return Err(format!("liveness: {:?} is not committed within {timeout:?}", request.command));
@@ -68,42 +81,8 @@ impl Cluster {
     /// Returns what the current leader tells a caller whose change is not yet acknowledged.
     pub fn get_change_status(&self, revision: Revision) -> Option<ChangeStatus> {
         let node = self.get_leader()?;
-        let Store { leader, replica, .. } = &self.stores[node];
-        leader.as_ref()?.get_change_status(&replica.as_ref()?.state, revision, self.read_clock(node))
-    }
-
-    pub fn force_expiry(&mut self, host: NodeId) {
-        let id = self.get_identity(host).clone();
-        let Some(node) = self.get_leader().filter(|&node| self.is_responsive(node)) else { return };
-        self.trace(node, format_args!("FORCE the expiry of {id}"));
-        self.drive_leader(node, |leader, replica, _| {
-            replica.state.find_host(id.as_str()).into_iter().for_each(|host| leader.force_expiry(&replica.state, host));
-        });
-    }
-
-    pub fn take_backup(&self) -> Backup {
-        Backup(Tables::clone(self.get_state()), self.oracle.ledger.clone())
-    }
-
-    /// Stops every store node and witness, waits out the leases, then starts a new history. Other relays keep running.
-    pub fn restore_backup(&mut self, Backup(tables, ledger): Backup) -> Result<(), String> {
-        let witnesses = self.get_state().witness_sets.iter().flat_map(|set| &set.members);
-        let nodes: Vec<_> =
-            self.list_stores().chain(witnesses.map(|witness| self.find_node(&witness.address))).collect();
-        self.repairs.retain(|(_, fault)| !matches!(fault, Fault::Stopped(node, _) if nodes.contains(node)));
-        let outage: Vec<_> = nodes.into_iter().map(|node| Fault::Stopped(node, Exit::Crash)).collect();
-        outage.iter().for_each(|&fault| self.inject(fault));
-        self.run_for(add_drift_margin(self.config.lease))?;
-        let history = (self.get_state().revision / HISTORY_SPACING + 1) * HISTORY_SPACING;
-        let tables = State::from(tables).start_history(history);
-        self.trace(0, format_args!("RESTORE {tables:?}"));
-        self.count("restores");
-        self.oracle.record_restore(ledger, &tables, self.now);
-        self.raft = Raft::new(&tables, self.now);
-        self.stores.fill_with(|| Store::new(tables.clone()));
-        self.api.watches.clear();
-        outage.iter().for_each(|&fault| self.repair(fault));
-        Ok(())
+        let (leader, replica) = self.stores[node].machine.as_ref()?.get_leader()?;
+        leader.get_change_status(replica, revision, self.read_clock(node))
     }
 
     /// Fails unless every call has returned, the log holds nothing unfinished, and each VM forwards where it should.
@@ -118,8 +97,9 @@ impl Cluster {
         if let Some((id, vm)) = state.vms.iter().find(|(_, vm)| !vm.is_settled()) {
             return Err(format!("{id} has the grants {:?}", vm.grants));
         }
-        if !state.unacknowledged.is_empty() || state.witness_sets.len() > 1 {
-            return Err(format!("the log still holds {:?} and {:?}", state.unacknowledged, state.witness_sets));
+        let sets = state.leases.list_sets();
+        if !state.unacknowledged.is_empty() || sets.iter().any(|set| set.status != SetStatus::Current) {
+            return Err(format!("the log still holds {:?} and {sets:?}", state.unacknowledged));
         }
         self.oracle.check_convergence(self.now)
     }
@@ -151,6 +131,7 @@ impl Cluster {
     pub(super) fn record_commit(&mut self, request: &Request, result: &Result<Outcome, Refusal>) {
         let revision = self.get_state().revision;
         self.api.results.extend(request.idempotency.map(|idempotency| (idempotency.key, result.clone())));
+        self.continue_staged_write(request, result);
         let &Ok(outcome) = result else { return };
         self.oracle.record_accepted(revision, request, outcome, self.now);
         let acknowledged = Condition::Acknowledged(outcome.revision);
@@ -163,27 +144,34 @@ impl Cluster {
                 vec![acknowledged]
             }
             (Command::PutVm { .. } | Command::DeleteVm { .. } | Command::BulkLoad { .. }, _) => vec![acknowledged],
+            (Command::CommitUpload { .. }, _) => {
+                self.count("committed uploads");
+                vec![acknowledged]
+            }
+            (Command::PrepareUpload { .. } | Command::PrepareAttachment { .. }, _) => {
+                vec![Condition::Prepared(outcome.revision)]
+            }
             (Command::ExpireSessions { .. }, _) => return self.count("expiries"),
             (Command::OpenSession { .. }, _) => return self.count("sessions"),
-            (Command::RetireWitnesses { .. }, _) => return self.count("witness retirements"),
+            (Command::RecoverSource { .. }, _) => return self.count("source recoveries"),
+            (Command::Lease(LeaseCommand::RetireSet { .. }), _) => return self.count("witness retirements"),
+            (Command::Lease(LeaseCommand::SetProbation { lease: Some(_), .. }), _) => return self.count("probations"),
             _ => return,
         };
-        for condition in conditions {
-            self.api.next_watch += 1;
-            self.api.watches.insert(self.api.next_watch, Watch { revision, condition, terms: Vec::new() });
-        }
+        conditions.into_iter().for_each(|condition| self.api.add_watch(revision, condition));
     }
 
     /// Passes the leader each watch whose request it has applied.
     pub(super) fn watch_requests(&mut self, node: NodeId) {
-        let Store { leader: Some(leader), replica: Some(replica), .. } = &mut self.stores[node] else { return };
+        let machine = self.stores[node].machine.as_mut();
+        let Some((leader, replica)) = machine.and_then(|machine| machine.get_leader_mut()) else { return };
         for (&id, watch) in &mut self.api.watches {
             if watch.revision <= replica.state.revision && !watch.terms.contains(&leader.get_term()) {
                 watch.terms.push(leader.get_term());
                 leader.watch(&replica.state, id, watch.condition.clone());
             }
         }
-        self.drive_leader(node, |_, _, _| {});
+        self.drive_store(node, |_, _| {});
     }
 
     pub(super) fn resolve_watch(&mut self, node: NodeId, id: WatchId, is_met: bool) {
@@ -197,6 +185,7 @@ impl Cluster {
             (Condition::Acknowledged(_), false) => {
                 self.oracle.record_result(Err(format!("liveness: the acknowledgement of {revision} failed")));
             }
+            (Condition::Prepared(prepared), _) => self.finish_preparation(prepared),
             (Condition::Open { vm, epoch }, true) if !self.oracle.has_forwarded(&vm, epoch) => {
                 self.oracle.record_result(Err(format!("P1: {vm} is reported open at epoch {epoch}, but never was")));
             }

@@ -30,13 +30,15 @@ pub enum Fault {
     Isolated(NodeId),
     /// The nodes in the bit mask and the others cannot reach each other.
     Partitioned(u64),
-    /// A leader commits nothing. Its quorum rounds still succeed.
+    /// A leader commits nothing, and stays the leader.
     StalledDisk(NodeId),
     /// A store node applies nothing.
     StalledApply(NodeId),
     /// A store node's proposals wait before they reach its log, possibly until a later term.
     StalledProposals(NodeId),
     StalledBuilds(NodeId),
+    /// An agent finishes no build of a policy that is too large to travel as an edit.
+    StalledLargeBuilds(NodeId),
     /// Each message from this relay to an agent takes 2 to 3 s longer.
     SlowRelay(NodeId),
     /// A second agent runs with this host's certificate, on another machine.
@@ -123,7 +125,7 @@ impl Cluster {
         let mut ranks: Vec<_> = (0..=self.nodes.len()).collect();
         ranks.shuffle(&mut self.random);
         let mut events = std::mem::take(&mut self.held_events);
-        events.sort_by_key(|event| match &*event.input {
+        events.sort_by_key(|event| match &event.input {
             Input::Receive(packet) => ranks[packet.sender + 1],
             _ => ranks[0],
         });
@@ -135,29 +137,41 @@ impl Cluster {
             return;
         }
         self.nodes[node].incarnation += 1;
-        if node >= self.relays.len() {
+        if node >= self.list_hosts().start {
             return self.start_agent(node);
         }
-        self.start_relay(node);
-        if self.list_stores().contains(&node) {
+        let (is_store, is_witness) = (node < self.config.store_count, self.list_dedicated_witnesses().contains(&node));
+        if is_store {
             self.start_store(node);
         }
+        if !is_witness {
+            self.start_relay(node);
+        }
+        if is_store || is_witness {
+            self.start_witness(node);
+        }
+        self.schedule_soon(node, Input::TickStoreLinks);
     }
 
     fn stop_node(&mut self, node: NodeId, exit: Exit) {
         if !self.nodes[node].is_running {
             return;
         }
-        match self.relays.get_mut(node) {
-            Some(relay) => *relay = None,
-            None => self.stop_agent(node, exit),
+        if node >= self.list_hosts().start {
+            self.stop_agent(node, exit);
         }
         self.stores.get_mut(node).into_iter().for_each(|store| store.stop());
         self.close_links(node, exit == Exit::PowerLoss);
         let machine = &mut self.nodes[node];
-        (machine.is_running, machine.is_paused, machine.incarnation) = (false, false, machine.incarnation + 1);
+        machine.is_running = false;
+        machine.is_paused = false;
+        machine.incarnation += 1;
+        machine.timers = Default::default();
+        machine.store_links.clear();
+        machine.relay = None;
+        machine.witness = None;
         if exit == Exit::PowerLoss {
-            machine.clock = Clock::generate(&mut self.random, self.now);
+            machine.clock = Clock::generate(&mut self.random, self.config.clock_error_ppm, self.now);
         }
     }
 }

@@ -3,110 +3,44 @@
 
 mod agents;
 mod api;
+mod clock;
+mod config;
+mod events;
 mod faults;
 mod network;
+mod operator;
 mod raft;
 mod relays;
+mod replay;
+mod staging;
+mod store_links;
 mod stores;
+mod witnesses;
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
-use epochwall_policy::{Id, RuleSet};
-use epochwall_protocol::command::Request;
+use epochwall_policy::Id;
+use epochwall_protocol::lease::Witness;
 use epochwall_protocol::relay::Relay;
-use epochwall_protocol::state::{Host, State, Tables};
-use epochwall_protocol::{Term, Time};
+use epochwall_protocol::state::{State, Tables};
+use epochwall_protocol::{Location, Time};
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 
-pub use self::api::Backup;
+use self::clock::Clock;
+pub use self::config::Config;
+use self::events::{Event, EventQueue, Input, Timer};
 pub use self::faults::{Exit, Fault};
+pub use self::operator::Backup;
+pub use self::staging::Author;
 use crate::oracle::Oracle;
 use crate::workload::parse_id;
 
-/// Store nodes come first, then dedicated relays, then each host's agent, then each host's duplicate agent.
+/// Store nodes come first, then dedicated relays, dedicated witnesses, each host's agent and each host's duplicate agent.
 pub type NodeId = usize;
-
-#[derive(Clone, Debug)]
-pub struct Config {
-    pub store_count: usize,
-    pub relay_count: usize,
-    pub host_count: usize,
-    /// Hosts that exist only in the state. The leader treats a large fleet differently.
-    pub idle_host_count: usize,
-    pub witness_limit: usize,
-    pub has_zones: bool,
-    pub lease: Duration,
-    pub backlog_limit_bytes: u64,
-    pub build_duration: Duration,
-    /// The time that a relay takes to load a snapshot, after its host table.
-    pub snapshot_duration: Duration,
-    /// The longest ordinary delay of a message or of a step inside a node.
-    pub latency: Duration,
-    /// The probability that a delay is instead up to `long_latency`.
-    pub long_latency_probability: f64,
-    pub long_latency: Duration,
-    /// The probability that a proposal, handoff or witness message is lost.
-    pub loss_probability: f64,
-    /// The probability, in each 50 ms, that a deposed leader that hears its successor steps down.
-    pub step_down_probability: f64,
-    /// Whether to print each event.
-    pub is_traced: bool,
-}
-
-impl Default for Config {
-    fn default() -> Self {
-        Self {
-            store_count: 3,
-            relay_count: 3,
-            host_count: 3,
-            idle_host_count: 0,
-            witness_limit: 5,
-            has_zones: false,
-            lease: Duration::from_secs(5),
-            backlog_limit_bytes: 1 << 20,
-            build_duration: Duration::from_millis(5),
-            snapshot_duration: Duration::ZERO,
-            latency: Duration::from_millis(1),
-            long_latency_probability: 0.0,
-            long_latency: Duration::from_millis(100),
-            loss_probability: 0.0,
-            step_down_probability: 1.0,
-            is_traced: false,
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Clock {
-    started_at: Time,
-    offset: Duration,
-    /// Local nanoseconds per million simulated ones.
-    rate: u128,
-}
-
-impl Clock {
-    /// Mostly one of two extremes, which differ by just under 1%.
-    fn generate(random: &mut SmallRng, now: Time) -> Self {
-        let rate = [995_050, 1_004_950, random.random_range(995_050..1_004_950)][random.random_range(0..3)];
-        Self { started_at: now, offset: Duration::from_millis(random.random_range(0..30_000)), rate }
-    }
-
-    fn read(self, now: Time) -> Time {
-        self.offset + Duration::from_nanos(((now - self.started_at).as_nanos() * self.rate / 1_000_000) as u64)
-    }
-
-    /// Returns the first simulated time at which the clock reads at least `reading`.
-    fn find_time(self, reading: Time) -> Time {
-        let elapsed = reading.saturating_sub(self.offset).as_nanos() * 1_000_000;
-        self.started_at + Duration::from_nanos(elapsed.div_ceil(self.rate) as u64)
-    }
-}
 
 #[derive(Debug)]
 struct Node {
@@ -119,32 +53,10 @@ struct Node {
     is_paused: bool,
     /// The nodes that this one cannot send to.
     blocked_mask: u64,
-}
-
-#[derive(Debug)]
-enum Input {
-    Receive(network::Packet),
-    LeaderTick,
-    RelayTick,
-    WriteUpdates,
-    AgentTimeout,
-    ConnectToStore(NodeId),
-    RequestState(relays::Scope),
-    LoadState(relays::Scope, Box<Tables>),
-    Append(Box<Request>),
-    Commit,
-    Apply,
-    PollVoters(Term, u64),
-    ConfirmRound(Term, u64),
-    IndexBuilt(u64, RuleSet),
-    PeerContacted(Id, u64),
-}
-
-#[derive(Debug)]
-struct Event {
-    node: NodeId,
-    incarnation: u32,
-    input: Box<Input>,
+    timers: [Timer; 3],
+    store_links: Vec<store_links::StoreLink>,
+    relay: Option<Relay>,
+    witness: Option<Witness>,
 }
 
 pub struct Cluster {
@@ -154,9 +66,7 @@ pub struct Cluster {
     /// How often each notable path was taken.
     pub counts: BTreeMap<&'static str, u64>,
     now: Time,
-    /// Keyed by time, then by the order of scheduling.
-    events: BTreeMap<Reverse<(Time, u64)>, Event>,
-    event_count: u64,
+    events: EventQueue,
     /// Events for paused nodes and across partitions, oldest first.
     held_events: Vec<Event>,
     nodes: Vec<Node>,
@@ -166,7 +76,6 @@ pub struct Cluster {
     raft: raft::Raft,
     api: api::Api,
     stores: Vec<stores::Store>,
-    relays: Vec<Option<Relay>>,
     agents: BTreeMap<NodeId, agents::AgentNode>,
 }
 
@@ -174,26 +83,36 @@ impl Cluster {
     /// Starts every node apart from the duplicate agents.
     pub fn new(config: Config, seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
-        let Config { store_count, relay_count, host_count, .. } = config;
-        let groups = [("store", store_count), ("relay", relay_count), ("host", host_count), ("duplicate", host_count)];
+        let Config { store_count, relay_count, witness_count, host_count, .. } = config;
+        let groups = [
+            ("store", store_count),
+            ("relay", relay_count),
+            ("witness", witness_count),
+            ("host", host_count),
+            ("duplicate", host_count),
+        ];
         let names = groups.into_iter().flat_map(|(role, count)| (0..count).map(move |index| format!("{role}-{index}")));
-        let create_node = |name: String| {
-            let clock = Clock::generate(&mut random, Time::ZERO);
-            Node { name: parse_id(&name), clock, incarnation: 0, is_running: false, is_paused: false, blocked_mask: 0 }
+        let create_node = |name: String| Node {
+            name: parse_id(&name),
+            clock: Clock::generate(&mut random, config.clock_error_ppm, Time::ZERO),
+            incarnation: 0,
+            is_running: false,
+            is_paused: false,
+            blocked_mask: 0,
+            timers: Default::default(),
+            store_links: Vec::new(),
+            relay: None,
+            witness: None,
         };
         let nodes: Vec<_> = names.map(create_node).collect();
-        let mut tables = Tables::new(1, config.lease);
-        tables.hosts.extend((0..config.idle_host_count).map(|index| {
-            let (failure_domain, handoff_address, session) = Default::default();
-            Arc::new(Host { id: parse_id(&format!("idle-{index}")), failure_domain, handoff_address, session })
-        }));
+        assert!(nodes.len() <= u64::BITS as usize, "{} nodes do not fit a bit mask", nodes.len());
+        let tables = Tables::new(1, config.lease);
         let mut cluster = Self {
             random,
             oracle: Oracle::default(),
             counts: BTreeMap::new(),
             now: Time::ZERO,
-            events: BTreeMap::new(),
-            event_count: 0,
+            events: EventQueue::default(),
             held_events: Vec::new(),
             faults: BTreeSet::new(),
             repairs: BTreeSet::new(),
@@ -201,8 +120,7 @@ impl Cluster {
             raft: raft::Raft::new(&tables, Time::ZERO),
             api: api::Api::default(),
             stores: (0..store_count).map(|_| stores::Store::new(tables.clone())).collect(),
-            relays: (0..store_count + relay_count).map(|_| None).collect(),
-            agents: (store_count + relay_count..nodes.len()).map(|node| (node, Default::default())).collect(),
+            agents: (nodes.len() - 2 * host_count..nodes.len()).map(|node| (node, Default::default())).collect(),
             nodes,
             config,
         };
@@ -216,11 +134,17 @@ impl Cluster {
     }
 
     pub fn list_dedicated_relays(&self) -> Range<NodeId> {
-        self.config.store_count..self.relays.len()
+        self.config.store_count..self.config.store_count + self.config.relay_count
+    }
+
+    pub fn list_dedicated_witnesses(&self) -> Range<NodeId> {
+        let start = self.list_dedicated_relays().end;
+        start..start + self.config.witness_count
     }
 
     pub fn list_hosts(&self) -> Range<NodeId> {
-        self.relays.len()..self.relays.len() + self.config.host_count
+        let start = self.list_dedicated_witnesses().end;
+        start..start + self.config.host_count
     }
 
     pub fn list_nodes(&self) -> Range<NodeId> {
@@ -274,8 +198,7 @@ impl Cluster {
     fn run_next_event(&mut self, deadline: Time) -> bool {
         let repair_at = self.repairs.first().map_or(Time::MAX, |(time, _)| *time);
         let limit = deadline.min(self.raft.supervise_at).min(repair_at);
-        if let Some(entry) = self.events.last_entry().filter(|entry| entry.key().0.0 <= limit) {
-            let (Reverse((time, _)), event) = entry.remove_entry();
+        if let Some((time, event)) = self.events.pop_due(limit) {
             self.now = time;
             self.dispatch(event);
             return true;
@@ -291,62 +214,13 @@ impl Cluster {
         true
     }
 
-    fn dispatch(&mut self, event: Event) {
-        let node = event.node;
-        if self.nodes[node].incarnation != event.incarnation || !self.nodes[node].is_running {
-            return;
-        }
-        let is_blocked = matches!(&*event.input, Input::Receive(packet) if self.hold_packet(node, packet));
-        if is_blocked || self.nodes[node].is_paused {
-            return self.held_events.push(event);
-        }
-        match *event.input {
-            Input::Receive(packet) => self.receive(node, packet),
-            Input::LeaderTick => self.tick_leader(node),
-            Input::RelayTick => self.tick_relay(node),
-            Input::WriteUpdates => self.drive_relay(node, |_, _| {}),
-            Input::AgentTimeout => self.handle_agent_timeout(node),
-            Input::ConnectToStore(store) => drop(self.connect(node, store, network::Service::Store)),
-            Input::RequestState(scope) => self.request_state(node, scope),
-            Input::LoadState(scope, tables) => self.load_state(node, scope, *tables),
-            Input::Append(request) if self.has_fault(Fault::StalledProposals(node)) => {
-                self.schedule(node, Duration::from_millis(20), Input::Append(request));
-            }
-            Input::Append(request) => self.append_entry(node, *request),
-            Input::Commit => self.commit_entries(node),
-            Input::Apply => self.apply_entries(node),
-            Input::PollVoters(term, round) => self.poll_voters(node, term, round),
-            Input::ConfirmRound(term, round) => self.confirm_round(node, term, round),
-            Input::IndexBuilt(build, rules) => self.finish_build(node, build, rules),
-            Input::PeerContacted(vm, epoch) => {
-                self.drive_agent(node, |agent, now| agent.handle_peer_contacted(&vm, epoch, now));
-            }
-        }
-    }
-
-    fn schedule(&mut self, node: NodeId, delay: Duration, input: Input) {
-        self.event_count += 1;
-        let event = Event { node, incarnation: self.nodes[node].incarnation, input: Box::new(input) };
-        self.events.insert(Reverse((self.now + delay, self.event_count)), event);
-    }
-
-    fn schedule_soon(&mut self, node: NodeId, input: Input) {
-        let delay = self.generate_latency();
-        self.schedule(node, delay, input);
-    }
-
-    fn generate_latency(&mut self) -> Duration {
-        let is_long = self.random.random_bool(self.config.long_latency_probability);
-        self.generate_duration(if is_long { self.config.long_latency } else { self.config.latency })
-    }
-
-    /// Returns a positive duration of at most `limit`.
-    pub fn generate_duration(&mut self, limit: Duration) -> Duration {
-        Duration::from_nanos(self.random.random_range(1..=limit.as_nanos() as u64))
-    }
-
     pub fn read_clock(&self, node: NodeId) -> Time {
         self.nodes[node].clock.read(self.now)
+    }
+
+    fn get_location(&self, node: NodeId) -> Location {
+        let zone = self.config.has_zones.then(|| format!("zone-{}", node % 2));
+        Location { address: self.nodes[node].name.to_string(), failure_domain: format!("rack-{}", node % 5), zone }
     }
 
     fn count(&mut self, name: &'static str) {

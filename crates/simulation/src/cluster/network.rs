@@ -1,13 +1,13 @@
-//! Links, and the messages that travel outside them. A partition holds packets back, as retransmission would.
+//! Links, and the messages that travel outside them. A partition holds packets back, as retransmission would, but loses
+//! datagrams.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use epochwall_policy::Id;
-use epochwall_protocol::messages::{
-    AgentToRelay, Handoff, LeaderToRelay, RelayToAgent, RelayToLeader, WitnessReply, WitnessRequest,
-};
-use epochwall_protocol::relay::STORE_LINK_TIMEOUT;
+use epochwall_protocol::lease::{Datagram, StoreToWitness, WitnessToStore};
+use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent, RelayToStore, StoreToRelay};
+use epochwall_protocol::timing::STORE_LINK_TIMEOUT;
 use epochwall_protocol::{Epoch, LinkId, Time};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -16,7 +16,7 @@ use super::{Cluster, Fault, Input, NodeId};
 
 /// The longest time for which a connection to a machine that has vanished appears open.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
-const RECONNECT_DELAY_LIMIT: Duration = Duration::from_millis(300);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Service {
@@ -24,6 +24,8 @@ pub(super) enum Service {
     Relay,
     /// From a relay to a store node.
     Store,
+    /// From a witness to a store node.
+    WitnessFeed,
 }
 
 /// Indexes the two ends of a link.
@@ -33,98 +35,92 @@ pub(super) const SERVER: usize = 1;
 #[derive(Clone, Debug)]
 pub(super) enum Message {
     Connect,
+    Accept,
     Close,
     FromAgent(AgentToRelay),
     ToAgent(RelayToAgent),
-    ToLeader(RelayToLeader),
-    FromLeader(LeaderToRelay),
-    WitnessRequest(WitnessRequest),
-    WitnessReply(WitnessReply),
+    FromRelay(RelayToStore),
+    ToRelay(StoreToRelay),
+    FromWitness(WitnessToStore),
+    ToWitness(StoreToWitness),
+    LeaseRequest(Datagram),
+    LeaseReply(Datagram),
     /// With the contents of the connection table.
     Handoff(Handoff, BTreeSet<Epoch>),
     HandoffConfirmed(Id, Epoch),
 }
 
 impl Message {
-    /// Large messages have their own ordered lane, so the others can overtake them.
-    fn is_bulk(&self) -> bool {
-        matches!(self, Self::ToAgent(RelayToAgent::Policy { .. }) | Self::FromLeader(LeaderToRelay::Entries { .. }))
+    /// Bodies have low priority, and a relay writes to an agent from several threads, so later messages overtake these.
+    fn is_unordered(&self) -> bool {
+        matches!(self, Self::ToAgent(_) | Self::ToRelay(StoreToRelay::Body { .. }))
     }
 
-    /// A relay sends from several threads, so a later message can overtake these.
-    fn is_unordered(&self) -> bool {
-        match self {
-            Self::ToAgent(_) => true,
-            Self::ToLeader(message) => !matches!(message, RelayToLeader::Hello(_)),
-            _ => false,
-        }
+    fn is_datagram(&self) -> bool {
+        matches!(self, Self::LeaseRequest(_) | Self::LeaseReply(_))
     }
 
     /// Idle traffic is neither traced nor kept for replay.
     fn is_idle(&self) -> bool {
-        match self {
-            Self::ToLeader(RelayToLeader::Heartbeat { renewals, .. }) => renewals.is_empty(),
-            Self::FromLeader(LeaderToRelay::Renewed { refused, barred, .. }) => refused.len() + barred.len() == 0,
-            _ => false,
-        }
-    }
-
-    /// Whether the message means something only at its position on its link. TLS never repeats or moves one.
-    fn is_link_state(&self) -> bool {
         matches!(
             self,
-            Self::Connect
-                | Self::Close
-                | Self::FromAgent(AgentToRelay::Subscribe(_) | AgentToRelay::Standby { .. })
-                | Self::ToLeader(RelayToLeader::Hello(_))
+            Self::FromRelay(RelayToStore::Pong { .. })
+                | Self::ToRelay(StoreToRelay::Ping { .. })
+                | Self::FromWitness(WitnessToStore::Status(_) | WitnessToStore::ApprovalAges(_))
+                | Self::ToWitness(StoreToWitness::Keepalive | StoreToWitness::QueryApprovalAges)
         )
-    }
-
-    /// Whether the message names a batch, which is unique only within one relay process.
-    fn is_batch_reply(&self) -> bool {
-        matches!(self, Self::FromLeader(LeaderToRelay::Renewed { .. }) | Self::WitnessReply(_))
     }
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct Packet {
     pub sender: NodeId,
-    pub sender_incarnation: u32,
     /// The link, and the end that receives the packet.
-    link: Option<(LinkId, usize)>,
+    pub link: Option<(LinkId, usize)>,
     pub message: Message,
 }
 
 #[derive(Debug)]
-struct Link {
-    service: Service,
-    nodes: [NodeId; 2],
+pub(super) struct Link {
+    pub service: Service,
+    pub nodes: [NodeId; 2],
+    /// The server has accepted it.
+    pub is_established: bool,
     is_closed: [bool; 2],
     /// Packets in flight are lost.
     is_broken: bool,
-    /// When a packet was first held back, since the last delivery to the client.
-    held_since: Option<Time>,
-    /// For each receiving end, the last delivery on the ordinary lane and on the bulk lane.
-    delivered_at: [[Time; 2]; 2],
+    /// For each receiving end, the last ordered delivery.
+    pub delivered_at: [Time; 2],
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Network {
-    links: Vec<Link>,
-    /// Each packet that can be replayed, with its receiver and the receiver's incarnation.
-    history: Vec<(NodeId, u32, Packet)>,
+    pub links: Vec<Link>,
+    /// Each packet that can be replayed, with its receiver.
+    pub history: Vec<(NodeId, Packet)>,
 }
 
 impl Cluster {
     pub(super) fn connect(&mut self, client: NodeId, server: NodeId, service: Service) -> LinkId {
         let (id, is_refused) = (self.network.links.len() as LinkId, !self.nodes[server].is_running);
         let (nodes, is_closed, delivered_at) = ([client, server], [false, is_refused], Default::default());
-        self.network.links.push(Link { service, nodes, is_closed, is_broken: false, held_since: None, delivered_at });
+        let link = Link { service, nodes, is_established: false, is_closed, is_broken: false, delivered_at };
+        self.network.links.push(link);
         match is_refused {
             true => self.send(id, CLIENT, Message::Close),
             false => self.send(id, SERVER, Message::Connect),
         }
+        let timeout = if service == Service::Store { STORE_LINK_TIMEOUT } else { HANDSHAKE_TIMEOUT };
+        self.schedule(client, timeout, Input::HandshakeTimeout(id));
         id
+    }
+
+    pub(super) fn expire_handshake(&mut self, id: LinkId) {
+        let link = &mut self.network.links[id as usize];
+        if !link.is_established && !link.is_closed[CLIENT] {
+            link.is_closed = [true; 2];
+            self.handle_close(id, CLIENT);
+        }
     }
 
     /// `end` is the receiving end.
@@ -135,51 +131,39 @@ impl Cluster {
             arrival += Duration::from_secs(2) + self.generate_duration(Duration::from_secs(1));
         }
         let link = &mut self.network.links[id as usize];
-        if link.is_broken && link.is_closed[end] && !link.is_closed[1 - end] && self.nodes[link.nodes[end]].is_running {
+        let (sender, receiver) = (link.nodes[1 - end], link.nodes[end]);
+        if link.is_broken && link.is_closed[end] && !link.is_closed[1 - end] && self.nodes[receiver].is_running {
             // The machine no longer knows the connection, and answers with a reset.
-            let (rebooted, sender) = (link.nodes[end], link.nodes[1 - end]);
-            if self.can_send(sender, rebooted) && self.can_send(rebooted, sender) {
-                self.transmit(rebooted, sender, Some((id, 1 - end)), arrival - self.now, Message::Close);
+            if self.can_send(sender, receiver) && self.can_send(receiver, sender) {
+                let packet = Packet { sender: receiver, link: Some((id, 1 - end)), message: Message::Close };
+                self.transmit(sender, arrival - self.now, packet);
             }
             return;
         }
         if link.is_closed[end] || link.is_closed[1 - end] && !matches!(message, Message::Close) {
             return;
         }
-        let [ordinary, bulk] = &mut link.delivered_at[end];
-        let mut arrival = arrival.max(*ordinary);
-        if message.is_bulk() {
-            arrival = arrival.max(*bulk);
-            *bulk = arrival;
-        } else if !message.is_unordered() {
-            *ordinary = arrival;
+        arrival = arrival.max(link.delivered_at[end]);
+        if !message.is_unordered() {
+            link.delivered_at[end] = arrival;
         }
-        let (sender, receiver) = (link.nodes[1 - end], link.nodes[end]);
-        self.transmit(sender, receiver, Some((id, end)), arrival - self.now, message);
+        self.transmit(receiver, arrival - self.now, Packet { sender, link: Some((id, end)), message });
     }
 
-    /// Sends a message on a connection of its own, which may fail.
+    /// Sends a datagram, or a message on a connection of its own. Either may be lost.
     pub(super) fn send_unlinked(&mut self, sender: NodeId, receiver: NodeId, message: Message) {
-        let is_lost = self.random.random_bool(self.config.loss_probability);
-        let delay = self.generate_latency();
-        if !is_lost {
-            self.transmit(sender, receiver, None, delay, message);
+        let is_blocked = message.is_datagram() && !self.can_send(sender, receiver);
+        if !is_blocked && !self.random.random_bool(self.config.loss_probability) {
+            let delay = self.generate_latency();
+            self.transmit(receiver, delay, Packet { sender, link: None, message });
         }
     }
 
-    fn transmit(
-        &mut self,
-        sender: NodeId,
-        to: NodeId,
-        link: Option<(LinkId, usize)>,
-        delay: Duration,
-        message: Message,
-    ) {
-        let packet = Packet { sender, sender_incarnation: self.nodes[sender].incarnation, link, message };
-        if !packet.message.is_idle() && !packet.message.is_link_state() {
-            self.network.history.push((to, self.nodes[to].incarnation, packet.clone()));
+    fn transmit(&mut self, receiver: NodeId, delay: Duration, packet: Packet) {
+        if !packet.message.is_idle() {
+            self.record_for_replay(receiver, &packet);
         }
-        self.schedule(to, delay, Input::Receive(packet));
+        self.schedule(receiver, delay, Input::Receive(packet));
     }
 
     pub(super) fn close_link(&mut self, id: LinkId, end: usize) {
@@ -210,33 +194,24 @@ impl Cluster {
     }
 
     fn break_link(&mut self, id: LinkId, timeout: Duration) {
-        let link = &mut self.network.links[id as usize];
-        link.is_broken = true;
-        let limit = if link.service == Service::Store { STORE_LINK_TIMEOUT } else { timeout };
+        self.network.links[id as usize].is_broken = true;
         for end in [CLIENT, SERVER] {
-            let noticed_at = self.now + self.generate_duration(timeout).min(limit);
-            let delivered_at = &mut self.network.links[id as usize].delivered_at[end][0];
+            let noticed_at = self.now + self.generate_duration(timeout);
+            let delivered_at = &mut self.network.links[id as usize].delivered_at[end];
             *delivered_at = noticed_at.max(*delivered_at);
             self.send(id, end, Message::Close);
         }
     }
 
-    /// Returns whether the packet must wait. A store link that is held for too long times out.
-    pub(super) fn hold_packet(&mut self, receiver: NodeId, packet: &Packet) -> bool {
-        let is_held = self.nodes[receiver].is_paused || !self.can_send(packet.sender, receiver);
-        let Some((id, end)) = packet.link else { return is_held };
-        let link = &mut self.network.links[id as usize];
-        if link.is_broken {
-            return self.nodes[receiver].is_paused;
+    /// Returns whether the packet must wait for the end of a partition.
+    pub(super) fn is_held(&self, receiver: NodeId, packet: &Packet) -> bool {
+        let is_blocked = !self.can_send(packet.sender, receiver);
+        match (&packet.message, packet.link) {
+            // A handshake needs both directions.
+            (Message::Connect, _) => is_blocked || !self.can_send(receiver, packet.sender),
+            (_, Some((id, _))) => is_blocked && !self.network.links[id as usize].is_broken,
+            (message, None) => is_blocked && !message.is_datagram(),
         }
-        if !is_held {
-            link.held_since.take_if(|_| end == CLIENT);
-        } else if link.service == Service::Store
-            && self.now >= *link.held_since.get_or_insert(self.now) + STORE_LINK_TIMEOUT
-        {
-            self.break_link(id, Duration::from_millis(1));
-        }
-        is_held
     }
 
     /// Returns the open ends that `node` has.
@@ -246,89 +221,78 @@ impl Cluster {
         open_ends.map(|(id, _, end)| (id, end)).collect()
     }
 
-    pub(super) fn get_link_client(&self, id: LinkId) -> NodeId {
-        self.network.links[id as usize].nodes[CLIENT]
-    }
-
-    pub fn count_replayable_messages(&self) -> usize {
-        self.network.history.len()
-    }
-
-    /// Delivers an earlier message again, on the newest link between the same nodes, even to a later process.
-    pub fn replay_message(&mut self, index: usize) {
-        let (receiver, incarnation, mut packet) = self.network.history[index].clone();
-        let is_stale = |node: NodeId, incarnation| self.nodes[node].incarnation != incarnation;
-        if let Some((id, end)) = &mut packet.link {
-            let old = &self.network.links[*id as usize];
-            let is_successor = |link: &Link| (link.service, link.nodes) == (old.service, old.nodes);
-            let newest = self.network.links.iter().rposition(is_successor).expect("a link succeeds itself") as LinkId;
-            // A message from a relay names its history only through its link's hello, and `Leading` names its link.
-            if *id != newest
-                && old.service == Service::Store
-                && (*end == SERVER || matches!(packet.message, Message::FromLeader(LeaderToRelay::Leading { .. })))
-            {
-                return;
-            }
-            *id = newest;
-        }
-        let has_stale_batch = match packet.message {
-            Message::WitnessRequest(_) => is_stale(packet.sender, packet.sender_incarnation),
-            _ => packet.message.is_batch_reply() && is_stale(receiver, incarnation),
-        };
-        if !has_stale_batch {
-            let ready_at =
-                packet.link.map_or(self.now, |(id, end)| self.network.links[id as usize].delivered_at[end][0]);
-            self.trace(receiver, format_args!("FAULT replay of message {index}"));
-            self.schedule(receiver, ready_at.saturating_sub(self.now), Input::Receive(packet));
-        }
-    }
-
     pub(super) fn receive(&mut self, node: NodeId, packet: Packet) {
-        let Packet { sender, sender_incarnation, link, message } = packet;
+        let Packet { sender, link, message } = packet;
         let (id, end) = link.unwrap_or_default();
-        let mut service = None;
         if link.is_some() {
             let link = &mut self.network.links[id as usize];
             let is_close = matches!(message, Message::Close);
             if link.is_closed[end] || link.is_broken && !is_close {
                 return;
             }
-            (link.is_closed[end], service) = (is_close, Some(link.service));
+            link.is_closed[end] = is_close;
         }
-        if !message.is_idle() {
-            self.trace(node, format_args!("from {} on {id}: {message:?}", self.nodes[sender].name));
+        if self.config.is_traced && !message.is_idle() {
+            let name = &self.nodes[sender].name;
+            match &message {
+                Message::LeaseRequest(_) | Message::LeaseReply(_) => {}
+                Message::ToRelay(StoreToRelay::Body { key, is_found, .. }) => {
+                    self.trace(node, format_args!("from {name} on {id}: {key:?}, is_found: {is_found}"));
+                }
+                _ => self.trace(node, format_args!("from {name} on {id}: {message:?}")),
+            }
         }
-        let identity = self.get_identity(sender).clone();
-        match (message, service, end) {
-            (Message::Connect, Some(Service::Store), _) => self.accept_relay_link(node, id),
-            (Message::Connect, ..) => self.drive_relay(node, |relay, _| relay.handle_agent_link_opened(id, identity)),
-            (Message::Close, Some(Service::Store), SERVER) => self.drop_relay_link(node, id),
-            (Message::Close, Some(Service::Store), _) => {
-                self.drive_relay(node, |relay, _| relay.handle_store_link_closed(id));
-                let delay = self.generate_duration(RECONNECT_DELAY_LIMIT);
-                self.schedule(node, delay, Input::ConnectToStore(sender));
+        match message {
+            Message::Connect => self.accept_link(id),
+            Message::Accept => self.open_store_link(node, id),
+            Message::Close => self.handle_close(id, end),
+            Message::FromAgent(message) => {
+                self.drive_relay(node, |relay, now| relay.handle_agent_message(id, message, now));
             }
-            (Message::Close, _, SERVER) => self.drive_relay(node, |relay, _| relay.handle_agent_link_closed(id)),
-            (Message::Close, ..) => self.handle_uplink_event(node, id, None),
-            (Message::ToAgent(message), ..) => self.handle_uplink_event(node, id, Some(message)),
-            (Message::FromAgent(message), ..) => {
-                self.drive_relay(node, |relay, now| relay.handle_agent_message(id, message, now))
+            Message::ToAgent(message) => self.handle_uplink_event(node, id, Some(message)),
+            Message::FromRelay(message) => {
+                self.drive_store(node, |store, now| store.handle_relay_message(id, message, now));
             }
-            (Message::ToLeader(message), ..) => {
-                self.drive_leader(node, |leader, replica, now| leader.handle_message(replica, id, message, now));
+            Message::ToRelay(message) => {
+                self.record_store_message(node, id);
+                self.drive_relay(node, |relay, now| relay.handle_store_message(id, message, now));
             }
-            (Message::FromLeader(message), ..) => {
-                self.drive_relay(node, |relay, now| relay.handle_leader_message(id, message, now));
+            Message::FromWitness(message) => {
+                self.drive_store(node, |store, now| store.handle_witness_message(id, &message, now));
             }
-            (Message::WitnessRequest(request), ..) => self.answer_relay(node, (sender, sender_incarnation), &request),
-            (Message::WitnessReply(reply), ..) => {
-                self.count("witness replies");
-                self.drive_relay(node, |relay, _| relay.handle_witness_reply(&identity, &reply));
+            Message::ToWitness(message) => {
+                self.record_store_message(node, id);
+                self.answer_store(node, id, &message);
             }
-            (Message::Handoff(handoff, table), ..) => self.receive_handoff(node, sender, handoff, table),
-            (Message::HandoffConfirmed(vm, epoch), ..) => {
+            Message::LeaseRequest(datagram) => self.answer_lease_request(node, sender, &datagram),
+            Message::LeaseReply(datagram) => self.receive_lease_reply(node, datagram),
+            Message::Handoff(handoff, table) => self.receive_handoff(node, sender, handoff, table),
+            Message::HandoffConfirmed(vm, epoch) => {
                 self.drive_agent(node, |agent, now| agent.handle_handoff_confirmed(&vm, epoch, now));
             }
+        }
+    }
+
+    fn accept_link(&mut self, id: LinkId) {
+        let link = &mut self.network.links[id as usize];
+        link.is_established = true;
+        let (service, [client, server]) = (link.service, link.nodes);
+        if service == Service::Relay {
+            let host = self.get_identity(client).clone();
+            return self.drive_relay(server, |relay, now| relay.handle_agent_link_opened(id, host, now));
+        }
+        self.send(id, CLIENT, Message::Accept);
+        self.accept_store_link(server, id, client, service);
+    }
+
+    /// Tells the node at `end` that the link has closed.
+    pub(super) fn handle_close(&mut self, id: LinkId, end: usize) {
+        let Link { service, nodes, .. } = self.network.links[id as usize];
+        match (service, end) {
+            (Service::Relay, CLIENT) => self.handle_uplink_event(nodes[end], id, None),
+            (Service::Relay, _) => self.drive_relay(nodes[end], |relay, now| relay.handle_agent_link_closed(id, now)),
+            (_, CLIENT) => self.replace_store_link(nodes[end], id),
+            _ => self.drive_store(nodes[end], |store, now| store.handle_link_closed(id, now)),
         }
     }
 }

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochwall_protocol::command::Request;
-use epochwall_protocol::messages::Entry;
 use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::{Revision, Term, Time};
 use rand::Rng;
@@ -15,6 +14,13 @@ use super::{Cluster, Fault, Input, NodeId};
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(50);
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Debug)]
+pub(super) struct Entry {
+    pub term: Term,
+    /// `None` for the first entry of a term.
+    pub request: Option<Request>,
+}
 
 #[derive(Debug)]
 pub(super) struct Raft {
@@ -69,7 +75,7 @@ impl Cluster {
                     && self.can_send(leader, node)
                     && self.random.random_bool(self.config.step_down_probability)
                 {
-                    self.step_down(node);
+                    self.set_elected_term(node, None);
                 }
             }
             self.commit_entries(leader);
@@ -86,10 +92,11 @@ impl Cluster {
         }
         let raft = &mut self.raft;
         raft.tail.truncate(self.random.random_range(0..=raft.tail.len()));
-        (raft.term, raft.leader, raft.elect_at) = (raft.term + 1, Some(node), self.now + ELECTION_TIMEOUT);
-        raft.tail.push_back(Entry { term: raft.term, data: None });
-        self.step_down(node);
-        self.stores[node].term = Some(self.raft.term);
+        raft.term += 1;
+        raft.leader = Some(node);
+        raft.elect_at = self.now + ELECTION_TIMEOUT;
+        raft.tail.push_back(Entry { term: raft.term, request: None });
+        self.set_elected_term(node, Some(self.raft.term));
         self.count("elections");
         self.trace(node, format_args!("ELECTED in term {}", self.raft.term));
         self.schedule_soon(node, Input::Commit);
@@ -98,7 +105,8 @@ impl Cluster {
     /// The entry gets the term in which the node leads now, which may be later than the one that proposed it.
     pub(super) fn append_entry(&mut self, node: NodeId, request: Request) {
         if self.get_leader() == Some(node) && !self.random.random_bool(self.config.loss_probability) {
-            self.raft.tail.push_back(Entry { term: self.raft.term, data: Some(request.encode()) });
+            let request = Request::decode(&request.encode()).expect("an encoded request decodes");
+            self.raft.tail.push_back(Entry { term: self.raft.term, request: Some(request) });
             self.schedule_soon(node, Input::Commit);
         }
     }
@@ -110,7 +118,7 @@ impl Cluster {
         while !self.has_fault(Fault::StalledDisk(leader))
             && let Some(entry) = self.raft.tail.pop_front()
         {
-            let request = entry.decode_request();
+            let request = entry.request.clone();
             let (result, _) = self.raft.state.apply(entry.term, request.clone());
             self.trace(leader, format_args!("COMMIT {}: {request:?} {result:?}", self.raft.state.revision));
             self.raft.committed.push(entry);
@@ -122,13 +130,6 @@ impl Cluster {
                 self.stores[node].commit_revision = self.raft.state.revision;
                 self.schedule_soon(node, Input::Apply);
             }
-        }
-    }
-
-    /// The voters answer now. The result may reach the leader's state machine after it has been deposed.
-    pub(super) fn poll_voters(&mut self, node: NodeId, term: Term, round: u64) {
-        if self.raft.term == term && self.has_quorum(node) {
-            self.schedule_soon(node, Input::ConfirmRound(term, round));
         }
     }
 

@@ -1,16 +1,16 @@
-//! The runtime of a store node: it applies committed entries, and runs the leader's state machine in its own term.
-
-use std::collections::BTreeSet;
+//! The runtime of a store node: it passes committed entries and Raft's status to the state machine.
 
 use epochwall_protocol::command::Command;
-use epochwall_protocol::leader::{Leader, LeaderAction, LeaderConfig, TICK_INTERVAL};
-use epochwall_protocol::messages::LeaderToRelay;
-use epochwall_protocol::replica::Replica;
+use epochwall_protocol::leader::{DeliveryStatistics, LeaderConfig};
+use epochwall_protocol::lease::{LeaseCommand, SetKind};
 use epochwall_protocol::state::Tables;
+use epochwall_protocol::store::{StoreAction, StoreNode};
 use epochwall_protocol::{LinkId, Revision, Term, Time};
 use rand::Rng;
 
-use super::network::{CLIENT, Message};
+use super::events::Machine;
+use super::network::{CLIENT, Message, Service};
+use super::raft::Entry;
 use super::{Cluster, Fault, Input, NodeId};
 
 /// A follower that is further behind may be sent a snapshot.
@@ -20,134 +20,141 @@ const SNAPSHOT_LAG: Revision = 5;
 pub(super) struct Store {
     /// The state from which the node restarts.
     snapshot: Tables,
-    pub replica: Option<Replica>,
+    pub machine: Option<StoreNode>,
     /// The last revision that the node knows to be committed.
     pub commit_revision: Revision,
-    /// The term in which the node believes that it leads.
+    /// The term in which the node's Raft believes that it leads. The state machine learns of a change later.
     pub term: Option<Term>,
-    /// Exists once the first entry of `term` is applied.
-    pub leader: Option<Leader>,
-    relay_links: BTreeSet<LinkId>,
 }
 
 impl Store {
     pub fn new(snapshot: Tables) -> Self {
-        Self { snapshot, replica: None, commit_revision: 0, term: None, leader: None, relay_links: BTreeSet::new() }
+        Self { snapshot, machine: None, commit_revision: 0, term: None }
     }
 
     pub fn get_revision(&self) -> Option<Revision> {
-        self.replica.as_ref().map(|replica| replica.state.revision)
+        Some(self.machine.as_ref()?.get_state()?.revision)
     }
 
     pub fn stop(&mut self) {
         *self = Self::new(self.snapshot.clone());
     }
+
+    fn get_machine(&mut self) -> &mut StoreNode {
+        self.machine.as_mut().expect("only a running node gets events")
+    }
+
+    fn get_statistics(&self) -> Option<DeliveryStatistics> {
+        Some(self.machine.as_ref()?.get_leader()?.0.get_delivery_statistics())
+    }
 }
 
 impl Cluster {
     pub(super) fn start_store(&mut self, node: NodeId) {
+        let config = LeaderConfig { fencer: self.config.fencer, secret: self.random.random() };
+        self.stores[node].machine = Some(StoreNode::new(config, self.config.effect_log_limit_bytes));
         self.load_snapshot(node);
-        self.schedule_soon(node, Input::LeaderTick);
     }
 
     fn load_snapshot(&mut self, node: NodeId) {
-        let replica = Replica::new(self.stores[node].snapshot.clone().into(), self.config.backlog_limit_bytes);
-        self.drive_relay(node, |relay, _| relay.handle_snapshot(replica.state.clone()));
-        self.stores[node].replica = Some(replica);
+        let state = self.stores[node].snapshot.clone().into();
+        self.drive_store(node, |store, _| drop(store.restore_state(state)));
     }
 
-    pub(super) fn step_down(&mut self, node: NodeId) {
-        (self.stores[node].term, self.stores[node].leader) = (None, None);
+    pub(super) fn set_elected_term(&mut self, node: NodeId, term: Option<Term>) {
+        self.stores[node].term = term;
+        self.schedule_soon(node, Input::ReadRaftStatus);
     }
 
-    pub(super) fn tick_leader(&mut self, node: NodeId) {
-        self.drive_leader(node, |leader, replica, now| leader.tick(replica, now));
-        self.schedule(node, TICK_INTERVAL, Input::LeaderTick);
+    pub(super) fn read_raft_status(&mut self, node: NodeId) {
+        let voters = self.list_stores().map(|store| self.get_identity(store).clone()).collect();
+        let term = self.stores[node].term;
+        self.drive_store(node, |store, now| store.handle_raft_status(term, voters, now));
+        self.watch_requests(node);
     }
 
-    pub(super) fn confirm_round(&mut self, node: NodeId, term: Term, round: u64) {
-        if self.stores[node].term == Some(term) {
-            self.drive_leader(node, |leader, replica, now| leader.handle_quorum_round(&replica.state, round, now));
-        }
-    }
-
-    pub(super) fn accept_relay_link(&mut self, node: NodeId, link: LinkId) {
-        self.stores[node].relay_links.insert(link);
-        let relay = self.get_link_client(link);
-        let (id, is_store) = (self.get_identity(relay).clone(), self.list_stores().contains(&relay));
-        self.drive_leader(node, |leader, replica, now| {
-            leader.handle_link_opened(&replica.state, link, id, is_store, now)
+    pub(super) fn accept_store_link(&mut self, node: NodeId, link: LinkId, client: NodeId, service: Service) {
+        let (id, is_store) = (self.get_identity(client).clone(), self.list_stores().contains(&client));
+        let kind = if is_store { SetKind::Store } else { SetKind::Dedicated };
+        self.drive_store(node, |store, now| match service {
+            Service::WitnessFeed => store.handle_witness_link_opened(link, id, kind),
+            _ => store.handle_relay_link_opened(link, id, is_store, now),
         });
-    }
-
-    pub(super) fn drop_relay_link(&mut self, node: NodeId, link: LinkId) {
-        self.stores[node].relay_links.remove(&link);
-        self.drive_leader(node, |leader, _, _| leader.handle_link_closed(link));
     }
 
     /// Applies a batch of random size.
     pub(super) fn apply_entries(&mut self, node: NodeId) {
-        let applied = self.stores[node].get_revision().expect("a running store has a replica");
+        let applied = self.stores[node].get_revision().expect("a running store has a state");
         if self.has_fault(Fault::StalledApply(node)) || applied >= self.stores[node].commit_revision {
             return;
         }
         let is_follower = self.get_leader().is_some_and(|leader| leader != node);
         if is_follower && applied + SNAPSHOT_LAG < self.stores[node].commit_revision && self.random.random_bool(0.3) {
-            self.step_down(node);
+            self.set_elected_term(node, None);
             self.stores[node].snapshot = Tables::clone(self.get_state());
+            self.count("snapshot loads");
             return self.load_snapshot(node);
         }
         let last = self.random.random_range(applied + 1..=self.stores[node].commit_revision);
-        (applied + 1..=last).for_each(|revision| self.apply_entry(node, revision));
-        self.drive_leader(node, |leader, replica, now| leader.feed_urgent_relays(replica, now));
+        let entries: Vec<_> = (applied + 1..=last).map(|revision| self.raft.get_entry(revision).clone()).collect();
+        if self.stores[node].term.is_some_and(|own| entries.iter().any(|entry| own < entry.term)) {
+            self.set_elected_term(node, None);
+        }
+        self.drive_store(node, |store, now| {
+            entries.into_iter().for_each(|Entry { term, request }| drop(store.apply_entry(term, request, now)));
+        });
         self.watch_requests(node);
         let store = &mut self.stores[node];
         if self.random.random_bool(0.2) {
-            store.snapshot = Tables::clone(&store.replica.as_ref().expect("a running store has a replica").state);
+            store.snapshot = Tables::clone(store.get_machine().get_state().expect("a running store has a state"));
         }
         if last < store.commit_revision {
             self.schedule_soon(node, Input::Apply);
         }
     }
 
-    fn apply_entry(&mut self, node: NodeId, revision: Revision) {
-        let (entry, now) = (self.raft.get_entry(revision).clone(), self.read_clock(node));
-        let (term, request) = (entry.term, entry.decode_request());
-        if self.stores[node].term.is_some_and(|own| own < term) {
-            self.step_down(node);
+    pub(super) fn drive_store(&mut self, node: NodeId, handle: impl FnOnce(&mut StoreNode, Time)) {
+        let (now, before) = (self.read_clock(node), self.stores[node].get_statistics());
+        handle(self.stores[node].get_machine(), now);
+        if let Some((before, after)) = before.zip(self.stores[node].get_statistics()) {
+            (before.retransmission_count..after.retransmission_count).for_each(|_| self.count("retransmissions"));
+            (before.state_count..after.state_count).for_each(|_| self.count("whole states"));
         }
-        self.drive_relay(node, |relay, _| relay.apply_entry(term, request.clone()));
-        let store = &mut self.stores[node];
-        let replica = store.replica.as_mut().expect("a running store has a replica");
-        let (_, effects) = replica.apply(entry, request);
-        if let Some(leader) = &mut store.leader {
-            leader.handle_applied(replica, &effects, now);
-        } else if store.term == Some(term) {
-            let config = LeaderConfig { witness_limit: self.config.witness_limit };
-            store.leader = Some(Leader::new(config, term, &replica.state, now));
-            store.relay_links.clone().into_iter().for_each(|link| self.accept_relay_link(node, link));
+        while let Some(action) = self.stores[node].get_machine().poll_action(now) {
+            self.perform_store_action(node, action);
         }
+        let deadline = self.stores[node].get_machine().get_next_deadline();
+        self.set_timer(node, Machine::Store, deadline);
     }
 
-    /// Does nothing unless the node believes that it leads.
-    pub(super) fn drive_leader(&mut self, node: NodeId, handle: impl FnOnce(&mut Leader, &Replica, Time)) {
-        let now = self.read_clock(node);
-        let Store { leader: Some(leader), replica: Some(replica), .. } = &mut self.stores[node] else { return };
-        handle(leader, replica, now);
-        let term = leader.get_term();
-        while let Some(action) = self.stores[node].leader.as_mut().and_then(Leader::poll_action) {
-            match action {
-                LeaderAction::Send(_, LeaderToRelay::Fence { .. }) => self.count("fences"),
-                LeaderAction::Propose(Command::ExpireSessions { .. }) => self.count("expiry proposals"),
-                LeaderAction::Propose(Command::InstallWitnesses { .. }) => self.count("witness installations"),
-                _ => {}
+    fn perform_store_action(&mut self, node: NodeId, action: StoreAction) {
+        match action {
+            StoreAction::SendToRelay(link, message) => self.send(link, CLIENT, Message::ToRelay(message)),
+            StoreAction::SendToWitness(link, message) => self.send(link, CLIENT, Message::ToWitness(message)),
+            StoreAction::ServeBody(link, job) => {
+                self.count(if self.stores[node].term.is_some() { "bodies from leaders" } else { "bodies from followers" });
+                self.send(link, CLIENT, Message::ToRelay(job.build_message()));
             }
-            match action {
-                LeaderAction::Send(link, message) => self.send(link, CLIENT, Message::FromLeader(message)),
-                LeaderAction::Propose(command) => self.propose(node, command.into()),
-                LeaderAction::StartQuorumRound(round) => self.schedule_soon(node, Input::PollVoters(term, round)),
-                LeaderAction::Resolve { watch, is_met } => self.resolve_watch(node, watch, is_met),
+            StoreAction::Propose(command) => {
+                match command {
+                    Command::ExpireSessions { .. } => self.count("expiry proposals"),
+                    Command::Lease(LeaseCommand::RaiseFloors(_)) => self.count("floor proposals"),
+                    Command::Lease(LeaseCommand::InstallSet { .. }) => self.count("witness installations"),
+                    Command::Lease(LeaseCommand::RegisterWitness { .. }) => self.count("witness registrations"),
+                    _ => {}
+                }
+                self.propose(node, command.into());
             }
+            StoreAction::Resolve(watch, resolution) => self.resolve_watch(node, watch, resolution.is_met),
+            StoreAction::TransferLeadership(voter) if self.get_leader() == Some(node) => {
+                self.count("handovers");
+                let successor = self.find_node(voter.as_str());
+                if self.can_send(node, successor) {
+                    self.elect_leader(successor);
+                }
+            }
+            // Each caller waits on every later leader too.
+            StoreAction::CancelWatches | StoreAction::TransferLeadership(_) => {}
         }
     }
 }

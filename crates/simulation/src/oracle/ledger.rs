@@ -61,6 +61,8 @@ pub struct Ledger {
     pub sessions: BTreeMap<Id, SessionId>,
     /// What the acknowledgement of the request at each revision promises.
     pub obligations: BTreeMap<Revision, Vec<(Subject, u64)>>,
+    /// The rules that the author of each upload intends, by its policy, base version and digest.
+    pub uploads: BTreeMap<(Id, Revision, [u8; 32]), RuleSet>,
     idempotency_keys: BTreeMap<u128, Revision>,
 }
 
@@ -78,6 +80,13 @@ impl Ledger {
             Command::PutPolicy { id, rules } => self.put_policy(revision, id, rules),
             Command::PatchPolicy { id, patch } => {
                 let rules = self.policies[id].1.apply_patch(patch).map_err(|error| error.to_string())?;
+                self.put_policy(revision, id, &rules);
+            }
+            Command::CommitUpload { id, base, digest, .. } => {
+                if self.policies.get(id).map_or(0, |(version, _)| *version) != *base {
+                    return Err(format!("an upload of {id} with the stale base {base} was accepted"));
+                }
+                let rules = self.uploads[&(id.clone(), *base, *digest)].clone();
                 self.put_policy(revision, id, &rules);
             }
             Command::DeletePolicy { id } => {

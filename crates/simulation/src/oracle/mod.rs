@@ -7,13 +7,15 @@ mod ledger;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
+use std::ops::RangeInclusive;
 
 use epochwall_policy::Id;
 use epochwall_protocol::agent::{Gate, IndexReplacement};
-use epochwall_protocol::command::{Outcome, Request};
-use epochwall_protocol::messages::{AgentToRelay, Handoff, SessionKey};
+use epochwall_protocol::command::{Command, Outcome, Request};
+use epochwall_protocol::lease::Datagram;
+use epochwall_protocol::messages::{AgentToRelay, Handoff, Report, SessionKey};
 use epochwall_protocol::state::Tables;
-use epochwall_protocol::{Epoch, Revision, SessionId, Time};
+use epochwall_protocol::{Epoch, HistoryId, Revision, SessionId, Time};
 
 pub use self::ledger::Ledger;
 use self::ledger::Subject;
@@ -37,8 +39,8 @@ struct Datapath {
     lease_deadline: Time,
     gates: BTreeMap<Id, PublishedGate>,
     tables: ConnectionTables,
-    /// The session, received revision and applied revision of the last report.
-    reported: Option<(SessionKey, Revision, Revision)>,
+    /// The last report.
+    report: Option<Report>,
 }
 
 /// All times are on the simulation's clock.
@@ -51,6 +53,8 @@ pub struct Oracle {
     pub violation: Option<String>,
     datapaths: BTreeMap<ProcessId, Datapath>,
     acknowledged: BTreeMap<Subject, u64>,
+    /// The history of the last session or acknowledgement. Until a restored history has either, older sessions may forward.
+    served_history: HistoryId,
     /// The greatest version and epoch that each VM has forwarded under.
     forwarded: BTreeMap<Id, (Revision, Epoch)>,
     forwarded_epochs: BTreeSet<(Id, Epoch)>,
@@ -75,6 +79,9 @@ impl Oracle {
     }
 
     pub fn record_accepted(&mut self, revision: Revision, request: &Request, outcome: Outcome, now: Time) {
+        if matches!(request.command, Command::OpenSession { .. }) {
+            self.served_history = self.ledger.history;
+        }
         let result = self.ledger.record(revision, request, outcome);
         self.record_result(result.map_err(|error| format!("P3: {error}")));
         self.check_gates(now);
@@ -82,6 +89,7 @@ impl Oracle {
 
     /// The caller of the request that was committed at `revision` has been told that it is enforced.
     pub fn record_acknowledgement(&mut self, revision: Revision, now: Time) {
+        self.served_history = self.ledger.history;
         for (subject, floor) in self.ledger.obligations.get(&revision).into_iter().flatten() {
             let acknowledged = self.acknowledged.entry(subject.clone()).or_default();
             *acknowledged = (*acknowledged).max(*floor);
@@ -98,7 +106,7 @@ impl Oracle {
     }
 
     pub fn record_start(&mut self, process: ProcessId, host: Id, tables: ConnectionTables) {
-        let datapath = Datapath { host, lease_deadline: Time::ZERO, gates: BTreeMap::new(), tables, reported: None };
+        let datapath = Datapath { host, lease_deadline: Time::ZERO, gates: BTreeMap::new(), tables, report: None };
         self.datapaths.insert(process, datapath);
     }
 
@@ -115,7 +123,7 @@ impl Oracle {
     pub fn record_release(&mut self, process: ProcessId, vm: &Id, staged_epoch: Epoch) {
         let epoch = self.datapaths[&process].gates.get(vm).map(|published| published.gate.epoch);
         self.released_epochs.extend(epoch.filter(|&epoch| epoch < staged_epoch).map(|epoch| (vm.clone(), epoch)));
-        let session = self.datapaths[&process].reported.map(|(session, ..)| session.id);
+        let session = self.datapaths[&process].report.as_ref().map(|report| report.session.id);
         self.releasing_sessions.extend(session.map(|session| (vm.clone(), staged_epoch, session)));
     }
 
@@ -162,6 +170,14 @@ impl Oracle {
 
     pub fn record_message(&mut self, process: ProcessId, message: &AgentToRelay) {
         let result = self.check_message(process, message);
+        self.record_result(result);
+    }
+
+    /// The request claims that the host enforces every change through a revision.
+    pub fn record_lease_request(&mut self, process: ProcessId, request: &Datagram) {
+        let (fields, _) = request.as_chunks();
+        let [history, claimed] = [1, 3].map(|index| u64::from_le_bytes(fields[index]));
+        let result = self.check_enforcement(process, history, claimed, &[]);
         self.record_result(result);
     }
 
@@ -238,7 +254,7 @@ impl Oracle {
         let previous = gates.get(vm).map_or(0, |published| published.gate.version);
         require!(*version >= previous, "P4: {host} took {vm} from version {previous} back to {version}");
         if *epoch.max(version) < self.ledger.history {
-            // The ledger no longer has that history. Such a gate is a violation as soon as it forwards.
+            // The ledger no longer has that history. Such a gate must stop forwarding before the new one serves.
             return Ok(());
         }
         let record = &self.ledger.vms[vm];
@@ -251,23 +267,39 @@ impl Oracle {
     }
 
     fn check_message(&mut self, process: ProcessId, message: &AgentToRelay) -> Result<(), String> {
-        let Datapath { host, gates, reported, .. } = self.datapaths.get_mut(&process).expect("the process is running");
+        let Datapath { host, gates, report: last, .. } = self.datapaths.get_mut(&process).expect("the process is running");
         match message {
             AgentToRelay::Open(_) | AgentToRelay::End(_) => {
                 require!(gates.is_empty(), "P3: {host} gave up its session before it closed its gates");
             }
-            AgentToRelay::Report { report, .. } | AgentToRelay::Renew { report, .. } => {
-                let (received, applied) = (report.received, report.applied);
-                let previous = reported.replace((report.session, received, applied));
-                let is_monotonic =
-                    previous.is_none_or(|old| old.0 != report.session || old.1 <= received && old.2 <= applied);
-                require!(is_monotonic, "P4: {host} reported {previous:?}, then received {received}, applied {applied}");
-                for (vm, published) in gates.iter().filter(|_| report.session.history == self.ledger.history) {
-                    let (actual, expected) = (published.gate.version, self.ledger.vms[vm].get_version_at(applied));
-                    require!(actual >= expected, "P1: {host} reported {applied} applied with {vm} at version {actual}");
+            AgentToRelay::Report { report: Some(report), .. } => {
+                if let Some(old) = last.replace(report.clone()).filter(|old| old.session == report.session) {
+                    let get_progress = |report: &Report| [report.received, report.get_enforced_revision()];
+                    let is_monotonic = get_progress(&old).into_iter().zip(get_progress(report)).all(|(old, new)| old <= new);
+                    require!(is_monotonic, "P4: {host} reported {old:?}, then {report:?}");
                 }
+                self.check_enforcement(process, report.session.history, report.received, &report.lagging)?;
             }
             _ => {}
+        }
+        Ok(())
+    }
+
+    /// Fails if an open gate lacks a version up to `through` that is in no range of `lagging`.
+    fn check_enforcement(
+        &self,
+        process: ProcessId,
+        history: HistoryId,
+        through: Revision,
+        lagging: &[RangeInclusive<Revision>],
+    ) -> Result<(), String> {
+        let Datapath { host, gates, .. } = &self.datapaths[&process];
+        for (vm, published) in gates.iter().filter(|_| history == self.ledger.history) {
+            let actual = published.gate.version;
+            for (version, _) in self.ledger.vms[vm].versions.range(actual + 1..) {
+                let is_excepted = *version > through || lagging.iter().any(|range| range.contains(version));
+                require!(is_excepted, "P1: {host} stated that it enforces {version} with {vm} at version {actual}");
+            }
         }
         Ok(())
     }
@@ -293,7 +325,9 @@ impl Oracle {
 
         require!(other_host.is_none(), "P3: {prefix}, and so does {other_host:?}");
         let live = self.ledger.sessions.get(host).map(|&id| SessionKey { history: self.ledger.history, id });
-        require!(live.is_some() && *session == live, "P5: {prefix} in {session:?}, but the live session is {live:?}");
+        let history = session.map_or(self.ledger.history, |session| session.history);
+        let is_outlasting = (self.served_history..self.ledger.history).contains(&history);
+        require!(is_outlasting || live.is_some() && *session == live, "P5: {prefix} in {session:?}, but the live session is {live:?}");
         require!(!self.released_epochs.contains(&(vm.clone(), epoch)), "P3: {prefix} after releasing that epoch");
 
         let newest = self.forwarded.entry(vm.clone()).or_default();
@@ -302,6 +336,9 @@ impl Oracle {
         *newest = (version, epoch);
         self.forwarded_epochs.insert((vm.clone(), epoch));
 
+        if is_outlasting {
+            return Ok(());
+        }
         let record = &self.ledger.vms[vm];
         let rules = record.versions.get(&version).into_iter().flatten().flatten();
         let actual = rules.map(|(policy, version, _)| (Subject::PolicyVersion(policy.clone()), *version));

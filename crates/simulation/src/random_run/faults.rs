@@ -1,39 +1,47 @@
 //! Chooses the faults of a run.
 
-use std::ops::Range;
 use std::time::Duration;
 
+use epochwall_protocol::command::Command;
+use epochwall_protocol::lease::LeaseCommand;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use strum::VariantArray;
 
 use super::{Profile, Run, choose};
-use crate::cluster::{Exit, Fault, NodeId};
+use crate::cluster::{Cluster, Exit, Fault, NodeId};
 
 #[derive(Clone, Copy, Debug, VariantArray)]
 pub(super) enum Kind {
     StopAgent,
     StopRelay,
+    StopWitness,
     StopLeader,
     RestartWitnesses,
     StoreOutage,
     Pause,
     Block,
+    /// A node loses its links to every node of one role, in one direction or both.
+    CutRole,
     IsolateHost,
     IsolateNode,
     Partition,
-    /// A host and some relays lose the rest of the cluster, so that only witnesses can renew its lease.
+    /// A host and some relays and witnesses lose the rest of the cluster, so that its lease may go on.
     PartitionFromStore,
     /// A host and the leader lose the rest of the cluster.
     PartitionWithLeader,
     StallStore,
     StallBuilds,
+    /// A host stalls again and again, which leads to probation.
+    Stutter,
+    SlowRelay,
     Duplicate,
     Elect,
     BreakLink,
     Replay,
     ForceExpiry,
     Restore,
+    ChangeLease,
     /// Ends most of the current faults early.
     Repair,
 }
@@ -66,25 +74,32 @@ impl Run {
     fn inject_unrestricted_fault(&mut self, kind: Kind) -> Result<(), String> {
         let cluster = &mut self.cluster;
         let (stores, relays, hosts) = (cluster.list_stores(), cluster.list_dedicated_relays(), cluster.list_hosts());
+        let witnesses = cluster.list_dedicated_witnesses();
         let ranges = [stores.clone(), 0..relays.end, hosts.clone(), 0..hosts.end, 0..hosts.end];
         let [store, relay, host, node, other] = ranges.map(|range| cluster.random.random_range(range));
+        let witness = if witnesses.is_empty() { store } else { cluster.random.random_range(witnesses.clone()) };
         let (leader, exit) = (cluster.get_leader().unwrap_or(store), choose(&mut cluster.random, &EXITS));
-        let relay_mask =
-            relays.clone().filter(|_| cluster.random.random_bool(0.7)).fold(0, |mask, node| mask | 1 << node);
+        let servers = relays.start..witnesses.end;
+        let server_mask = servers.filter(|_| cluster.random.random_bool(0.7)).fold(0, |mask, node| mask | 1 << node);
         let agent = host + if cluster.random.random_bool(0.2) { hosts.len() } else { 0 };
         let faults = match kind {
             Kind::StopAgent => vec![Fault::Stopped(agent, exit)],
             Kind::StopRelay => vec![Fault::Stopped(relay, exit)],
+            Kind::StopWitness => vec![Fault::Stopped(witness, exit)],
             Kind::StopLeader => vec![Fault::Stopped(leader, exit)],
             Kind::StoreOutage => stores.map(|store| Fault::Stopped(store, exit)).collect(),
             Kind::Pause => vec![Fault::Paused(choose(&mut cluster.random, &[node, host, leader]))],
             Kind::Block => vec![Fault::Blocked(choose(&mut cluster.random, &[node, leader]), other)],
+            Kind::CutRole => {
+                let node = choose(&mut cluster.random, &[leader, relay, witness, host]);
+                list_role_cuts(cluster, node)
+            }
             Kind::IsolateHost => vec![Fault::Isolated(host)],
             Kind::IsolateNode => vec![Fault::Isolated(choose(&mut cluster.random, &[node, leader]))],
             Kind::Partition => vec![Fault::Partitioned(cluster.random.random())],
-            Kind::PartitionFromStore => vec![Fault::Partitioned(1 << host | relay_mask)],
+            Kind::PartitionFromStore => vec![Fault::Partitioned(1 << host | server_mask)],
             Kind::PartitionWithLeader => {
-                vec![Fault::Partitioned(1 << host | 1 << leader | choose(&mut cluster.random, &[0, relay_mask]))]
+                vec![Fault::Partitioned(1 << host | 1 << leader | choose(&mut cluster.random, &[0, server_mask]))]
             }
             Kind::StallStore => {
                 let stall =
@@ -92,12 +107,15 @@ impl Run {
                 vec![stall(choose(&mut cluster.random, &[store, leader]))]
             }
             Kind::StallBuilds => vec![Fault::StalledBuilds(host)],
+            Kind::Stutter => return self.inject_stutter(host),
+            Kind::SlowRelay => vec![Fault::SlowRelay(relay)],
             Kind::Duplicate => vec![Fault::Duplicated(host)],
             Kind::RestartWitnesses => {
-                relays.filter(|node| relay_mask & 1 << node != 0).for_each(|node| cluster.restart_node(node, exit));
+                let witnesses = if witnesses.is_empty() { store..store + 1 } else { witnesses };
+                witnesses.filter(|&node| node == store || server_mask & 1 << node != 0).for_each(|node| cluster.restart_node(node, exit));
                 Vec::new()
             }
-            Kind::Elect | Kind::BreakLink | Kind::Replay | Kind::ForceExpiry | Kind::Restore | Kind::Repair => {
+            Kind::Elect | Kind::BreakLink | Kind::Replay | Kind::ForceExpiry | Kind::Restore | Kind::ChangeLease | Kind::Repair => {
                 return self.inject_instant_fault(kind, store, host, node);
             }
         };
@@ -121,6 +139,7 @@ impl Run {
                     }
                 }
             }
+            Kind::ChangeLease => self.change_lease(&[500, 1_000, 2_000, 5_000]),
             Kind::BreakLink => cluster.break_random_link(node),
             Kind::Replay => {
                 let count = cluster.count_replayable_messages();
@@ -151,32 +170,44 @@ impl Run {
             self.inject_for_random_duration(vec![fault]);
             return;
         }
-        let has_witnesses = !cluster.get_state().get_witness_set().members.is_empty();
-        let relay = cluster.random.random_range(0..cluster.list_dedicated_relays().end);
-        let primary = cluster.find_primary_relay(host + 1).unwrap_or(relay);
+        let has_witnesses = cluster.get_state().list_dedicated_witnesses().next().is_some();
+        let (relay_end, server) = (cluster.list_dedicated_relays().end, cluster.random.random_range(0..host));
+        let primary = cluster.find_primary_relay(host + 1).unwrap_or(server);
         let (leader, variant) = (cluster.get_leader().unwrap_or(0), cluster.random.random_range(0..3));
-        let node = choose(&mut cluster.random, &[leader, relay, primary]);
-        let list_cuts = |peers: Range<NodeId>| {
-            let cuts = peers.map(|peer| [Fault::Blocked(node, peer), Fault::Blocked(peer, node)]);
-            cuts.flat_map(|cuts| cuts[[0..1, 1..2, 0..2][variant].clone()].to_vec()).collect()
-        };
-        let faults = match cluster.random.random_range(0..8) {
+        let node = choose(&mut cluster.random, &[leader, server, server, primary]);
+        let faults = match cluster.random.random_range(0..10) {
             0 if has_witnesses => {
-                let relay = Some(relay).filter(|relay| !stores.contains(relay));
-                stores.chain(relay).map(|node| list_failures(node)[variant]).collect()
+                let nodes = 0..choose(&mut cluster.random, &[stores.end, relay_end]);
+                nodes.map(|node| list_failures(node)[variant]).collect()
             }
             1 if has_witnesses && variant == 0 => vec![Fault::Partitioned((1 << stores.end) - 1)],
+            1 if variant == 1 => cluster.list_dedicated_witnesses().map(|node| list_failures(node)[0]).collect(),
             0 | 1 => vec![list_failures(leader)[variant]],
             2 | 3 => vec![list_failures(node)[variant]],
-            4 => list_cuts(stores),
-            5 => list_cuts(cluster.list_hosts()),
-            6 => vec![[Fault::StalledDisk, Fault::StalledApply, Fault::StalledProposals][variant](node % stores.end)],
+            4..7 => list_role_cuts(cluster, node),
+            7 => vec![[Fault::StalledDisk, Fault::StalledApply, Fault::StalledProposals][variant](node % stores.end)],
+            8 if variant == 0 => return self.change_lease(&[2_000, 5_000, 10_000]),
             _ => {
                 self.quiet_until = cluster.get_time() + TRANSFER_PERIOD;
                 return cluster.elect_leader((leader + 1) % stores.end);
             }
         };
         self.quiet_until = self.inject_for_random_duration(faults) + QUIET_PERIOD;
+    }
+
+    fn change_lease(&mut self, leases_ms: &[u64]) {
+        let lease = Duration::from_millis(choose(&mut self.cluster.random, leases_ms));
+        self.cluster.submit(Command::Lease(LeaseCommand::SetLease(lease)).into());
+    }
+
+    fn inject_stutter(&mut self, host: NodeId) -> Result<(), String> {
+        for _ in 0..self.cluster.random.random_range(2..8) {
+            let duration = Duration::from_millis(self.cluster.random.random_range(300..1_500));
+            self.cluster.inject_for(Fault::Paused(host), duration);
+            (0..3).for_each(|_| self.perform_operation());
+            self.cluster.run_for(duration + Duration::from_millis(50))?;
+        }
+        Ok(())
     }
 
     /// Returns the time of the repair.
@@ -188,4 +219,11 @@ impl Run {
         faults.into_iter().for_each(|fault| self.cluster.inject_for(fault, duration));
         self.cluster.get_time() + duration
     }
+}
+
+fn list_role_cuts(cluster: &mut Cluster, node: NodeId) -> Vec<Fault> {
+    let roles =
+        [cluster.list_stores(), cluster.list_dedicated_relays(), cluster.list_dedicated_witnesses(), cluster.list_hosts()];
+    let (peers, directions) = (choose(&mut cluster.random, &roles), choose(&mut cluster.random, &[0..1, 1..2, 0..2]));
+    peers.flat_map(|peer| [Fault::Blocked(node, peer), Fault::Blocked(peer, node)][directions.clone()].to_vec()).collect()
 }

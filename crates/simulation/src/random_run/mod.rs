@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use epochwall_protocol::Time;
 use epochwall_protocol::command::Request;
+use epochwall_protocol::lease::FencerConfig;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -18,14 +19,24 @@ use crate::cluster::{Backup, Cluster, Config, Exit, Fault};
 /// The time that the cluster has to converge once the faults have ended. Witness replacement alone waits 10 s.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
 
-const RACED_EVENTS: [&str; 7] =
-    ["fences", "fences", "expiry proposals", "expiry proposals", "witness installations", "sessions", "elections"];
+const RACED_EVENTS: [&str; 9] = [
+    "floor proposals",
+    "floor proposals",
+    "expiry proposals",
+    "expiry proposals",
+    "witness installations",
+    "witness registrations",
+    "whole states",
+    "sessions",
+    "elections",
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Profile {
     /// Any fault, in any number. P6 is not checked.
     Unrestricted,
-    /// One failure of the control plane at a time (a node, or the whole store with one relay), and any fault on the first host. The other hosts must drop nothing.
+    /// One failure of the control plane at a time (a node, a node's links to one role, or every store node and relay), and
+    /// any fault on the first host. The other hosts must drop nothing.
     Tolerable,
 }
 
@@ -49,6 +60,7 @@ struct Run {
     fault_weights: Vec<(faults::Kind, u32)>,
     /// No control-plane fault of the tolerable profile starts before this time.
     quiet_until: Time,
+    operation_count: u64,
     requests: Vec<Request>,
     backup: Option<Backup>,
 }
@@ -69,6 +81,7 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Result<Summary, String> {
             .map(|&kind| (kind, choose(&mut random, &[0, 0, 1, 1, 4])))
             .collect(),
         quiet_until: Time::ZERO,
+        operation_count: 0,
         requests: Vec::new(),
         backup: None,
     };
@@ -83,18 +96,29 @@ fn choose<T: Clone>(random: &mut SmallRng, values: &[T]) -> T {
 }
 
 fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
+    let defaults = Config::default();
+    // 24 hosts that get their whole state at once can fill the pacing window of a relay.
+    let host_count = if random.random_bool(0.02) { 24 } else { choose(random, &[2, 3, 3]) };
+    let relay_count = choose(random, &[0, 1, 2, 3, 3, 4]);
+    // The relays that remain after one failure always have room for every host.
+    let (relay_capacity, embedded_relay_capacity) = match random.random_range(0..10) {
+        0 | 1 => (1, defaults.embedded_relay_capacity),
+        2 if relay_count >= 2 => (defaults.relay_capacity, 0),
+        _ => (defaults.relay_capacity, defaults.embedded_relay_capacity),
+    };
     let config = Config {
-        relay_count: choose(random, &[0, 1, 3, 3, 4, 5]),
-        // 24 hosts that subscribe at once can fill the pacing window of a relay.
-        host_count: if random.random_bool(0.02) { 24 } else { choose(random, &[2, 3, 3]) },
-        idle_host_count: if random.random_bool(0.03) { 3_100 } else { 0 },
-        witness_limit: choose(random, &[0, 3, 3, 5]),
+        relay_count,
+        witness_count: choose(random, &[0, 0, 3, 3, 3, 4, 6]),
+        host_count,
+        fencer: FencerConfig { witness_limit: choose(random, &[3, 3, 5]), ..defaults.fencer },
         has_zones: random.random(),
-        backlog_limit_bytes: choose(random, &[200, 2_000, 1 << 20]),
+        relay_capacity,
+        embedded_relay_capacity,
+        effect_log_limit_bytes: choose(random, &[0, 2_000, defaults.effect_log_limit_bytes]),
+        body_cache_limit_bytes: choose(random, &[0, 100, defaults.body_cache_limit_bytes]),
         build_duration: Duration::from_millis(choose(random, &[0, 5, 100])),
-        snapshot_duration: Duration::from_millis(choose(random, &[0, 0, 200, 3_000])),
         latency: Duration::from_micros(choose(random, &[200, 2_000, 10_000])),
-        ..Config::default()
+        ..defaults
     };
     match profile {
         Profile::Tolerable => Config { lease: Duration::from_secs(choose(random, &[2, 5, 5, 10])), ..config },
@@ -117,7 +141,7 @@ impl Run {
             let hosts = cluster.list_hosts().skip(1).map(|node| cluster.get_identity(node).clone()).collect();
             cluster.oracle.healthy_hosts = hosts;
         }
-        cluster.run_for(Duration::from_secs(1) + cluster.config.snapshot_duration)?;
+        cluster.run_for(Duration::from_secs(1))?;
         for command in self.list_initial_commands() {
             self.cluster.submit(command.into());
             self.cluster.run_for(Duration::from_millis(25))?;

@@ -5,7 +5,10 @@ use epochwall_protocol::state::Decision;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use strum::VariantArray;
+
 use super::{Run, choose};
+use crate::cluster::Author;
 use crate::workload::{Edit, add_rule, load_bulk, parse_id, put_policy, put_vm};
 
 const POLICIES: [&str; 3] = ["policy-0", "policy-1", "policy-2"];
@@ -42,20 +45,22 @@ impl Run {
     }
 
     pub(super) fn perform_operation(&mut self) {
-        let serial = self.requests.len() as u64 + 1;
+        self.operation_count += 1;
+        let serial = self.operation_count;
         let random = &mut self.cluster.random;
         // The first VM and the first policy are the busiest, so that operations on them overlap.
         let [policy, vm] = [POLICIES, VMS].map(|ids| ids[choose(random, &[0, 0, 0, 1, 1, 2])]);
-        let command = match random.random_range(0..20) {
+        let edits = [(Edit::Patch, 8), (Edit::PatchAndRebuild, 6), (Edit::Build, 12), (Edit::Fetch, 1)];
+        let edit = edits.choose_weighted(random, |(_, weight)| *weight).expect("the weights are positive").0;
+        let policy_count = random.random_range(0..3);
+        let policies: Vec<_> = POLICIES.choose_multiple(random, policy_count).copied().collect();
+        let author = if random.random() { Author::Waits } else { choose(random, Author::VARIANTS) };
+        let command = match random.random_range(0..23) {
             0 | 1 => add_rule(policy, serial),
-            2..5 => {
-                let edits = [(Edit::Patch, 4), (Edit::PatchAndRebuild, 3), (Edit::Build, 6), (Edit::Fetch, 1)];
-                put_policy(policy, edits.choose_weighted(random, |(_, weight)| *weight).expect("valid").0, serial)
-            }
-            5 | 6 => {
-                let policy_count = random.random_range(0..3);
-                put_vm(vm, &POLICIES.choose_multiple(random, policy_count).copied().collect::<Vec<_>>())
-            }
+            2..5 => put_policy(policy, edit, serial),
+            5 | 6 => put_vm(vm, &policies),
+            20 | 21 => return self.cluster.start_upload(put_policy(policy, edit, serial), author),
+            22 => return self.cluster.start_attachment(put_vm(vm, &policies), author),
             7 if random.random_bool(0.4) => Command::DeletePolicy { id: parse_id(policy) },
             7 => Command::DeleteVm { id: parse_id(vm) },
             8 | 9 => return self.repeat_request(),

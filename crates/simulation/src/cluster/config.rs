@@ -1,0 +1,64 @@
+//! The size and the parameters of a simulated cluster.
+
+use std::time::Duration;
+
+use epochwall_protocol::lease::FencerConfig;
+use epochwall_protocol::relay::{BODY_CACHE_LIMIT_BYTES, DEDICATED_CAPACITY, EMBEDDED_CAPACITY};
+use epochwall_protocol::store::EFFECT_LOG_LIMIT_BYTES;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Each store node also runs a relay and a witness.
+    pub store_count: usize,
+    pub relay_count: usize,
+    pub witness_count: usize,
+    pub host_count: usize,
+    pub fencer: FencerConfig,
+    pub has_zones: bool,
+    /// The initial lease.
+    pub lease: Duration,
+    pub relay_capacity: u32,
+    pub embedded_relay_capacity: u32,
+    pub effect_log_limit_bytes: usize,
+    pub body_cache_limit_bytes: usize,
+    pub build_duration: Duration,
+    /// The largest error of a clock's rate. The protocol assumes that two rates differ by less than 1%.
+    pub clock_error_ppm: u64,
+    /// The longest ordinary delay of a message or of a step inside a node.
+    pub latency: Duration,
+    /// The probability that a delay is instead up to `long_latency`.
+    pub long_latency_probability: f64,
+    pub long_latency: Duration,
+    /// The probability that a proposal, handoff or datagram is lost.
+    pub loss_probability: f64,
+    /// The probability, in each 50 ms, that a deposed leader that hears its successor steps down.
+    pub step_down_probability: f64,
+    /// Whether to print each event.
+    pub is_traced: bool,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            store_count: 3,
+            relay_count: 3,
+            witness_count: 3,
+            host_count: 3,
+            fencer: FencerConfig::default(),
+            has_zones: false,
+            lease: Duration::from_secs(5),
+            relay_capacity: DEDICATED_CAPACITY,
+            embedded_relay_capacity: EMBEDDED_CAPACITY,
+            effect_log_limit_bytes: EFFECT_LOG_LIMIT_BYTES,
+            body_cache_limit_bytes: BODY_CACHE_LIMIT_BYTES,
+            build_duration: Duration::from_millis(5),
+            clock_error_ppm: 4_950,
+            latency: Duration::from_millis(1),
+            long_latency_probability: 0.0,
+            long_latency: Duration::from_millis(100),
+            loss_probability: 0.0,
+            step_down_probability: 1.0,
+            is_traced: false,
+        }
+    }
+}
