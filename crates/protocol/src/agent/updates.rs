@@ -19,6 +19,10 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     fn apply_effect(&mut self, chained: ChainedEffect, now: Time) {
+        // The previous effect's gates close, and its tables are dropped or sent, before this one can reuse a VM's id.
+        if self.has_new_view {
+            self.update_gates(now);
+        }
         let effect = &*chained.effect;
         if let EffectKind::Host(state) = &effect.kind {
             return self.apply_host_state(effect, state, now);
