@@ -89,6 +89,10 @@ impl Cluster {
         machines.iter().all(|machine| machine.process.is_none() && machine.saved.is_none())
     }
 
+    pub fn has_unread_datagram(&self, node: NodeId) -> bool {
+        self.agents[&node].process.as_ref().is_some_and(|process| !process.datagrams.is_empty())
+    }
+
     pub fn find_primary_relay(&self, node: NodeId) -> Option<NodeId> {
         self.find_agent(node)?.get_primary_link().map(|(_, address)| self.find_node(address))
     }

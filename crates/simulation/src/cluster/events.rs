@@ -129,7 +129,8 @@ impl Cluster {
         if timer.due_at.take_if(|time| *time <= now).is_none() {
             return;
         }
-        timer.repeat_count = if std::mem::replace(&mut timer.fired_at, now) == now { timer.repeat_count + 1 } else { 0 };
+        timer.repeat_count =
+            if std::mem::replace(&mut timer.fired_at, now) == now { timer.repeat_count + 1 } else { 0 };
         if timer.repeat_count > TIMER_REPEAT_LIMIT {
             let name = &self.nodes[node].name;
             return self.oracle.record_result(Err(format!("liveness: the {machine:?} timer of {name} is always due")));

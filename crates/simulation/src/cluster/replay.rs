@@ -1,8 +1,8 @@
 //! Delivers earlier messages again, which is more than TLS allows. Effects, bodies, reports, tables and datagrams say
 //! what they refer to, so they must be harmless at any time and on any link.
 
-use epochwall_protocol::lease::WitnessToStore;
 use epochwall_protocol::LinkId;
+use epochwall_protocol::lease::WitnessToStore;
 use epochwall_protocol::messages::{AgentToRelay, HostEvent, RelayToStore, StoreToRelay};
 
 use super::network::{Link, Message, Packet};

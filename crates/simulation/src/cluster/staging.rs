@@ -62,7 +62,10 @@ impl Cluster {
             Author::ReordersChunk => vec![prepare, last_chunk, commit],
         };
         let commands = [plan.build_begin_command()].into_iter().chain(plan.chunks.into_iter().map(extend));
-        self.submit_next_entry(StagedWrite { commands: commands.chain(ending.into_iter().flatten()).collect(), author });
+        self.submit_next_entry(StagedWrite {
+            commands: commands.chain(ending.into_iter().flatten()).collect(),
+            author,
+        });
     }
 
     /// Has the VM's hosts index the policies of the `PutVm` command first.

@@ -132,7 +132,11 @@ impl Cluster {
             StoreAction::SendToRelay(link, message) => self.send(link, CLIENT, Message::ToRelay(message)),
             StoreAction::SendToWitness(link, message) => self.send(link, CLIENT, Message::ToWitness(message)),
             StoreAction::ServeBody(link, job) => {
-                self.count(if self.stores[node].term.is_some() { "bodies from leaders" } else { "bodies from followers" });
+                self.count(if self.stores[node].term.is_some() {
+                    "bodies from leaders"
+                } else {
+                    "bodies from followers"
+                });
                 self.send(link, CLIENT, Message::ToRelay(job.build_message()));
             }
             StoreAction::Propose(command) => {

@@ -34,7 +34,8 @@ impl Cluster {
         let refused_count = witness.get_counters().refused;
         let reply = witness.handle_datagram(request, now);
         let is_refused = witness.get_counters().refused > refused_count;
-        let (verdict, name) = (reply.map(|_| if is_refused { "refused" } else { "approved" }), &self.nodes[sender].name);
+        let (verdict, name) =
+            (reply.map(|_| if is_refused { "refused" } else { "approved" }), &self.nodes[sender].name);
         self.trace(node, format_args!("lease request of {name}: {}", verdict.unwrap_or("ignored")));
         if is_refused {
             self.count("refused renewals");

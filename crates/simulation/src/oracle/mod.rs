@@ -219,10 +219,11 @@ impl Oracle {
         }
         // A staged VM may lack a forwarder only while its hypervisor, which has released it, owes the decision.
         for (id, vm) in &self.ledger.vms {
-            let (Some((epoch, _)), Some((_, source))) = (&vm.staged, &vm.placement) else { continue };
+            let (Some((epoch, target)), Some((_, source))) = (&vm.staged, &vm.placement) else { continue };
             let session = self.ledger.sessions.get(source);
-            let is_released =
-                session.is_some_and(|&session| self.releasing_sessions.contains(&(id.clone(), *epoch, session)));
+            let mut releases = self.releasing_sessions.iter().filter(|(vm, staged, _)| vm == id && staged == epoch);
+            // A guest that was released to a host which then died must not resume on its source.
+            let is_released = releases.any(|(.., releasing)| Some(releasing) == session || !self.is_running(target));
             let is_excused = is_released || !self.is_running(source);
             require!(is_excused || self.find_forwarder(id.as_str(), now).is_some(), "no host forwards the staged {id}");
         }
@@ -267,7 +268,8 @@ impl Oracle {
     }
 
     fn check_message(&mut self, process: ProcessId, message: &AgentToRelay) -> Result<(), String> {
-        let Datapath { host, gates, report: last, .. } = self.datapaths.get_mut(&process).expect("the process is running");
+        let Datapath { host, gates, report: last, .. } =
+            self.datapaths.get_mut(&process).expect("the process is running");
         match message {
             AgentToRelay::Open(_) | AgentToRelay::End(_) => {
                 require!(gates.is_empty(), "P3: {host} gave up its session before it closed its gates");
@@ -275,7 +277,8 @@ impl Oracle {
             AgentToRelay::Report { report: Some(report), .. } => {
                 if let Some(old) = last.replace(report.clone()).filter(|old| old.session == report.session) {
                     let get_progress = |report: &Report| [report.received, report.get_enforced_revision()];
-                    let is_monotonic = get_progress(&old).into_iter().zip(get_progress(report)).all(|(old, new)| old <= new);
+                    let is_monotonic =
+                        get_progress(&old).into_iter().zip(get_progress(report)).all(|(old, new)| old <= new);
                     require!(is_monotonic, "P4: {host} reported {old:?}, then {report:?}");
                 }
                 self.check_enforcement(process, report.session.history, report.received, &report.lagging)?;
@@ -327,7 +330,10 @@ impl Oracle {
         let live = self.ledger.sessions.get(host).map(|&id| SessionKey { history: self.ledger.history, id });
         let history = session.map_or(self.ledger.history, |session| session.history);
         let is_outlasting = (self.served_history..self.ledger.history).contains(&history);
-        require!(is_outlasting || live.is_some() && *session == live, "P5: {prefix} in {session:?}, but the live session is {live:?}");
+        require!(
+            is_outlasting || live.is_some() && *session == live,
+            "P5: {prefix} in {session:?}, but the live session is {live:?}"
+        );
         require!(!self.released_epochs.contains(&(vm.clone(), epoch)), "P3: {prefix} after releasing that epoch");
 
         let newest = self.forwarded.entry(vm.clone()).or_default();

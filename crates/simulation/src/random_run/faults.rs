@@ -112,10 +112,18 @@ impl Run {
             Kind::Duplicate => vec![Fault::Duplicated(host)],
             Kind::RestartWitnesses => {
                 let witnesses = if witnesses.is_empty() { store..store + 1 } else { witnesses };
-                witnesses.filter(|&node| node == store || server_mask & 1 << node != 0).for_each(|node| cluster.restart_node(node, exit));
+                witnesses
+                    .filter(|&node| node == store || server_mask & 1 << node != 0)
+                    .for_each(|node| cluster.restart_node(node, exit));
                 Vec::new()
             }
-            Kind::Elect | Kind::BreakLink | Kind::Replay | Kind::ForceExpiry | Kind::Restore | Kind::ChangeLease | Kind::Repair => {
+            Kind::Elect
+            | Kind::BreakLink
+            | Kind::Replay
+            | Kind::ForceExpiry
+            | Kind::Restore
+            | Kind::ChangeLease
+            | Kind::Repair => {
                 return self.inject_instant_fault(kind, store, host, node);
             }
         };
@@ -222,8 +230,14 @@ impl Run {
 }
 
 fn list_role_cuts(cluster: &mut Cluster, node: NodeId) -> Vec<Fault> {
-    let roles =
-        [cluster.list_stores(), cluster.list_dedicated_relays(), cluster.list_dedicated_witnesses(), cluster.list_hosts()];
+    let roles = [
+        cluster.list_stores(),
+        cluster.list_dedicated_relays(),
+        cluster.list_dedicated_witnesses(),
+        cluster.list_hosts(),
+    ];
     let (peers, directions) = (choose(&mut cluster.random, &roles), choose(&mut cluster.random, &[0..1, 1..2, 0..2]));
-    peers.flat_map(|peer| [Fault::Blocked(node, peer), Fault::Blocked(peer, node)][directions.clone()].to_vec()).collect()
+    peers
+        .flat_map(|peer| [Fault::Blocked(node, peer), Fault::Blocked(peer, node)][directions.clone()].to_vec())
+        .collect()
 }

@@ -1,62 +1,66 @@
-//! Attempts to renew a lease past its expiry. Random runs seldom line up this many faults.
+//! Attempts to renew a lease past its fence. Random runs seldom line up this many faults.
 
 use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Condition;
+use epochwall_protocol::lease::LeaseCommand;
 use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::Edit;
 
 use crate::scenario::*;
 
-/// Isolates the source and changes its policy. Returns with the expiry proposed, and held back by the returned fault.
+/// Isolates the source and moves its VM. Returns with the expiry proposed, and held back by the returned fault.
 fn stall_expiry(scenario: &mut Scenario) -> Fault {
-    let (source, stall) = (scenario.source, Fault::StalledProposals(scenario.get_leader().unwrap()));
+    let (source, target) = (scenario.source, scenario.target);
+    let stall = Fault::StalledProposals(scenario.get_leader().unwrap());
     scenario.inject(Fault::Isolated(source));
-    scenario.change_policy("web", Edit::Patch);
+    scenario.place("vm", target);
+    scenario.wait_for_event(TIMEOUT, "expiry proposals");
     scenario.inject(stall);
-    scenario.run_until(TIMEOUT, |cluster| cluster.get_count("expiry proposals") > 0).unwrap();
     stall
 }
 
-fn expire_source(scenario: &mut Scenario) {
+fn fence_source(scenario: &mut Scenario) {
     let source = scenario.source;
     scenario.inject(Fault::Isolated(source));
     scenario.enforce_change("web", TIMEOUT);
 }
 
-/// Lets the isolated source reach only `relays`, for long enough to find them.
-fn connect_source_to(scenario: &mut Scenario, relays: &[NodeId]) {
-    let source = scenario.source;
-    for node in scenario.list_nodes().filter(|node| !relays.contains(node)) {
-        scenario.inject(Fault::Blocked(source, node));
-        scenario.inject(Fault::Blocked(node, source));
-    }
+/// Lets the isolated source reach only `witnesses`, none of which may relay for it, for several renewals.
+fn connect_source_to(scenario: &mut Scenario, witnesses: impl IntoIterator<Item = NodeId>) {
+    let (source, witnesses) = (scenario.source, Vec::from_iter(witnesses));
+    let others: Vec<_> = scenario.list_nodes().filter(|node| !witnesses.contains(node)).collect();
+    scenario.block_senders(others.clone(), source);
+    scenario.block_receivers(source, others);
     scenario.repair(Fault::Isolated(source));
-    scenario.wait(TIMEOUT * 2);
+    scenario.wait(LEASE * 4);
 }
 
-/// Returns a follower whose relay hears no leader from now on, and so asks the witnesses about ended sessions.
-fn cut_off_follower(scenario: &mut Scenario) -> NodeId {
-    let leader = scenario.get_leader().unwrap();
-    let follower = (leader + 1) % 3;
-    scenario.inject(Fault::Blocked(leader, follower));
+/// Returns a follower that applies nothing more, and so offers the witnesses a stale table.
+fn stall_follower(scenario: &mut Scenario) -> NodeId {
+    let follower = (scenario.get_leader().unwrap() + 1) % 3;
+    scenario.inject(Fault::StalledApply(follower));
     follower
 }
 
-fn restart_witnesses(scenario: &mut Scenario) {
-    scenario.list_dedicated_relays().for_each(|relay| scenario.restart_node(relay, Exit::Crash));
+/// The new processes reach only the store node `store`.
+fn restart_witnesses(scenario: &mut Scenario, store: Option<NodeId>) {
+    for witness in scenario.list_dedicated_witnesses() {
+        scenario.block_senders((0..3).filter(|&other| store.is_some_and(|store| store != other)), witness);
+        scenario.restart_node(witness, Exit::Crash);
+    }
     scenario.wait(millis(1_000));
 }
 
 #[test]
-fn expiry_proposed_in_an_earlier_term_is_void() {
+fn expiry_proposed_in_an_earlier_term_is_void_and_its_bar_stays() {
     run_scenario(Config::default(), |scenario| {
-        let (source, leader, stall) = (scenario.source, scenario.get_leader().unwrap(), stall_expiry(scenario));
+        let (leader, target, stall) = (scenario.get_leader().unwrap(), scenario.target, stall_expiry(scenario));
         scenario.elect_leader(leader);
-        scenario.repair(Fault::Isolated(source));
-        scenario.wait_for_gate(LEASE, source);
+        let witnesses = scenario.list_dedicated_witnesses();
+        connect_source_to(scenario, witnesses);
+        assert_eq!((scenario.get_gate("vm"), scenario.get_count("expiries")), (None, 0));
         scenario.repair(stall);
-        scenario.wait(LEASE);
-        assert_eq!(scenario.get_count("expiries"), 0);
+        scenario.wait_for_gate(LEASE, target);
     });
 }
 
@@ -75,14 +79,14 @@ fn late_end_of_a_session_spares_its_successor() {
 }
 
 #[test]
-fn new_leader_renews_nothing_until_it_has_applied_earlier_expiries() {
-    run_scenario(Config { relay_count: 0, ..Config::default() }, |scenario| {
-        let follower = (scenario.get_leader().unwrap() + 1) % 3;
-        scenario.inject(Fault::StalledApply(follower));
-        expire_source(scenario);
+fn new_leader_acknowledges_nothing_until_it_has_applied_earlier_entries() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, follower) = (scenario.source, stall_follower(scenario));
+        scenario.inject(Fault::Isolated(source));
+        let revision = scenario.change_policy("web", Edit::Patch);
         scenario.elect_leader(follower);
-        connect_source_to(scenario, &[follower]);
-        assert_eq!(scenario.get_gate("vm"), None);
+        scenario.wait(LEASE * 2);
+        assert!(!scenario.is_resolved(&Condition::Acknowledged(revision)));
     });
 }
 
@@ -93,50 +97,58 @@ fn lease_from_an_earlier_boot_extends_nothing() {
         scenario.restart_node(source, Exit::PowerLoss);
         scenario.wait_for_gate(TIMEOUT, source);
         scenario.replay_messages(message_count);
-        expire_source(scenario);
+        fence_source(scenario);
         assert_eq!(scenario.get_gate("vm"), None);
     });
 }
 
 #[test]
 fn restarted_witness_refuses_a_session_whose_expiry_is_uncommitted() {
-    run_scenario(Config::default(), |scenario| {
-        let follower = cut_off_follower(scenario);
-        let stall = stall_expiry(scenario);
-        restart_witnesses(scenario);
-        connect_source_to(scenario, &[follower]);
-        scenario.repair(stall);
-        scenario.wait(millis(100));
-        assert_eq!((scenario.get_gate("vm"), scenario.get_count("expiries") > 0), (None, true));
-    });
+    for has_stale_store in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (follower, witnesses) = (stall_follower(scenario), scenario.list_dedicated_witnesses());
+            let stall = stall_expiry(scenario);
+            restart_witnesses(scenario, has_stale_store.then_some(follower));
+            connect_source_to(scenario, witnesses);
+            assert_eq!(scenario.get_gate("vm"), None);
+            scenario.repair(stall);
+            scenario.wait_for_event(millis(100), "expiries");
+        });
+    }
 }
 
 #[test]
-fn restarted_witness_refuses_an_expired_session() {
-    run_scenario(Config::default(), |scenario| {
-        let follower = cut_off_follower(scenario);
-        expire_source(scenario);
-        restart_witnesses(scenario);
-        connect_source_to(scenario, &[follower]);
-        assert_eq!(scenario.get_gate("vm"), None);
-    });
+fn restarted_witness_refuses_a_fenced_session() {
+    for has_stale_store in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (follower, witnesses) = (stall_follower(scenario), scenario.list_dedicated_witnesses());
+            fence_source(scenario);
+            restart_witnesses(scenario, has_stale_store.then_some(follower));
+            connect_source_to(scenario, witnesses);
+            assert_eq!(scenario.get_gate("vm"), None);
+        });
+    }
 }
 
 #[test]
 fn restarted_witness_waits_out_the_leases_that_it_has_forgotten() {
-    run_scenario(Config::default(), |scenario| {
-        let source = scenario.source;
-        let partition =
-            Fault::Partitioned(scenario.list_dedicated_relays().chain([source]).map(|node| 1 << node).sum());
-        scenario.inject(partition);
-        let revision = scenario.change_policy("web", Edit::Patch);
-        scenario.wait(LEASE + millis(2_000));
-        assert_eq!(find_host(scenario, "vm"), Some(source));
-        scenario.inject(Fault::Isolated(source));
-        scenario.list_dedicated_relays().for_each(|relay| scenario.restart_node(relay, Exit::Crash));
-        scenario.repair(partition);
-        assert!(scenario.wait_for(TIMEOUT, Condition::Acknowledged(revision)) > LEASE);
-    });
+    for shortens_lease in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let source = scenario.source;
+            let partition = Fault::Partitioned(build_mask(scenario.list_dedicated_witnesses().chain([source])));
+            scenario.inject(partition);
+            if shortens_lease {
+                scenario.accept(Command::Lease(LeaseCommand::SetLease(millis(500))));
+            }
+            let revision = scenario.change_policy("web", Edit::Patch);
+            scenario.wait(LEASE + millis(2_000));
+            assert_eq!(find_host(scenario, "vm"), Some(source));
+            scenario.inject(Fault::Isolated(source));
+            scenario.list_dedicated_witnesses().for_each(|witness| scenario.restart_node(witness, Exit::Crash));
+            scenario.repair(partition);
+            assert!(scenario.wait_for(TIMEOUT, Condition::Acknowledged(revision)) > LEASE);
+        });
+    }
 }
 
 #[test]
@@ -144,18 +156,17 @@ fn late_floor_table_does_not_undo_a_fence() {
     for (has_election, has_restart) in [(false, false), (true, false), (false, true)] {
         run_scenario(Config::default(), |scenario| {
             let (leader, message_count) = (scenario.get_leader().unwrap(), scenario.count_replayable_messages());
-            let follower = cut_off_follower(scenario);
+            let (follower, witnesses) = (stall_follower(scenario), scenario.list_dedicated_witnesses());
             if has_election {
                 scenario.elect_leader(leader);
             }
-            expire_source(scenario);
-            // Without a quorum the leader sends no newer table.
-            scenario.inject(Fault::Stopped((leader + 2) % 3, Exit::Crash));
+            fence_source(scenario);
+            scenario.stop_nodes([leader, (leader + 2) % 3], Exit::Crash);
             if has_restart {
-                restart_witnesses(scenario);
+                restart_witnesses(scenario, Some(follower));
             }
             scenario.replay_messages(message_count);
-            connect_source_to(scenario, &[follower]);
+            connect_source_to(scenario, witnesses);
             assert_eq!(scenario.get_gate("vm"), None);
         });
     }
@@ -163,18 +174,16 @@ fn late_floor_table_does_not_undo_a_fence() {
 
 #[test]
 fn retired_witness_set_cannot_renew() {
-    run_scenario(Config { relay_count: 6, witness_limit: 3, ..Config::default() }, |scenario| {
-        let members = scenario.get_state().get_witness_set().members.iter();
-        let old_set: Vec<_> = members.map(|member| scenario.find_node(&member.address)).collect();
-        let get_mask = |nodes: &[NodeId]| nodes.iter().map(|node| 1 << node).sum::<u64>();
-        scenario.inject(Fault::Partitioned(get_mask(&old_set)));
+    run_scenario(configure_spare_witnesses(3), |scenario| {
+        let old_members = scenario.list_witness_members();
+        scenario.inject(Fault::Partitioned(build_mask(old_members.clone())));
         scenario.wait(LEASE * 3);
         scenario.converge();
-        expire_source(scenario);
+        fence_source(scenario);
         let source = scenario.source;
-        scenario.inject(Fault::Partitioned(get_mask(&old_set) | 1 << source));
-        scenario.repair(Fault::Partitioned(get_mask(&old_set)));
-        connect_source_to(scenario, &old_set);
+        scenario.inject(Fault::Partitioned(build_mask(old_members.clone()) | 1 << source));
+        scenario.repair(Fault::Partitioned(build_mask(old_members.clone())));
+        connect_source_to(scenario, old_members);
         assert_eq!(scenario.get_gate("vm"), None);
     });
 }

@@ -135,8 +135,8 @@ fn rule_revoked_between_staging_and_cutover_holds_on_a_lagging_target() {
     run_scenario(Config::default(), |scenario| {
         let (source, target) = (scenario.source, scenario.target);
         let epoch = scenario.stage(target);
-        let relay = scenario.find_primary_relay(target).unwrap();
-        scenario.inject(Fault::Blocked(relay, target));
+        let relays = scenario.list_relays();
+        scenario.block_senders(relays, target);
         let revision = scenario.change_policy("web", Edit::Patch);
         scenario.wait(millis(100));
         assert!(!scenario.is_resolved(&Condition::Acknowledged(revision)));
@@ -165,15 +165,14 @@ fn connections_survive_a_round_trip() {
 #[test]
 fn resynchronization_misses_no_deletion() {
     for outage in [millis(2_000), LEASE * 2] {
-        run_scenario(Config { backlog_limit_bytes: 200, ..Config::default() }, |scenario| {
+        run_scenario(Config { effect_log_limit_bytes: 2_000, ..Config::default() }, |scenario| {
             let source = scenario.source;
             scenario.accept(put_vm("doomed", &["db"]));
             scenario.place("doomed", source);
             scenario.converge();
-            let relay = scenario.find_primary_relay(source).unwrap();
-            let snapshot_count = scenario.get_count("snapshot loads");
-            scenario.inject(Fault::Partitioned(1 << source | 1 << relay));
-            scenario.break_links(relay, millis(1));
+            let state_count = scenario.get_count("whole states");
+            scenario.inject(Fault::Isolated(source));
+            scenario.break_links(source, millis(1));
             scenario.accept(Command::DeleteVm { id: parse_id("doomed") });
             scenario.accept(put_vm("vm", &["shared"]));
             scenario.accept(Command::DeletePolicy { id: parse_id("web") });
@@ -185,7 +184,7 @@ fn resynchronization_misses_no_deletion() {
                 scenario.change_policy("shared", Edit::Patch);
             }
             scenario.converge();
-            assert!(scenario.get_count("snapshot loads") > snapshot_count);
+            assert!(scenario.get_count("whole states") > state_count);
             assert_eq!(["shared", "web", "db"].map(|policy| scenario.has_policy(source, policy)), [true, false, false]);
             assert_eq!(scenario.find_agent(source).unwrap().list_vm_statuses(scenario.get_time()).count(), 1);
         });
@@ -195,8 +194,7 @@ fn resynchronization_misses_no_deletion() {
 #[test]
 fn restarting_the_leader_and_every_relay_drops_nothing_and_fetches_nothing() {
     run_scenario(Config { host_count: 12, ..Config::default() }, |scenario| {
-        let hosts: Vec<_> = scenario.list_hosts().collect();
-        scenario.require_availability(&hosts);
+        scenario.require_full_availability();
         scenario.populate_hosts();
         let names = ["sessions", "policy fetches", "agent connections"];
         let before = names.map(|name| scenario.get_count(name));
@@ -214,12 +212,15 @@ fn restarting_the_leader_and_every_relay_drops_nothing_and_fetches_nothing() {
 
 #[test]
 fn leader_stalled_on_disk_stops_renewing_once_it_is_deposed() {
-    run_scenario(Config { relay_count: 0, step_down_probability: 0.0, ..Config::default() }, |scenario| {
-        let (source, leader) = (scenario.source, scenario.get_leader().unwrap());
-        scenario.inject(Fault::StalledDisk(leader));
-        scenario.inject(Fault::Partitioned(1 << source | 1 << leader));
-        scenario.enforce_change("web", LEASE + millis(1_200));
-        scenario.wait(LEASE);
-        assert_eq!(scenario.get_gate("vm"), None);
-    });
+    run_scenario(
+        Config { relay_count: 0, witness_count: 0, step_down_probability: 0.0, ..Config::default() },
+        |scenario| {
+            let (source, leader) = (scenario.source, scenario.get_leader().unwrap());
+            scenario.inject(Fault::StalledDisk(leader));
+            scenario.inject(Fault::Partitioned(1 << source | 1 << leader));
+            scenario.enforce_change("web", LEASE + millis(1_200));
+            scenario.wait(LEASE);
+            assert_eq!(scenario.get_gate("vm"), None);
+        },
+    );
 }

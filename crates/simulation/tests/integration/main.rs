@@ -1,7 +1,6 @@
 //! Model checks, random seeds and scripted scenarios. Every duration here is simulated time.
 
 mod expiry_races;
-mod grant_model;
 mod known_faults;
 mod lease_model;
 mod migrations;

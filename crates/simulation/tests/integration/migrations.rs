@@ -86,11 +86,8 @@ fn paused_source_that_wakes_after_the_target_opened_forwards_nothing() {
         let (source, target) = (scenario.source, scenario.target);
         let epoch = scenario.stage(target);
         // A renewal's answer waits for the source while it is paused.
-        let relay = scenario.find_primary_relay(source).unwrap();
-        scenario.inject(Fault::Blocked(relay, source));
-        scenario.wait(millis(1_200));
+        scenario.run_until(LEASE, |cluster| cluster.has_unread_datagram(source)).unwrap();
         scenario.inject(Fault::Paused(source));
-        scenario.repair(Fault::Blocked(relay, source));
         scenario.finish(epoch, Cutover);
         scenario.wait_for_gate(LEASE + millis(500), target);
         scenario.repair_all();

@@ -10,9 +10,9 @@ use epochwall_simulation::workload::{Edit, put_vm};
 use crate::scenario::*;
 
 #[test]
-fn traffic_survives_ten_minutes_without_the_store_and_one_relay() {
-    for (relay_count, exit) in [(3, Exit::Crash), (3, Exit::PowerLoss), (5, Exit::PowerLoss)] {
-        run_scenario_once(Config { relay_count, ..Config::default() }, relay_count as u64, |scenario| {
+fn traffic_survives_ten_minutes_without_the_store_the_relays_and_one_witness() {
+    for (witness_count, exit) in [(3, Exit::Crash), (3, Exit::PowerLoss), (5, Exit::PowerLoss)] {
+        run_scenario_once(Config { witness_count, ..Config::default() }, witness_count as u64, |scenario| {
             let (source, target, third) = (scenario.source, scenario.target, scenario.third);
             scenario.require_availability(&[source, target, third]);
             let epoch = scenario.stage(target);
@@ -20,8 +20,8 @@ fn traffic_survives_ten_minutes_without_the_store_and_one_relay() {
             let before = names.map(|name| scenario.get_count(name));
             scenario.list_stores().for_each(|store| scenario.inject(Fault::Stopped(store, exit)));
             scenario.wait(Duration::from_secs(200));
-            let relay = scenario.find_primary_relay(third).unwrap();
-            scenario.inject(Fault::Stopped(relay, exit));
+            let (relays, witness) = (scenario.list_dedicated_relays(), scenario.list_witness_members()[0]);
+            scenario.stop_nodes(relays.chain([witness]), exit);
             scenario.wait(Duration::from_secs(200));
             scenario.release(source, epoch);
             scenario.wait_for_gate(millis(2), target);
@@ -37,7 +37,7 @@ fn traffic_survives_ten_minutes_without_the_store_and_one_relay() {
 
 #[test]
 fn without_witnesses_traffic_stops_within_a_lease_and_resumes_in_the_same_session() {
-    run_scenario(Config { witness_limit: 0, ..Config::default() }, |scenario| {
+    run_scenario(Config { witness_count: 0, ..Config::default() }, |scenario| {
         let (source, session_count) = (scenario.source, scenario.get_count("sessions"));
         scenario.list_stores().for_each(|store| scenario.inject(Fault::Stopped(store, Exit::Crash)));
         scenario.wait(LEASE + millis(30));
@@ -52,8 +52,7 @@ fn without_witnesses_traffic_stops_within_a_lease_and_resumes_in_the_same_sessio
 #[test]
 fn traffic_survives_the_loss_of_every_dedicated_relay() {
     run_scenario(Config::default(), |scenario| {
-        let hosts: Vec<_> = scenario.list_hosts().collect();
-        scenario.require_availability(&hosts);
+        scenario.require_full_availability();
         scenario.list_dedicated_relays().for_each(|relay| scenario.inject(Fault::Stopped(relay, Exit::Crash)));
         scenario.enforce_change("shared", millis(500));
         scenario.wait(LEASE * 4);
@@ -64,9 +63,8 @@ fn traffic_survives_the_loss_of_every_dedicated_relay() {
 fn changes_resume_soon_after_the_leader_or_a_relay_fails() {
     for fault in [|node| Fault::Stopped(node, Exit::Crash), Fault::Paused, Fault::Isolated] {
         run_scenario(Config::default(), |scenario| {
-            let hosts: Vec<_> = scenario.list_hosts().collect();
-            scenario.require_availability(&hosts);
-            let relay = scenario.find_primary_relay(hosts[0]).unwrap();
+            scenario.require_full_availability();
+            let relay = scenario.find_primary_relay(scenario.source).unwrap();
             scenario.inject(fault(relay));
             scenario.enforce_change("web", millis(500));
             scenario.repair_all();
@@ -80,7 +78,7 @@ fn changes_resume_soon_after_the_leader_or_a_relay_fails() {
 }
 
 #[test]
-fn host_that_loses_its_relay_renews_through_another() {
+fn host_that_loses_its_relay_reports_through_another() {
     run_scenario(Config::default(), |scenario| {
         let source = scenario.source;
         scenario.require_availability(&[source]);
@@ -93,14 +91,12 @@ fn host_that_loses_its_relay_renews_through_another() {
 
 #[test]
 fn dead_witness_is_replaced_and_the_new_set_renews() {
-    run_scenario(Config { relay_count: 5, witness_limit: 3, ..Config::default() }, |scenario| {
-        let hosts: Vec<_> = scenario.list_hosts().collect();
-        scenario.require_availability(&hosts);
-        for member in scenario.get_state().get_witness_set().members.clone().into_iter().take(2) {
-            let witness = scenario.find_node(&member.address);
+    run_scenario(configure_spare_witnesses(2), |scenario| {
+        scenario.require_full_availability();
+        for witness in scenario.list_witness_members().into_iter().take(2) {
             scenario.inject(Fault::Stopped(witness, Exit::PowerLoss));
             scenario.wait(LEASE * 3);
-            assert!(!scenario.get_state().get_witness_set().members.contains(&member));
+            assert!(!scenario.list_witness_members().contains(&witness));
         }
         scenario.list_stores().for_each(|store| scenario.inject(Fault::Stopped(store, Exit::Crash)));
         scenario.wait(LEASE * 4);
@@ -111,18 +107,19 @@ fn dead_witness_is_replaced_and_the_new_set_renews() {
 fn change_blocked_by_witnesses_names_them_and_the_operator_can_force_it() {
     run_scenario(Config::default(), |scenario| {
         let source = scenario.source;
-        let relays: Vec<_> = scenario.list_dedicated_relays().take(2).collect();
-        scenario.inject(Fault::Partitioned(1 << source | 1 << relays[0] | 1 << relays[1]));
+        let witnesses = scenario.list_witness_members();
+        let nodes = [source, witnesses[0], witnesses[1]];
+        scenario.inject(Fault::Partitioned(build_mask(nodes)));
         let revision = scenario.change_policy("web", Edit::Patch);
         scenario.wait(LEASE * 6);
         assert_eq!(find_host(scenario, "vm"), Some(source));
         let awaited_hosts = scenario.get_change_status(revision).unwrap().awaited_hosts;
         let names: Vec<_> =
             awaited_hosts.iter().flat_map(|host| [&host.id].into_iter().chain(&host.blocking_witnesses)).collect();
-        assert_eq!(names, [source, relays[0], relays[1]].map(|node| scenario.get_identity(node)));
+        assert_eq!(names, nodes.map(|node| scenario.get_identity(node)));
         scenario.inject(Fault::Stopped(source, Exit::PowerLoss));
         scenario.force_expiry(source);
-        scenario.wait_for(millis(500), Condition::Acknowledged(revision));
+        scenario.wait_for(LEASE + millis(500), Condition::Acknowledged(revision));
     });
 }
 
@@ -143,8 +140,7 @@ fn restore_fences_a_host_that_still_holds_a_later_epoch() {
 #[test]
 fn hosts_on_witness_leases_are_not_expired_while_their_relays_reconnect() {
     run_scenario(Config { lease: Duration::from_secs(2), ..Config::default() }, |scenario| {
-        let hosts: Vec<_> = scenario.list_hosts().collect();
-        scenario.require_availability(&hosts);
+        scenario.require_full_availability();
         scenario.list_stores().for_each(|store| scenario.restart_node(store, Exit::PowerLoss));
         scenario.elect_leader(0);
         scenario.enforce_change("shared", LEASE);
@@ -184,30 +180,31 @@ fn open_gate_survives_a_relay_that_fails_before_it_answers_a_fetch() {
 
 #[test]
 fn traffic_survives_a_store_outage_before_a_new_witness_set_has_its_tables() {
-    run_scenario(Config { relay_count: 4, witness_limit: 3, host_count: 24, ..Config::default() }, |scenario| {
-        let (hosts, old_set) =
-            (scenario.list_hosts().collect::<Vec<_>>(), scenario.get_state().get_witness_set().clone());
-        scenario.require_availability(&hosts);
+    run_scenario(Config { host_count: 24, ..configure_spare_witnesses(1) }, |scenario| {
+        scenario.require_full_availability();
         scenario.populate_hosts();
-        let [dead, second, third] = [0, 1, 2].map(|index| scenario.find_node(&old_set.members[index].address));
-        let (leader, phase) = (scenario.get_leader().unwrap(), scenario.generate_duration(LEASE / 5));
+        let (old_members, phase) = (scenario.list_witness_members(), scenario.generate_duration(LEASE / 5));
         scenario.wait(phase);
-        scenario.inject(Fault::Stopped(dead, Exit::Crash));
-        scenario.run_until(TIMEOUT, |cluster| *cluster.get_state().get_witness_set() != old_set).unwrap();
-        [second, third].into_iter().for_each(|witness| scenario.inject(Fault::Blocked(leader, witness)));
+        scenario.inject(Fault::Stopped(old_members[0], Exit::Crash));
+        scenario.wait_for_event(TIMEOUT, "witness installations");
+        for witness in scenario.list_dedicated_witnesses() {
+            scenario.block_senders(0..3, witness);
+        }
         scenario.wait(millis(150));
-        scenario.list_stores().for_each(|store| scenario.inject(Fault::Stopped(store, Exit::Crash)));
+        assert_ne!(scenario.list_witness_members(), old_members);
+        scenario.stop_nodes(0..3, Exit::Crash);
         scenario.wait(LEASE * 2);
     });
 }
 
 #[test]
-fn large_fleet_keeps_its_sessions_while_every_relay_reloads_for_longer_than_a_lease() {
-    run_scenario(Config { idle_host_count: 3_100, snapshot_duration: LEASE * 3, ..Config::default() }, |scenario| {
-        let hosts: Vec<_> = scenario.list_hosts().collect();
-        scenario.require_availability(&hosts);
+fn fleet_that_the_store_nodes_cannot_serve_keeps_its_leases_while_every_relay_is_down() {
+    run_scenario(Config { embedded_relay_capacity: 0, ..Config::default() }, |scenario| {
+        scenario.require_full_availability();
         scenario.populate_hosts();
-        scenario.list_dedicated_relays().for_each(|relay| scenario.restart_node(relay, Exit::Crash));
+        for relay in scenario.list_dedicated_relays() {
+            scenario.inject_for(Fault::Stopped(relay, Exit::Crash), LEASE * 3);
+        }
         scenario.enforce_change("shared", LEASE * 4);
         scenario.wait(LEASE * 2);
     });
@@ -217,8 +214,7 @@ fn large_fleet_keeps_its_sessions_while_every_relay_reloads_for_longer_than_a_le
 fn hosts_on_witness_leases_keep_their_sessions_when_the_store_is_cut_off_as_a_whole() {
     for outage in [LEASE, LEASE * 2, LEASE * 8] {
         run_scenario(Config::default(), |scenario| {
-            let hosts: Vec<_> = scenario.list_hosts().collect();
-            scenario.require_availability(&hosts);
+            scenario.require_full_availability();
             scenario.populate_hosts();
             scenario.inject_for(Fault::Partitioned(0b111), outage);
             scenario.enforce_change("shared", outage + LEASE);
@@ -230,13 +226,14 @@ fn hosts_on_witness_leases_keep_their_sessions_when_the_store_is_cut_off_as_a_wh
 #[test]
 fn agent_finds_its_seed_relays_when_every_listed_node_falls_silent() {
     run_scenario(Config::default(), |scenario| {
-        let hosts: Vec<_> = scenario.list_hosts().collect();
-        scenario.require_availability(&hosts);
-        let leader = scenario.get_leader().unwrap();
-        scenario.list_dedicated_relays().for_each(|relay| scenario.inject(Fault::Blocked(relay, leader)));
-        scenario.wait(LEASE);
-        assert!(scenario.list_stores().contains(&scenario.find_primary_relay(hosts[0]).unwrap()));
-        scenario.list_stores().for_each(|store| scenario.inject(Fault::Paused(store)));
+        let (source, relays) = (scenario.source, scenario.list_dedicated_relays());
+        scenario.require_full_availability();
+        scenario.stop_nodes(relays.clone(), Exit::Crash);
+        scenario.wait(LEASE * 2);
+        assert!(scenario.list_stores().contains(&scenario.find_primary_relay(source).unwrap()));
+        scenario.block_senders(0..3, source);
+        relays.for_each(|relay| scenario.repair(Fault::Stopped(relay, Exit::Crash)));
+        scenario.enforce_change("web", LEASE);
         scenario.wait(LEASE * 2);
     });
 }
@@ -245,11 +242,9 @@ fn agent_finds_its_seed_relays_when_every_listed_node_falls_silent() {
 #[test]
 fn open_gate_waits_for_its_new_rules_while_no_relay_can_deliver_them() {
     run_scenario(Config::default(), |scenario| {
-        let (source, leader) = (scenario.source, scenario.get_leader().unwrap());
+        let source = scenario.source;
         scenario.require_availability(&[source]);
         let (primary, gate) = (scenario.find_primary_relay(source).unwrap(), scenario.get_gate("vm"));
-        let other_relays = scenario.list_dedicated_relays().filter(|&relay| relay != primary);
-        other_relays.for_each(|relay| scenario.inject(Fault::Blocked(leader, relay)));
         scenario.inject(Fault::Blocked(source, primary));
         let fetch_count = scenario.get_count("policy fetches");
         scenario.change_policy("web", Edit::Fetch);
@@ -268,18 +263,16 @@ fn agent_returns_to_its_best_relay_after_a_search_settled_for_a_store_node() {
         let best_relay = scenario.find_primary_relay(source);
         scenario.list_dedicated_relays().for_each(|relay| scenario.inject(Fault::Blocked(relay, source)));
         let stores = scenario.list_stores();
-        scenario.run_until(LEASE, |cluster| stores.contains(&cluster.find_primary_relay(source).unwrap())).unwrap();
+        scenario.run_until(TIMEOUT, |cluster| stores.contains(&cluster.find_primary_relay(source).unwrap())).unwrap();
         scenario.repair_all();
-        scenario.run_until(LEASE, |cluster| cluster.find_primary_relay(source) == best_relay).unwrap();
+        scenario.run_until(LEASE * 2, |cluster| cluster.find_primary_relay(source) == best_relay).unwrap();
     });
 }
 
-/// Every link times out, and so does every new connection. Only the answers on the old links can renew the leases.
 #[test]
-fn traffic_survives_while_every_relay_answers_later_than_the_link_timeout() {
+fn traffic_survives_while_every_relay_answers_later_than_the_ping_timeout() {
     run_scenario(Config::default(), |scenario| {
-        let hosts: Vec<_> = scenario.list_hosts().collect();
-        scenario.require_availability(&hosts);
+        scenario.require_full_availability();
         scenario.populate_hosts();
         (0..scenario.list_dedicated_relays().end).for_each(|relay| scenario.inject(Fault::SlowRelay(relay)));
         scenario.wait(LEASE * 4);

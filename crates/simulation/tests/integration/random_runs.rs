@@ -8,8 +8,23 @@ fn random_runs_keep_every_promise_and_recover() {
     for seed in 0..500 {
         total.add(run_seed(seed, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
     }
-    let paths =
-        ["expiries", "restores", "witness replies", "witness retirements", "admitted handoffs", "refused handoffs"];
+    let paths = [
+        "admitted handoffs",
+        "aggregated confirmations",
+        "bodies from followers",
+        "committed uploads",
+        "expiries",
+        "handovers",
+        "preparations",
+        "probations",
+        "refused handoffs",
+        "refused renewals",
+        "refused subscriptions",
+        "restores",
+        "retransmissions",
+        "source recoveries",
+        "witness retirements",
+    ];
     for path in paths {
         assert!(total.counts.get(path).is_some_and(|&count| count >= 20), "too few {path}: {total:?}");
     }

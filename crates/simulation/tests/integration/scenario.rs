@@ -1,13 +1,14 @@
 //! A converged cluster for scripted scenarios. The oracle checks the promises throughout each script.
 
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
 
 use epochwall_protocol::command::{Command, Outcome};
 use epochwall_protocol::leader::Condition;
+use epochwall_protocol::lease::FencerConfig;
 use epochwall_protocol::state::Decision;
 use epochwall_protocol::{Epoch, Revision};
-use epochwall_simulation::cluster::{Cluster, Config, NodeId};
+use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::{Edit, parse_id, put_policy, put_vm};
 
 pub const TIMEOUT: Duration = Duration::from_secs(40);
@@ -16,6 +17,12 @@ const SEED_COUNT: u64 = 10;
 
 pub fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
+}
+
+/// The set of dedicated witnesses has three members.
+pub fn configure_spare_witnesses(spare_count: usize) -> Config {
+    let fencer = FencerConfig { witness_limit: 3, ..FencerConfig::default() };
+    Config { witness_count: 3 + spare_count, fencer, ..Config::default() }
 }
 
 /// `vm` has the policies `shared` and `web`, and runs on `source`. `bystander` has `shared` and `db`, and runs on `third`.
@@ -51,7 +58,7 @@ pub fn run_scenario_once(config: Config, seed: u64, script: impl FnOnce(&mut Sce
     let cluster = Cluster::new(Config { is_traced: std::env::var_os("SIMULATION_TRACE").is_some(), ..config }, seed);
     let source = cluster.list_hosts().start;
     let mut scenario = Scenario { cluster, source, target: source + 1, third: source + 2, serial: 0 };
-    scenario.wait(Duration::from_secs(2) + config.snapshot_duration);
+    scenario.wait(Duration::from_secs(2));
     for policy in ["shared", "web", "db"] {
         scenario.change_policy(policy, Edit::Patch);
     }
@@ -167,6 +174,44 @@ impl Scenario {
         self.oracle.healthy_hosts = hosts.iter().map(|&host| self.get_identity(host).clone()).collect();
     }
 
+    /// Makes the oracle check P6 for every host, and returns them.
+    pub fn require_full_availability(&mut self) -> Vec<NodeId> {
+        let hosts: Vec<_> = self.list_hosts().collect();
+        self.require_availability(&hosts);
+        hosts
+    }
+
+    /// Returns the store nodes and the dedicated relays.
+    pub fn list_relays(&self) -> Range<NodeId> {
+        0..self.list_dedicated_relays().end
+    }
+
+    /// Returns the members of the current set of dedicated witnesses.
+    pub fn list_witness_members(&self) -> Vec<NodeId> {
+        self.get_state().list_dedicated_witnesses().map(|member| self.find_node(&member.address)).collect()
+    }
+
+    /// Blocks what each of `senders` sends to `receiver`.
+    pub fn block_senders(&mut self, senders: impl IntoIterator<Item = NodeId>, receiver: NodeId) {
+        senders.into_iter().for_each(|sender| self.inject(Fault::Blocked(sender, receiver)));
+    }
+
+    /// Blocks what `sender` sends to each of `receivers`.
+    pub fn block_receivers(&mut self, sender: NodeId, receivers: impl IntoIterator<Item = NodeId>) {
+        receivers.into_iter().for_each(|receiver| self.inject(Fault::Blocked(sender, receiver)));
+    }
+
+    pub fn stop_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>, exit: Exit) {
+        nodes.into_iter().for_each(|node| self.inject(Fault::Stopped(node, exit)));
+    }
+
+    /// Waits until the count of `name` grows.
+    #[track_caller]
+    pub fn wait_for_event(&mut self, timeout: Duration, name: &str) -> Duration {
+        let count = self.get_count(name);
+        self.run_until(timeout, |cluster| cluster.get_count(name) > count).unwrap()
+    }
+
     /// Returns the epoch and version at which `vm` forwards.
     pub fn get_gate(&self, vm: &str) -> Option<(Epoch, Revision)> {
         self.oracle.find_forwarder(vm, self.get_time()).map(|(_, gate)| (gate.epoch, gate.version))
@@ -175,6 +220,10 @@ impl Scenario {
     pub fn has_policy(&self, host: NodeId, policy: &str) -> bool {
         self.find_agent(host).unwrap().get_policy_rules(&parse_id(policy)).is_some()
     }
+}
+
+pub fn build_mask(nodes: impl IntoIterator<Item = NodeId>) -> u64 {
+    nodes.into_iter().map(|node| 1 << node).sum()
 }
 
 /// Returns the host that forwards `vm`.

@@ -5,7 +5,7 @@ use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig};
 use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Condition;
 use epochwall_protocol::state::Decision;
-use epochwall_simulation::cluster::{Config, Exit, Fault};
+use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault};
 use epochwall_simulation::workload::{Edit, LinearIndex, parse_id, put_vm};
 
 use crate::scenario::*;
@@ -38,40 +38,30 @@ fn silent_session_that_nothing_waits_on_resumes() {
 }
 
 #[test]
-fn idle_host_advances_its_revision_with_each_renewal() {
+fn host_that_renews_but_receives_nothing_costs_a_change_one_lease() {
     run_scenario(Config::default(), |scenario| {
-        let revision = scenario.enforce_change("db", TIMEOUT);
-        scenario.wait(LEASE / 2);
-        assert!(scenario.find_agent(scenario.source).unwrap().get_applied_revision() >= revision);
+        let (source, relays) = (scenario.source, scenario.list_dedicated_relays());
+        scenario.block_senders(scenario.list_stores().chain(relays), source);
+        scenario.enforce_change("web", LEASE + millis(500));
+        assert_eq!(scenario.get_gate("vm"), None);
     });
 }
 
 #[test]
-fn host_that_renews_but_applies_nothing_is_expired() {
-    run_scenario(Config { relay_count: 0, ..Config::default() }, |scenario| {
-        let (source, follower) = (scenario.source, (scenario.get_leader().unwrap() + 1) % 3);
-        scenario
-            .list_stores()
-            .filter(|&store| store != follower)
-            .for_each(|store| scenario.inject(Fault::Blocked(source, store)));
-        scenario.wait(LEASE * 2);
-        scenario.wait_for_gate(TIMEOUT, source);
-        scenario.inject(Fault::StalledApply(follower));
-        scenario.enforce_change("web", LEASE * 2 + millis(500));
-    });
-}
-
-#[test]
-fn stalled_build_closes_only_its_own_gate_after_half_a_lease() {
+fn stalled_build_closes_only_its_own_gate_once_the_floor_requires_it() {
     run_scenario(Config::default(), |scenario| {
         let source = scenario.source;
         scenario.place("bystander", source);
         scenario.converge();
+        let dropped_time = scenario.find_agent(source).unwrap().get_dropped_vm_time();
         scenario.inject(Fault::StalledBuilds(source));
         let revision = scenario.change_policy("web", Edit::Build);
-        assert!(
-            scenario.wait_for(LEASE / 2 + millis(100), Condition::Acknowledged(revision)) > LEASE / 2 - millis(100)
-        );
+        assert!(scenario.wait_for(LEASE * 2, Condition::Acknowledged(revision)) > LEASE);
+        assert_eq!(scenario.find_agent(source).unwrap().get_dropped_vm_time().as_secs(), dropped_time.as_secs());
+        let start = scenario.get_time();
+        let is_done =
+            |cluster: &Cluster| find_host(cluster, "bystander").is_none() || cluster.get_time() > start + LEASE;
+        scenario.run_until(TIMEOUT, is_done).unwrap();
         assert_eq!((find_host(scenario, "vm"), find_host(scenario, "bystander")), (None, Some(source)));
     });
 }
