@@ -9,6 +9,7 @@ pub mod budget;
 pub mod command;
 pub mod leader;
 pub mod lease;
+pub mod lineage;
 pub mod messages;
 pub mod relay;
 pub mod released;

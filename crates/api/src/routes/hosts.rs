@@ -7,12 +7,13 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::types::{Change, ChangeState, Fence, Host, HostFilter, HostState, Page, PageQuery};
 use epochwall_policy::Id;
+use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Leader;
 use epochwall_protocol::state::State;
 use epochwall_protocol::store::Replica;
 use epochwall_protocol::{HostIndex, Time};
 use epochwall_store::Store;
-use tokio::time::Instant;
+use tokio::time::timeout_at;
 
 use super::ROWS_PER_LOCK;
 use crate::call::{Call, CallExtension, encode_json};
@@ -110,14 +111,18 @@ pub async fn fence_host(Extension(call): CallExtension, PathId(id): PathId) -> R
 
 /// Answers once `has_ended` holds on the leader, or with `timeout_detail`.
 pub async fn wait_for_fence(call: &Call, has_ended: impl Fn(&State) -> bool, timeout_detail: &str) -> Result<Response> {
-    loop {
-        let ended_revision = call.api.store.read_leader(|_, state, _| has_ended(state).then_some(state.revision));
-        match ended_revision.map_err(|error| ApiError::from(error).with_unknown_state())? {
-            Some(revision) => return Ok(encode_json(&Change::new(revision, ChangeState::Enforced))),
-            None if Instant::now() < call.deadline => tokio::time::sleep(FENCE_POLL_INTERVAL).await,
-            None => return Err(ApiError::timeout(timeout_detail).with_unknown_state()),
+    let store = &call.api.store;
+    let wait_until_ended = async {
+        while !store.read_leader(|_, state, _| has_ended(state))? {
+            tokio::time::sleep(FENCE_POLL_INTERVAL).await;
         }
-    }
+        // The newest revision may be another caller's pending change, so the answer names an entry that changes nothing.
+        store.submit(Command::Acknowledge { through: 0, except: Vec::new() }.into(), || ()).await
+    };
+    let result = timeout_at(call.deadline, wait_until_ended).await;
+    let result = result.map_err(|_| ApiError::timeout(timeout_detail));
+    let outcome = result.and_then(|result| Ok(result?)).map_err(ApiError::with_unknown_state)?;
+    Ok(encode_json(&Change::new(outcome.revision, ChangeState::Enforced)))
 }
 
 fn find_host(state: &State, id: &Id) -> Result<HostIndex> {

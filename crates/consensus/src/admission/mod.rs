@@ -3,7 +3,8 @@
 //! 1. The high-water mark proves that the disk has lost nothing: it resumes its Raft id.
 //! 2. There is a leader: it takes a new Raft id, and the leader replaces the old one by a membership change.
 //! 3. There is no leader and every voter answers: it resumes its voter id with the highest vote, and supports only
-//!    candidates whose logs are as advanced as the most advanced one.
+//!    candidates whose logs are as advanced as the most advanced one. If a majority lacks marks, it starts a new era
+//!    (see [`TERMS_PER_ERA`](crate::TERMS_PER_ERA)).
 
 mod decision;
 mod survey;
@@ -189,6 +190,7 @@ async fn start_instance(
         required_log_id: required_log_id.into(),
         is_excluded: false.into(),
         is_campaign_delayed: false.into(),
+        suspected_since: Default::default(),
     });
     if required_log_id.is_none() {
         enable_instance(node, &instance).await?;
@@ -201,7 +203,6 @@ async fn start_instance(
 async fn enable_instance(node: &Node, instance: &Instance) -> anyhow::Result<()> {
     node.storage.log.set_mark_owner(Some((instance.cluster_id, instance.raft_id))).await?;
     *instance.required_log_id.lock() = None;
-    instance.update_campaign_permission();
     let is_sole_voter = |membership: &_| is_voter(membership, instance.raft_id) && membership.voter_ids().count() == 1;
     if node.storage.get_membership().as_ref().is_some_and(is_sole_voter) {
         instance.raft.trigger().elect(false).await?;

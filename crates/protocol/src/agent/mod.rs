@@ -133,6 +133,8 @@ pub struct Agent<I> {
     config: AgentConfig,
     uplinks: uplinks::Uplinks,
     secrets: session::Secrets,
+    /// The position and the lease duration of the last session that was abandoned.
+    abandoned_session: Option<(crate::lineage::Position, std::time::Duration)>,
     session: Option<session::Session>,
     /// When the request to open or end the session is next sent.
     request_at: Time,
@@ -171,6 +173,7 @@ impl<I: RuleIndex> Agent<I> {
             uplinks: uplinks::Uplinks::new(&config),
             config,
             secrets: session::Secrets::new(secrets),
+            abandoned_session: None,
             session: None,
             request_at: Time::ZERO,
             is_stopping: false,

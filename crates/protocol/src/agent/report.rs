@@ -118,8 +118,16 @@ impl<I: RuleIndex> Agent<I> {
         }
         let sequence = session.report.as_ref().map_or(0, |old| old.sequence) + 1;
         let received = session.received;
-        session.report =
-            Some(Report { session: session.key, sequence, received, lagging, preparing, statuses, dropped_vm_ms });
+        session.report = Some(Report {
+            session: session.key,
+            sequence,
+            era: session.era,
+            received,
+            lagging,
+            preparing,
+            statuses,
+            dropped_vm_ms,
+        });
         true
     }
 }

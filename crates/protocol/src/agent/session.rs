@@ -8,6 +8,7 @@ use super::fetches::Fetches;
 use super::{Agent, AgentAction, RuleIndex};
 use crate::command::{SessionRequest, SessionSecret};
 use crate::lease::{Renewer, RenewerAction, WitnessView};
+use crate::lineage::{Era, Position};
 use crate::messages::{AgentToRelay, ChainedEffect, Report, SessionKey, SessionOffer};
 use crate::timing::SESSION_RETRY_INTERVAL;
 use crate::{HistoryId, Revision, Time, compute_digest};
@@ -25,6 +26,7 @@ pub(super) struct Session {
     pub lease_deadline: Time,
     /// The revision of the agent's view.
     pub received: Revision,
+    pub era: Era,
     pub report: Option<Report>,
     /// Effects that have overtaken their predecessor, by its revision.
     #[serde(skip)]
@@ -33,7 +35,19 @@ pub(super) struct Session {
 
 impl Session {
     pub fn new(key: SessionKey, lease_deadline: Time, received: Revision) -> Self {
-        Self { key, renewer: None, lease_deadline, received, report: None, early_effects: BTreeMap::new() }
+        Self { key, renewer: None, lease_deadline, received, era: 0, report: None, early_effects: BTreeMap::new() }
+    }
+
+    pub fn get_position(&self) -> Position {
+        Position { history: self.key.history, era: self.era, revision: self.received }
+    }
+
+    /// Late effects of the previous era may stem from lost entries.
+    pub fn enter_era(&mut self, era: Era) {
+        if std::mem::replace(&mut self.era, era) != era {
+            self.early_effects.clear();
+        }
+        self.renewer.iter_mut().for_each(|renewer| renewer.set_era(era));
     }
 
     pub fn take_next_early_effect(&mut self) -> Option<ChainedEffect> {
@@ -147,7 +161,9 @@ impl<I: RuleIndex> Agent<I> {
     /// The next request proves the session abandoned. It is sent only after the gates have closed.
     fn abandon_session(&mut self) {
         self.discard_vms();
-        self.session = None;
+        self.abandoned_session = self.session.take().map(|session| {
+            (session.get_position(), session.renewer.as_ref().map_or(Time::ZERO, Renewer::get_lease_duration))
+        });
         self.request_at = Time::ZERO;
         self.fetches.expire_preparations(&mut self.policies, Time::MAX);
         self.fetches = Fetches::default();
@@ -202,6 +218,10 @@ impl<I: RuleIndex> Agent<I> {
                 handoff_address: self.config.handoff_address.clone(),
             }),
         };
-        self.actions.extend(self.uplinks.list_ready_links().map(|link| AgentAction::Send(link, request.clone())));
+        let abandoned_session = self.abandoned_session.filter(|_| self.session.is_none());
+        let notice = abandoned_session.map(|(position, lease)| AgentToRelay::Abandoned { position, lease });
+        for message in notice.into_iter().chain([request]) {
+            self.actions.extend(self.uplinks.list_ready_links().map(|link| AgentAction::Send(link, message.clone())));
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use super::policies::PolicyUpdate;
 use super::{Agent, IndexReplacement, RuleIndex};
+use crate::lineage::Position;
 use crate::messages::{ChainedEffect, Effect, EffectKind, HostState, PolicyAnnouncement, PolicySource, RuleChanges};
 use crate::{Revision, Time};
 
@@ -28,7 +29,7 @@ impl<I: RuleIndex> Agent<I> {
             return self.apply_host_state(effect, state, now);
         }
         let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
-        if effect.history != session.key.history || effect.revision <= session.received {
+        if (effect.history, effect.era) != (session.key.history, session.era) || effect.revision <= session.received {
             return;
         }
         if chained.previous > session.received {
@@ -47,14 +48,18 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     fn apply_host_state(&mut self, effect: &Effect, state: &HostState, now: Time) {
-        let position = (effect.history, effect.revision);
-        if self.session.as_ref().is_some_and(|session| position < (session.key.history, session.received)) {
+        let is_applicable = |own: Position| {
+            (own.history, own.revision) <= (effect.history, effect.revision)
+                && !state.lineage.is_divergent(effect.history, own)
+        };
+        if self.session.as_ref().is_some_and(|session| !is_applicable(session.get_position())) {
             return;
         }
         if !self.adopt_session(effect.history, state.session.as_ref()) {
             return;
         }
         let session = self.session.as_mut().expect("adopt_session has succeeded");
+        session.enter_era(effect.era);
         let previous_revision = std::mem::replace(&mut session.received, effect.revision);
         let is_listed = |id| state.rules.vms.binary_search_by(|(other, _)| other.cmp(id)).is_ok();
         let removed_vms: Vec<_> = self.vms.keys().filter(|id| !is_listed(id)).cloned().collect();

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use super::hedging::HedgeDelays;
 use super::routes::{RelayIndex, Route, Routes};
 use crate::budget::MessageBudget;
+use crate::lineage::Position;
 use crate::messages::{Delivery, Effect, EffectKind, HostState, RuleChanges};
 use crate::state::State;
 use crate::store::{EffectLog, Replica, build_host_state};
@@ -104,8 +105,13 @@ impl Deliveries {
 
     /// Tells the agent of a host that the state does not know that it has no session.
     pub fn send_empty_state(&mut self, state: &State, route: Route) {
-        let kind = EffectKind::Host(Box::new(HostState { session: None, rules: RuleChanges::default() }));
-        self.add_target(route, 0, &Arc::new(Effect { history: state.history, revision: state.revision, kind }));
+        let host_state = HostState { session: None, rules: RuleChanges::default(), lineage: state.lineage.copy_eras() };
+        let Position { history, era, revision } = state.get_position();
+        self.add_target(
+            route,
+            0,
+            &Arc::new(Effect { history, era, revision, kind: EffectKind::Host(Box::new(host_state)) }),
+        );
     }
 
     /// Sends at once what the host lacks, because its route is new or has failed.

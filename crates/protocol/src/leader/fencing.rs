@@ -9,6 +9,7 @@ use super::delivery::Deliveries;
 use super::reports::Reports;
 use super::routes::Routes;
 use crate::lease::{AwaitedChanges, Fencer, FencerConfig, FencerInput, LISTING_DELAY, LateHost, SetStatus};
+use crate::lineage::Continuity;
 use crate::state::{GrantState, State};
 use crate::timing::SESSION_RETRY_INTERVAL;
 use crate::{HostIndex, Revision, Time};
@@ -37,6 +38,8 @@ impl Progress<'_> {
 #[derive(Clone, Debug)]
 pub(super) struct Fencing {
     pub fencer: Fencer,
+    /// No host counts as late. The witnesses are still managed.
+    pub is_paused: bool,
     /// When a new agent last asked for a session while another one was live.
     open_requests: BTreeMap<HostIndex, Time>,
     /// Each host's oldest revocation, with the time at which this leader first saw it.
@@ -45,7 +48,12 @@ pub(super) struct Fencing {
 
 impl Fencing {
     pub fn new(config: FencerConfig, now: Time) -> Self {
-        Self { fencer: Fencer::new(config, now), open_requests: BTreeMap::new(), revocations: BTreeMap::new() }
+        Self {
+            fencer: Fencer::new(config, now),
+            is_paused: false,
+            open_requests: BTreeMap::new(),
+            revocations: BTreeMap::new(),
+        }
     }
 
     pub fn record_open_request(&mut self, host: HostIndex, now: Time) {
@@ -67,10 +75,19 @@ impl Fencing {
                 .flat_map(|cutoff| progress.acknowledgements.list_late_hosts(cutoff)),
         );
         hosts.extend(self.open_requests.keys().chain(self.revocations.keys()));
-        let late_hosts: Vec<_> =
-            hosts.into_iter().filter_map(|host| self.describe_host(state, progress, host)).collect();
+        let late_hosts: Vec<_> = hosts
+            .into_iter()
+            .filter(|_| !self.is_paused)
+            .filter_map(|host| self.describe_host(state, progress, host))
+            .collect();
+        // After a recovery, sessions that the log does not know may still use any set.
+        let has_unknown_sessions = state.lineage.continuity == Continuity::Recovered;
         let pending_views = state.leases.list_sets().iter().filter_map(|set| match set.status {
-            SetStatus::Replaced { revision } if progress.acknowledgements.is_pending(revision) => Some(revision - 1),
+            SetStatus::Replaced { revision }
+                if has_unknown_sessions || progress.acknowledgements.is_pending(revision) =>
+            {
+                Some(revision - 1)
+            }
             _ => None,
         });
         let input = FencerInput {

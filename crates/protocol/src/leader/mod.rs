@@ -14,9 +14,11 @@ mod recovery;
 mod reports;
 mod routes;
 mod status;
+mod verification;
 mod watches;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use epochwall_policy::Id;
 
@@ -30,10 +32,13 @@ use self::recovery::Recoveries;
 use self::reports::Reports;
 use self::routes::{RelayIndex, Route, Routes};
 pub use self::status::{AwaitedHost, ChangeStatus, DeliveryStatistics, HostStatus, RelayStatus};
+pub use self::verification::Suspension;
+use self::verification::Verification;
 use self::watches::Watches;
 pub use self::watches::{ChangeTrace, Condition, LastHop, Resolution, WatchId};
 use crate::command::{Command, SessionRequest};
 use crate::lease::{ClusterSecret, FencerAction, FencerConfig, LeaseCommand, SetKind, WitnessToStore};
+use crate::lineage::Position;
 use crate::messages::{Hello, HostBatch, HostEvent, Report, StoreToRelay};
 use crate::state::{Effects, State};
 use crate::store::{RelayLinks, Replica, StoreAction};
@@ -66,6 +71,7 @@ pub struct Leader {
     recoveries: Recoveries,
     directory: DirectoryPublisher,
     fencing: Fencing,
+    pub(crate) verification: Verification,
     secret_timer: ProposalTimer,
     /// Keyed by the session's nonce.
     open_timers: ProposalTimers<[u8; 32]>,
@@ -92,6 +98,7 @@ impl Leader {
             recoveries: Recoveries::default(),
             directory: DirectoryPublisher::new(now),
             fencing: Fencing::new(config.fencer, now),
+            verification: Verification::new(state, &Acknowledgements::default(), now),
             secret_timer: ProposalTimer::default(),
             open_timers: ProposalTimers::default(),
             retirement_timers: ProposalTimers::default(),
@@ -111,6 +118,10 @@ impl Leader {
         self.term
     }
 
+    pub fn get_suspension(&self) -> Option<&Suspension> {
+        self.verification.get_suspension()
+    }
+
     /// Emits [`StoreAction::Resolve`] once `condition` is decided, which may be at once.
     pub fn watch(&mut self, state: &State, watch: WatchId, condition: Condition) {
         let is_met = match &condition {
@@ -128,9 +139,7 @@ impl Leader {
 
     /// Returns whether `revision` is applied and nothing that it changed is still awaited.
     pub fn is_acknowledged(&self, state: &State, revision: Revision) -> bool {
-        revision <= state.revision
-            && !self.acknowledgements.is_pending(revision)
-            && !state.leases.has_leases_of_other_history()
+        revision <= state.revision && !self.acknowledgements.is_pending(revision) && self.get_suspension().is_none()
     }
 
     /// Expires `session` without the witnesses' confirmation.
@@ -163,6 +172,7 @@ impl Leader {
             } else {
                 self.evaluate_relays(replica, relays, now);
             }
+            self.verify_history(&replica.state, now);
             self.make_proposals(&replica.state, now);
             self.fence_late_hosts(replica, voters, now);
             self.preparations.expire_waits(&self.deliveries, now);
@@ -202,6 +212,9 @@ impl Leader {
         message: &WitnessToStore,
         now: Time,
     ) {
+        if let WitnessToStore::Status(status) = message {
+            self.verification.record_witness_status(&replica.state, id, status, now);
+        }
         self.fencing.fencer.handle_message(&replica.state.leases, link, id, kind, message, now);
         self.perform_fencer_actions(&replica.state, now);
     }
@@ -259,6 +272,14 @@ impl Leader {
         }
         if state.leases.get_revision() == state.revision {
             self.tick_at = now;
+        }
+    }
+
+    fn verify_history(&mut self, state: &State, now: Time) {
+        let was_suspended = self.get_suspension().is_some();
+        self.actions
+            .extend(self.verification.handle_tick(state, &self.acknowledgements, now).map(StoreAction::Propose));
+        if was_suspended && self.get_suspension().is_none() {
             for revision in self.watches.list_watched_revisions() {
                 if self.is_acknowledged(state, revision) && !self.preparations.is_pending(revision) {
                     self.watches.resolve_revision(revision, None);
@@ -276,6 +297,10 @@ impl Leader {
                     self.deliveries.resume_host(replica, &mut self.routes, host, now);
                 }
             }
+            (HostEvent::Abandoned { position, lease }, _) => self.record_host_position(state, route, position, lease),
+            (HostEvent::Report(report), _) if state.is_divergent(report.get_position()) => {
+                self.record_host_position(state, route, report.get_position(), Duration::ZERO);
+            }
             (HostEvent::Open(request), _) => self.handle_open(state, route, request, now),
             (HostEvent::End(session), Some(host)) => match state.is_session_live(host, session) {
                 true => self.propose(Command::EndSession { host, session: session.id }),
@@ -291,6 +316,12 @@ impl Leader {
         }
     }
 
+    fn record_host_position(&mut self, state: &State, route: Route, position: Position, lease: Duration) {
+        if let Some(id) = self.routes.find_host_id(state, route) {
+            self.verification.record_host_position(state, id, position, lease);
+        }
+    }
+
     fn handle_open(&mut self, state: &State, route: Route, request: SessionRequest, now: Time) {
         let Some(id) = self.routes.find_host_id(state, route).cloned() else { return };
         if let Some(host) = self.routes.find_host(route)
@@ -302,7 +333,7 @@ impl Leader {
                 false => self.fencing.record_open_request(host, now),
             };
         }
-        if !state.leases.has_leases_of_other_history() && self.open_timers.claim_proposal(request.nonce, now) {
+        if self.get_suspension().is_none() && self.open_timers.claim_proposal(request.nonce, now) {
             self.propose(Command::OpenSession { host: id, request });
         }
     }
@@ -363,12 +394,17 @@ impl Leader {
             self.propose(Command::Lease(LeaseCommand::InstallSecret(self.config.secret)));
         }
         state.get_revoked_grants().keys().for_each(|&host| self.retire_grants(state, host, now));
-        let recoveries = self.recoveries.plan_recoveries(state, &self.reports, now);
-        self.actions.extend(recoveries.into_iter().map(StoreAction::Propose));
+        if self.get_suspension().is_none() {
+            let recoveries = self.recoveries.plan_recoveries(state, &self.reports, now);
+            self.actions.extend(recoveries.into_iter().map(StoreAction::Propose));
+        }
         self.actions.extend(self.acknowledgements.plan_log_entry(state, now).map(StoreAction::Propose));
     }
 
     fn retire_grants(&mut self, state: &State, host: HostIndex, now: Time) {
+        if self.get_suspension().is_some() {
+            return;
+        }
         for (vm, epoch, handoff) in self.reports.list_released_grants(state, host) {
             if self.retirement_timers.claim_proposal((vm.clone(), epoch), now) {
                 self.propose(Command::RetireGrant { vm, epoch, handoff });
@@ -379,6 +415,8 @@ impl Leader {
     fn fence_late_hosts(&mut self, replica: &Replica, voters: &[Id], now: Time) {
         let Self { acknowledgements, deliveries, reports, routes, .. } = self;
         let progress = Progress { acknowledgements, deliveries, reports, routes };
+        // A stopped store acknowledges nothing, so a fence would only drop traffic.
+        self.fencing.is_paused = self.verification.is_stopped();
         self.fencing.handle_tick(&replica.state, &progress, self.directory.can_blame_hosts(now), voters, now);
         self.perform_fencer_actions(&replica.state, now);
     }

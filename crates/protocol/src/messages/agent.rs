@@ -2,12 +2,14 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use super::{Body, BodyKey, ChainedEffect, SessionKey};
 use crate::command::{HandoffResult, SessionRequest};
+use crate::lineage::{Era, Position};
 use crate::{Epoch, HistoryId, Revision, Term};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +31,11 @@ pub enum AgentToRelay {
     /// Answers each body, so that the relay sends the next.
     BodyReceived,
     Ping,
+    /// Precedes `Open`, and describes the agent's last session.
+    Abandoned {
+        position: Position,
+        lease: Duration,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +53,7 @@ pub struct Report {
     pub session: SessionKey,
     /// Grows whenever a VM's view, or a field other than `received`, changes.
     pub sequence: u64,
+    pub era: Era,
     /// The agent has applied its effects up to this revision, and released every grant that they revoke.
     pub received: Revision,
     /// Every change up to `received` is enforced, apart from those in these sorted ranges.
@@ -59,6 +67,10 @@ pub struct Report {
 }
 
 impl Report {
+    pub fn get_position(&self) -> Position {
+        Position { history: self.session.history, era: self.era, revision: self.received }
+    }
+
     /// Returns the revision through which every change is enforced.
     pub fn get_enforced_revision(&self) -> Revision {
         self.lagging.first().map_or(self.received, |range| self.received.min(range.start().saturating_sub(1)))

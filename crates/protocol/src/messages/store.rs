@@ -1,6 +1,7 @@
 //! The messages between a relay and a store node.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochwall_policy::Id;
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{BodyKey, Directory, Effect, Report, SessionKey};
 use crate::command::SessionRequest;
+use crate::lineage::Position;
 use crate::{HistoryId, Location, Revision, Term};
 
 /// A relay's number for a host. The relay's process never gives it to another host.
@@ -51,6 +53,10 @@ pub enum RelayToStore {
     Hello(Hello),
     Hosts(HostBatch),
     Fetch(BodyKey),
+    /// Tells a leader that the relay follows one of a later history or era.
+    LaterLeader(Position),
+    /// The relay has a link to a store node that has led an earlier history.
+    EarlierStore,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +87,10 @@ pub enum HostEvent {
     Open(SessionRequest),
     End(SessionKey),
     Report(Report),
+    Abandoned {
+        position: Position,
+        lease: Duration,
+    },
 }
 
 /// These hosts enforce every change through `revision`, and their reports say nothing else that is new.

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use epochwall_policy::Id;
 
+use crate::lineage::{Era, Position, get_era};
+use crate::messages::RelayToStore;
 use crate::timing::RELAY_DISCONNECT_TIMEOUT;
 use crate::{HistoryId, LinkId, Term, Time};
 
@@ -13,6 +15,8 @@ struct StoreLink {
     pinged_at: Time,
     /// The number of dedicated relays that answer this store node.
     relay_count: u32,
+    /// The history and era in which this store node last announced its leadership.
+    led_era: Option<(HistoryId, Era)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -26,7 +30,7 @@ pub(super) struct StoreLinks {
 
 impl StoreLinks {
     pub fn add_link(&mut self, link: LinkId, id: Id, now: Time) {
-        self.links.insert(link, StoreLink { id, pinged_at: now, relay_count: 0 });
+        self.links.insert(link, StoreLink { id, pinged_at: now, relay_count: 0, led_era: None });
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
@@ -43,6 +47,7 @@ impl StoreLinks {
 
     /// Returns false for a leader that a later one has replaced.
     pub fn follow_leader(&mut self, link: LinkId, history: HistoryId, term: Term) -> bool {
+        self.links.entry(link).and_modify(|store| store.led_era = Some((history, get_era(term))));
         let is_newest = (history, term) >= (self.history, self.term);
         if is_newest {
             self.leader_link = Some(link);
@@ -56,8 +61,20 @@ impl StoreLinks {
         self.leader_link
     }
 
-    pub fn get_history(&self) -> HistoryId {
-        self.history
+    /// Returns the history and era of the newest leader.
+    pub fn get_era(&self) -> (HistoryId, Era) {
+        (self.history, get_era(self.term))
+    }
+
+    /// Returns the messages that are due if the store node on `link` has led an earlier era than the newest leader. It
+    /// has been deposed, has lost that era, or belongs to a history that was replaced while it ran.
+    pub fn list_era_notices(&self, link: LinkId) -> Vec<(LinkId, RelayToStore)> {
+        let (history, era) = self.get_era();
+        let led_era = self.links.get(&link).and_then(|store| store.led_era).filter(|&led| led < (history, era));
+        let Some((led_history, _)) = led_era else { return Vec::new() };
+        let leader_link = self.leader_link.filter(|_| led_history < history);
+        let notice = (link, RelayToStore::LaterLeader(Position { history, era, revision: 0 }));
+        leader_link.map(|link| (link, RelayToStore::EarlierStore)).into_iter().chain([notice]).collect()
     }
 
     /// Returns the links on which a store node has pinged recently, each with its id.

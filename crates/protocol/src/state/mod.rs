@@ -2,6 +2,7 @@
 
 mod access;
 mod changes;
+mod continuity;
 mod history;
 mod indexes;
 mod key_map;
@@ -33,6 +34,7 @@ pub use self::uploads::{PolicyWrite, Upload, UploadChunk, UploadId, UploadPlan};
 pub use self::vm_edits::{BulkEdit, VmEdit};
 use crate::command::{Command, FEATURE_LEVEL, FeatureLevel, Outcome, Refusal, Request};
 use crate::lease::{LeaseTable, Member};
+use crate::lineage::{Continuity, Lineage};
 use crate::{HistoryId, HostIndex, Revision, Term};
 
 /// Freeing rules of this size takes over 10 µs.
@@ -45,6 +47,7 @@ pub struct Tables {
     pub feature_level: FeatureLevel,
     pub history: HistoryId,
     pub revision: Revision,
+    pub lineage: Lineage,
     pub leases: LeaseTable,
     #[serde(skip)]
     pub policies: OrdMap<Id, Arc<Policy>>,
@@ -75,6 +78,7 @@ impl Tables {
             feature_level: FEATURE_LEVEL,
             history,
             revision: 0,
+            lineage: Lineage::new(Continuity::Verified),
             leases: LeaseTable::new(history, lease),
             policies: OrdMap::new(),
             vms: OrdMap::new(),
@@ -133,6 +137,7 @@ pub struct Effects {
     /// Every live session must learn the new witness sets.
     pub has_new_witnesses: bool,
     pub has_new_secret: bool,
+    pub has_new_era: bool,
     pub preparation: Option<Preparation>,
     /// The revision that prepared the rules which this entry put in force.
     pub prepared_at: Option<Revision>,
@@ -175,7 +180,11 @@ impl From<Tables> for State {
 impl State {
     /// Applies the next entry, which was appended in `term`. Raft's own entries have no `request`.
     pub fn apply(&mut self, term: Term, request: Option<Request>) -> (Result<Outcome, Refusal>, Effects) {
+        let is_new_era = self.tables.lineage.record_term(term, self.tables.revision);
         self.tables.revision += 1;
+        if is_new_era {
+            self.start_era();
+        }
         self.free_uploads_of_other_terms(term);
         if let Some(request) = &request {
             self.tables.feature_level = self.feature_level.max(request.feature_level);
@@ -225,6 +234,8 @@ impl State {
             Command::ExpireSessions { sessions, .. } => return self.end_sessions(&sessions),
             Command::RetireGrant { vm, epoch, handoff } => return self.retire_grant(vm, epoch, handoff),
             Command::Acknowledge { through, except } => return self.acknowledge_changes(through, &except),
+            Command::VerifyHistory { era } => return self.verify_history(era),
+            Command::StopHistory { proof } => return self.stop_history(proof),
             Command::PrepareUpload { upload } => return self.prepare_upload(upload),
             Command::PrepareAttachment { vm, policies } => return self.prepare_attachment(&vm, &policies),
             Command::InstallReleasedWitnesses { members } => return self.install_released_witnesses(members),

@@ -226,7 +226,13 @@ impl StoreNode {
                 }
                 leader.handle_host_batch(replica, link, batch, now);
             }
-            (RelayToStore::Hello(_) | RelayToStore::Hosts(_), None) => {}
+            (RelayToStore::LaterLeader(position), Some((leader, replica))) => {
+                leader.verification.record_position(&replica.state, &relay.id, position);
+            }
+            (RelayToStore::EarlierStore, Some((leader, replica))) => {
+                leader.verification.record_earlier_store(&replica.state, relay.id.clone(), now);
+            }
+            (_, None) => {}
         }
     }
 

@@ -23,8 +23,8 @@ pub fn build_host_state(state: &State, host: HostIndex) -> Option<Effect> {
     };
     let vms = state.get_host_vms(host).iter().filter(|_| session.is_some());
     let rules = build_rule_changes(state, host, vms, []);
-    let kind = EffectKind::Host(Box::new(HostState { session, rules }));
-    Some(Effect { history: state.history, revision: state.revision, kind })
+    let kind = EffectKind::Host(Box::new(HostState { session, rules, lineage: state.lineage.copy_eras() }));
+    Some(Effect { history: state.history, era: state.lineage.get_era(), revision: state.revision, kind })
 }
 
 /// Describes `vms` as `host` sees them, with their policies and `policies`.
@@ -63,7 +63,9 @@ pub fn announce_policy(tables: &Tables, id: &Id) -> PolicyAnnouncement {
 }
 
 pub fn build_body_key(tables: &Tables, policy: &Id, revision: Revision) -> BodyKey {
-    let message = [&tables.history.to_le_bytes(), &revision.to_le_bytes(), policy.as_str().as_bytes()].concat();
+    // Relays cache bodies by their keys, and a later era may reuse the revision of a lost entry.
+    let position = [tables.history, tables.lineage.find_era(revision), revision].map(u64::to_le_bytes);
+    let message = [position.as_flattened(), policy.as_str().as_bytes()].concat();
     // Installing the secret ends every chain, so no host receives a key from before it.
     let digest = tables.leases.compute_keyed_digest("body", &message).unwrap_or_default();
     BodyKey {
