@@ -395,7 +395,7 @@ impl Leader {
         }
         state.get_revoked_grants().keys().for_each(|&host| self.retire_grants(state, host, now));
         if self.get_suspension().is_none() {
-            let recoveries = self.recoveries.plan_recoveries(state, &self.reports, now);
+            let recoveries = self.recoveries.plan_recoveries(state, &self.reports, &self.fencing.fencer, now);
             self.actions.extend(recoveries.into_iter().map(StoreAction::Propose));
         }
         self.actions.extend(self.acknowledgements.plan_log_entry(state, now).map(StoreAction::Propose));

@@ -10,6 +10,7 @@ use epochwall_policy::Id;
 use super::proposals::ProposalTimer;
 use super::reports::Reports;
 use crate::command::Command;
+use crate::lease::Fencer;
 use crate::state::{Migration, State};
 use crate::{Epoch, Revision, Time};
 
@@ -27,7 +28,7 @@ struct Recovery {
 }
 
 impl Recoveries {
-    pub fn plan_recoveries(&mut self, state: &State, reports: &Reports, now: Time) -> Vec<Command> {
+    pub fn plan_recoveries(&mut self, state: &State, reports: &Reports, fencer: &Fencer, now: Time) -> Vec<Command> {
         let mut previous = std::mem::take(&mut self.0);
         let mut commands = Vec::new();
         for id in state.get_migrating_vms() {
@@ -42,6 +43,10 @@ impl Recoveries {
                 deadline: now + state.leases.get_lease(),
                 timer: ProposalTimer::default(),
             });
+            // A target that has not renewed for a lease forwards nothing, so its report is not waited for.
+            if fencer.get_silence(migration.target, now).is_some_and(|silence| silence >= state.leases.get_lease()) {
+                recovery.deadline = now;
+            }
             if recovery.is_due(state, reports, &id, migration, now) && recovery.timer.claim_proposal(now) {
                 commands.push(Command::RecoverSource { id, epoch: migration.epoch });
             }

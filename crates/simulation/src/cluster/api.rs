@@ -6,6 +6,7 @@ use std::time::Duration;
 use epochwall_protocol::command::{Command, Idempotency, Outcome, Refusal, Request};
 use epochwall_protocol::leader::{ChangeStatus, Condition, WatchId};
 use epochwall_protocol::lease::{LeaseCommand, SetStatus};
+use epochwall_protocol::lineage::Continuity;
 use epochwall_protocol::{Revision, Term};
 
 use super::staging::StagedWrites;
@@ -96,6 +97,9 @@ impl Cluster {
         }
         if let Some((id, vm)) = state.vms.iter().find(|(_, vm)| !vm.is_settled()) {
             return Err(format!("{id} has the grants {:?}", vm.grants));
+        }
+        if state.lineage.continuity != Continuity::Verified {
+            return Err(format!("the history is {:?}", state.lineage.continuity));
         }
         let sets = state.leases.list_sets();
         if !state.unacknowledged.is_empty() || sets.iter().any(|set| set.status != SetStatus::Current) {

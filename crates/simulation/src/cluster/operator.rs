@@ -1,6 +1,5 @@
 //! What an operator does: forced expiries, backups and restores.
 
-use epochwall_protocol::add_drift_margin;
 use epochwall_protocol::state::{State, Tables};
 
 use super::raft::Raft;
@@ -33,18 +32,12 @@ impl Cluster {
         Backup(Tables::clone(self.get_state()), self.oracle.ledger.clone())
     }
 
-    /// Stops every store node, and starts a new history. Relays and hosts keep running.
-    pub fn restore_backup(&mut self, Backup(tables, ledger): Backup) -> Result<(), String> {
-        let is_known = |set| tables.leases.list_sets().contains(set);
-        let is_covered = self.get_state().leases.list_sets().iter().all(is_known)
-            && self.get_state().leases.get_lease() <= tables.leases.get_lease();
-        let nodes: Vec<_> = self.list_stores().chain(self.list_dedicated_witnesses().filter(|_| !is_covered)).collect();
-        self.repairs.retain(|(_, fault)| !matches!(fault, Fault::Stopped(node, _) if nodes.contains(node)));
-        let outage: Vec<_> = nodes.into_iter().map(|node| Fault::Stopped(node, Exit::Crash)).collect();
+    /// Stops every store node, and starts a new history. Relays, dedicated witnesses and hosts keep running.
+    pub fn restore_backup(&mut self, Backup(tables, ledger): Backup) {
+        let stores = self.list_stores();
+        self.repairs.retain(|(_, fault)| !matches!(fault, Fault::Stopped(node, _) if stores.contains(node)));
+        let outage: Vec<_> = stores.map(|node| Fault::Stopped(node, Exit::Crash)).collect();
         outage.iter().for_each(|&fault| self.inject(fault));
-        if !is_covered {
-            self.run_for(add_drift_margin(std::time::Duration::from_secs(10)))?;
-        }
         let history = (self.get_state().revision / HISTORY_SPACING + 1) * HISTORY_SPACING;
         let tables = State::from(tables).start_history(history);
         self.trace(0, format_args!("RESTORE {tables:?}"));
@@ -54,6 +47,5 @@ impl Cluster {
         self.stores.fill_with(|| Store::new(tables.clone()));
         self.api.cancel_watches();
         outage.iter().for_each(|&fault| self.repair(fault));
-        Ok(())
     }
 }

@@ -176,7 +176,7 @@ impl Oracle {
     /// The request claims that the host enforces every change through a revision.
     pub fn record_lease_request(&mut self, process: ProcessId, request: &Datagram) {
         let (fields, _) = request.as_chunks();
-        let [history, claimed] = [1, 3].map(|index| u64::from_le_bytes(fields[index]));
+        let [history, claimed] = [1, 4].map(|index| u64::from_le_bytes(fields[index]));
         let result = self.check_enforcement(process, history, claimed, &[]);
         self.record_result(result);
     }

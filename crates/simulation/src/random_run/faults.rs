@@ -124,14 +124,15 @@ impl Run {
             | Kind::Restore
             | Kind::ChangeLease
             | Kind::Repair => {
-                return self.inject_instant_fault(kind, store, host, node);
+                self.inject_instant_fault(kind, store, host, node);
+                return Ok(());
             }
         };
         self.inject_for_random_duration(faults);
         Ok(())
     }
 
-    fn inject_instant_fault(&mut self, kind: Kind, store: NodeId, host: NodeId, node: NodeId) -> Result<(), String> {
+    fn inject_instant_fault(&mut self, kind: Kind, store: NodeId, host: NodeId, node: NodeId) {
         let cluster = &mut self.cluster;
         match kind {
             Kind::Elect => {
@@ -159,12 +160,11 @@ impl Run {
             }
             Kind::ForceExpiry if cluster.is_host_stopped(host) => cluster.force_expiry(host),
             Kind::Restore => match self.backup.take() {
-                Some(backup) => cluster.restore_backup(backup)?,
+                Some(backup) => cluster.restore_backup(backup),
                 None => self.backup = Some(cluster.take_backup()),
             },
             _ => {}
         }
-        Ok(())
     }
 
     fn inject_tolerable_fault(&mut self) {

@@ -27,7 +27,8 @@ fn traffic_survives_ten_minutes_without_the_store_the_relays_and_one_witness() {
             scenario.wait_for_gate(millis(2), target);
             scenario.wait(Duration::from_secs(200));
             scenario.list_stores().for_each(|store| scenario.repair(Fault::Stopped(store, exit)));
-            scenario.enforce_change("shared", Duration::from_secs(5));
+            scenario.wait(LEASE);
+            scenario.enforce_change("shared", millis(50));
             scenario.finish(epoch, Decision::Cutover);
             scenario.wait(LEASE * 4);
             assert_eq!(names.map(|name| scenario.get_count(name)), before);
@@ -130,7 +131,7 @@ fn restore_fences_a_host_that_still_holds_a_later_epoch() {
         let backup = scenario.take_backup();
         scenario.migrate(source, target);
         let revision = scenario.enforce_change("web", TIMEOUT);
-        scenario.restore_backup(backup).unwrap();
+        scenario.restore_backup(backup);
         scenario.wait_for_gate(TIMEOUT, source);
         assert!(scenario.get_gate("vm").is_some_and(|(epoch, version)| epoch.min(version) > revision));
     });
@@ -154,7 +155,7 @@ fn rules_from_an_earlier_history_are_ignored() {
         scenario.change_policy("web", Edit::Fetch);
         scenario.converge();
         let message_count = scenario.count_replayable_messages();
-        scenario.restore_backup(backup).unwrap();
+        scenario.restore_backup(backup);
         scenario.wait(TIMEOUT);
         scenario.replay_messages(message_count);
         scenario.accept(put_vm("new", &["web"]));

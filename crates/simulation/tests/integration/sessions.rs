@@ -75,7 +75,8 @@ fn policy_change_waits_for_a_host_that_missed_its_detachment() {
             scenario.accept(detachment.clone());
             let revision = scenario.change_policy("web", Edit::Patch);
             scenario.elect_leader(follower);
-            assert!(scenario.wait_for(TIMEOUT, Condition::Acknowledged(revision)) > LEASE);
+            assert!(scenario.wait_for(TIMEOUT, Condition::Acknowledged(revision)) > LEASE / 2);
+            assert_eq!(scenario.get_gate("vm"), None);
         });
     }
 }
