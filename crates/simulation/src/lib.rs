@@ -1,6 +1,7 @@
 //! Model checks and a deterministic simulation of the control plane.
 
 pub mod cluster;
+pub mod grant_model;
 pub mod lease_model;
 pub mod oracle;
 pub mod random_run;

@@ -7,29 +7,30 @@ use std::hash::{DefaultHasher, Hasher};
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig};
 use epochwall_protocol::command::SessionSecret;
-use epochwall_protocol::messages::{AgentToRelay, Handoff, LeaderToRelay, RelayToAgent, RelayToLeader};
+use epochwall_protocol::lease::LeaseTable;
+use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent, RelayToStore, Report, StoreToRelay};
 use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig};
-use epochwall_protocol::state::State;
-use epochwall_protocol::{LinkId, Time};
+use epochwall_protocol::{LinkId, Location, Revision, Time};
 
-use super::world::{Delivery, NOW, TERM};
+use super::leases::answer_request;
+use super::world::{Delivery, NOW};
 use crate::oracle::{ConnectionTables, Oracle};
 use crate::workload::{LinearIndex, parse_id};
 
 const AGENT_LINK: LinkId = 0;
-const LEADER_LINK: LinkId = 1;
+const STORE_LINK: LinkId = 1;
 const RELAY_ADDRESS: &str = "relay";
 
 #[derive(Clone, Debug)]
 pub(super) struct Host {
     pub id: Id,
     pub agent: Agent<LinearIndex>,
-    pub relay: Relay,
+    relay: Relay,
     /// Advances only to fire a timeout.
     pub now: Time,
     pub builds: VecDeque<(u64, RuleSet)>,
-    /// The last report had received a revision that it had not applied.
-    pub is_lagging: bool,
+    /// The revision that the last report had received, if a gate lacked it.
+    pub lagging_revision: Option<Revision>,
     /// Set by [`Self::exchange_messages`].
     pub fingerprint: u64,
     index: usize,
@@ -38,35 +39,40 @@ pub(super) struct Host {
 }
 
 pub(super) enum Output {
-    ToLeader(RelayToLeader),
+    ToStore(RelayToStore),
     Handoff(Delivery),
     /// Names the delivery that the agent was given as its link.
     Confirmation(usize),
 }
 
 impl Host {
-    pub fn new(index: usize, state: &State, oracle: &mut Oracle) -> Self {
+    pub fn new(index: usize, oracle: &mut Oracle) -> Self {
         let id = parse_id(&format!("host-{index}"));
-        let config = RelayConfig {
-            nonce: 0,
-            address: RELAY_ADDRESS.into(),
-            failure_domain: String::new(),
-            zone: None,
-            is_embedded: true,
-        };
-        let mut relay = Relay::new(config, NOW);
-        relay.handle_snapshot(state.clone());
-        relay.handle_leader_message(LEADER_LINK, LeaderToRelay::Leading { history: state.history, term: TERM }, NOW);
+        let location = Location { address: RELAY_ADDRESS.into(), failure_domain: String::new(), zone: None };
+        let mut relay = Relay::new(RelayConfig { location, capacity: 1, body_cache_limit_bytes: 0 });
+        relay.handle_store_link_opened(STORE_LINK, parse_id("store"), NOW);
         oracle.record_start(index, id.clone(), ConnectionTables::new());
         let agent = Agent::new(build_config(&id, 0), Vec::new(), NOW);
         let (builds, secrets) = Default::default();
-        Self { id, agent, relay, now: NOW, builds, is_lagging: false, fingerprint: 0, index, process_count: 0, secrets }
+        Self {
+            id,
+            agent,
+            relay,
+            now: NOW,
+            builds,
+            lagging_revision: None,
+            fingerprint: 0,
+            index,
+            process_count: 0,
+            secrets,
+        }
     }
 
     pub fn restart(&mut self, is_graceful: bool, oracle: &mut Oracle) {
         self.process_count += 1;
         self.builds.clear();
-        self.relay.handle_agent_link_closed(AGENT_LINK);
+        self.lagging_revision = None;
+        self.relay.handle_agent_link_closed(AGENT_LINK, NOW);
         let (config, mut tables) = (build_config(&self.id, self.process_count), oracle.record_exit(self.index));
         if is_graceful {
             self.agent = Agent::resume(config, self.agent.save(), self.now);
@@ -78,61 +84,65 @@ impl Host {
     }
 
     /// Runs until neither machine has an action left.
-    pub fn exchange_messages(&mut self, oracle: &mut Oracle) -> Vec<Output> {
+    pub fn exchange_messages(&mut self, leases: &LeaseTable, oracle: &mut Oracle) -> Vec<Output> {
         let mut outputs = Vec::new();
         loop {
             if let Some(action) = self.agent.poll_action() {
-                outputs.extend(self.perform_action(action, oracle));
-            } else if let Some(action) = self.relay.poll_action() {
+                outputs.extend(self.perform_action(action, leases, oracle));
+            } else if let Some(action) = self.relay.poll_action(NOW) {
                 match action {
                     RelayAction::SendToAgent(_, message) => self.deliver(message),
-                    RelayAction::SendToLeader(_, message) => outputs.push(Output::ToLeader(message)),
-                    action => panic!("an embedded relay without a clock has no reason for {action:?}"),
+                    RelayAction::SendBodyToAgent(_, bytes) => {
+                        self.deliver(postcard::from_bytes(&bytes).expect("a body decodes"))
+                    }
+                    RelayAction::SendToStore(_, message) => outputs.push(Output::ToStore(message)),
+                    action => panic!("a relay with one host has no reason for {action:?}"),
                 }
-            } else if let Some((_, messages)) = self.relay.poll_update(NOW) {
-                messages.into_iter().for_each(|message| self.deliver(message));
+            } else if let Some((_, message)) = self.relay.poll_update(NOW) {
+                self.deliver(message);
             } else {
                 break;
             }
         }
-        // The relay's state follows from its revision and the agent's view.
+        // The relay's state follows from the agent's.
         let mut hasher = CounterFreeHasher::default();
-        write!(hasher, "{:?}", (&self.agent, self.relay.get_revision(), self.now)).expect("hashing cannot fail");
+        write!(hasher, "{:?}", (&self.agent, self.now)).expect("hashing cannot fail");
         self.fingerprint = hasher.inner.finish();
         outputs
+    }
+
+    pub fn receive_store_message(&mut self, message: StoreToRelay) {
+        self.relay.handle_store_message(STORE_LINK, message, NOW);
     }
 
     fn deliver(&mut self, message: RelayToAgent) {
         self.agent.handle_relay_message(AGENT_LINK, message, self.now);
     }
 
-    fn perform_action(&mut self, action: AgentAction<LinearIndex>, oracle: &mut Oracle) -> Option<Output> {
+    fn perform_action(
+        &mut self,
+        action: AgentAction<LinearIndex>,
+        leases: &LeaseTable,
+        oracle: &mut Oracle,
+    ) -> Option<Output> {
         let session = self.agent.get_session_key();
         let is_live = session.is_some_and(|key| oracle.ledger.sessions.get(&self.id) == Some(&key.id));
         let convert_deadline = |deadline| if is_live && deadline > Time::ZERO { Time::MAX } else { Time::ZERO };
         match action {
-            AgentAction::Connect { .. } => self.relay.handle_agent_link_opened(AGENT_LINK, self.id.clone()),
+            AgentAction::Connect { .. } => self.relay.handle_agent_link_opened(AGENT_LINK, self.id.clone(), NOW),
             AgentAction::Send(_, message) => {
                 oracle.record_message(self.index, &message);
-                self.is_lagging = match &message {
-                    AgentToRelay::Report { report, .. } | AgentToRelay::Renew { report, .. } => {
-                        report.applied < report.received
-                    }
-                    AgentToRelay::Open(_) => false,
-                    _ => self.is_lagging,
-                };
-                match message {
-                    // The agent of an expired session believes in its lease too, but the oracle treats it as void.
-                    AgentToRelay::Renew { sent_at, generation, report, .. } => {
-                        self.deliver(RelayToAgent::Lease {
-                            session: report.session,
-                            sent_at,
-                            generation,
-                            progress: None,
-                        });
-                    }
-                    message => self.relay.handle_agent_message(AGENT_LINK, message, NOW),
+                if let AgentToRelay::Report { report, .. } = &message {
+                    let is_lagging = |report: &&Report| !report.lagging.is_empty();
+                    self.lagging_revision = report.as_ref().filter(is_lagging).map(|report| report.received);
                 }
+                self.relay.handle_agent_message(AGENT_LINK, message, NOW);
+            }
+            // The agent of an expired session believes in its lease too, but the oracle treats it as void.
+            AgentAction::SendToWitness { datagram, .. } => {
+                oracle.record_lease_request(self.index, &datagram);
+                self.agent.handle_lease_datagram(&answer_request(leases, &datagram), self.now);
+                self.agent.handle_timeout(self.now);
             }
             AgentAction::StoreSecrets(secrets) => self.secrets = secrets,
             AgentAction::BuildIndex { build, rules, .. } => self.builds.push_back((build, rules)),
@@ -151,7 +161,7 @@ impl Host {
             AgentAction::SendHandoff { peer, handoff } => return Some(self.send_handoff(peer.host, handoff, oracle)),
             AgentAction::ConfirmHandoff(link) => return Some(Output::Confirmation(link as usize)),
             AgentAction::Disconnect(_) => panic!("the link of {} timed out", self.id),
-            AgentAction::CancelTransfer(_) | AgentAction::SetRevokedSerials(_) => {}
+            AgentAction::CancelTransfer(_) | AgentAction::SetRevokedSerials(_) | AgentAction::SetWitnesses(_) => {}
         }
         None
     }

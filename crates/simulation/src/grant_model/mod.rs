@@ -1,10 +1,11 @@
-//! An exhaustive search over the real state, leader, relay and agent machines, for one VM and one policy.
+//! An exhaustive search over the real store, relay and agent machines, for one VM and one policy.
 //!
 //! Leases are assumed safe, which [`crate::lease_model`] checks: a lease lasts exactly until its session ends. Reports
 //! reach the leader at once, so changes are acknowledged as early as possible. Everything else is a choice: when a
-//! proposal commits, how far each host's relay has applied the log, and when a build, handoff or timeout happens.
+//! proposal commits, how many of its effects each host's relay has received, and when a build, handoff or timeout happens.
 
 mod host;
+mod leases;
 mod world;
 
 use epochwall_protocol::state::Decision;
@@ -58,10 +59,10 @@ pub enum Step {
     CommitProposal {
         index: usize,
     },
-    /// The host's relay applies entries, and sends one update for all of them.
+    /// The host's relay receives effects, and sends one update for all of them.
     Synchronize {
         host: usize,
-        entry_count: usize,
+        effect_count: usize,
     },
     FinishBuild {
         host: usize,
@@ -76,6 +77,7 @@ pub enum Step {
     TimeOutHandoff {
         host: usize,
     },
+    /// The witness requires the revision that the host has received, until its lagging gates have closed.
     TimeOutRules {
         host: usize,
     },

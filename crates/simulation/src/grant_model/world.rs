@@ -1,6 +1,6 @@
 //! One state of the search, and its successors.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,13 +8,16 @@ use std::time::Duration;
 use epochwall_policy::Id;
 use epochwall_protocol::agent::Admission;
 use epochwall_protocol::command::{Command, Request};
-use epochwall_protocol::leader::{Condition, Leader, LeaderAction, LeaderConfig};
-use epochwall_protocol::messages::{Entry, Handoff};
-use epochwall_protocol::replica::Replica;
+use epochwall_protocol::leader::{Condition, LeaderConfig};
+use epochwall_protocol::lease::{FencerConfig, Floor, LeaseTable};
+use epochwall_protocol::messages::{self, Handoff, StoreToRelay};
 use epochwall_protocol::state::{Decision, State, Tables};
+use epochwall_protocol::store::{EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
+use epochwall_protocol::timing::LEADER_TICK_INTERVAL;
 use epochwall_protocol::{Epoch, LinkId, Revision, Term, Time};
 
 use super::host::{Host, Output};
+use super::leases::{add_floor, install_witness};
 use super::{Bounds, Step};
 use crate::oracle::Oracle;
 use crate::workload::{Edit, LinearIndex, load_bulk, parse_id, put_policy, put_vm};
@@ -39,11 +42,13 @@ pub(super) struct Delivery {
 pub struct World {
     /// What is left of the bounds.
     budget: Bounds,
-    log: Vec<Arc<Request>>,
     log_fingerprint: u64,
-    replica: Arc<Replica>,
-    /// Its state follows from the log, the proposals and the agents' last reports.
-    leader: Leader,
+    /// Its state follows from the log, the proposals, the effects in flight and the agents' last reports.
+    store: Arc<StoreNode>,
+    /// The effects on the way to each host's relay.
+    effects: Vec<VecDeque<messages::Delivery>>,
+    /// The last migration whose source the leader has proposed to recover.
+    recovered_epoch: Epoch,
     proposals: Vec<Arc<Request>>,
     unacknowledged: BTreeSet<Revision>,
     hosts: Vec<Arc<Host>>,
@@ -55,6 +60,10 @@ impl Hash for World {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         (self.budget, self.log_fingerprint, &self.unacknowledged, &self.deliveries).hash(hasher);
         self.proposals.iter().for_each(|request| request.encode().hash(hasher));
+        for deliveries in &self.effects {
+            deliveries.len().hash(hasher);
+            deliveries.iter().for_each(|delivery| (delivery.effect.revision, &delivery.targets).hash(hasher));
+        }
         self.hosts.iter().for_each(|host| host.fingerprint.hash(hasher));
         self.oracle.hash_observations(hasher);
     }
@@ -75,34 +84,33 @@ fn compute_hash(value: impl Hash) -> u64 {
 impl World {
     /// Every host has a session, and the VM forwards on the first.
     pub(super) fn new(budget: Bounds) -> Self {
-        let state = State::from(Tables::new(1, LEASE));
+        let mut state = State::from(Tables::new(1, LEASE));
+        install_witness(&mut state);
         let mut oracle = Oracle::default();
         oracle.ledger.history = state.history;
-        let hosts = (0..budget.host_count).map(|index| Arc::new(Host::new(index, &state, &mut oracle))).collect();
-        let leader = Leader::new(LeaderConfig { witness_limit: 0 }, TERM, &state, NOW);
-        let (log, proposals, unacknowledged, deliveries) = Default::default();
-        let replica = Arc::new(Replica::new(state, 0));
+        let config = LeaderConfig { fencer: FencerConfig::default(), secret: [0; 32] };
+        let mut store = StoreNode::new(config, EFFECT_LOG_LIMIT_BYTES);
+        store.restore_state(state);
+        store.handle_raft_status(Some(TERM), Vec::new(), NOW);
+        drop(store.apply_entry(TERM, None, NOW));
+        // No relay is pinged, so the first message on each link announces the leader.
+        store.handle_timeout(NOW);
         let mut world = Self {
             budget,
-            log,
             log_fingerprint: 0,
-            replica,
-            leader,
-            proposals,
-            unacknowledged,
-            hosts,
-            deliveries,
+            store: Arc::new(store),
+            effects: vec![VecDeque::new(); budget.host_count],
+            recovered_epoch: 0,
+            proposals: Vec::new(),
+            unacknowledged: BTreeSet::new(),
+            hosts: (0..budget.host_count).map(|index| Arc::new(Host::new(index, &mut oracle))).collect(),
+            deliveries: Vec::new(),
             oracle,
         };
         for host in 0..budget.host_count {
-            world.leader.handle_link_opened(
-                &world.replica.state,
-                host as LinkId,
-                world.hosts[host].id.clone(),
-                true,
-                NOW,
-            );
-            world.update_host(host, |_, _| {});
+            let id = world.hosts[host].id.clone();
+            Arc::make_mut(&mut world.store).handle_relay_link_opened(host as LinkId, id, true, NOW);
+            world.perform_store_actions();
         }
         world.run_internal_steps();
         world.commit(
@@ -137,16 +145,13 @@ impl World {
     pub(super) fn list_internal_steps(&self, steps: &mut Vec<Step>) {
         steps.extend((0..self.proposals.len()).map(|index| Step::CommitProposal { index }));
         for (host, machines) in self.hosts.iter().enumerate() {
-            let Host { agent, relay, builds, now, is_lagging, .. } = &**machines;
-            let revision = relay.get_revision().expect("the relay has a replica");
-            steps.extend(
-                (1..=self.log.len() - revision as usize).map(|entry_count| Step::Synchronize { host, entry_count }),
-            );
+            let Host { agent, builds, now, lagging_revision, .. } = &**machines;
+            steps.extend((1..=self.effects[host].len()).map(|effect_count| Step::Synchronize { host, effect_count }));
             steps.extend(builds.front().map(|_| Step::FinishBuild { host }));
             if agent.list_vm_statuses(*now).any(|status| status.is_handing_off) {
                 steps.push(Step::TimeOutHandoff { host });
             }
-            if *is_lagging {
+            if lagging_revision.is_some() {
                 steps.push(Step::TimeOutRules { host });
             }
         }
@@ -159,7 +164,7 @@ impl World {
             hosts.clone().filter(|&host| self.find_contacted_epoch(host).is_some()).map(|host| Step::Release { host }),
         );
         if self.budget.placement_count > 0 {
-            let record = self.replica.state.vms.get(VM);
+            let record = self.get_state().vms.get(VM);
             let is_source = |host: &usize| vm.placement.as_ref().is_some_and(|(_, id)| *id == self.hosts[*host].id);
             match record.map(|record| (record.is_deleted, record.is_settled(), vm.staged.is_some())) {
                 None => steps.extend(hosts.clone().map(|host| Step::Create { host })),
@@ -191,7 +196,7 @@ impl World {
     }
 
     pub(super) fn take_step(&mut self, step: Step) {
-        let (id, serial) = (parse_id(VM), self.log.len() as u64);
+        let (id, serial) = (parse_id(VM), self.get_state().revision);
         let epoch = self.oracle.ledger.vms.get(VM).map_or(0, |vm| vm.get_latest_epoch());
         let get_id = |host: usize| self.hosts[host].id.clone();
         match step {
@@ -208,7 +213,7 @@ impl World {
             Step::ChangePolicy(edit) => self.change_rules(put_policy(POLICY, edit, serial)),
             Step::DetachPolicy => self.change_rules(put_vm(VM, &[])),
             Step::Expire { host } => {
-                let index = self.replica.state.find_host(get_id(host).as_str()).expect("the host has a session");
+                let index = self.get_state().find_host(get_id(host).as_str()).expect("the host has a session");
                 let sessions = vec![(index, self.oracle.ledger.sessions[&get_id(host)])];
                 self.budget.failure_count -= 1;
                 self.oracle.record_gates(host, None, Time::ZERO, Vec::new(), NOW);
@@ -222,12 +227,9 @@ impl World {
                 let request = self.proposals.remove(index);
                 self.commit(Request::clone(&request));
             }
-            Step::Synchronize { host, entry_count } => {
-                let revision = self.hosts[host].relay.get_revision().expect("the relay has a replica");
-                let requests = self.log[revision as usize..][..entry_count].to_vec();
-                self.update_host(host, |host, _| {
-                    requests.iter().for_each(|request| host.relay.apply_entry(TERM, Some(Request::clone(request))));
-                });
+            Step::Synchronize { host, effect_count } => {
+                let message = StoreToRelay::Deliver(self.effects[host].drain(..effect_count).collect());
+                self.update_host(host, |host, _| host.receive_store_message(message));
             }
             Step::FinishBuild { host } => self.update_host(host, |host, _| {
                 let (build, rules) = host.builds.pop_front().expect("the step was listed");
@@ -242,8 +244,8 @@ impl World {
                 });
             }
             Step::DeliverHandoff { index } => self.deliver_handoff(index),
-            Step::TimeOutHandoff { host } => self.advance_clock(host, HANDOFF_TIMEOUT),
-            Step::TimeOutRules { host } => self.advance_clock(host, LEASE / 2),
+            Step::TimeOutHandoff { host } => self.time_out_handoff(host),
+            Step::TimeOutRules { host } => self.time_out_rules(host),
         }
     }
 
@@ -257,11 +259,32 @@ impl World {
         self.commit(command.into());
     }
 
-    fn advance_clock(&mut self, host: usize, duration: Duration) {
+    fn get_state(&self) -> &State {
+        self.store.get_state().expect("the store has a state")
+    }
+
+    fn time_out_handoff(&mut self, host: usize) {
         self.update_host(host, |host, _| {
-            host.now += duration;
+            host.now += HANDOFF_TIMEOUT;
             host.agent.handle_timeout(host.now);
         });
+    }
+
+    fn time_out_rules(&mut self, index: usize) {
+        let Host { id, agent, lagging_revision, now, .. } = &*self.hosts[index];
+        let (session, revision) = agent.get_session_key().zip(*lagging_revision).expect("the step was listed");
+        let (state, deadline) = (self.get_state(), *now + LEASE);
+        let host = state.find_host(id.as_str()).expect("the host has had a session");
+        let leases = add_floor(&state.leases, host, Floor { session: session.id, revision });
+        while self.hosts[index].lagging_revision.is_some() {
+            if self.hosts[index].now > deadline {
+                return self.oracle.record_result(Err("liveness: a lagging gate outlasts its floor".to_owned()));
+            }
+            self.update_leased_host(index, &leases, |host, _| {
+                host.now = host.agent.get_next_deadline().max(host.now + Duration::from_millis(1));
+                host.agent.handle_timeout(host.now);
+            });
+        }
     }
 
     fn deliver_handoff(&mut self, index: usize) {
@@ -285,47 +308,78 @@ impl World {
 
     fn commit(&mut self, request: Request) {
         self.log_fingerprint = compute_hash((self.log_fingerprint, request.encode()));
-        self.log.push(Arc::new(request.clone()));
-        let (result, effects) =
-            Arc::make_mut(&mut self.replica).apply(Entry { term: TERM, data: None }, Some(request.clone()));
-        self.leader.handle_applied(&self.replica, &effects, NOW);
-        if let Ok(outcome) = result {
-            let revision = self.replica.state.revision;
+        let store = Arc::make_mut(&mut self.store);
+        if let (Ok(outcome), _) = store.apply_entry(TERM, Some(request.clone()), NOW) {
+            let (leader, replica) = store.get_leader_mut().expect("the store leads");
             if matches!(request.command, Command::RecoverSource { .. })
                 && let Some((host, _)) = self.oracle.find_forwarder(VM, NOW)
             {
                 self.oracle.record_result(Err(format!("P6: a recovery revoked {host}, which forwards")));
             }
-            self.oracle.record_accepted(revision, &request, outcome, NOW);
-            self.unacknowledged.insert(revision);
-            self.leader.watch(&self.replica.state, revision, Condition::Acknowledged(outcome.revision));
+            self.oracle.record_accepted(replica.revision, &request, outcome, NOW);
+            self.unacknowledged.insert(replica.revision);
+            leader.watch(replica, replica.revision, Condition::Acknowledged(outcome.revision));
         }
-        self.perform_leader_actions();
+        self.perform_store_actions();
     }
 
     fn update_host(&mut self, index: usize, update: impl FnOnce(&mut Host, &mut Oracle)) {
-        let host = Arc::make_mut(&mut self.hosts[index]);
-        update(host, &mut self.oracle);
-        for output in host.exchange_messages(&mut self.oracle) {
-            match output {
-                Output::ToLeader(message) => self.leader.handle_message(&self.replica, index as LinkId, message, NOW),
-                Output::Handoff(delivery) => self.deliveries.push(delivery),
-                Output::Confirmation(delivery) => self.confirm_handoff(delivery),
-            }
-        }
-        self.perform_leader_actions();
+        self.update_leased_host(index, &self.get_state().leases.clone(), update);
     }
 
-    fn perform_leader_actions(&mut self) {
-        self.leader.recover_sources(&self.replica.state, NOW);
-        while let Some(action) = self.leader.poll_action() {
+    fn update_leased_host(&mut self, index: usize, leases: &LeaseTable, update: impl FnOnce(&mut Host, &mut Oracle)) {
+        let host = Arc::make_mut(&mut self.hosts[index]);
+        update(host, &mut self.oracle);
+        let mut confirmations = Vec::new();
+        for output in host.exchange_messages(leases, &mut self.oracle) {
+            match output {
+                Output::ToStore(message) => {
+                    Arc::make_mut(&mut self.store).handle_relay_message(index as LinkId, message, NOW);
+                }
+                Output::Handoff(delivery) => self.deliveries.push(delivery),
+                Output::Confirmation(delivery) => confirmations.push(delivery),
+            }
+        }
+        self.perform_store_actions();
+        confirmations.into_iter().for_each(|delivery| self.confirm_handoff(delivery));
+    }
+
+    fn perform_store_actions(&mut self) {
+        Arc::make_mut(&mut self.store).handle_timeout(NOW);
+        while let Some(action) = Arc::make_mut(&mut self.store).poll_action(NOW) {
             match action {
-                LeaderAction::Propose(command) => self.proposals.push(Arc::new(command.into())),
-                LeaderAction::Resolve { watch, .. } => {
+                StoreAction::SendToRelay(link, StoreToRelay::Deliver(batch)) => {
+                    self.effects[link as usize].extend(batch)
+                }
+                StoreAction::SendToRelay(link, message) => {
+                    self.update_host(link as usize, |host, _| host.receive_store_message(message));
+                }
+                StoreAction::ServeBody(link, job) => {
+                    self.update_host(link as usize, |host, _| host.receive_store_message(job.build_message()));
+                }
+                StoreAction::Propose(command) => self.proposals.push(Arc::new(command.into())),
+                StoreAction::Resolve(watch, _) => {
                     self.unacknowledged.remove(&watch);
                     self.oracle.record_acknowledgement(watch, NOW);
                 }
-                LeaderAction::Send(..) | LeaderAction::StartQuorumRound(_) => {}
+                action => panic!("a store without witnesses or other voters has no reason for {action:?}"),
+            }
+        }
+        self.propose_recovery();
+    }
+
+    /// The leader decides that at its tick. The tick runs on a copy, so that the store's time stands still.
+    fn propose_recovery(&mut self) {
+        let vm = self.get_state().vms.get(VM).filter(|vm| vm.get_placement().is_none());
+        if vm.and_then(|vm| vm.get_open_migration()).is_none_or(|migration| migration.epoch == self.recovered_epoch) {
+            return;
+        }
+        let (mut store, tick_at) = (StoreNode::clone(&self.store), NOW + LEADER_TICK_INTERVAL);
+        store.handle_timeout(tick_at);
+        while let Some(action) = store.poll_action(tick_at) {
+            if let StoreAction::Propose(command @ Command::RecoverSource { epoch, .. }) = action {
+                self.recovered_epoch = epoch;
+                self.proposals.push(Arc::new(command.into()));
             }
         }
     }

@@ -1,8 +1,12 @@
 //! Model checks, random seeds and scripted scenarios. Every duration here is simulated time.
 
+mod distribution;
 mod expiry_races;
+mod grant_model;
+mod independence;
 mod known_faults;
 mod lease_model;
+mod leases;
 mod migrations;
 mod outages;
 mod random_runs;

@@ -55,25 +55,31 @@ pub fn run_scenario(config: Config, script: impl Fn(&mut Scenario)) {
 
 pub fn run_scenario_once(config: Config, seed: u64, script: impl FnOnce(&mut Scenario)) {
     println!("seed {seed}");
-    let cluster = Cluster::new(Config { is_traced: std::env::var_os("SIMULATION_TRACE").is_some(), ..config }, seed);
-    let source = cluster.list_hosts().start;
-    let mut scenario = Scenario { cluster, source, target: source + 1, third: source + 2, serial: 0 };
-    scenario.wait(Duration::from_secs(2));
-    for policy in ["shared", "web", "db"] {
-        scenario.change_policy(policy, Edit::Patch);
-    }
-    for (vm, policy, host) in [("vm", "web", source), ("bystander", "db", scenario.third)] {
-        scenario.accept(put_vm(vm, &["shared", policy]));
-        scenario.place(vm, host);
-    }
-    scenario.converge();
-    scenario.wait(Duration::from_secs(3));
+    let mut scenario = Scenario::create(config, seed);
     script(&mut scenario);
     scenario.repair_all();
     scenario.converge();
 }
 
 impl Scenario {
+    pub fn create(config: Config, seed: u64) -> Self {
+        let cluster =
+            Cluster::new(Config { is_traced: std::env::var_os("SIMULATION_TRACE").is_some(), ..config }, seed);
+        let source = cluster.list_hosts().start;
+        let mut scenario = Self { cluster, source, target: source + 1, third: source + 2, serial: 0 };
+        scenario.wait(Duration::from_secs(2));
+        for policy in ["shared", "web", "db"] {
+            scenario.change_policy(policy, Edit::Patch);
+        }
+        for (vm, policy, host) in [("vm", "web", source), ("bystander", "db", scenario.third)] {
+            scenario.accept(put_vm(vm, &["shared", policy]));
+            scenario.place(vm, host);
+        }
+        scenario.converge();
+        scenario.wait(Duration::from_secs(3));
+        scenario
+    }
+
     #[track_caller]
     pub fn wait(&mut self, duration: Duration) {
         self.run_for(duration).unwrap();

@@ -1,0 +1,41 @@
+//! The witness that approves every session of the search. It keeps nothing from one request to the next.
+
+use epochwall_protocol::HostIndex;
+use epochwall_protocol::command::Command;
+use epochwall_protocol::lease::{
+    Datagram, Floor, LeaseCommand, LeaseTable, Member, SetKind, Witness, WitnessFeed, WitnessToStore,
+};
+use epochwall_protocol::state::State;
+
+use super::world::{NOW, TERM};
+use crate::workload::parse_id;
+
+const NONCE: u64 = 0;
+
+fn create_member() -> Member {
+    Member { id: parse_id("witness"), address: "witness".to_owned(), failure_domain: String::new() }
+}
+
+/// Makes the witness the only member of the only set.
+pub(super) fn install_witness(state: &mut State) {
+    let mut apply_command = |command| {
+        let (result, _) = state.apply(TERM, Some(Command::Lease(command).into()));
+        result.expect("a lease command is never refused").revision
+    };
+    apply_command(LeaseCommand::InstallSecret([0; 32]));
+    let id = apply_command(LeaseCommand::RegisterWitness { id: create_member().id, nonce: NONCE, replaces: None });
+    apply_command(LeaseCommand::InstallSet { id, kind: SetKind::Store, members: vec![create_member()] });
+}
+
+pub(super) fn add_floor(table: &LeaseTable, host: HostIndex, floor: Floor) -> LeaseTable {
+    let mut table = table.clone();
+    table.apply(table.get_revision() + 1, &LeaseCommand::RaiseFloors(vec![(host, floor)]));
+    table
+}
+
+pub(super) fn answer_request(table: &LeaseTable, request: &Datagram) -> Datagram {
+    let mut witness = Witness::new(create_member(), NONCE, NOW);
+    let update = WitnessFeed::default().handle_message(table, &WitnessToStore::Status(witness.get_status(NOW)));
+    witness.handle_message(&update.expect("a feed answers every status"), NOW);
+    witness.handle_datagram(request, NOW).expect("the witness is active, and the request is new to it")
+}
