@@ -23,7 +23,7 @@ use crate::rate_limiter::RateLimiter;
 /// A tenant may spend this much of its `cpu_ms_per_second` at once. At the default, that parses its whole quota of rules.
 const CPU_BURST: Duration = Duration::from_secs(20);
 /// A tenant whose CPU time is this far ahead of its rate runs at low priority.
-const BACKGROUND_DEBT: Duration = Duration::from_millis(200);
+const BACKGROUND_DEBT: Duration = Duration::from_secs(1);
 const BACKGROUND_NICE_INCREMENT: i32 = 10;
 const FOREGROUND_THREAD_LIMIT: usize = 256;
 

@@ -16,12 +16,12 @@ use crate::limits::MIN_REQUEST_BYTES;
 
 /// A policy with more rules is encoded on a job thread.
 const INLINE_RULE_COUNT: usize = 100;
-/// A policy with more rules, about 1 MiB of JSON, is streamed. That encodes it twice, the first time for its length.
-const BUFFERED_RULE_COUNT: usize = 4096;
+/// A policy with more rules, about 6 MiB of JSON, is streamed. That encodes it twice, the first time for its length.
+const BUFFERED_RULE_COUNT: usize = 32_768;
 /// One job encodes this many rules, in under a millisecond.
-const PIECE_RULE_COUNT: usize = 512;
+const PIECE_RULE_COUNT: usize = 1024;
 /// The pieces of a streamed body that the HTTP and TLS layers can hold.
-const STREAM_BUFFER_BYTES: usize = 512 << 10;
+const STREAM_BUFFER_BYTES: usize = 1 << 20;
 
 /// Marks a response whose body is produced only as fast as the client reads it.
 #[derive(Clone, Copy)]

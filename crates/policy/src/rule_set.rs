@@ -100,6 +100,17 @@ impl RuleSet {
         Digest(context.finish().as_ref().try_into().expect("SHA-256 yields 32 bytes"))
     }
 
+    /// Returns consecutive runs of the rules in id order, one for each of `lengths`, without decoding them.
+    pub fn split_runs(&self, lengths: impl IntoIterator<Item = usize>) -> Vec<Self> {
+        let mut records = self.iter_records();
+        let build_run = |length| {
+            let mut builder = builder::ChunkBuilder::default();
+            records.by_ref().take(length).for_each(|record| builder.push_record(record));
+            builder.finish()
+        };
+        lengths.into_iter().map(build_run).collect()
+    }
+
     /// Whether both are clones of one set, in O(1). `false` does not imply different rules.
     pub fn ptr_eq(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.chunks, &other.chunks)

@@ -13,12 +13,16 @@ use super::{Policy, State};
 use crate::command::{Author, Command, Outcome, Refusal};
 use crate::{Revision, Term, compute_digest};
 
-/// The work of one entry, in units of one rule that is added or removed next to the previous one.
-const ENTRY_WORK_LIMIT: usize = 1024;
+/// The work of one entry, about 0.5 ms, in units of one rule that is added or removed next to the previous one.
+const ENTRY_WORK_LIMIT: usize = 5120;
+/// Bounds the rules of a chunk by their average size, because small writes wait for the disk and the network too.
+const CHUNK_BYTES: usize = 128 << 10;
+/// A replacement is one entry if neither version has more rules.
+const SMALL_POLICY_RULE_COUNT: usize = 1024;
 /// Reaching an edit scans and copies up to one chunk of the set, which costs as much as this many adjacent edits.
-const SEEK_WORK: usize = 3;
+const SEEK_WORK: usize = 19;
 /// The number of unchanged rules whose scan costs one unit of work.
-const SKIPPED_RULES_PER_WORK: usize = 8;
+const SKIPPED_RULES_PER_WORK: usize = 4;
 
 /// The revision of the upload's `BeginUpload`.
 pub type UploadId = Revision;
@@ -63,7 +67,7 @@ impl PolicyWrite {
     pub fn to_small_command(&self, id: &Id, current: Option<&Policy>) -> Option<Command> {
         let current_rule_count = current.map_or(0, |policy| policy.rules.len());
         match self {
-            Self::Put(rules) if rules.len().max(current_rule_count) <= ENTRY_WORK_LIMIT => {
+            Self::Put(rules) if rules.len().max(current_rule_count) <= SMALL_POLICY_RULE_COUNT => {
                 Some(Command::PutPolicy { id: id.clone(), rules: rules.clone() })
             }
             Self::Patch(patch) if (patch.add.len() + patch.remove.len()) * (1 + SEEK_WORK) <= ENTRY_WORK_LIMIT => {
@@ -83,14 +87,10 @@ impl PolicyWrite {
         };
         let old_rules = current.map(|policy| policy.rules.clone()).unwrap_or_default();
         let delta = old_rules.compute_delta(&rules);
-        let (mut removed_ids, mut added_rules) = (delta.removed.iter().map(|rule| rule.id), delta.added.iter());
-        let mut chunks = Vec::new();
-        for length in split_edits(&delta.removed, &old_rules) {
-            chunks.push(UploadChunk::Remove(removed_ids.by_ref().take(length).collect()));
-        }
-        for length in split_edits(&delta.added, &rules) {
-            chunks.push(UploadChunk::Add(RuleSet::from_rules(added_rules.by_ref().take(length).collect())?));
-        }
+        let mut removed_ids = delta.removed.iter_ids().map(|id| id.parse().expect("a rule's id is valid"));
+        let build_removal = |length| UploadChunk::Remove(removed_ids.by_ref().take(length).collect());
+        let mut chunks: Vec<_> = split_edits(&delta.removed, &old_rules).into_iter().map(build_removal).collect();
+        chunks.extend(delta.added.split_runs(split_edits(&delta.added, &rules)).into_iter().map(UploadChunk::Add));
         Ok(UploadPlan {
             policy: id.clone(),
             base: current.map_or(0, Policy::get_version),
@@ -102,13 +102,14 @@ impl PolicyWrite {
     }
 }
 
-/// Returns the lengths of the runs of `edited`, a subset of `rules`, that each fit [`ENTRY_WORK_LIMIT`].
+/// Returns the lengths of the runs of `edited`, a subset of `rules`, that each fit one entry.
 fn split_edits(edited: &RuleSet, rules: &RuleSet) -> Vec<usize> {
+    let length_limit = CHUNK_BYTES * edited.len() / edited.get_encoded_size().max(1);
     let (mut ids, mut lengths, mut work) = (rules.iter_ids(), Vec::new(), ENTRY_WORK_LIMIT);
     for edited_id in edited.iter_ids() {
         let skipped_count = ids.position(|id| id == edited_id).expect("edited is a subset of rules");
         let edit_work = 1 + skipped_count.div_ceil(SKIPPED_RULES_PER_WORK).min(SEEK_WORK);
-        if work + edit_work > ENTRY_WORK_LIMIT {
+        if work + edit_work > ENTRY_WORK_LIMIT || lengths.last() == Some(&length_limit) {
             lengths.push(0);
             work = 0;
         }

@@ -38,11 +38,7 @@ fn large_writes_are_atomic_conditional_and_repeatable() {
     let keyed = tenant.with_header("idempotency-key", "first");
     let first = put_rules(&keyed, "bulky.web", 1000..7000).expect(200);
     assert_eq!(put_rules(&tenant, "bulky.web", 1000..7000).expect(200), first);
-    for store in ["store-0", "store-1", "store-2"] {
-        let reply = tenant.with_store(store).send(&format!("GET {path}"), Null);
-        assert_eq!(reply.headers["content-length"], reply.text.len().to_string());
-        assert!(reply.expect(200)["rules"] == json!(build_rules(1000..7000)));
-    }
+    assert!(tenant.get(path)["rules"] == json!(build_rules(1000..7000)));
 
     let removed = json!(build_rules(1000..3000));
     let patch = json!({"add": build_rules(7000..9000), "remove": list_fields(&removed, "id")});
@@ -66,6 +62,19 @@ fn large_writes_are_atomic_conditional_and_repeatable() {
     let emptied = put_rules(&tenant, "bulky.web", 1..1).expect(200);
     put_rules(&tenant, "bulky.web", 1..2).expect(200);
     assert_eq!(tenant.get(&format!("{path}/history"))["versions"][1]["version"], emptied["revision"]);
+}
+
+#[test]
+fn streamed_policy_is_whole_and_in_evaluation_order_on_every_store() {
+    let tenant = SHARED.create_tenant("stream");
+    let revision = put_rules(&tenant, "stream.web", 1..40_000).expect(200)["revision"].clone();
+    let expected = json!({"id": "stream.web", "version": revision, "vm_count": 0, "host_count": 0, "rules": build_rules(1..40_000)});
+    for store in ["store-0", "store-1", "store-2"] {
+        let reply = tenant.with_store(store).send("GET /v1/policies/stream.web", Null);
+        assert_eq!(reply.headers["content-length"], reply.text.len().to_string());
+        assert_eq!(reply.headers["etag"], format!("\"{revision}\""));
+        assert!(reply.expect(200) == expected);
+    }
 }
 
 #[test]

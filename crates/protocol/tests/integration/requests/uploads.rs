@@ -24,7 +24,7 @@ fn upload_has_the_same_result_as_one_entry() {
     let (mut uploaded, mut direct, mut random) = (Fixture::new(), Fixture::new(), StdRng::seed_from_u64(1));
     for step in 0..40 {
         let (id, density) = (["acme.web", "acme.new"][step % 2], [0.0, 0.01, 0.5, 0.99, 1.0][step / 4 % 5]);
-        let mut rules: Vec<_> = build_rules((0..5000).filter(|_| random.random_bool(density))).iter().collect();
+        let mut rules: Vec<_> = build_rules((0..8000).filter(|_| random.random_bool(density))).iter().collect();
         rules.iter_mut().for_each(|rule| rule.priority += u32::from(random.random_bool(0.1)));
         let rules = RuleSet::from_rules(rules).unwrap();
         let plan = plan_put(&uploaded, id, rules.clone());
@@ -53,10 +53,11 @@ fn largest_policy_is_replaced_in_bounded_chunks() {
         UploadChunk::Remove(ids) => ids.len(),
         UploadChunk::Add(rules) => rules.len(),
     };
-    let scattered = plan_put(&fixture, "acme.web", build_rules((limit..2 * limit).filter(|index| index % 50 > 0)));
+    let scattered = plan_put(&fixture, "acme.web", build_rules((limit..2 * limit).filter(|index| index % 100 > 0)));
     assert_eq!(scattered.chunks.iter().map(count_edits).max(), Some(256));
     let plan = plan_put(&fixture, "acme.web", build_rules(0..limit));
-    assert_eq!(plan.chunks.iter().map(count_edits).max(), Some(1024));
+    assert_eq!(plan.chunks.iter().map(count_edits).max(), Some(5120));
+    assert!(plan.chunks.iter().all(|chunk| postcard::to_stdvec(chunk).unwrap().len() < 140 << 10));
     let upload = upload_chunks(&mut fixture, &plan, &plan.chunks);
     fixture.accept(plan.build_commit_command(upload));
     assert_eq!(fixture.state.policies["acme.web"].rules, build_rules(0..limit));
@@ -68,11 +69,11 @@ fn largest_policy_is_replaced_in_bounded_chunks() {
 #[test]
 fn commit_is_void_unless_the_base_and_every_chunk_are_intact() {
     let mut fixture = Fixture::new();
-    let plan = plan_put(&fixture, "acme.web", build_rules(2..3000));
+    let plan = plan_put(&fixture, "acme.web", build_rules(2..12_000));
     let last_index = plan.chunks.len() - 1;
     let partial = upload_chunks(&mut fixture, &plan, &plan.chunks[..last_index]);
     assert_eq!(fixture.refuse(plan.build_commit_command(partial)), Refusal::UploadIncomplete);
-    let late_removal = Command::ExtendUpload { upload: partial, chunk: UploadChunk::Remove(vec![parse_id("rule-2")]) };
+    let late_removal = Command::ExtendUpload { upload: partial, chunk: UploadChunk::Remove(vec![parse_id("rule-10")]) };
     assert_eq!(fixture.refuse(late_removal), Refusal::UploadIncomplete);
 
     let freed = upload_chunks(&mut fixture, &plan, &plan.chunks);
@@ -80,7 +81,7 @@ fn commit_is_void_unless_the_base_and_every_chunk_are_intact() {
     assert_eq!(fixture.refuse(plan.build_commit_command(freed)), Refusal::UploadIncomplete);
 
     let stale = upload_chunks(&mut fixture, &plan, &plan.chunks);
-    let base = fixture.accept(put_policy("acme.web", [1, 9000])).revision;
+    let base = fixture.accept(put_policy("acme.web", [1, 90_000])).revision;
     assert_eq!(fixture.refuse(plan.build_commit_command(stale)), Refusal::BaseMoved(parse_id("acme.web")));
     assert_eq!(fixture.refuse(plan.build_begin_command()), Refusal::BaseMoved(parse_id("acme.web")));
     assert_eq!(fixture.refuse(UploadPlan { base, ..plan }.build_commit_command(stale)), Refusal::UploadIncomplete);
