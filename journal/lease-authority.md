@@ -66,3 +66,43 @@ schemes of each lease ran at the same time, so compare within a pair. The storm 
 - A longer lease alone is no substitute: 10 s halves the loss of 2 s, and makes a silent host block changes 4.5 times as long.
 - With witnesses, the lease trades that blocking time against renewal traffic and tolerance of stalls. The default stays at 5 s with
   witnesses: 2 s dropped nothing here, but doubles the idle cost and leaves little margin over a 0.7 s election.
+
+# Second design: hosts renew at witnesses, and the log holds the fences
+
+## Problem
+
+The scheme above kept leases alive through a store outage, but its witnesses were relays, which applied the same log as the stores.
+One bad entry, one bad release or a relay restart of over 2 s stopped every VM after 5 s. Renewals also passed through the leader's
+lock. And the only answer to a late host was to expire its session after a lease, so a host that stalled for 0.9 s at a time, and thus
+never lost its lease, delayed 63 to 80% of the changes that touched it, for ever.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the leader as the first authority, with separate witnesses behind it | Rejected. It needs quorum rounds, in-memory bars and terms in every table: 33 rules in the model, and a fallback path that runs only in outages |
+| Dedicated witnesses only | Rejected. Losing two of three small processes would stop the fleet although the stores are healthy |
+| Two sets of the same component, a majority of either grants (chosen) | One code path, always in use. The cost is that a fence needs a majority of both |
+| TLS links from hosts to witnesses | Rejected. 30,000 handshakes after a witness restart may not fit in a lease, and each host would hold up to ten more sockets |
+| Fences in the witnesses' memory, as before | Rejected. A committed floor is a fact that no term can undo, so any store node can feed a witness, and a deposed leader's conclusions stay true |
+| A witness's incarnation as part of the set | Rejected. It would be safe even with two live processes at one address, but every restart would be a fleet-wide change, and restarting all stores with one host silent would block that host's changes for good. The assumption stays, narrowed to one id and address |
+| Install a set in two entries, the second once its members have the table | Rejected for one entry whose id is the table's revision, and which is void if the table has moved. Members approve for that id before they see the entry, so a control plane that dies just then strands nobody |
+
+## What the design gained from review and tests
+
+- **A floor does not rise again until it is met or fenced.** The first plan raised it at once for a host that was already below one. A host
+  with a steady lag and a steady stream of changes would then chase its floor for ever, and lapse although it made progress. A higher floor ends
+  no lease sooner, since the host gets no approval below the first one either.
+- **Early floors are capped at 1% of the hosts, all or none.** If the relays die just after a wide change and the stores a moment later, a floor
+  on every host would stop the whole fleet for the whole outage. Raising late costs nothing for a silent host, whose wait runs from its last
+  approval, so silent hosts are exempt from the cap and a dead rack still costs one lease.
+- **A claim is a report.** A witness keeps one claim and one end time per host. If the claim meets the floor, one witness proves the change
+  enforced; if not, the end time covers every approval below the floor. No history of approvals is needed.
+- **A witness ignores a request that is not newer than the last.** Otherwise a replayed datagram would make a dead host seem alive.
+- **A registration names the one that it replaces.** Without that, the delayed registration of a dead process would supersede the live one.
+- **Revoking a certificate is a change that every session confirms.** Renewal keys outlive certificates, so a revoked host kept its lease; an old
+  integration test caught it. Barring the hosts whose links closed was rejected, because it would drop the traffic of a host that has a new certificate.
+- **The random test found** that a refused host whose witnesses had each timed out once stopped sending, and so seemed silent.
+  A scenario test found that a fenced host left the watch list while its next floor was in flight, so that changes waited 155 ms in place of under 50.
+- **Replies wait in the socket** until the retry deadline. The lease counts from sending, so reading late costs nothing, and a renewal takes two
+  wake-ups in place of three or four.

@@ -69,3 +69,49 @@ The scheme as written had no flaw, but writing the model exposed assumptions tha
 - **The fence covers every set up to the newest one applied**, not only the set that the session last reported.
 - **A restore cannot simply wait out all leases.** Witnesses renew without a store, and a backup may not even name them. This is
   outside the model.
+
+# Second model: direct witnesses and committed floors
+
+`lease_model` now checks the second design in [lease-authority.md](lease-authority.md); commit `6bbaf7d` holds the first. The property: **once a
+leader counts a host as enforcing a revision, the host enforces it or holds no valid lease.** A bar is a floor that the host never meets.
+
+| Concern | Abstraction |
+|---|---|
+| Leases | A long one of 2 ticks and a short one of 1, plus 1 tick of drift. A changed lease and probation are the same step, since a witness states the lease of its table |
+| Tables | A witness can be fed any prefix of the log that is newer than its own |
+| Leaders | The leader reads any prefix, which covers a deposed one, and can lose its soft state at any time. No term count is needed |
+| Requests | One at a time. A violation needs one grant, and other requests only prolong the waits |
+
+The first version tracked a request per tick of age, as the old model did, and got through only three rule removals in minutes. One request was not
+enough either. Letting the agent skip entries that do not concern it, and pruning states in which it enforces the last floor, brought the quick bounds
+to under 3 s. These two were applied together, with three smaller reductions.
+
+## Results
+
+`cargo run --profile simulation -p epochwall-simulation --example check_lease_model -- --threads 4`, on a loaded 32-core machine. No row has a violation.
+Eight smaller bounds, of 2,473 to 420,769 states, run in `cargo test`.
+
+| Sets | Floors | Lease changes | Witness restarts | States | Time |
+|---|---|---|---|---|---|
+| {a} | 3 | 2 | 2 | 3,656,936 | 15 s |
+| {a}, which an operator stops, and {b} | 1 | 1 | 1 | 9,780,227 | 34 s |
+| {a}, replaced by {b} | 2 | 0 | 1 | 6,464,719 | 22 s |
+| {a}, replaced by {c}, and {b} | 1 | 1 | 0 | 9,097,744 | 29 s |
+| {a, b, c} | 2 | 0 | 2 | 23,799,581 | 90 s |
+| {a, b, c} | 1 | 1 | 1 | 3,652,283 | 9 s |
+| {a, b, c}, replaced by {b, c, d} | 1 | 0 | 0 | 9,389,749 | 25 s |
+
+Each of 29 rules was removed in turn, and each removal has a counterexample of 7 to 18 steps. The less obvious ones:
+
+| Removed rule | Shortest counterexample |
+|---|---|
+| A witness approves for a set only with the table at the set's id | A floor is fenced at the old set. The host, still building, receives the new set, whose member has a table from before the floor |
+| An installation is void if the table has moved | The same, with the floor between the set's id and its entry |
+| A witness refuses a stopped set | The operator attests, the member starts again, and it renews a host that has the old view, which no fence covers any more |
+| The agent takes the shortest lease of its majority | One member grants the long lease and one the short. The fence hears the second and a third |
+
+One expected rule was not needed: **ignoring replies from a set that has left the view.** A request sent before the view changed grants a lease that
+counts from its sending, which the wait before retirement covers. What matters is that the agent sends no new request there. The code does both.
+
+Outside the model: two live processes of one witness, restores, and liveness. `crates/protocol/tests/leases` runs the real components under loss,
+delay, repetition, restarts and drift, and checks the same property at every millisecond.

@@ -90,9 +90,10 @@ pub fn describe_leases(state: &State, health: &[WitnessHealth]) -> LeaseSettings
     let mut probation_hosts: Vec<_> =
         state.leases.list_probation_hosts().map(|host| state.get_host(host).id.clone()).collect();
     probation_hosts.sort();
+    let view = state.leases.get_witness_view();
     LeaseSettings {
         duration_ms: state.leases.get_lease().as_millis() as u64,
-        witnesses: state.list_dedicated_witnesses().map(|witness| witness.id.clone()).collect(),
+        witnesses: view.sets.iter().take(1).flat_map(|set| &set.members).map(|member| member.id.clone()).collect(),
         witness_sets: state.leases.list_sets().iter().map(describe_set).collect(),
         probation_hosts,
     }

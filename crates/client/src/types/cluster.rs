@@ -97,7 +97,7 @@ pub struct Relay {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LeaseSettings {
     pub duration_ms: u64,
-    /// The dedicated witnesses at which hosts renew.
+    /// The witnesses that hosts ask first: the dedicated ones, or without those the store voters.
     pub witnesses: Vec<Id>,
     /// A majority of any set renews a lease. Waiting out a host's lease needs a majority of every set.
     pub witness_sets: Vec<WitnessSet>,

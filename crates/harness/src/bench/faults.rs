@@ -38,7 +38,7 @@ struct FaultState {
     faulty_hosts: HashSet<Id>,
     /// Stores and relays that have a fault now, once for each fault.
     faulty_servers: Vec<Id>,
-    /// Whether more than one store or relay, or the only store, has had a fault at once.
+    /// Whether more than one store or relay, or the only store, has had a fault at once in a cluster without witnesses.
     had_outage: bool,
     /// Once for each pause in progress.
     paused_nodes: Vec<Id>,
@@ -193,7 +193,9 @@ impl Faults {
                 Role::Agent => drop(state.faulty_hosts.insert(id.clone())),
                 role => {
                     let is_only_store = role == Role::Store && manifest.api.len() == 1;
-                    state.had_outage |= is_only_store || state.faulty_servers.iter().any(|other| other != id);
+                    // Dedicated witnesses carry the traffic through any outage.
+                    state.had_outage |= manifest.iter_nodes(Role::Witness).next().is_none()
+                        && (is_only_store || state.faulty_servers.iter().any(|other| other != id));
                     state.faulty_servers.push(id.clone());
                 }
             }

@@ -33,6 +33,8 @@ pub enum StoreToRelay {
         is_found: bool,
         message: Bytes,
     },
+    /// Every revoked certificate, ahead of the directory that lists it.
+    RevokedSerials(Vec<String>),
 }
 
 /// One effect, for some of a relay's hosts.

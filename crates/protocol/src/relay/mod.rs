@@ -179,6 +179,7 @@ impl Relay {
                 self.adopt_directory(directory, now);
             }
             StoreToRelay::Directory(_) => {}
+            StoreToRelay::RevokedSerials(serials) => self.actions.push_back(RelayAction::SetRevokedSerials(serials)),
             StoreToRelay::Body { key, is_found, message } => {
                 self.bodies.handle_answer(&self.stores, link, key, (is_found, message), now);
             }

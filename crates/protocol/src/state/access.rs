@@ -26,7 +26,8 @@ impl State {
     }
 
     pub(super) fn revoke_certificate(&mut self, serial: String) -> Result<Outcome, Refusal> {
-        self.tables.revoked_serials.insert(serial);
+        // Renewals need no certificate. A host that can no longer receive this change loses its lease to a floor.
+        self.effects.has_new_witnesses = self.tables.revoked_serials.insert(serial).is_none();
         self.accept()
     }
 

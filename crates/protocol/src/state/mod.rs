@@ -134,7 +134,7 @@ pub struct Effects {
     pub change: Option<Arc<Change>>,
     /// Large values that the entry removed from the state. The caller drops them outside its lock.
     pub garbage: Garbage,
-    /// Every live session must learn the new witness sets.
+    /// Every live session must confirm the witness sets, because they have changed or a certificate was revoked.
     pub has_new_witnesses: bool,
     pub has_new_secret: bool,
     pub has_new_era: bool,
@@ -222,6 +222,7 @@ impl State {
             Command::EditBulk(bulk) => self.edit_bulk(bulk, author),
             Command::CommitUpload { id, base, upload, digest } => self.commit_upload(id, base, upload, digest, author),
             Command::Lease(command) => self.apply_lease_command(&command),
+            Command::RevokeCertificate { serial } => self.revoke_certificate(serial),
             // The remaining commands change no rule and revoke no grant, so they need no acknowledgement.
             Command::BeginUpload { id, base, rule_count } => {
                 return self.begin_upload(term, id, base, rule_count, author);
@@ -242,7 +243,7 @@ impl State {
             Command::RetireReleasedWitnesses { generation } => return self.retire_released_witnesses(generation),
             Command::CreateToken { digest, token } => return self.create_token(digest, token),
             Command::RevokeToken { id } => return self.revoke_token(id),
-            Command::RevokeCertificate { serial } => return self.revoke_certificate(serial),
+
             Command::SetQuota { tenant, quota } => return self.set_quota(tenant, quota),
         }?;
         self.record_change();

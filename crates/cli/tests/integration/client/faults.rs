@@ -54,13 +54,10 @@ fn timeout_and_status_name_the_awaited_host() {
 
 #[test]
 fn blocking_witnesses_are_named_and_fencing_unblocks_the_change() {
-    let cluster = TestCluster::start(&ClusterConfig::new(1, 3, 1).with_lease_ms(1000));
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(1000));
     cluster.create_vm("acme", "host-0");
     let operator = cluster.get_operator();
-    wait_until("there are witnesses", || {
-        operator.get("/v1/cluster")["lease"]["witnesses"].as_array().unwrap().len() >= 3
-    });
-    for node in ["host-0", "relay-0", "relay-1", "relay-2"] {
+    for node in ["host-0", "witness-0", "witness-1", "witness-2"] {
         cluster.kill_node(node).unwrap();
     }
     let change = operator.send("PUT /v1/policies/acme.web?wait=false", json!({"rules": []})).expect(202);
@@ -69,7 +66,7 @@ fn blocking_witnesses_are_named_and_fencing_unblocks_the_change() {
     wait_until("the expiry is blocked", || get_problem().get("blocking_witnesses").is_some());
     assert_contains(
         get_problem()["detail"].as_str().unwrap(),
-        "host-0; their leases cannot be expired without the witnesses relay-",
+        "host-0; their leases cannot be expired without the witnesses witness-",
     );
     operator.run("cluster status").expect(0, "SILENT HOST").expect(0, "BLOCKING WITNESSES");
     operator.run("host fence host-0").expect(2, "--confirm-stopped");

@@ -19,7 +19,10 @@ fn read_expected() -> Value {
 
 /// Returns a cluster whose only node was restarted on the data that `fill_directory` wrote.
 fn start_on_data(fill_directory: impl FnOnce(&TestCluster, &Path)) -> TestCluster {
-    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 0));
+    // A dedicated witness would outlive the first cluster, and prove that the data lacks its history.
+    let mut config = ClusterConfig::new(1, 0, 0);
+    config.options.witnesses = Some(0);
+    let cluster = TestCluster::start(&config);
     cluster.kill_node("store-0").unwrap();
     cluster.clear_runtime_directory("store-0").unwrap();
     let directory = &cluster.get_manifest().find_node("store-0").unwrap().data_directory;
@@ -80,12 +83,12 @@ fn data_directory_replays_to_the_state_of_the_backup() {
     let [replayed, released] = [cluster.get_directory().join("backup"), get_data_path("backup")]
         .map(|path| Tables::read_snapshot(&mut File::open(path).unwrap()).unwrap());
     let describe = |tables: &Tables| {
-        let Tables { history, lease, policies, vms, hosts, tokens, revoked_serials, quotas, .. } = tables;
-        format!("{:?}", (history, lease, policies, vms, hosts, tokens, revoked_serials, quotas))
+        let Tables { history, leases, policies, vms, hosts, tokens, revoked_serials, quotas, .. } = tables;
+        format!("{:?}", (history, leases.get_lease(), policies, vms, hosts, tokens, revoked_serials, quotas))
     };
     assert_eq!(describe(&replayed), describe(&released));
-    let witnesses = released.get_witness_set();
-    assert!(replayed.witness_sets.contains(witnesses));
+    let witnesses = released.leases.list_sets().last().unwrap();
+    assert!(replayed.leases.list_sets().iter().any(|set| set.members == witnesses.members));
     assert_eq!(Value::from_iter(witnesses.members.iter().map(|witness| witness.id.as_str())), expected["witnesses"]);
 }
 
@@ -95,7 +98,8 @@ fn backup_is_restored() {
         fs::copy(get_data_path("backup"), cluster.get_directory().join("backup")).unwrap();
         let node = cluster.get_manifest().find_node("store-0").unwrap();
         let voter = format!("--id store-0 --voter store-0={}:{}", node.machine, node.port);
-        let command = format!("store init --data-directory data/store-0 {voter} --from-backup backup");
+        let command =
+            format!("store init --data-directory data/store-0 {voter} --from-backup backup --confirm-stopped");
         cluster.get_operator().run(&command).expect(0, "2 policies and 5 VMs");
     });
     // A restore issues new epochs and versions, and ends every session, which the open migration's source loses.

@@ -28,8 +28,10 @@ fn dev_down_stops_a_node_that_was_restarted_from_its_recorded_command() {
     let nodes = json["nodes"].as_array().unwrap();
     let names: Vec<_> =
         nodes.iter().map(|node| (node["role"].as_str().unwrap(), node["id"].as_str().unwrap())).collect();
-    assert_eq!(names, [("store", "store-0"), ("relay", "relay-0"), ("agent", "host-0"), ("agent", "host-1")]);
-    assert!(nodes[2]["probe_address"].as_str().unwrap().parse::<std::net::SocketAddr>().is_ok());
+    assert_eq!(names[..2], [("store", "store-0"), ("relay", "relay-0")]);
+    assert_eq!(names[2..5], ["witness-0", "witness-1", "witness-2"].map(|id| ("witness", id)));
+    assert_eq!(names[5..], [("agent", "host-0"), ("agent", "host-1")]);
+    assert!(nodes[5]["probe_address"].as_str().unwrap().parse::<std::net::SocketAddr>().is_ok());
     assert!(Path::new(nodes[0]["data_directory"].as_str().unwrap()).is_dir());
 
     let manifest = Manifest::read(&directory.0).unwrap();
@@ -40,7 +42,7 @@ fn dev_down_stops_a_node_that_was_restarted_from_its_recorded_command() {
     let mut restarted =
         Command::new(&agent.command[0]).args(&agent.command[1..]).stderr(Stdio::null()).spawn().unwrap();
     wait_until("the agent runs", || is_running(restarted.id()));
-    assert_eq!(run_successfully("dev down --dir", &[&directory.0]), "Stopped 4 processes.\n");
+    assert_eq!(run_successfully("dev down --dir", &[&directory.0]), "Stopped 7 processes.\n");
     restarted.wait().unwrap();
     assert!(!manifest.nodes.iter().any(|node| is_running(node.pid)));
     assert!(!manifest.runtime_directory.unwrap().exists());
