@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
-"""Measures a fleet on one machine. Latencies are p50/p99 in milliseconds; CPU and memory are store/relay/agent."""
+"""Measures a fleet on one machine. Latencies are p50/p99 in ms; CPU and memory are store/relay/witness/agent."""
 
 import argparse
 
-from fleet import migration, outage, storm
+from fleet import failures, migration, outage, storm
 from testbed.cluster import add_binary_option
 
 CASES = {
     "storm": storm.measure_storm,
     "faults": storm.measure_faults,
     "leases": storm.measure_leases,
+    "failures": failures.measure_failures,
+    "ill-hosts": failures.measure_ill_hosts,
     "agent-restarts": storm.measure_agent_restarts,
     "staging": migration.measure_staging,
     "gap": migration.measure_gap,

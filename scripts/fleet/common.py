@@ -52,7 +52,7 @@ def format_percentiles(values: Iterable[float]) -> str:
 
 
 def format_usage(usage: Record, field: str) -> str:
-    return "/".join(f"{usage[role][field]:.3g}" for role in ("store", "relay", "agent") if role in usage)
+    return "/".join(f"{usage[role][field]:.3g}" for role in ("store", "relay", "witness", "agent") if role in usage)
 
 
 def connect_to_leader(cluster: DevCluster) -> ApiConnection:

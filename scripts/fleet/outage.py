@@ -25,23 +25,27 @@ OUTAGE_HOST_COUNT = 100
 WEB_POLICY = {"rules": [create_rule("web", "ingress", "tcp", destination_ports="443")]}
 
 
-def count_tcp_segments() -> int:
-    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
-    return int(values[names.index("OutSegs")])
+def count_packets() -> int:
+    """Returns the number of TCP segments and UDP datagrams that this machine has sent."""
+    lines = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
+    tables = {
+        names[0]: dict(zip(names, values, strict=True)) for names, values in zip(lines[::2], lines[1::2], strict=True)
+    }
+    return int(tables["Tcp:"]["OutSegs"]) + int(tables["Udp:"]["OutDatagrams"])
 
 
 def measure_idle(binary: Path, arguments: list[str]) -> None:
-    """Prints CPU and TCP segments of 1,000 idle hosts, then without a store. Arguments go to `dev up`."""
+    """Prints CPU and packets of 1,000 idle hosts, then without a store. Arguments go to `dev up`."""
     with start_dev_cluster(binary, "--hosts", "1000", "--relays", "3", *arguments) as cluster:
         scenario = ["--scenario", "steady", "--hosts", "1000", "--duration", "0"]
         run_json(binary, "bench", "fleet", "--cluster", cluster.directory, *scenario)
         for title, killed_nodes in (("idle", []), ("without a store", list_nodes(cluster, "store"))):
             kill_nodes(killed_nodes)
             time.sleep(2)
-            start_time, first_count = time.monotonic(), count_tcp_segments()
+            start_time, first_count = time.monotonic(), count_packets()
             usage = run_json(binary, "dev", "usage", "--dir", cluster.directory, "--duration", "10")
-            rate = (count_tcp_segments() - first_count) / (time.monotonic() - start_time)
-            print(f"{title}: cpu {format_usage(usage, 'mean_cpu_percent')}, {rate:.0f} segments/s;", end=" ")
+            rate = (count_packets() - first_count) / (time.monotonic() - start_time)
+            print(f"{title}: cpu {format_usage(usage, 'mean_cpu_percent')}, {rate:.0f} packets/s;", end=" ")
         print()
 
 
@@ -62,12 +66,13 @@ def count_log_lines(cluster: DevCluster, role: str, text: str) -> int:
 
 
 def measure_outage(binary: Path, arguments: list[str]) -> None:
-    """Kills every store node for as many seconds as the first argument says. The rest go to `dev up`."""
+    """Kills every store node and relay for as many seconds as the first argument says. The rest go to `dev up`."""
     duration_s = float(arguments[0])
     with start_dev_cluster(binary, "--hosts", str(OUTAGE_HOST_COUNT), "--relays", "3", *arguments[1:]) as cluster:
         scenario = ["--scenario", "steady", "--hosts", str(OUTAGE_HOST_COUNT), "--duration", "0"]
         run_json(binary, "bench", "fleet", "--cluster", cluster.directory, *scenario)
-        api, (stores, relays) = connect_to_leader(cluster), (list_nodes(cluster, role) for role in ("store", "relay"))
+        api = connect_to_leader(cluster)
+        stores, relays, witnesses = (list_nodes(cluster, role) for role in ("store", "relay", "witness"))
         api.call("PUT", "/v1/policies/t.web", WEB_POLICY)
         hosts = {f"web-{index}": f"host-{index}" for index in range(OUTAGE_HOST_COUNT)}
         for vm, host in hosts.items():
@@ -81,17 +86,16 @@ def measure_outage(binary: Path, arguments: list[str]) -> None:
                 verdicts.update(send_probe(cluster, host, vm) for vm, host in hosts.items())
                 time.sleep(0.1)
 
-        def read_counters() -> tuple[float, int, int]:
+        def read_counters() -> tuple[float, int]:
             time.sleep(2)
             items = connect_to_leader(cluster).call("GET", "/v1/hosts")["items"]
             sessions = count_log_lines(cluster, "agent", "session opened")
-            snapshots = count_log_lines(cluster, "relay", "loaded a snapshot")
-            return sum(host["dropped_vm_seconds"] for host in items), sessions, snapshots
+            return sum(host["dropped_vm_seconds"] for host in items), sessions
 
         counters_before = read_counters()
-        kill_nodes(stores)
+        kill_nodes([*stores, *relays])
         probe_hosts(duration_s / 3)
-        kill_nodes(relays[:1])
+        kill_nodes(witnesses[:1])
         probe_hosts(duration_s / 3)
         source_directory = list_nodes(cluster, "agent")[0]["data_directory"]
         run_json(binary, "local", "--data-directory", source_directory, "release", "web-0", "--epoch", str(epoch))
@@ -103,8 +107,8 @@ def measure_outage(binary: Path, arguments: list[str]) -> None:
         start_node(stores[0])
         measure_wait("a store node answers", lambda: send_request(cluster, "GET", "/healthz")[0] == 200)
         print("change without a majority:", *send_request(cluster, "PUT", "/v1/policies/t.web", WEB_POLICY))
-        for store in stores[1:]:
-            start_node(store)
+        for node in [*stores[1:], *relays]:
+            start_node(node)
         ready_s = measure_wait("a store node is ready", lambda: send_request(cluster, "GET", "/readyz")[0] == 200)
         policy = {"rules": [*WEB_POLICY["rules"], create_rule("ssh", "ingress", "tcp", destination_ports="22")]}
         change_s = measure_wait(
@@ -112,11 +116,11 @@ def measure_outage(binary: Path, arguments: list[str]) -> None:
         )
         print(f"ready after {ready_s:.2f} s; a change on every host enforced {change_s:.3f} s later")
         probe_hosts(10)
-        dropped_s, sessions, snapshots = (new - old for old, new in zip(counters_before, read_counters(), strict=True))
+        dropped_s, sessions = (new - old for old, new in zip(counters_before, read_counters(), strict=True))
         print(f"{verdicts[True, True]} of {verdicts.total()} probes forwarded; {dropped_s:.3f} VM-seconds dropped;")
-        print(f"{sessions} new sessions; {snapshots} snapshots loaded by relays")
+        print(f"{sessions} new sessions")
 
-        kill_nodes([*stores, *relays[1:]])
+        kill_nodes([*stores, *witnesses[1:]])
         closed = (False, False)
         stop_s = measure_wait("no gate", lambda: all(send_probe(cluster, hosts[vm], vm) == closed for vm in hosts))
-        print(f"without any store or relay, the last host stopped after {stop_s:.2f} s")
+        print(f"without any store or witness, the last host stopped after {stop_s:.2f} s")
