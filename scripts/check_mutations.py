@@ -2,7 +2,8 @@
 """Removes each protocol rule in turn from a temporary copy of the source, and prints which check notices.
 
 The mutations are in crates/simulation/mutations. Each edit is [file, old text, new text], with the file relative to
-crates/protocol/src. The exit status is 1 if a mutation survives that is not marked `redundant`, or the reverse.
+crates/protocol/src. An optional `test` names the test that is tried before the other checks.
+The exit status is 1 if a mutation survives that is not marked `redundant`, or the reverse.
 """
 
 import argparse
@@ -21,6 +22,7 @@ from queue import Queue
 REPOSITORY = Path(__file__).resolve().parent.parent
 SOURCE_DIRECTORY = Path("crates/protocol/src")
 CARGO_OPTIONS = ["--quiet", "--profile", "simulation", "--package", "epochwall-simulation"]
+TEST_ARGUMENTS = ["test", "--package=epochwall-protocol", "--tests", "--"]
 CHECK_TIMEOUT_SECONDS = 900
 # The status with which timeout(1) reports that the limit passed.
 TIMEOUT_EXIT_STATUS = 124
@@ -31,6 +33,8 @@ class Mutation:
     section: str
     rule: str
     edits: list[tuple[str, str, str]]
+    # Part of the name of a test that is expected to fail.
+    test: str | None
     # Why the other rules imply this one, if they do.
     redundant: str | None
 
@@ -40,7 +44,8 @@ def load_mutations(pattern: str) -> list[Mutation]:
     for path in sorted((REPOSITORY / "crates/simulation/mutations").glob("*.toml")):
         document = tomllib.loads(path.read_text())
         for entry in document["mutation"]:
-            mutations.append(Mutation(document["title"], entry["rule"], entry["edits"], entry.get("redundant")))
+            test, redundant = entry.get("test"), entry.get("redundant")
+            mutations.append(Mutation(document["title"], entry["rule"], entry["edits"], test, redundant))
     selected = [mutation for mutation in mutations if re.search(pattern, mutation.rule)]
     if not selected:
         sys.exit(f"--rule {pattern!r} matches none of the {len(mutations)} rules in crates/simulation/mutations")
@@ -79,11 +84,11 @@ def run_cargo(workspace: Path, arguments: list[str], thread_count: int) -> tuple
 
 def list_simulation_checks(seed_count: int, thread_count: int) -> list[list[str]]:
     """Returns the Cargo arguments for the first random seeds, the scripted tests of both crates and the other seeds."""
-    first_count = min(seed_count, 2_000)
+    first_count = min(seed_count, 500)
     simulate = ["run", "--example", "simulate", "--", "--max-failures=1", f"--threads={thread_count}"]
     return [
         [*simulate, f"--seeds={first_count}"],
-        ["test", "--package=epochwall-protocol", "--tests", "--", "--skip=_model::", "--skip=random_runs::"],
+        [*TEST_ARGUMENTS, "--skip=_model::", "--skip=random_runs::", "--skip=formats::"],
         [*simulate, f"--first-seed={first_count}", f"--seeds={seed_count - first_count}"],
     ]
 
@@ -117,7 +122,8 @@ def check_mutation(
     try:
         for path, text in sources.items():
             path.write_text(text)
-        return find_detection(workspace, checks, thread_count)
+        named_checks = [[*TEST_ARGUMENTS, mutation.test]] if mutation.test and "simulate" in checks[0] else []
+        return find_detection(workspace, named_checks + checks, thread_count)
     finally:
         for path, text in originals.items():
             path.write_text(text)
@@ -139,17 +145,21 @@ def main() -> int:
     else:
         checks = list_simulation_checks(arguments.seeds, arguments.threads)
     # A failure without any mutation would make every mutation appear to be caught.
-    control = Mutation("Control", "No rule is removed", [], "nothing is changed")
+    control = Mutation("Control", "No rule is removed", [], None, "nothing is changed")
     mutations = [control, *load_mutations(arguments.rule)]
     for mutation in mutations:
         mutate_sources(REPOSITORY, mutation)
     failure_count = 0
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(arguments.workers) as executor:
         workspaces: Queue[Path] = Queue()
-        for index in range(min(arguments.workers, len(mutations))):
-            workspace = Path(directory) / str(index)
-            shutil.copytree(REPOSITORY, workspace, ignore=shutil.ignore_patterns("target", ".git"))
-            workspaces.put(workspace)
+        # The dependencies are built once, in the workspace that the others are copied from.
+        first = Path(directory) / "0"
+        shutil.copytree(REPOSITORY, first, ignore=shutil.ignore_patterns("target", ".git"))
+        run_cargo(first, ["build", "--package=epochwall-protocol", "--tests"], arguments.workers * arguments.threads)
+        run_cargo(first, ["build", "--examples"], arguments.workers * arguments.threads)
+        for index in range(1, min(arguments.workers, len(mutations))):
+            workspaces.put(shutil.copytree(first, Path(directory) / str(index)))
+        workspaces.put(first)
         detections = executor.map(
             lambda mutation: check_mutation(workspaces, mutation, checks, arguments.threads), mutations
         )
