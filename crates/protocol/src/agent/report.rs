@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::hosted_vms::HostedVm;
 use super::{Agent, AgentAction, RuleIndex};
 use crate::command::HandoffResult;
+use crate::lineage::Position;
 use crate::messages::{AgentToRelay, Report, SessionKey, VmStatus};
 use crate::state::GrantState;
 use crate::{LinkId, Revision, Time};
@@ -41,6 +42,11 @@ impl OutageMeter {
 impl<I: RuleIndex> Agent<I> {
     pub fn get_session_key(&self) -> Option<SessionKey> {
         self.session.as_ref().map(|session| session.key)
+    }
+
+    /// Returns the newest entry that the session's view reflects.
+    pub fn get_position(&self) -> Option<Position> {
+        self.session.as_ref().map(|session| session.get_position())
     }
 
     /// Returns the link that the leader prefers, with its relay's address.

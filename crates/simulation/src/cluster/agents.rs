@@ -169,6 +169,9 @@ impl Cluster {
     pub(super) fn drive_agent(&mut self, node: NodeId, handle: impl FnOnce(&mut Agent<LinearIndex>, Time)) {
         let now = self.read_clock(node);
         handle(&mut self.get_process(node).agent, now);
+        if let Some(position) = self.get_process(node).agent.get_position() {
+            self.oracle.record_position(node, position);
+        }
         while let Some(action) = self.get_process(node).agent.poll_action() {
             self.perform_action(node, action);
         }

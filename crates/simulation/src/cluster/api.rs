@@ -49,6 +49,7 @@ impl Api {
     /// Ends the calls that wait for entries which the log no longer has.
     pub fn cancel_watches(&mut self) {
         self.watches.clear();
+        self.staged_writes = StagedWrites::default();
     }
 }
 
@@ -120,8 +121,8 @@ impl Cluster {
     pub fn run_until_converged(&mut self, timeout: Duration) -> Result<(), String> {
         let deadline = self.now + timeout;
         while let Err(reason) = self.check_convergence() {
-            if self.now >= deadline {
-                return Err(format!("liveness: {reason} after {timeout:?}, at {:?}", self.now));
+            if self.now >= deadline || self.is_history_stopped() {
+                return Err(format!("liveness: {reason} within {timeout:?}, at {:?}", self.now));
             }
             self.run_for(Duration::from_millis(50))?;
         }
@@ -157,6 +158,8 @@ impl Cluster {
             }
             (Command::ExpireSessions { .. }, _) => return self.count("expiries"),
             (Command::OpenSession { .. }, _) => return self.count("sessions"),
+            (Command::StopHistory { .. }, _) => return self.count("stopped histories"),
+            (Command::VerifyHistory { era: 1.. }, _) => return self.count("verified recoveries"),
             (Command::RecoverSource { .. }, _) => return self.count("source recoveries"),
             (Command::Lease(LeaseCommand::RetireSet { .. }), _) => return self.count("witness retirements"),
             (Command::Lease(LeaseCommand::SetProbation { lease: Some(_), .. }), _) => return self.count("probations"),

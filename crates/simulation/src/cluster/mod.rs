@@ -117,7 +117,7 @@ impl Cluster {
             faults: BTreeSet::new(),
             repairs: BTreeSet::new(),
             network: network::Network::default(),
-            raft: raft::Raft::new(&tables, Time::ZERO),
+            raft: raft::Raft::new(&tables, 0, Time::ZERO),
             api: api::Api::default(),
             stores: (0..store_count).map(|_| stores::Store::new(tables.clone())).collect(),
             agents: (nodes.len() - 2 * host_count..nodes.len()).map(|node| (node, Default::default())).collect(),

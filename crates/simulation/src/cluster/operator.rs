@@ -1,17 +1,20 @@
-//! What an operator does: forced expiries, backups and restores.
+//! Forced expiries, backups, restores and lost disks.
 
+use epochwall_protocol::Term;
+use epochwall_protocol::lease::LeaseCommand;
+use epochwall_protocol::lineage::{Continuity, Position, TERMS_PER_ERA, get_era};
 use epochwall_protocol::state::{State, Tables};
 
 use super::raft::Raft;
 use super::stores::Store;
 use super::{Cluster, Exit, Fault, NodeId};
-use crate::oracle::Ledger;
+use crate::oracle::Oracle;
 
 /// A restore takes its history id from the wall clock, which is far beyond any revision.
 const HISTORY_SPACING: u64 = 1_000_000;
 
 #[derive(Clone, Debug)]
-pub struct Backup(Tables, Ledger);
+pub struct Backup(Tables, Oracle);
 
 impl Cluster {
     pub fn force_expiry(&mut self, host: NodeId) {
@@ -29,23 +32,49 @@ impl Cluster {
     }
 
     pub fn take_backup(&self) -> Backup {
-        Backup(Tables::clone(self.get_state()), self.oracle.ledger.clone())
+        Backup(Tables::clone(self.get_state()), self.oracle.clone())
     }
 
-    /// Stops every store node, and starts a new history. Relays, dedicated witnesses and hosts keep running.
-    pub fn restore_backup(&mut self, Backup(tables, ledger): Backup) {
-        let stores = self.list_stores();
-        self.repairs.retain(|(_, fault)| !matches!(fault, Fault::Stopped(node, _) if stores.contains(node)));
-        let outage: Vec<_> = stores.map(|node| Fault::Stopped(node, Exit::Crash)).collect();
-        outage.iter().for_each(|&fault| self.inject(fault));
+    /// Stops every store node, and starts a new history. Relays and hosts keep running.
+    ///
+    /// The backup lacks later witness sets and longer leases. The operator then stops every witness, or states the lease.
+    pub fn restore_backup(&mut self, Backup(tables, oracle): Backup) {
         let history = (self.get_state().revision / HISTORY_SPACING + 1) * HISTORY_SPACING;
-        let tables = State::from(tables).start_history(history);
+        let leases = self.get_state().leases.clone();
+        if !self.get_state().list_dedicated_witnesses().eq(tables.list_dedicated_witnesses()) {
+            self.list_dedicated_witnesses().for_each(|witness| self.restart_node(witness, Exit::Crash));
+        }
+        let mut tables = State::from(tables).start_history(history);
+        if leases.get_longest_lease() > tables.leases.get_longest_lease() {
+            tables.leases.apply(history, &LeaseCommand::SetLease(leases.get_longest_lease()));
+        }
         self.trace(0, format_args!("RESTORE {tables:?}"));
         self.count("restores");
-        self.oracle.record_restore(ledger, &tables, self.now);
-        self.raft = Raft::new(&tables, self.now);
+        self.oracle.record_restore(oracle.ledger, &tables, self.now);
+        self.replace_log(&tables, 0, Exit::Crash);
+    }
+
+    /// Every store node loses power, and the best disk that returns has only the entries of `backup`, which must be from
+    /// this log. The nodes cannot prove that nothing is lost, so they start an era.
+    pub fn lose_disks(&mut self, Backup(tables, oracle): Backup) {
+        let era = get_era(self.raft.term);
+        self.trace(0, format_args!("FAULT the log ends at revision {}", tables.revision));
+        self.count(if tables.revision < self.get_state().revision { "disk losses" } else { "power losses" });
+        self.oracle.record_disk_loss(oracle, Position { era, ..tables.get_position() });
+        self.replace_log(&tables, (era + 1) * TERMS_PER_ERA, Exit::PowerLoss);
+    }
+
+    pub fn is_history_stopped(&self) -> bool {
+        matches!(self.get_state().lineage.continuity, Continuity::Stopped(_))
+    }
+
+    fn replace_log(&mut self, tables: &Tables, term: Term, exit: Exit) {
+        let stores = self.list_stores();
+        self.repairs.retain(|(_, fault)| !matches!(fault, Fault::Stopped(node, _) if stores.contains(node)));
+        stores.clone().for_each(|node| self.inject(Fault::Stopped(node, exit)));
+        self.raft = Raft::new(tables, term, self.now);
         self.stores.fill_with(|| Store::new(tables.clone()));
         self.api.cancel_watches();
-        outage.iter().for_each(|&fault| self.repair(fault));
+        stores.for_each(|node| self.repair(Fault::Stopped(node, exit)));
     }
 }

@@ -31,20 +31,21 @@ pub(super) struct Raft {
     base_revision: Revision,
     committed: Vec<Entry>,
     tail: VecDeque<Entry>,
-    term: Term,
+    pub term: Term,
     leader: Option<NodeId>,
     elect_at: Time,
 }
 
 impl Raft {
-    pub fn new(tables: &Tables, now: Time) -> Self {
+    /// The first leader has the term after `term`.
+    pub fn new(tables: &Tables, term: Term, now: Time) -> Self {
         Self {
             state: tables.clone().into(),
             supervise_at: now,
             base_revision: tables.revision,
             committed: Vec::new(),
             tail: VecDeque::new(),
-            term: 0,
+            term,
             leader: None,
             elect_at: now,
         }

@@ -4,6 +4,7 @@
 //! Time alone can only stop a gate from forwarding, so checking at each of those events checks every instant.
 
 mod ledger;
+mod truncations;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
@@ -13,13 +14,18 @@ use epochwall_policy::Id;
 use epochwall_protocol::agent::{Gate, IndexReplacement};
 use epochwall_protocol::command::{Command, Outcome, Request};
 use epochwall_protocol::lease::Datagram;
+use epochwall_protocol::lineage::Position;
 use epochwall_protocol::messages::{AgentToRelay, Handoff, Report, SessionKey};
 use epochwall_protocol::state::Tables;
-use epochwall_protocol::{Epoch, HistoryId, Revision, SessionId, Time};
+use epochwall_protocol::{Epoch, Revision, SessionId, Time};
 
 pub use self::ledger::Ledger;
 use self::ledger::Subject;
+use self::truncations::Truncations;
 use crate::workload::LinearIndex;
+
+/// Among the 64-bit fields of a lease request.
+const CLAIM_FIELD_INDEX: usize = 4;
 
 /// Identifies an agent process. A host can have two.
 pub type ProcessId = usize;
@@ -39,6 +45,8 @@ struct Datapath {
     lease_deadline: Time,
     gates: BTreeMap<Id, PublishedGate>,
     tables: ConnectionTables,
+    /// The newest entry that the agent's last session had seen.
+    position: Position,
     /// The last report.
     report: Option<Report>,
 }
@@ -53,8 +61,7 @@ pub struct Oracle {
     pub violation: Option<String>,
     datapaths: BTreeMap<ProcessId, Datapath>,
     acknowledged: BTreeMap<Subject, u64>,
-    /// The history of the last session or acknowledgement. Until a restored history has either, older sessions may forward.
-    served_history: HistoryId,
+    truncations: Truncations,
     /// The greatest version and epoch that each VM has forwarded under.
     forwarded: BTreeMap<Id, (Revision, Epoch)>,
     forwarded_epochs: BTreeSet<(Id, Epoch)>,
@@ -80,7 +87,7 @@ impl Oracle {
 
     pub fn record_accepted(&mut self, revision: Revision, request: &Request, outcome: Outcome, now: Time) {
         if matches!(request.command, Command::OpenSession { .. }) {
-            self.served_history = self.ledger.history;
+            self.truncations.record_service();
         }
         let result = self.ledger.record(revision, request, outcome);
         self.record_result(result.map_err(|error| format!("P3: {error}")));
@@ -89,7 +96,7 @@ impl Oracle {
 
     /// The caller of the request that was committed at `revision` has been told that it is enforced.
     pub fn record_acknowledgement(&mut self, revision: Revision, now: Time) {
-        self.served_history = self.ledger.history;
+        self.truncations.record_service();
         for (subject, floor) in self.ledger.obligations.get(&revision).into_iter().flatten() {
             let acknowledged = self.acknowledged.entry(subject.clone()).or_default();
             *acknowledged = (*acknowledged).max(*floor);
@@ -99,14 +106,36 @@ impl Oracle {
 
     /// A restore loses the changes after `backup` by design, but no epoch or version may repeat.
     pub fn record_restore(&mut self, backup: Ledger, tables: &Tables, now: Time) {
+        self.truncations.record_restore(self.ledger.history);
         self.ledger = backup;
         self.ledger.start_history(tables);
         self.acknowledged.clear();
         self.check_gates(now);
     }
 
+    /// The log has lost the entries after `end`. `earlier` is the oracle from when that was the last one.
+    pub fn record_disk_loss(&mut self, earlier: Self, end: Position) {
+        self.truncations.record_disk_loss(end);
+        self.ledger = earlier.ledger;
+        self.acknowledged = earlier.acknowledged;
+        self.forwarded = earlier.forwarded;
+        self.released_epochs = earlier.released_epochs;
+    }
+
+    /// Call this before the agent's actions.
+    pub fn record_position(&mut self, process: ProcessId, position: Position) {
+        self.datapaths.entry(process).and_modify(|datapath| datapath.position = position);
+    }
+
     pub fn record_start(&mut self, process: ProcessId, host: Id, tables: ConnectionTables) {
-        let datapath = Datapath { host, lease_deadline: Time::ZERO, gates: BTreeMap::new(), tables, report: None };
+        let datapath = Datapath {
+            host,
+            lease_deadline: Time::ZERO,
+            gates: BTreeMap::new(),
+            tables,
+            position: Position::default(),
+            report: None,
+        };
         self.datapaths.insert(process, datapath);
     }
 
@@ -121,7 +150,9 @@ impl Oracle {
 
     /// Call this before the agent's actions, which close the gate.
     pub fn record_release(&mut self, process: ProcessId, vm: &Id, staged_epoch: Epoch) {
-        let epoch = self.datapaths[&process].gates.get(vm).map(|published| published.gate.epoch);
+        let Datapath { gates, position, .. } = &self.datapaths[&process];
+        let epoch =
+            gates.get(vm).filter(|_| !self.truncations.is_removed(*position)).map(|published| published.gate.epoch);
         self.released_epochs.extend(epoch.filter(|&epoch| epoch < staged_epoch).map(|epoch| (vm.clone(), epoch)));
         let session = self.datapaths[&process].report.as_ref().map(|report| report.session.id);
         self.releasing_sessions.extend(session.map(|session| (vm.clone(), staged_epoch, session)));
@@ -176,8 +207,7 @@ impl Oracle {
     /// The request claims that the host enforces every change through a revision.
     pub fn record_lease_request(&mut self, process: ProcessId, request: &Datagram) {
         let (fields, _) = request.as_chunks();
-        let [history, claimed] = [1, 4].map(|index| u64::from_le_bytes(fields[index]));
-        let result = self.check_enforcement(process, history, claimed, &[]);
+        let result = self.check_enforcement(process, u64::from_le_bytes(fields[CLAIM_FIELD_INDEX]), &[]);
         self.record_result(result);
     }
 
@@ -250,12 +280,12 @@ impl Oracle {
 
     fn check_contents(&self, process: ProcessId, vm: &Id, gate: &Gate<LinearIndex>) -> Result<(), String> {
         let Gate { epoch, version, .. } = gate;
-        let Datapath { host, gates, tables, .. } = &self.datapaths[&process];
+        let Datapath { host, gates, tables, position, .. } = &self.datapaths[&process];
         require!(tables.contains_key(vm), "P5: {host} opened {vm} without a connection table");
         let previous = gates.get(vm).map_or(0, |published| published.gate.version);
         require!(*version >= previous, "P4: {host} took {vm} from version {previous} back to {version}");
-        if *epoch.max(version) < self.ledger.history {
-            // The ledger no longer has that history. Such a gate must stop forwarding before the new one serves.
+        if self.truncations.is_removed(*position) {
+            // The ledger no longer has those entries.
             return Ok(());
         }
         let record = &self.ledger.vms[vm];
@@ -281,7 +311,7 @@ impl Oracle {
                         get_progress(&old).into_iter().zip(get_progress(report)).all(|(old, new)| old <= new);
                     require!(is_monotonic, "P4: {host} reported {old:?}, then {report:?}");
                 }
-                self.check_enforcement(process, report.session.history, report.received, &report.lagging)?;
+                self.check_enforcement(process, report.received, &report.lagging)?;
             }
             _ => {}
         }
@@ -292,12 +322,11 @@ impl Oracle {
     fn check_enforcement(
         &self,
         process: ProcessId,
-        history: HistoryId,
         through: Revision,
         lagging: &[RangeInclusive<Revision>],
     ) -> Result<(), String> {
-        let Datapath { host, gates, .. } = &self.datapaths[&process];
-        for (vm, published) in gates.iter().filter(|_| history == self.ledger.history) {
+        let Datapath { host, gates, position, .. } = &self.datapaths[&process];
+        for (vm, published) in gates.iter().filter(|_| !self.truncations.is_removed(*position)) {
             let actual = published.gate.version;
             for (version, _) in self.ledger.vms[vm].versions.range(actual + 1..) {
                 let is_excepted = *version > through || lagging.iter().any(|range| range.contains(version));
@@ -319,19 +348,24 @@ impl Oracle {
 
     fn check_forwarding(&mut self, process: ProcessId, vm: &Id, other: Option<ProcessId>) -> Result<(), String> {
         let other_host = other.map(|other| self.datapaths[&other].host.clone());
-        let Datapath { host, gates, tables, .. } = self.datapaths.get_mut(&process).expect("the process is running");
+        let Datapath { host, gates, tables, position, .. } =
+            self.datapaths.get_mut(&process).expect("the process is running");
         let PublishedGate { gate: Gate { epoch, version, .. }, session, has_forwarded } =
             gates.get_mut(vm).expect("the caller found the gate");
         let (epoch, version) = (*epoch, *version);
         *has_forwarded = true;
         let prefix = format_args!("{host} forwards {vm} at epoch {epoch}, version {version}");
 
+        self.forwarded_epochs.insert((vm.clone(), epoch));
+        require!(self.truncations.may_forward(*position), "P5: {prefix} at {position:?}, which the serving log lacks");
+        if self.truncations.has_open_loss() {
+            return Ok(());
+        }
         require!(other_host.is_none(), "P3: {prefix}, and so does {other_host:?}");
         let live = self.ledger.sessions.get(host).map(|&id| SessionKey { history: self.ledger.history, id });
-        let history = session.map_or(self.ledger.history, |session| session.history);
-        let is_outlasting = (self.served_history..self.ledger.history).contains(&history);
+        let is_removed = self.truncations.is_removed(*position);
         require!(
-            is_outlasting || live.is_some() && *session == live,
+            is_removed || live.is_some() && *session == live,
             "P5: {prefix} in {session:?}, but the live session is {live:?}"
         );
         require!(!self.released_epochs.contains(&(vm.clone(), epoch)), "P3: {prefix} after releasing that epoch");
@@ -340,9 +374,8 @@ impl Oracle {
         require!(version >= newest.0, "P4: {prefix} after version {} has forwarded", newest.0);
         require!(epoch >= newest.1, "P3: {prefix} after epoch {} has forwarded", newest.1);
         *newest = (version, epoch);
-        self.forwarded_epochs.insert((vm.clone(), epoch));
 
-        if is_outlasting {
+        if is_removed {
             return Ok(());
         }
         let record = &self.ledger.vms[vm];

@@ -41,6 +41,7 @@ pub(super) enum Kind {
     Replay,
     ForceExpiry,
     Restore,
+    LoseDisks,
     ChangeLease,
     /// Ends most of the current faults early.
     Repair,
@@ -122,6 +123,7 @@ impl Run {
             | Kind::Replay
             | Kind::ForceExpiry
             | Kind::Restore
+            | Kind::LoseDisks
             | Kind::ChangeLease
             | Kind::Repair => {
                 self.inject_instant_fault(kind, store, host, node);
@@ -159,6 +161,11 @@ impl Run {
                 }
             }
             Kind::ForceExpiry if cluster.is_host_stopped(host) => cluster.force_expiry(host),
+            Kind::LoseDisks => match self.backup.take() {
+                Some(backup) => cluster.lose_disks(backup),
+                None if cluster.random.random_bool(0.2) => cluster.lose_disks(cluster.take_backup()),
+                None => self.backup = Some(cluster.take_backup()),
+            },
             Kind::Restore => match self.backup.take() {
                 Some(backup) => cluster.restore_backup(backup),
                 None => self.backup = Some(cluster.take_backup()),

@@ -185,6 +185,18 @@ impl Run {
         Ok(())
     }
 
+    /// The operator's only task is to start a new history if entries were lost, and the store has found that out.
+    fn converge(&mut self) -> Result<(), String> {
+        let cluster = &mut self.cluster;
+        let result = cluster.run_until_converged(RECOVERY_TIMEOUT);
+        if cluster.oracle.violation.is_some() || !cluster.is_history_stopped() || cluster.get_count("disk losses") == 0
+        {
+            return result;
+        }
+        cluster.restore_backup(cluster.take_backup());
+        cluster.run_until_converged(RECOVERY_TIMEOUT)
+    }
+
     /// The cluster must converge with no help, often first with one host still dead, and then carry out a rule change and a migration of every VM.
     fn recover(&mut self) -> Result<(), String> {
         let config = &mut self.cluster.config;
@@ -193,17 +205,17 @@ impl Run {
         if self.cluster.random.random_bool(0.3) {
             let dead_host = Fault::Stopped(self.cluster.list_hosts().start, Exit::PowerLoss);
             self.cluster.inject(dead_host);
-            self.cluster.run_until_converged(RECOVERY_TIMEOUT)?;
+            self.converge()?;
             self.cluster.repair(dead_host);
         }
         self.cluster.run_for(self.cluster.config.long_latency)?;
-        self.cluster.run_until_converged(RECOVERY_TIMEOUT)?;
+        self.converge()?;
         for list_commands in [Self::list_cutovers, Self::list_final_commands, Self::list_cutovers] {
             for command in list_commands(self) {
                 let result = self.cluster.execute(command.clone(), RECOVERY_TIMEOUT)?;
                 result.map_err(|refusal| format!("liveness: {command:?} is refused after recovery: {refusal}"))?;
             }
-            self.cluster.run_until_converged(RECOVERY_TIMEOUT)?;
+            self.converge()?;
         }
         Ok(())
     }

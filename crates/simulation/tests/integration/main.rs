@@ -7,6 +7,7 @@ mod independence;
 mod known_faults;
 mod lease_model;
 mod leases;
+mod lost_entries;
 mod migrations;
 mod outages;
 mod random_runs;

@@ -1,0 +1,110 @@
+//! Restores, and the loss of a majority's disks.
+
+use epochwall_protocol::command::Command;
+use epochwall_protocol::leader::Condition;
+use epochwall_protocol::lease::LeaseCommand;
+use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault};
+use epochwall_simulation::workload::{Edit, put_vm};
+
+use crate::scenario::*;
+
+#[test]
+fn store_that_lost_no_entry_serves_again_and_drops_no_traffic() {
+    run_scenario(Config::default(), |scenario| {
+        scenario.require_full_availability();
+        let backup = scenario.take_backup();
+        scenario.lose_disks(backup);
+        scenario.enforce_change("web", LEASE * 2);
+    });
+}
+
+#[test]
+fn store_stops_once_a_host_shows_a_lost_change_however_late() {
+    for (witness_count, is_isolated) in [(0, false), (3, false), (3, true)] {
+        run_scenario(Config { witness_count, ..Config::default() }, |scenario| {
+            let (source, backup) = (scenario.source, scenario.take_backup());
+            scenario.enforce_change("web", LEASE);
+            if is_isolated {
+                scenario.inject_for(Fault::Isolated(source), LEASE * 3);
+                // Its relays forget its report with its links.
+                scenario.break_links(source, millis(1));
+                scenario.wait(millis(5));
+            }
+            scenario.lose_disks(backup);
+            let change = Condition::Acknowledged(scenario.change_policy("web", Edit::Patch));
+            scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
+            assert_eq!(scenario.is_resolved(&change), is_isolated);
+            let backup = scenario.take_backup();
+            scenario.restore_backup(backup);
+        });
+    }
+}
+
+#[test]
+fn cached_body_of_a_lost_entry_does_not_stand_for_the_entry_that_reuses_its_revision() {
+    run_scenario(Config { relay_count: 1, ..Config::default() }, |scenario| {
+        let (source, backup) = (scenario.source, scenario.take_backup());
+        for _ in 0..40 {
+            let revision = scenario.change_policy("db", Edit::Patch);
+            scenario.accept(put_vm("vm", &["db"]));
+            scenario.wait(millis(20));
+            assert!(scenario.get_gate("vm").unwrap().1 >= revision);
+            scenario.accept(put_vm("vm", &[]));
+        }
+        // No host is left to prove the loss.
+        let hosts = scenario.list_hosts();
+        scenario.stop_nodes(hosts, Exit::Crash);
+        scenario.wait(millis(5));
+        scenario.lose_disks(backup);
+        scenario.repair_all();
+        scenario.wait_for_gate(TIMEOUT, source);
+        for _ in 0..40 {
+            for policies in [&["db"][..], &[]] {
+                scenario.change_policy("db", Edit::Patch);
+                scenario.accept(put_vm("vm", policies));
+                scenario.wait(millis(20));
+            }
+        }
+    });
+}
+
+#[test]
+fn restored_store_waits_for_the_witnesses_that_renew_the_old_history() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, backup) = (scenario.source, scenario.take_backup());
+        let mask = build_mask(scenario.list_dedicated_witnesses().chain([source]));
+        scenario.inject(Fault::Partitioned(mask));
+        scenario.restore_backup(backup);
+        let change = Condition::Acknowledged(scenario.change_policy("web", Edit::Patch));
+        scenario.wait(LEASE * 4);
+        assert!(find_host(scenario, "vm") == Some(source) && !scenario.is_resolved(&change));
+    });
+}
+
+#[test]
+fn restore_outlasts_a_longer_lease_than_its_backup_knows() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, backup) = (scenario.source, scenario.take_backup());
+        scenario.accept(Command::Lease(LeaseCommand::SetLease(LEASE * 4)));
+        scenario.wait(LEASE);
+        scenario.inject(Fault::Isolated(source));
+        scenario.restore_backup(backup);
+        scenario.enforce_change("web", TIMEOUT);
+    });
+}
+
+#[test]
+fn restore_outlasts_the_leases_of_a_witness_set_that_is_newer_than_its_backup() {
+    run_scenario(configure_spare_witnesses(3), |scenario| {
+        let (source, backup, old_members) = (scenario.source, scenario.take_backup(), scenario.list_witness_members());
+        scenario.stop_nodes(old_members.clone(), Exit::Crash);
+        scenario.wait(LEASE * 3);
+        scenario.repair_all();
+        scenario.converge();
+        let new_members = scenario.list_witness_members();
+        assert!(new_members.iter().all(|member| !old_members.contains(member)));
+        scenario.inject_for(Fault::Partitioned(build_mask(new_members.into_iter().chain([source]))), LEASE * 4);
+        scenario.restore_backup(backup);
+        scenario.enforce_change("web", TIMEOUT);
+    });
+}
