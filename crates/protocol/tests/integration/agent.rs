@@ -1,237 +1,37 @@
-//! An agent's copy of a policy while it is behind the index or is being indexed, and its link to a slow relay.
+//! How an agent follows its chain of effects, what it reports, and its copy of a policy while that is being indexed.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use epochwall_policy::{RuleDelta, RuleSet};
-use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, RuleIndex};
-use epochwall_protocol::messages::{
-    AgentToRelay, Cursor, GrantView, Peer, PolicyUpdate, RelayToAgent, SessionKey, Update, VmView,
-};
-use epochwall_protocol::state::{GrantState, PolicyEdit};
-use epochwall_protocol::{LinkId, Revision, Time};
+use epochwall_protocol::agent::AgentAction;
+use epochwall_protocol::messages::*;
+use epochwall_protocol::state::GrantState;
 
+use crate::agent_fixture::*;
 use crate::fixture::*;
-
-const SESSION: SessionKey = SessionKey { history: 1, id: 1 };
-const LINK: LinkId = 0;
-const POLICY: &str = "acme.web";
-/// An index with one of these rule counts asks for a rebuild once it is patched.
-const DEGRADED_RULE_COUNTS: [usize; 2] = [5, 2_000];
-
-/// Holds the sorted priorities. Like the real index, it knows no rule ids, and so accepts a rule twice.
-#[derive(Clone, Debug)]
-pub struct PriorityIndex {
-    priorities: Vec<u32>,
-    is_patched: bool,
-}
-
-fn list_priorities(rules: &RuleSet) -> Vec<u32> {
-    let mut priorities: Vec<_> = rules.iter().map(|rule| rule.priority).collect();
-    priorities.sort_unstable();
-    priorities
-}
-
-impl RuleIndex for PriorityIndex {
-    /// A removal needs a build.
-    fn apply_delta(&self, delta: &RuleDelta) -> Option<Self> {
-        let priorities = [self.priorities.clone(), list_priorities(&delta.added)].concat();
-        delta.removed.is_empty().then_some(Self { priorities, is_patched: true })
-    }
-
-    fn needs_rebuild(&self) -> bool {
-        self.is_patched && DEGRADED_RULE_COUNTS.contains(&self.priorities.len())
-    }
-}
-
-pub fn create_config() -> AgentConfig {
-    let (failure_domain, zone, handoff_address, random_seed) = Default::default();
-    let seed_addresses = vec!["relay-0:7400".to_owned()];
-    AgentConfig { host: parse_id(HOSTS[0]), failure_domain, zone, handoff_address, seed_addresses, random_seed }
-}
-
-/// An agent with a session, whose relay is the test.
-struct AgentFixture {
-    agent: Agent<PriorityIndex>,
-    nonce: [u8; 32],
-    update_count: u64,
-    /// The version of the policy that was announced last.
-    version: Revision,
-    fetch_count: usize,
-    renewal_count: usize,
-    is_disconnected: bool,
-    builds: Vec<(u64, RuleSet)>,
-    /// The version and the priorities that the gate enforces.
-    gate: Option<(Revision, Vec<u32>)>,
-}
-
-impl AgentFixture {
-    fn wrap(agent: Agent<PriorityIndex>) -> Self {
-        let (nonce, update_count, fetch_count, renewal_count, is_disconnected, builds, gate) = Default::default();
-        let mut fixture =
-            Self { agent, nonce, update_count, version: 10, fetch_count, renewal_count, is_disconnected, builds, gate };
-        fixture.poll();
-        fixture
-    }
-
-    /// The policy has the priority 1 at version 10, and its build has started.
-    fn start_build() -> Self {
-        let mut fixture = Self::wrap(Agent::new(create_config(), Vec::new(), Time::ZERO));
-        fixture.receive(RelayToAgent::Directory(Arc::default()));
-        let (nonce, lease) = (fixture.nonce, Duration::from_secs(5));
-        fixture.receive(RelayToAgent::Opened { nonce, session: SESSION, lease, generation: 0 });
-        fixture.receive(RelayToAgent::Lease { session: SESSION, sent_at: Time::ZERO, generation: 0, progress: None });
-        fixture.place_vm();
-        fixture.answer_fetch(10, &[1]);
-        fixture
-    }
-
-    /// The gate is open at version 10.
-    fn open_gate() -> Self {
-        let mut fixture = Self::start_build();
-        fixture.finish_build(&[1]);
-        assert_eq!(fixture.gate, Some((10, vec![1])));
-        fixture
-    }
-
-    fn receive(&mut self, message: RelayToAgent) {
-        self.agent.handle_relay_message(LINK, message, Time::ZERO);
-        self.poll();
-    }
-
-    fn send_update(&mut self, fill_update: impl FnOnce(&mut Update)) {
-        self.update_count += 1;
-        let cursor = Cursor { subscription: 1, update_count: self.update_count };
-        let (vms, removed_vms, policies) = Default::default();
-        let mut update = Update { session: SESSION, cursor, revision: self.version, vms, removed_vms, policies };
-        fill_update(&mut update);
-        self.receive(RelayToAgent::Update(update));
-    }
-
-    fn place_vm(&mut self) {
-        let version = self.version;
-        let grants = vec![GrantView { epoch: version, state: GrantState::Active, peer: None }];
-        let (policies, identity) = (vec![parse_id(POLICY)], Default::default());
-        let view = VmView { modified: version, spec_version: 2, policies, identity, grants };
-        self.send_update(|update| {
-            update.vms.push((parse_id("vm"), view));
-            update.policies.push(PolicyUpdate { id: parse_id(POLICY), version, edits: Vec::new() });
-        });
-    }
-
-    /// Adds the VM or replaces its policies, which are all new.
-    fn place_vm_with_policies(&mut self, vm: &str, policies: &[&str]) {
-        self.version += 1;
-        let version = self.version;
-        let grants = vec![GrantView { epoch: 10, state: GrantState::Active, peer: None }];
-        let (policies, identity): (Vec<_>, _) = (policies.iter().copied().map(parse_id).collect(), Default::default());
-        self.send_update(|update| {
-            update.policies.extend(policies.iter().map(|id| PolicyUpdate {
-                id: id.clone(),
-                version,
-                edits: Vec::new(),
-            }));
-            let view = VmView { modified: version, spec_version: version, policies, identity, grants };
-            update.vms.push((parse_id(vm), view));
-        });
-    }
-
-    #[track_caller]
-    fn supply_rules(&mut self, policy: &str, rule_count: u32) {
-        assert_eq!(std::mem::take(&mut self.fetch_count), 1);
-        let (id, rules) = (parse_id(policy), build_rules(1..=rule_count));
-        self.receive(RelayToAgent::Policy { history: SESSION.history, id, version: self.version, rules });
-    }
-
-    fn edit_policy(&mut self, removed: &[u32], added: &[u32]) {
-        let [removed, added] = [removed, added].map(|priorities| build_rules(priorities.iter().copied()));
-        let (base, version) = (self.version, self.version + 1);
-        let edits = vec![Arc::new(PolicyEdit { base, version, delta: RuleDelta { removed, added } })];
-        self.version = version;
-        self.send_update(|update| update.policies.push(PolicyUpdate { id: parse_id(POLICY), version, edits }));
-    }
-
-    #[track_caller]
-    fn answer_fetch(&mut self, version: Revision, priorities: &[u32]) {
-        assert_eq!(std::mem::take(&mut self.fetch_count), 1);
-        let (id, rules) = (parse_id(POLICY), build_rules(priorities.iter().copied()));
-        self.receive(RelayToAgent::Policy { history: SESSION.history, id, version, rules });
-    }
-
-    #[track_caller]
-    fn finish_build(&mut self, expected_priorities: &[u32]) {
-        let (build, rules) = self.builds.pop().expect("the agent has started a build");
-        let priorities = list_priorities(&rules);
-        assert_eq!(priorities, expected_priorities);
-        self.agent.handle_index_built(build, PriorityIndex { priorities, is_patched: false }, Time::ZERO);
-        self.poll();
-    }
-
-    fn run_timer(&mut self) {
-        self.agent.handle_timeout(Time::ZERO);
-        self.poll();
-    }
-
-    /// Runs each timer that is due by `deadline`. The relay answers nothing.
-    fn run_until(&mut self, deadline: Time) {
-        while let Some(now) = self.agent.get_next_deadline().filter(|&now| now <= deadline) {
-            self.agent.handle_timeout(now);
-            self.poll();
-        }
-    }
-
-    fn get_priorities(&self) -> Option<Vec<u32>> {
-        self.agent.get_policy_rules(&parse_id(POLICY)).as_ref().map(list_priorities)
-    }
-
-    fn poll(&mut self) {
-        while let Some(action) = self.agent.poll_action() {
-            match action {
-                AgentAction::Send(_, AgentToRelay::Open(request)) => self.nonce = request.nonce,
-                AgentAction::Send(_, AgentToRelay::Fetch { .. }) => self.fetch_count += 1,
-                AgentAction::Send(LINK, AgentToRelay::Renew { .. }) => self.renewal_count += 1,
-                AgentAction::Disconnect(LINK) => self.is_disconnected = true,
-                AgentAction::BuildIndex { build, rules, .. } => self.builds.push((build, rules)),
-                AgentAction::SetGates { mut gates, .. } => {
-                    let gate = gates.pop().and_then(|(_, gate)| gate);
-                    self.gate = gate.map(|gate| (gate.version, gate.policies[0].1.priorities.clone()));
-                }
-                AgentAction::ReplaceIndexes(replacements) => {
-                    let replacement = replacements.last().expect("an action has a replacement");
-                    self.gate = Some((replacement.version, replacement.index.priorities.clone()));
-                }
-                _ => {}
-            }
-        }
-    }
-}
 
 #[test]
 fn rules_include_every_edit_before_and_after_the_timer() {
     let mut fixture = AgentFixture::open_gate();
     fixture.edit_policy(&[], &[2]);
     fixture.edit_policy(&[], &[3]);
-    assert_eq!(fixture.gate, Some((12, vec![1, 2, 3])));
+    assert_eq!(fixture.get_gate("vm"), Some((12, vec![1, 2, 3])));
     assert_eq!(fixture.get_priorities(), Some(vec![1, 2, 3]));
     fixture.run_timer();
     assert_eq!(fixture.get_priorities(), Some(vec![1, 2, 3]));
-    assert!(fixture.fetch_count == 0 && fixture.builds.is_empty());
+    assert!(fixture.fetches.is_empty() && fixture.builds.is_empty());
 }
 
 #[test]
 fn handoff_carries_the_version_of_the_last_edit() {
     let mut fixture = AgentFixture::open_gate();
     fixture.edit_policy(&[], &[2]);
-    fixture.version = 12;
+    let mut changes = fixture.describe_vm("vm", &[POLICY]);
     let target = Peer { host: parse_id(HOSTS[1]), handoff_address: "target:7400".to_owned() };
-    let grants = vec![
-        GrantView { epoch: 10, state: GrantState::Active, peer: None },
-        GrantView { epoch: 12, state: GrantState::Staged, peer: Some(target) },
-    ];
-    let (vm, policies, identity) = (parse_id("vm"), vec![parse_id(POLICY)], Default::default());
-    let view = VmView { modified: 12, spec_version: 2, policies, identity, grants };
-    fixture.send_update(|update| update.vms.push((vm.clone(), view)));
-    fixture.agent.release_for_cutover(&vm, 12, Time::ZERO).unwrap();
+    changes.vms[0].1.spec_version = 10;
+    changes.vms[0].1.grants.push(GrantView { epoch: 12, state: GrantState::Staged, peer: Some(target) });
+    fixture.send_changes(changes);
+    fixture.agent.handle_peer_contacted(&parse_id("vm"), 12, fixture.now);
+    fixture.agent.release_for_cutover(&parse_id("vm"), 12, fixture.now).unwrap();
     let version = std::iter::from_fn(|| fixture.agent.poll_action()).find_map(|action| match action {
         AgentAction::SendHandoff { handoff, .. } => Some(handoff.version),
         _ => None,
@@ -243,9 +43,9 @@ fn handoff_carries_the_version_of_the_last_edit() {
 fn successor_resumes_with_the_deferred_edits() {
     let mut fixture = AgentFixture::open_gate();
     fixture.edit_policy(&[], &[2]);
-    let mut successor = AgentFixture::wrap(Agent::resume(create_config(), fixture.agent.save(), Time::ZERO));
+    let mut successor = fixture.resume_successor();
     successor.finish_build(&[1, 2]);
-    assert_eq!(successor.gate, Some((11, vec![1, 2])));
+    assert_eq!(successor.get_gate("vm"), Some((11, vec![1, 2])));
 }
 
 #[test]
@@ -254,7 +54,7 @@ fn build_starts_from_the_deferred_edits_without_a_fetch() {
     fixture.edit_policy(&[], &[2, 3]);
     fixture.edit_policy(&[2], &[]);
     fixture.finish_build(&[1, 3]);
-    assert_eq!((fixture.gate, fixture.fetch_count), (Some((12, vec![1, 3])), 0));
+    assert_eq!((fixture.get_gate("vm"), fixture.fetches.len()), (Some((12, vec![1, 3])), 0));
 }
 
 #[test]
@@ -265,8 +65,8 @@ fn rebuilt_index_catches_up_with_edits_that_were_deferred_during_the_rebuild() {
     fixture.run_timer();
     fixture.edit_policy(&[], &[6]);
     fixture.finish_build(&[1, 2, 3, 4, 5]);
-    assert_eq!(fixture.gate, Some((12, vec![1, 2, 3, 4, 5, 6])));
-    assert!(fixture.fetch_count == 0 && fixture.builds.is_empty());
+    assert_eq!(fixture.get_gate("vm"), Some((12, vec![1, 2, 3, 4, 5, 6])));
+    assert!(fixture.fetches.is_empty() && fixture.builds.is_empty());
 }
 
 #[test]
@@ -284,7 +84,7 @@ fn more_edits_than_the_buffer_holds_need_no_fetch() {
     fixture.edit_policy(&[], &[2, 3, 4, 5, 6]);
     (7..=1_100).for_each(|priority| fixture.edit_policy(&[], &[priority]));
     fixture.run_timer();
-    assert_eq!((fixture.get_priorities(), fixture.fetch_count), (Some((1..=1_100).collect()), 0));
+    assert_eq!((fixture.get_priorities(), fixture.fetches.len()), (Some((1..=1_100).collect()), 0));
 }
 
 #[test]
@@ -293,12 +93,12 @@ fn edit_that_fits_the_index_but_not_the_rules_replaces_both_at_the_timer() {
     fixture.edit_policy(&[], &[1]);
     fixture.edit_policy(&[], &[2]);
     assert_eq!(fixture.get_priorities(), None);
-    let successor = AgentFixture::wrap(Agent::resume(create_config(), fixture.agent.save(), Time::ZERO));
-    assert!(successor.builds.is_empty() && successor.gate.is_none());
+    let successor = fixture.resume_successor();
+    assert!(successor.builds.is_empty() && successor.get_gate("vm").is_none());
     fixture.run_timer();
     fixture.answer_fetch(12, &[1, 2, 3]);
     fixture.finish_build(&[1, 2, 3]);
-    assert_eq!(fixture.gate, Some((12, vec![1, 2, 3])));
+    assert_eq!(fixture.get_gate("vm"), Some((12, vec![1, 2, 3])));
 }
 
 #[test]
@@ -306,24 +106,31 @@ fn edit_that_fits_neither_is_not_reported_until_the_policy_is_fetched_and_indexe
     let mut fixture = AgentFixture::open_gate();
     fixture.edit_policy(&[7], &[]);
     fixture.answer_fetch(11, &[2]);
-    assert_eq!((fixture.gate.clone(), fixture.agent.get_applied_revision()), (Some((10, vec![1])), 10));
+    assert_eq!((fixture.get_gate("vm"), fixture.agent.get_applied_revision()), (Some((10, vec![1])), 10));
     fixture.finish_build(&[2]);
-    assert_eq!((fixture.gate, fixture.agent.get_applied_revision()), (Some((11, vec![2])), 11));
+    assert_eq!((fixture.get_gate("vm"), fixture.agent.get_applied_revision()), (Some((11, vec![2])), 11));
 }
 
-/// The first build ends while the agent has no rules. Its index must not be patched later without reaching the gate.
+#[test]
+fn rules_include_the_edits_before_a_replacement_that_is_being_fetched() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.edit_policy(&[], &[2]);
+    fixture.announce_version(POLICY, PolicySource::Body);
+    assert_eq!(fixture.get_priorities(), Some(vec![1, 2]));
+}
+
+/// The first build ends while the agent has no rules, and a successor process could not reopen a gate without them.
 #[test]
 fn gate_opens_after_its_policy_is_dropped_and_announced_again_during_its_build() {
     let mut fixture = AgentFixture::start_build();
-    fixture.send_update(|update| update.removed_vms.push(parse_id("vm")));
-    fixture.place_vm();
+    fixture.send_changes(RuleChanges { removed_vms: vec![parse_id("vm")], ..RuleChanges::default() });
+    fixture.place_vm("vm", &[POLICY]);
     fixture.edit_policy(&[], &[2]);
     fixture.finish_build(&[1]);
+    assert_eq!(fixture.get_gate("vm"), None);
     fixture.answer_fetch(10, &[1]);
-    if !fixture.builds.is_empty() {
-        fixture.finish_build(&[1, 2]);
-    }
-    assert_eq!(fixture.gate, Some((11, vec![1, 2])));
+    fixture.finish_build(&[1, 2]);
+    assert_eq!(fixture.get_gate("vm"), Some((13, vec![1, 2])));
 }
 
 /// The heavy tenant's VMs sort first, and its builds never end.
@@ -332,46 +139,111 @@ fn large_builds_of_one_tenant_delay_no_attachment_or_new_vm_of_another() {
     let mut fixture = AgentFixture::open_gate();
     let heavy_policies = ["heavy.a", "heavy.b", "heavy.c"];
     for policy in heavy_policies {
-        fixture.place_vm_with_policies(&format!("a-{policy}"), &[policy]);
-        fixture.supply_rules(policy, 1);
-        fixture.finish_build(&[1]);
+        fixture.place_vm(&format!("a-{policy}"), &[policy]);
+        fixture.supply_rules(&[1]);
     }
     for policy in heavy_policies {
-        fixture.version += 1;
-        let replacement = PolicyUpdate { id: parse_id(policy), version: fixture.version, edits: Vec::new() };
-        fixture.send_update(|update| update.policies.push(replacement));
-        fixture.supply_rules(policy, 30_000);
+        fixture.announce_version(policy, PolicySource::Body);
+        fixture.answer_fetch(fixture.revision, &Vec::from_iter(1..=30_000));
     }
     assert!(!std::mem::take(&mut fixture.builds).is_empty(), "the heavy tenant makes progress");
     for (vm, policy, rule_count) in [("vm", "acme.extra", 1), ("new-0", "other.web", 2), ("new-1", "other.db", 30_000)]
     {
-        fixture.place_vm_with_policies(vm, &[policy]);
-        fixture.supply_rules(policy, rule_count);
         let priorities = Vec::from_iter(1..=rule_count);
-        fixture.finish_build(&priorities);
-        assert_eq!(fixture.gate, Some((fixture.version, priorities)), "{vm}");
+        fixture.place_vm(vm, &[policy]);
+        fixture.supply_rules(&priorities);
+        assert_eq!(fixture.get_gate(vm), Some((fixture.revision, priorities)), "{vm}");
     }
 }
 
-/// The first renewal is sent after 1 s, and times out 1.5 s later.
 #[test]
-fn link_that_times_out_still_carries_renewals_and_is_restored_by_an_answer() {
+fn effect_that_overtakes_its_predecessor_waits_for_it_and_a_repeat_changes_nothing() {
     let mut fixture = AgentFixture::open_gate();
-    fixture.run_until(Time::from_millis(2_600));
-    assert_eq!((fixture.agent.get_primary_link(), fixture.is_disconnected), (None, false));
-    let (renewal_count, now) = (fixture.renewal_count, Time::from_secs(4));
-    fixture.run_until(now);
-    assert!(fixture.renewal_count > renewal_count);
-    let lease = RelayToAgent::Lease { session: SESSION, sent_at: Time::from_secs(1), generation: 0, progress: None };
-    fixture.agent.handle_relay_message(LINK, lease, now);
-    assert_eq!(fixture.agent.get_primary_link(), Some(LINK));
+    let [first, second, third] = [2, 3, 4].map(|priority| fixture.append_edit(POLICY, &[], &[priority]));
+    fixture.receive(1, RelayToAgent::Update(vec![third.clone(), second.clone()]));
+    assert_eq!((fixture.get_gate("vm"), fixture.get_report().received), (Some((10, vec![1])), 10));
+    fixture.send_effect(first.clone());
+    fixture.receive(1, RelayToAgent::Update(vec![first, second, third]));
+    assert_eq!((fixture.get_gate("vm"), fixture.get_report().received), (Some((13, vec![1, 2, 3, 4])), 13));
+    assert_eq!(fixture.replacement_count, 1, "only the last edit of a burst reaches the datapath");
 }
 
 #[test]
-fn link_that_times_out_is_closed_after_one_more_lease() {
+fn effect_of_another_history_or_era_is_ignored() {
+    for (history, era) in [(2, 0), (1, 1)] {
+        let mut fixture = AgentFixture::open_gate();
+        let mut chained = fixture.append_edit(POLICY, &[], &[2]);
+        chained.effect = Arc::new(Effect { history, era, ..Effect::clone(&chained.effect) });
+        fixture.send_effect(chained);
+        assert_eq!((fixture.get_gate("vm"), fixture.get_report().received), (Some((10, vec![1])), 10));
+    }
+}
+
+#[test]
+fn whole_state_closes_the_gates_that_it_omits_unless_it_is_late() {
     let mut fixture = AgentFixture::open_gate();
-    fixture.run_until(Time::from_millis(7_400));
-    assert!(!fixture.is_disconnected);
-    fixture.run_until(Time::from_millis(7_600));
-    assert!(fixture.is_disconnected);
+    let late_state = fixture.create_state(RuleChanges::default());
+    fixture.edit_policy(&[], &[2]);
+    fixture.send_effect(late_state);
+    assert!(fixture.get_gate("vm").is_some());
+    fixture.revision += 5;
+    fixture.send_state(RuleChanges::default());
+    assert_eq!((fixture.get_gate("vm"), fixture.get_report().received), (None, 16));
+}
+
+#[test]
+fn report_excludes_exactly_the_changes_of_a_vm_that_lacks_an_index() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.place_vm("slow-vm", &[POLICY, "acme.large"]);
+    fixture.supply_rules(&[7]);
+    fixture.place_vm("other-vm", &["other.web"]);
+    fixture.supply_rules(&[1]);
+    fixture.announce_version("acme.large", PolicySource::Body);
+    let unrelated_edit = fixture.append_edit("other.web", &[], &[2]);
+    fixture.send_effect(unrelated_edit);
+    fixture.edit_policy(&[], &[2]);
+    assert_eq!((fixture.get_report().received, &fixture.get_report().lagging[..]), (15, &[13..=13, 15..=15][..]));
+    let gates = ["vm", "slow-vm", "other-vm"].map(|vm| fixture.get_gate(vm).unwrap());
+    assert_eq!(gates, [(15, vec![1, 2]), (11, vec![1]), (14, vec![1, 2])]);
+    fixture.answer_fetch(13, &[8]);
+    fixture.finish_build(&[8]);
+    assert_eq!((fixture.get_gate("slow-vm"), fixture.get_report().lagging.len()), (Some((15, vec![1, 2])), 0));
+}
+
+#[test]
+fn report_joins_many_lagging_ranges_without_dropping_a_change() {
+    let mut fixture = AgentFixture::open_gate();
+    let mut revisions = Vec::new();
+    for _ in 0..100 {
+        fixture.announce_version(POLICY, PolicySource::Body);
+        revisions.push(fixture.revision);
+        fixture.send_changes(RuleChanges::default());
+    }
+    let lagging = &fixture.get_report().lagging;
+    assert_eq!(lagging.len(), 64);
+    assert!(revisions.iter().all(|revision| lagging.iter().any(|range| range.contains(revision))));
+}
+
+#[test]
+fn routine_update_is_answered_on_its_own_link_and_news_on_every_link() {
+    let mut fixture = AgentFixture::open_gate();
+    let sequence = fixture.get_report().sequence;
+    let take_reports = |fixture: &mut AgentFixture| {
+        let reports = fixture.reports.drain(..).map(|(link, count, report)| (link, count, report.sequence - sequence));
+        std::collections::BTreeSet::from_iter(reports)
+    };
+    fixture.reports.clear();
+    let edit = fixture.append_edit(POLICY, &[], &[2]);
+    fixture.receive(1, RelayToAgent::Update(vec![edit]));
+    assert_eq!(take_reports(&mut fixture), [(1, 1, 0)].into());
+    fixture.announce_version(POLICY, PolicySource::Body);
+    assert_eq!(take_reports(&mut fixture), [(0, 3, 1), (1, 1, 1)].into());
+}
+
+#[test]
+fn lease_is_renewed_while_every_relay_is_silent() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.silent_links.extend(0..100);
+    fixture.run_for(30_000);
+    assert!(fixture.agent.has_lease(fixture.now) && fixture.agent.get_dropped_vm_time().is_zero());
 }

@@ -103,8 +103,13 @@ fn replaying_released_entries_gives_the_released_snapshot() {
     for entry in list_released_entries() {
         fixture.accept(Request::decode(entry).unwrap());
     }
-    let restored = Tables::read_snapshot(&mut &RELEASED_SNAPSHOT[..]).unwrap();
-    assert_eq!(format!("{restored:?}"), format!("{:?}", *fixture.state));
+    let mut restored = State::from(Tables::read_snapshot(&mut &RELEASED_SNAPSHOT[..]).unwrap());
+    assert_eq!(format!("{:?}", restored.leases), format!("{:?}", fixture.state.leases));
+    // Only a released state starts with the empty witness set of generation 0, so both retire it.
+    let retirement = Request { feature_level: 1, ..Command::RetireReleasedWitnesses { generation: 1 }.into() };
+    restored.apply(TERM, Some(retirement.clone())).0.unwrap();
+    fixture.accept(retirement);
+    assert_eq!(format!("{:?}", *restored), format!("{:?}", *fixture.state));
     fixture.accept(put_policy("new", [1]));
     assert_eq!(fixture.state.feature_level, FEATURE_LEVEL);
 }

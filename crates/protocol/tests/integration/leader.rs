@@ -1,244 +1,259 @@
-//! When the leader removes a silent relay from the directory, answers a relay, and admits a bulk load.
+//! How the leader routes and repeats effects, when it acknowledges a change or a preparation, and which relays it lists.
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use epochwall_protocol::command::{BulkVm, Command, Request};
-use epochwall_protocol::leader::{BULK_ITEM_COUNT, Leader, LeaderAction, LeaderConfig, TICK_INTERVAL};
-use epochwall_protocol::messages::{Entry, Hello, LeaderToRelay, RelayToLeader, Renewal, Report, SessionKey, VmStatus};
-use epochwall_protocol::replica::{BACKLOG_LIMIT_BYTES, Replica};
-use epochwall_protocol::{LinkId, Revision, Time};
+use epochwall_protocol::Revision;
+use epochwall_protocol::command::Command;
+use epochwall_protocol::leader::{Condition, LastHop};
+use epochwall_protocol::messages::*;
 
 use crate::fixture::*;
+use crate::leader_fixture::*;
 
-const RELAY_LINK: LinkId = 0;
-
-/// A leader with one dedicated relay.
-struct LeaderFixture {
-    leader: Leader,
-    replica: Replica,
-    now: Time,
-    is_relay_listed: bool,
-    /// The relay has applied no later entry.
-    relay_revision_limit: Revision,
-    /// Whether the leader refused a renewal in its last answer.
-    is_renewal_refused: bool,
+/// Changes `acme.db`, which only host 2 has. Returns the revisions of that host's previous effect and of the change.
+fn change_narrow_policy(fixture: &mut LeaderFixture) -> (Revision, Revision) {
+    let previous = fixture.get_leader().1.effects.get_last_revision(2);
+    (previous, fixture.commit(put_policy("acme.db", [fixture.get_state().revision as u32])))
 }
 
-impl LeaderFixture {
-    fn new() -> Self {
-        let (replica, now) = (Replica::new(Fixture::new().state, BACKLOG_LIMIT_BYTES), Time::ZERO);
-        let mut leader = Leader::new(LeaderConfig { witness_limit: 0 }, TERM, &replica.state, now);
-        leader.handle_link_opened(&replica.state, RELAY_LINK, parse_id("relay-0"), false, now);
-        let (nonce, address, failure_domain, zone, stream_after) = Default::default();
-        let hello = Hello { history: replica.state.history, nonce, address, failure_domain, zone, stream_after };
-        leader.handle_message(&replica, RELAY_LINK, RelayToLeader::Hello(hello), now);
-        let mut fixture = Self {
-            leader,
-            replica,
-            now,
-            is_relay_listed: false,
-            relay_revision_limit: Revision::MAX,
-            is_renewal_refused: false,
-        };
-        fixture.run_with_heartbeats(1_000);
-        assert!(fixture.is_relay_listed);
-        fixture
-    }
-
-    fn load_vms(&mut self, vm_count: usize, host: Option<&str>) {
-        let (spec, prefix) = (build_spec(&[]), self.replica.state.revision);
-        let build_vm = |index| BulkVm {
-            id: parse_id(&format!("vm-{prefix}-{index}")),
-            spec: spec.clone(),
-            host: host.map(parse_id),
-        };
-        self.apply(Command::BulkLoad { policies: vec![], vms: (0..vm_count).map(build_vm).collect() });
-    }
-
-    fn add_hosts(&mut self, host_count: usize) {
-        let Command::OpenSession { request, .. } = open_session(0, 0, &[]) else { unreachable!() };
-        for index in 0..host_count {
-            self.apply(Command::OpenSession { host: parse_id(&format!("extra-{index}")), request: request.clone() });
-        }
-    }
-
-    fn apply(&mut self, command: Command) {
-        let request = Request::from(command);
-        let (result, effects) = self.replica.apply(Entry { term: TERM, data: Some(request.encode()) }, Some(request));
-        result.unwrap();
-        self.leader.handle_applied(&self.replica, &effects, self.now);
-    }
-
-    fn tick(&mut self) {
-        self.now += TICK_INTERVAL;
-        self.leader.tick(&self.replica, self.now);
-        while let Some(action) = self.leader.poll_action() {
-            match action {
-                LeaderAction::StartQuorumRound(round) => {
-                    self.leader.handle_quorum_round(&self.replica.state, round, self.now);
-                }
-                LeaderAction::Send(_, LeaderToRelay::Directory(directory)) => {
-                    self.is_relay_listed = !directory.relays.is_empty();
-                }
-                LeaderAction::Send(_, LeaderToRelay::Renewed { refused, barred, .. }) => {
-                    self.is_renewal_refused = !refused.is_empty() || !barred.is_empty();
-                }
-                _ => {}
-            }
-        }
-    }
-
-    /// Each heartbeat renews host 0's lease.
-    fn run_with_heartbeats(&mut self, duration_ms: u64) {
-        let deadline = self.now + Duration::from_millis(duration_ms);
-        while self.now < deadline {
-            self.tick();
-            let revision = Some(self.replica.state.revision.min(self.relay_revision_limit));
-            let session = self.replica.state.get_session_id(0).unwrap();
-            let renewals = Arc::new(vec![Renewal { host: 0, session, generation: 0 }]);
-            let heartbeat = RelayToLeader::Heartbeat { batch: 0, revision, subscriber_count: 0, renewals };
-            self.leader.handle_message(&self.replica, RELAY_LINK, heartbeat, self.now);
-        }
-    }
-
-    /// Host 0 reports the current revision, with one VM.
-    fn report(&mut self, is_ready: bool) {
-        let state = &self.replica.state;
-        let session = SessionKey { history: state.history, id: state.get_session_id(0).unwrap() };
-        let (epoch, is_open, contacted_epoch, is_handing_off, handoff) = Default::default();
-        let statuses =
-            vec![VmStatus { vm: parse_id("vm"), epoch, is_ready, is_open, contacted_epoch, is_handing_off, handoff }];
-        let (received, applied) = (state.revision, state.revision);
-        let report = Report { session, sequence: 0, received, applied, statuses, dropped_vm_ms: 0 };
-        self.leader.handle_message(&self.replica, RELAY_LINK, RelayToLeader::Reports(vec![(0, report)]), self.now);
-    }
-
-    fn is_ready_for_bulk_entry(&self) -> bool {
-        self.leader.is_ready_for_bulk_entry(&self.replica.state, self.now)
-    }
-
-    /// Returns whether the relay is listed at the end.
-    fn run_silently(&mut self, duration_ms: u64) -> bool {
-        let deadline = self.now + Duration::from_millis(duration_ms);
-        while self.now < deadline {
-            self.tick();
-        }
-        self.is_relay_listed
-    }
+fn list_links(sent: &[Sent]) -> Vec<u64> {
+    sent.iter().map(|&(link, ..)| link).collect()
 }
 
 #[test]
-fn relay_may_be_silent_for_half_a_second_after_a_bulk_entry() {
-    for host in [Some(HOSTS[0]), None] {
+fn wide_change_is_one_delivery_to_the_primary_relay_and_waits_for_every_host() {
+    let mut fixture = LeaderFixture::new();
+    let revision = fixture.commit(put_policy("acme.web", [3]));
+    fixture.watch(0, Condition::Acknowledged(revision));
+    assert_eq!((fixture.deliveries.len(), list_links(&fixture.take_sent())), (1, vec![PRIMARY; 3]));
+    fixture.confirm(PRIMARY, &[0, 2], revision);
+    fixture.confirm(SECONDARY, &[0, 2], revision);
+    fixture.confirm(SECONDARY, &[1], revision - 1);
+    assert!(fixture.resolutions.is_empty());
+    fixture.confirm(SECONDARY, &[1], revision);
+    let last_hop = fixture.resolutions[&0].trace.unwrap().last_hop;
+    assert!(matches!(last_hop, LastHop::Report { host: 1, relay: SECONDARY, .. }), "{last_hop:?}");
+    fixture.run_for(1_000);
+    assert!(fixture.take_sent().is_empty() && fixture.get_state().unacknowledged.is_empty());
+}
+
+#[test]
+fn unconfirmed_effect_is_hedged_on_the_other_relay_and_repeated_with_backoff() {
+    let mut fixture = LeaderFixture::new();
+    let (previous, revision) = change_narrow_policy(&mut fixture);
+    fixture.run_for(40);
+    assert_eq!(fixture.take_sent(), [(PRIMARY, 2, previous, revision), (SECONDARY, 2, previous, revision)]);
+    fixture.run_for(1_400);
+    assert_eq!(list_links(&fixture.take_sent()), [PRIMARY, SECONDARY, PRIMARY]);
+    fixture.confirm(PRIMARY, &[2], revision);
+    fixture.run_for(1_000);
+    assert_eq!(fixture.take_sent(), []);
+}
+
+#[test]
+fn effects_stay_on_the_hedged_route_until_the_host_is_current() {
+    let mut fixture = LeaderFixture::new();
+    change_narrow_policy(&mut fixture);
+    fixture.run_for(40);
+    fixture.take_sent();
+    let (_, revision) = change_narrow_policy(&mut fixture);
+    fixture.confirm(SECONDARY, &[2], revision);
+    change_narrow_policy(&mut fixture);
+    assert_eq!(list_links(&fixture.take_sent()), [SECONDARY, PRIMARY]);
+}
+
+#[test]
+fn retransmission_has_every_effect_that_the_host_lacks_and_no_other() {
+    let mut fixture = LeaderFixture::new();
+    let [first, second, third] = [(); 3].map(|()| change_narrow_policy(&mut fixture).1);
+    fixture.confirm(PRIMARY, &[2], first);
+    fixture.take_sent();
+    fixture.run_for(40);
+    assert_eq!(fixture.take_sent(), [(SECONDARY, 2, first, second), (SECONDARY, 2, second, third)]);
+}
+
+#[test]
+fn failed_route_is_replaced_without_waiting_for_the_hedge_delay() {
+    let fail_route: [fn(&mut LeaderFixture); 2] = [
+        |fixture| fixture.node.handle_link_closed(PRIMARY, fixture.now),
+        |fixture| fixture.send_event(PRIMARY, 2, HostEvent::Detached),
+    ];
+    for fail_route in fail_route {
         let mut fixture = LeaderFixture::new();
-        fixture.load_vms(BULK_ITEM_COUNT, host);
-        assert!(fixture.run_silently(500), "host is {host:?}");
-        fixture.run_with_heartbeats(1_000);
-        assert!(fixture.run_silently(200) && !fixture.run_silently(75), "the ordinary timeout must return");
+        let (previous, revision) = change_narrow_policy(&mut fixture);
+        fixture.take_sent();
+        fail_route(&mut fixture);
+        fixture.poll();
+        assert_eq!(fixture.take_sent(), [(SECONDARY, 2, previous, revision)]);
     }
 }
 
 #[test]
-fn small_entry_does_not_extend_the_timeout() {
+fn stalled_relay_carries_no_effect_until_it_answers_again() {
     let mut fixture = LeaderFixture::new();
-    fixture.load_vms(BULK_ITEM_COUNT - 1, Some(HOSTS[0]));
-    assert!(!fixture.run_silently(275));
+    for (responsive_links, expected_link) in [(vec![SECONDARY], SECONDARY), (vec![PRIMARY, SECONDARY], PRIMARY)] {
+        fixture.responsive_links = responsive_links;
+        fixture.run_for(130);
+        let (_, revision) = change_narrow_policy(&mut fixture);
+        assert_eq!(list_links(&fixture.take_sent()), [expected_link]);
+        fixture.confirm(expected_link, &[2], revision);
+    }
 }
 
 #[test]
-fn dead_relay_leaves_after_a_second_although_bulk_entries_continue() {
+fn host_without_a_route_gets_its_effects_after_its_first_report_on_a_new_one() {
     let mut fixture = LeaderFixture::new();
-    assert!(fixture.run_silently(200));
-    let listings = [(); 6].map(|()| {
-        fixture.load_vms(BULK_ITEM_COUNT, Some(HOSTS[0]));
-        fixture.run_silently(225)
-    });
-    assert_eq!(listings, [true, true, true, false, false, false]);
+    [PRIMARY, SECONDARY].into_iter().for_each(|link| fixture.send_event(link, 2, HostEvent::Detached));
+    let (previous, revision) = change_narrow_policy(&mut fixture);
+    fixture.run_for(100);
+    assert_eq!(fixture.take_sent(), []);
+    fixture.send_event(SECONDARY, 2, HostEvent::Attached { host: parse_id(HOSTS[2]), is_primary: true });
+    fixture.report(SECONDARY, 2, previous);
+    assert_eq!(fixture.take_sent(), [(SECONDARY, 2, previous, revision)]);
 }
 
 #[test]
-fn only_a_heartbeat_and_no_bulk_entry_brings_a_silent_relay_back() {
+fn host_whose_effects_have_left_the_log_gets_its_whole_state_on_every_route() {
+    let mut fixture = LeaderFixture::with_log_limit(1);
+    let [_, revision] = [(); 2].map(|()| change_narrow_policy(&mut fixture).1);
+    fixture.take_sent();
+    fixture.run_for(40);
+    assert_eq!(fixture.take_sent(), [(PRIMARY, 2, 0, revision), (SECONDARY, 2, 0, revision)]);
+}
+
+#[test]
+fn whole_state_that_was_sent_to_a_current_host_does_not_delay_its_next_hedge() {
     let mut fixture = LeaderFixture::new();
-    assert!(!fixture.run_silently(300));
-    fixture.load_vms(BULK_ITEM_COUNT, Some(HOSTS[0]));
-    assert!(!fixture.run_silently(50));
-    fixture.run_with_heartbeats(50);
-    assert!(fixture.is_relay_listed);
+    let Command::OpenSession { request, .. } = open_session(2, 0, &[]) else { unreachable!() };
+    fixture.report(PRIMARY, 2, fixture.get_state().revision);
+    fixture.send_event(PRIMARY, 2, HostEvent::Open(request));
+    fixture.run_for(1);
+    let [(_, 2, 0, revision), _] = fixture.take_sent()[..] else { panic!("a repeated request gets the state") };
+    fixture.confirm(PRIMARY, &[2], revision);
+    change_narrow_policy(&mut fixture);
+    fixture.run_for(40);
+    assert_eq!(list_links(&fixture.take_sent()), [PRIMARY, SECONDARY]);
 }
 
 #[test]
-fn heartbeat_is_answered_only_by_a_round_that_began_after_it_arrived() {
-    let LeaderFixture { mut leader, replica, now, .. } = LeaderFixture::new();
-    let rounds = [1, 2].map(|batch| {
-        let heartbeat =
-            RelayToLeader::Heartbeat { batch, revision: None, subscriber_count: 0, renewals: Arc::default() };
-        leader.handle_message(&replica, RELAY_LINK, heartbeat, now);
-        leader.tick(&replica, now);
-        let select_round = |action| if let LeaderAction::StartQuorumRound(round) = action { Some(round) } else { None };
-        std::iter::from_fn(|| leader.poll_action()).filter_map(select_round).last().unwrap()
-    });
-    let answered_batches = rounds.map(|round| {
-        leader.handle_quorum_round(&replica.state, round, now);
-        let select_batch = |action| match action {
-            LeaderAction::Send(_, LeaderToRelay::Renewed { batch, .. }) => Some(batch),
-            _ => None,
-        };
-        std::iter::from_fn(|| leader.poll_action()).filter_map(select_batch).max()
-    });
-    assert_eq!(answered_batches, [Some(1), Some(2)]);
-}
-
-#[test]
-fn next_bulk_load_waits_for_the_relays() {
+fn new_leader_still_waits_for_a_change_and_sends_only_what_a_host_lacks() {
     let mut fixture = LeaderFixture::new();
-    fixture.load_vms(BULK_ITEM_COUNT, None);
-    assert!(!fixture.is_ready_for_bulk_entry());
-    fixture.run_with_heartbeats(25);
-    assert!(fixture.is_ready_for_bulk_entry());
+    let (previous, revision) = change_narrow_policy(&mut fixture);
+    fixture.elect();
+    fixture.take_sent();
+    (0..3).for_each(|host| fixture.report(PRIMARY, host, previous));
+    assert!(matches!(fixture.take_sent()[..], [(_, 2, from, to)] if (from, to) == (previous, revision)));
+    assert!(!fixture.is_acknowledged(revision));
+    fixture.confirm(PRIMARY, &[2], revision);
+    assert!(fixture.is_acknowledged(revision));
 }
 
 #[test]
-fn next_bulk_load_waits_for_a_host_to_apply_and_index_the_last_one_but_only_for_a_lease() {
+fn change_in_a_lagging_range_waits_without_retransmission_and_the_next_does_not() {
     let mut fixture = LeaderFixture::new();
-    fixture.report(true);
-    fixture.load_vms(BULK_ITEM_COUNT, Some(HOSTS[0]));
-    fixture.run_with_heartbeats(25);
-    assert!(!fixture.is_ready_for_bulk_entry());
-    fixture.report(true);
-    assert!(fixture.is_ready_for_bulk_entry());
-    fixture.report(false);
-    fixture.run_with_heartbeats(4_950);
-    assert!(!fixture.is_ready_for_bulk_entry());
-    fixture.run_with_heartbeats(25);
-    assert!(fixture.is_ready_for_bulk_entry());
+    let [lagging, later] = [(); 2].map(|()| change_narrow_policy(&mut fixture).1);
+    let report = Report { lagging: vec![lagging..=lagging], ..fixture.create_report(2, later) };
+    fixture.send_event(PRIMARY, 2, HostEvent::Report(report));
+    fixture.take_sent();
+    fixture.run_for(100);
+    assert_eq!(
+        ([lagging, later].map(|revision| fixture.is_acknowledged(revision)), fixture.take_sent()),
+        ([false, true], vec![])
+    );
+    fixture.report(SECONDARY, 2, later);
+    assert!(fixture.is_acknowledged(lagging));
 }
 
 #[test]
-fn relay_may_be_silent_for_half_a_second_while_the_hosts_of_a_bulk_load_fetch_their_rules() {
+fn report_of_another_session_or_of_a_revision_beyond_the_log_acknowledges_nothing() {
     let mut fixture = LeaderFixture::new();
-    fixture.load_vms(BULK_ITEM_COUNT, Some(HOSTS[0]));
-    fixture.report(false);
-    fixture.run_with_heartbeats(2_000);
-    assert!(fixture.run_silently(500) && !fixture.run_silently(550));
+    let (_, revision) = change_narrow_policy(&mut fixture);
+    let report = fixture.create_report(2, revision);
+    let other_session = SessionKey { id: report.session.id - 1, ..report.session };
+    fixture.send_event(PRIMARY, 2, HostEvent::Report(Report { session: other_session, ..report }));
+    fixture.report(PRIMARY, 2, revision + 1_000);
+    fixture.confirm(PRIMARY, &[2], revision + 1_000);
+    fixture.confirm(PRIMARY, &[0, 1, 99], revision);
+    assert!(!fixture.is_acknowledged(revision));
 }
 
-/// A small fleet's hosts can move to the store nodes. A large fleet's have nowhere to go.
 #[test]
-fn relay_that_is_behind_stops_bulk_loads_and_costs_no_lease_in_a_large_fleet() {
-    for (host_count, is_large) in [(300, false), (3_001, true)] {
-        let mut fixture = LeaderFixture::new();
-        fixture.add_hosts(host_count);
-        fixture.relay_revision_limit = fixture.replica.state.revision;
-        fixture.load_vms(BULK_ITEM_COUNT, Some(HOSTS[0]));
-        fixture.run_with_heartbeats(8_000);
-        assert_eq!((fixture.is_renewal_refused, fixture.is_ready_for_bulk_entry()), (!is_large, !is_large));
-        if is_large {
-            fixture.relay_revision_limit = Revision::MAX;
-            fixture.run_with_heartbeats(4_900);
-            assert!(!fixture.is_renewal_refused);
-            fixture.run_with_heartbeats(200);
-            assert!(fixture.is_renewal_refused, "the host has had a lease to apply the change");
+fn change_waits_for_the_host_of_an_earlier_detachment_until_its_session_ends() {
+    let mut fixture = LeaderFixture::new();
+    fixture.commit(put_vm("vm-2", &["acme.web"]));
+    let (_, revision) = change_narrow_policy(&mut fixture);
+    fixture.watch(0, Condition::Acknowledged(revision));
+    assert!(fixture.resolutions.is_empty());
+    fixture.commit(Command::EndSession { host: 2, session: fixture.get_state().get_session_id(2).unwrap() });
+    assert_eq!(fixture.resolutions[&0].trace.unwrap().last_hop, LastHop::SessionEnd(2));
+}
+
+/// Host 0 is asked to index `acme.db`, and watch 0 waits for that.
+fn start_preparation() -> (LeaderFixture, Revision) {
+    let mut fixture = LeaderFixture::new();
+    let revision =
+        fixture.commit(Command::PrepareAttachment { vm: parse_id("vm"), policies: vec![parse_id("acme.db")] });
+    fixture.watch(0, Condition::Prepared(revision));
+    (fixture, revision)
+}
+
+fn report_preparing(fixture: &mut LeaderFixture, revision: Revision) {
+    let report = Report { preparing: vec![revision], ..fixture.create_report(0, fixture.get_state().revision) };
+    fixture.send_event(PRIMARY, 0, HostEvent::Report(report));
+}
+
+#[test]
+fn preparation_waits_for_an_indexing_host_and_delays_no_change() {
+    let (mut fixture, revision) = start_preparation();
+    let change = fixture.commit(put_vm("vm", &[]));
+    report_preparing(&mut fixture, revision);
+    fixture.run_for(2_000);
+    assert!(fixture.resolutions.is_empty() && fixture.is_acknowledged(change));
+    fixture.report(PRIMARY, 0, change);
+    assert!(fixture.resolutions[&0].is_met);
+}
+
+#[test]
+fn preparation_gives_up_on_a_silent_host_soon_and_on_an_indexing_one_later() {
+    for (is_received, timeout_ms) in [(false, 250), (true, 10_000)] {
+        let (mut fixture, revision) = start_preparation();
+        if is_received {
+            report_preparing(&mut fixture, revision);
         }
+        fixture.run_for(timeout_ms - 1);
+        assert!(fixture.resolutions.is_empty());
+        fixture.run_for(30);
+        assert!(fixture.resolutions[&0].is_met && fixture.get_state().get_session_id(0).is_some());
     }
+}
+
+#[test]
+fn silent_relay_leaves_the_directory_after_five_seconds_although_changes_continue() {
+    let mut fixture = LeaderFixture::new();
+    fixture.responsive_links = vec![SECONDARY];
+    let relay_counts = [(); 6].map(|()| {
+        let (_, revision) = change_narrow_policy(&mut fixture);
+        fixture.confirm(SECONDARY, &[2], revision);
+        fixture.run_for(1_000);
+        fixture.directory.relays.len()
+    });
+    assert_eq!(relay_counts, [2, 2, 2, 2, 2, 1]);
+}
+
+#[test]
+fn relay_that_left_the_directory_returns_when_it_answers_on_the_same_link() {
+    let mut fixture = LeaderFixture::new();
+    fixture.responsive_links = vec![SECONDARY];
+    fixture.run_for(6_000);
+    assert_eq!(fixture.directory.relays.len(), 1);
+    fixture.responsive_links = vec![PRIMARY, SECONDARY];
+    fixture.run_for(50);
+    assert_eq!(fixture.directory.relays.len(), 2);
+}
+
+#[test]
+fn pause_of_the_leader_removes_no_relay() {
+    let mut fixture = LeaderFixture::new();
+    fixture.now += std::time::Duration::from_secs(60);
+    fixture.node.handle_timeout(fixture.now);
+    fixture.poll();
+    assert_eq!(fixture.directory.relays.len(), 2);
 }

@@ -1,10 +1,19 @@
 //! Tests of the replicated state, of the encodings, and of single state machines. `epochwall-simulation` tests them together.
 
+mod agent;
+mod agent_fixture;
 mod changes;
+mod fetches;
 mod fixture;
 mod formats;
+mod leader;
+mod leader_fixture;
 mod lineage;
 mod peer_values;
 mod placement;
 mod properties;
+mod relay;
 mod requests;
+mod store;
+mod uplinks;
+mod wire_formats;

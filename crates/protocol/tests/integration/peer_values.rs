@@ -7,7 +7,6 @@ use std::time::Duration;
 use epochwall_policy::{Id, RuleDelta};
 use epochwall_protocol::Time;
 use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, RuleIndex};
-use epochwall_protocol::lease::{LeaseCommand, LeaseTable, Member, SetKind, Witness, WitnessFeed, WitnessToStore};
 use epochwall_protocol::messages::{
     AgentToRelay, Body, BodyKey, ChainedEffect, Effect, EffectKind, GrantView, Handoff, HostState, Peer,
     PolicyAnnouncement, PolicySource, RelayToAgent, RuleChanges, SessionOffer, VmView,
@@ -17,9 +16,9 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::agent_fixture::{LEASE, create_witness};
 use crate::fixture::{build_rules, parse_id};
 
-const LEASE: Duration = Duration::from_secs(5);
 const NOW: Time = Time::from_secs(100);
 
 #[derive(Clone, Debug)]
@@ -42,14 +41,7 @@ fn send_effect(agent: &mut Agent<EmptyIndex>, revision: u64, kind: EffectKind) {
 
 /// Returns an agent with a lease from one witness. The session's terms state the duration `offered_lease`.
 fn open_session(offered_lease: Duration) -> Agent<EmptyIndex> {
-    let member = Member { id: parse_id("witness"), address: "192.0.2.1:1".into(), failure_domain: "rack".into() };
-    let (mut table, mut witness) = (LeaseTable::new(1, LEASE), Witness::new(member.clone(), 1, Time::ZERO));
-    table.apply(1, &LeaseCommand::InstallSecret([1; 32]));
-    table.apply(2, &LeaseCommand::RegisterWitness { id: member.id.clone(), nonce: 1, replaces: None });
-    table.apply(3, &LeaseCommand::InstallSet { id: 2, kind: SetKind::Store, members: vec![member] });
-    let status = WitnessToStore::Status(witness.get_status(Time::ZERO));
-    witness.handle_message(&WitnessFeed::default().handle_message(&table, &status).unwrap(), Time::ZERO);
-
+    let (table, mut witness) = create_witness();
     let (failure_domain, zone, handoff_address, random_seed) = Default::default();
     let seed_addresses = vec!["relay-0:7400".to_owned()];
     let config =

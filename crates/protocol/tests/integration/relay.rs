@@ -1,227 +1,344 @@
-//! When a relay passes its hosts' reports to the leader, and when it replaces its replica.
+//! How a relay queues effects, passes reports to the leader, and caches rule bodies.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
-use epochwall_protocol::command::Command;
-use epochwall_protocol::messages::{
-    AgentToRelay, Directory, LeaderToRelay, RelayToAgent, RelayToLeader, Report, SessionKey, Subscription, Update,
-};
-use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig, TICK_INTERVAL};
-use epochwall_protocol::state::State;
-use epochwall_protocol::{HostIndex, LinkId, Time};
+use epochwall_protocol::messages::*;
+use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig};
+use epochwall_protocol::{LinkId, Location, Revision, Time};
 
+use crate::agent_fixture::{POLICY, create_key};
 use crate::fixture::*;
 
-const LEADER_LINK: LinkId = 100;
+const LEADER: LinkId = 1_000;
+const FOLLOWER: LinkId = 1_001;
+const CAPACITY: u32 = 100;
 
-/// A relay to which each host is subscribed, on the link with its index. Every host has `acme.web`, and only host 2
-/// has `acme.db`.
+/// A relay with two store links. Each host's link and slot are its number.
 struct RelayFixture {
     relay: Relay,
-    state: State,
     now: Time,
-    /// The updates that the hosts have not reported.
-    updates: BTreeMap<LinkId, Update>,
+    /// For each link, the count of its updates and its last effect's revision.
+    progress: BTreeMap<LinkId, (u64, Revision)>,
+    batches: Vec<HostBatch>,
+    /// The store link and the revision of each fetch.
+    fetches: Vec<(LinkId, Revision)>,
+    /// The agent link and the size of each body.
+    bodies: Vec<(LinkId, usize)>,
+    other_actions: Vec<RelayAction>,
 }
 
 impl RelayFixture {
-    fn new() -> Self {
-        let mut fixture = Fixture::new();
-        for (vm, host, policies) in [("vm-1", 1, &["acme.web"][..]), ("vm-2", 2, &["acme.web", "acme.db"])] {
-            fixture.accept(put_vm(vm, policies));
-            fixture.accept(place_vm(vm, host, 0));
+    /// Each host is subscribed, and has reported revision 1. The cache holds 1 MB.
+    fn new(host_count: LinkId) -> Self {
+        let location = Location { address: String::new(), failure_domain: String::new(), zone: None };
+        let relay = Relay::new(RelayConfig { location, capacity: CAPACITY, body_cache_limit_bytes: 1_000_000 });
+        let (progress, batches, fetches, bodies, other_actions) = Default::default();
+        let mut fixture = Self { relay, now: Time::ZERO, progress, batches, fetches, bodies, other_actions };
+        for link in [LEADER, FOLLOWER] {
+            fixture.relay.handle_store_link_opened(link, parse_id(&format!("store-{link}")), fixture.now);
         }
-        let (address, failure_domain, zone) = Default::default();
-        let config = RelayConfig { nonce: 0, address, failure_domain, zone, is_embedded: false };
-        let (state, now) = (fixture.state, Time::ZERO);
-        let mut relay = Relay::new(config, now);
-        relay.handle_snapshot(state.clone());
-        relay.handle_leader_message(LEADER_LINK, LeaderToRelay::Leading { history: state.history, term: TERM }, now);
-        let mut fixture = Self { relay, state, now, updates: BTreeMap::new() };
-        for (link, host) in (0..).zip(HOSTS) {
-            fixture.relay.handle_agent_link_opened(link, parse_id(host));
-            fixture.subscribe(link, 1);
+        fixture.receive_from_store(LEADER, StoreToRelay::Leading { history: 1, term: TERM });
+        for link in 0..host_count {
+            fixture.subscribe(link, link);
             fixture.report(link);
         }
-        // The first tick sends a heartbeat. The next heartbeat, which releases every report, is ten ticks away.
-        fixture.tick();
+        fixture.batches.clear();
+        fixture.other_actions.clear();
         fixture
     }
 
-    fn subscribe(&mut self, link: LinkId, number: u64) {
-        self.send_subscription(link, number);
+    fn subscribe(&mut self, link: LinkId, host_number: u64) {
+        self.relay.handle_agent_link_opened(link, parse_id(&format!("host-{host_number}")), self.now);
+        self.progress.insert(link, (0, 1));
+        self.receive_from_agent(link, AgentToRelay::Subscribe { is_primary: true });
+    }
+
+    fn receive_from_agent(&mut self, link: LinkId, message: AgentToRelay) {
+        self.relay.handle_agent_message(link, message, self.now);
         self.poll();
     }
 
-    fn send_subscription(&mut self, link: LinkId, number: u64) {
-        let id = self.state.get_session_id(link as HostIndex).unwrap();
-        let session = SessionKey { history: self.state.history, id };
-        let subscription = Subscription { session, number, revision: 0, vms: Vec::new(), policies: Vec::new() };
-        self.relay.handle_agent_message(link, AgentToRelay::Subscribe(subscription), self.now);
-    }
-
-    fn apply(&mut self, command: Command) {
-        self.relay.apply_entry(TERM, Some(command.into()));
+    fn receive_from_store(&mut self, link: LinkId, message: StoreToRelay) {
+        self.relay.handle_store_message(link, message, self.now);
         self.poll();
     }
 
-    fn report(&mut self, link: LinkId) -> Vec<Vec<HostIndex>> {
-        self.send_report(link);
-        self.poll()
+    fn deliver(&mut self, previous: Revision, revision: Revision, slots: impl IntoIterator<Item = Slot>) {
+        let effect = Arc::new(Effect { history: 1, era: 0, revision, kind: EffectKind::Rules(RuleChanges::default()) });
+        let targets = slots.into_iter().map(|slot| (slot, revision - previous)).collect();
+        self.receive_from_store(LEADER, StoreToRelay::Deliver(vec![Delivery { effect, targets }]));
     }
 
-    fn send_report(&mut self, link: LinkId) {
-        let Update { session, cursor, revision, .. } = self.updates.remove(&link).expect("the host has an update");
-        let (received, applied, statuses) = (revision, revision, Vec::new());
-        let report = Report { session, sequence: revision, received, applied, statuses, dropped_vm_ms: 0 };
-        self.relay.handle_agent_message(link, AgentToRelay::Report { cursor, report }, self.now);
-    }
-
-    /// Returns the link of the update.
-    fn take_update(&mut self) -> Option<LinkId> {
-        let (link, mut messages) = self.relay.poll_update(self.now)?;
-        let RelayToAgent::Update(update) = messages.remove(0) else { panic!("an update comes first") };
-        self.updates.insert(link, update);
-        Some(link)
-    }
-
-    fn tick(&mut self) -> Vec<Vec<HostIndex>> {
-        self.now += TICK_INTERVAL;
-        self.relay.tick(self.now);
-        self.poll()
-    }
-
-    /// Returns the hosts in each message of reports to the leader.
-    fn poll(&mut self) -> Vec<Vec<HostIndex>> {
-        while self.take_update().is_some() {}
-        let list_hosts = |action| match action {
-            RelayAction::SendToLeader(_, RelayToLeader::Reports(reports)) => {
-                Some(reports.into_iter().map(|(host, _)| host).collect())
-            }
-            _ => None,
+    /// Returns the link and the revisions of each update that is due.
+    fn take_updates(&mut self) -> Vec<(LinkId, Vec<Revision>)> {
+        let take_update = || {
+            let (link, RelayToAgent::Update(effects)) = self.relay.poll_update(self.now)? else { unreachable!() };
+            let revisions = Vec::from_iter(effects.iter().map(|chained| chained.effect.revision));
+            self.progress.insert(link, (self.progress[&link].0 + 1, *revisions.last().unwrap()));
+            Some((link, revisions))
         };
-        std::iter::from_fn(|| self.relay.poll_action()).filter_map(list_hosts).collect()
+        std::iter::from_fn(take_update).collect()
+    }
+
+    /// Answers every update that the link has been sent.
+    fn send_report(&mut self, link: LinkId, edit_report: impl FnOnce(&mut Report)) {
+        let ((update_count, received), session) = (self.progress[&link], SessionKey { history: 1, id: 1 });
+        let (lagging, preparing, statuses, dropped_vm_ms) = Default::default();
+        let mut report = Report { session, sequence: 1, era: 0, received, lagging, preparing, statuses, dropped_vm_ms };
+        edit_report(&mut report);
+        self.receive_from_agent(link, AgentToRelay::Report { update_count, report: Some(report) });
+    }
+
+    /// Returns the confirmations that this releases.
+    fn report(&mut self, link: LinkId) -> Vec<(Revision, Vec<Slot>)> {
+        self.send_report(link, |_| ());
+        self.take_confirmations()
+    }
+
+    fn take_confirmations(&mut self) -> Vec<(Revision, Vec<Slot>)> {
+        assert!(self.batches.len() <= 1 || self.batches.iter().all(|batch| batch.confirmations.is_empty()));
+        self.batches
+            .drain(..)
+            .flat_map(|batch| batch.confirmations)
+            .map(|group| (group.revision, group.slots))
+            .collect()
+    }
+
+    fn take_events(&mut self) -> Vec<(Slot, HostEvent)> {
+        self.batches.drain(..).flat_map(|batch| batch.events).collect()
+    }
+
+    fn fetch(&mut self, link: LinkId, revision: Revision) {
+        self.receive_from_agent(link, AgentToRelay::Fetch(create_key(POLICY, revision)));
+    }
+
+    /// A size of 0 is a refusal.
+    fn answer_fetch(&mut self, store: LinkId, revision: Revision, size_bytes: usize) {
+        let (key, message) = (create_key(POLICY, revision), vec![0; size_bytes].into());
+        self.receive_from_store(store, StoreToRelay::Body { key, is_found: size_bytes > 0, message });
+    }
+
+    fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.now += Duration::from_millis(1);
+            for link in [LEADER, FOLLOWER] {
+                self.relay.handle_store_message(link, StoreToRelay::Ping { relay_count: 1 }, self.now);
+            }
+            if self.relay.get_next_deadline().is_some_and(|deadline| self.now >= deadline) {
+                self.relay.handle_timeout(self.now);
+            }
+            self.poll();
+        }
+    }
+
+    fn poll(&mut self) {
+        while let Some(action) = self.relay.poll_action(self.now) {
+            match action {
+                RelayAction::SendToStore(_, RelayToStore::Hosts(batch)) => self.batches.push(batch),
+                RelayAction::SendToStore(link, RelayToStore::Fetch(key)) => self.fetches.push((link, key.revision)),
+                RelayAction::SendToStore(_, RelayToStore::Pong { .. }) => {}
+                RelayAction::SendBodyToAgent(link, message) => self.bodies.push((link, message.len())),
+                action => self.other_actions.push(action),
+            }
+        }
     }
 }
 
 #[test]
-fn reports_of_one_change_leave_in_one_message_with_the_last_report() {
-    let mut fixture = RelayFixture::new();
-    fixture.apply(put_policy("acme.web", [3]));
+fn reports_of_one_change_leave_in_one_confirmation_with_the_last_report() {
+    let mut fixture = RelayFixture::new(3);
+    fixture.deliver(1, 2, 0..3);
+    fixture.take_updates();
     assert!(fixture.report(2).is_empty() && fixture.report(0).is_empty());
-    assert_eq!(fixture.report(1), [[2, 0, 1]]);
+    assert_eq!(fixture.report(1), [(2, vec![2, 0, 1])]);
 }
 
 #[test]
-fn silent_host_holds_the_other_reports_for_one_tick_and_no_later_change() {
-    let mut fixture = RelayFixture::new();
-    fixture.apply(put_policy("acme.web", [3]));
+fn silent_host_holds_the_other_reports_briefly_and_no_later_change() {
+    let mut fixture = RelayFixture::new(3);
+    fixture.deliver(1, 2, 0..3);
+    fixture.take_updates();
     assert!(fixture.report(1).is_empty() && fixture.report(2).is_empty());
-    assert_eq!(fixture.tick(), [[1, 2]]);
-    fixture.apply(put_policy("acme.db", [4]));
-    assert_eq!(fixture.report(2), [[2]]);
-    assert_eq!(fixture.report(0), [[0]]);
+    fixture.run_for(3);
+    assert_eq!(fixture.take_confirmations(), [(2, vec![1, 2])]);
+    fixture.deliver(2, 3, [2]);
+    fixture.take_updates();
+    assert_eq!(fixture.report(2), [(3, vec![2])]);
+    assert_eq!(fixture.report(0), [(2, vec![0])]);
 }
 
 #[test]
-fn report_of_a_placement_is_not_held_for_a_change() {
-    let mut fixture = RelayFixture::new();
-    fixture.apply(put_policy("acme.web", [3]));
-    fixture.apply(delete_vm("vm-2"));
-    assert!(fixture.report(2).is_empty());
-    assert_eq!(fixture.report(2), [[2, 2]]);
-}
-
-#[test]
-fn report_of_two_merged_changes_is_not_held_for_either() {
-    let mut fixture = RelayFixture::new();
-    fixture.apply(put_policy("acme.db", [3]));
-    fixture.apply(put_policy("acme.web", [4]));
-    fixture.apply(put_policy("acme.db", [5]));
-    assert_eq!(fixture.report(2), [[2]]);
-    assert_eq!(fixture.report(2), [[2]]);
+fn report_that_completes_a_narrow_change_is_not_held_for_a_wide_one() {
+    let mut fixture = RelayFixture::new(3);
+    fixture.deliver(1, 2, [2]);
+    fixture.deliver(2, 3, 0..3);
+    assert_eq!(fixture.take_updates()[0], (2, vec![2, 3]));
+    assert_eq!(fixture.report(2), [(3, vec![2])]);
     assert!(fixture.report(0).is_empty());
-    assert_eq!(fixture.report(1), [[0, 1]]);
+    assert_eq!(fixture.report(1), [(3, vec![0, 1])]);
 }
 
 #[test]
-fn host_that_disconnects_holds_no_report() {
-    let mut fixture = RelayFixture::new();
-    fixture.apply(put_policy("acme.web", [3]));
-    fixture.relay.handle_agent_link_closed(0);
+fn host_that_disconnects_is_detached_and_holds_no_report() {
+    let mut fixture = RelayFixture::new(3);
+    fixture.deliver(1, 2, 0..3);
+    fixture.take_updates();
+    fixture.relay.handle_agent_link_closed(0, fixture.now);
+    fixture.poll();
+    assert!(matches!(fixture.take_events()[..], [(0, HostEvent::Detached)]));
     assert!(fixture.report(1).is_empty());
-    assert_eq!(fixture.report(2), [[1, 2]]);
+    assert_eq!(fixture.report(2), [(2, vec![1, 2])]);
 }
 
+/// A confirmation says that every change through its revision is enforced, and names no session or era.
 #[test]
-fn replaced_subscriptions_do_not_fill_the_pacing_window() {
-    let mut fixture = RelayFixture::new();
-    (2..100).for_each(|number| fixture.subscribe(0, number));
-    fixture.subscribe(1, 2);
-    assert_eq!(fixture.report(1), [[1]]);
-}
-
-#[test]
-fn leader_of_a_later_history_makes_the_relay_close_its_links_and_load_a_snapshot() {
-    let RelayFixture { mut relay, state, now, .. } = RelayFixture::new();
-    relay.handle_leader_message(LEADER_LINK + 1, LeaderToRelay::Leading { history: state.history + 1, term: 0 }, now);
-    assert_eq!((relay.get_revision(), relay.count_subscribers()), (None, 0));
-    let actions: Vec<_> = std::iter::from_fn(|| relay.poll_action()).collect();
-    let closed_count = actions.iter().filter(|action| matches!(action, RelayAction::CloseAgentLink(_))).count();
-    assert_eq!(closed_count, HOSTS.len());
-    assert!(actions.iter().any(|action| matches!(action, RelayAction::LoadSnapshot)), "{actions:?}");
-}
-
-#[test]
-fn relay_offers_only_a_whole_replica_and_only_with_its_leaders_directory() {
-    let RelayFixture { mut relay, state, now, .. } = RelayFixture::new();
-    let history = state.history;
-    let send_directory = |relay: &mut Relay, term| {
-        let directory = Directory { stamp: (history, term, 1), ..Directory::default() };
-        relay.handle_leader_message(LEADER_LINK, LeaderToRelay::Directory(directory.into()), now);
-    };
-    assert!(relay.copy_tables().is_none());
-    send_directory(&mut relay, TERM);
-    assert_eq!(relay.copy_tables().unwrap().vms.len(), state.vms.len());
-    relay.handle_store_link_closed(LEADER_LINK);
-    assert!(relay.copy_tables().is_none());
-    relay.handle_leader_message(LEADER_LINK, LeaderToRelay::Leading { history, term: TERM + 1 }, now);
-    assert!(relay.copy_tables().is_none());
-    send_directory(&mut relay, TERM + 1);
-    assert!(relay.copy_tables().is_some());
-
-    relay.handle_leader_message(LEADER_LINK, LeaderToRelay::SnapshotRequired { history, revision: u64::MAX }, now);
-    relay.handle_host_table(state.copy_hosts().into());
-    assert!(relay.copy_tables().is_none());
-    relay.handle_snapshot(state);
-    assert!(relay.copy_tables().is_some());
-}
-
-#[test]
-fn each_waiting_subscription_starts_at_the_revision_that_it_needs() {
-    let mut fixture = RelayFixture::new();
-    let (history, base_revision) = (fixture.state.history, fixture.state.revision);
-    for (link, lead) in [(0, 4), (1, 2), (2, 3)] {
-        let session = SessionKey { history, id: fixture.state.get_session_id(link as HostIndex).unwrap() };
-        let (revision, vms, policies) = (base_revision + lead, Vec::new(), Vec::new());
-        let subscription = Subscription { session, number: 2, revision, vms, policies };
-        fixture.relay.handle_agent_message(link, AgentToRelay::Subscribe(subscription), fixture.now);
-    }
-    for expected_links in [&[][..], &[1], &[1, 2], &[0, 1, 2]] {
-        fixture.apply(Command::Acknowledge { through: 0, except: Vec::new() });
-        assert!(fixture.updates.keys().eq(expected_links), "{:?}", fixture.updates.keys());
+fn report_with_an_exception_or_with_news_is_never_reduced_to_a_confirmation() {
+    let edits: [(fn(&mut Report), usize); 6] = [
+        (|report| report.lagging.push(2..=2), 2),
+        (|report| report.preparing.push(2), 2),
+        (|report| report.era = 1, 2),
+        (|report| report.session.history = 0, 2),
+        (|report| report.session.id = 2, 1),
+        (|report| report.sequence = 2, 1),
+    ];
+    for (index, (edit_report, expected_event_count)) in edits.into_iter().enumerate() {
+        let mut fixture = RelayFixture::new(1);
+        for revision in [2, 3] {
+            fixture.deliver(revision - 1, revision, [0]);
+            fixture.take_updates();
+            fixture.send_report(0, edit_report);
+        }
+        assert_eq!(fixture.take_events().len(), expected_event_count, "edit {index}");
     }
 }
 
 #[test]
-fn paced_update_is_sent_although_a_narrower_one_is_always_due() {
-    let mut fixture = RelayFixture::new();
-    fixture.send_subscription(0, 2);
-    let is_sent = (10..14).any(|priority| {
-        fixture.relay.apply_entry(TERM, Some(put_policy("acme.db", [priority]).into()));
-        let link = fixture.take_update().unwrap();
-        fixture.send_report(link);
-        link == 0
-    });
-    assert!(is_sent);
+fn slow_host_gets_two_updates_and_then_a_bounded_number_of_effects_in_one() {
+    let mut fixture = RelayFixture::new(1);
+    let mut updates = Vec::new();
+    for revision in 2..1_000 {
+        fixture.deliver(revision - 1, revision, [0]);
+        updates.extend(fixture.take_updates());
+    }
+    assert_eq!(updates, [(0, vec![2]), (0, vec![3])]);
+    fixture.report(0);
+    assert_eq!(fixture.take_updates(), [(0, Vec::from_iter(4..260))]);
+}
+
+#[test]
+fn retransmission_replaces_the_queued_effects_that_it_covers() {
+    let mut fixture = RelayFixture::new(1);
+    [2, 3, 4, 3, 4].into_iter().for_each(|revision| fixture.deliver(revision - 1, revision, [0]));
+    assert_eq!(fixture.take_updates(), [(0, vec![2, 3, 4])]);
+    assert_eq!(fixture.report(0), [(4, vec![0])]);
+}
+
+#[test]
+fn narrow_change_overtakes_a_wide_one_whose_window_silent_hosts_fill_only_briefly() {
+    let mut fixture = RelayFixture::new(100);
+    fixture.deliver(1, 2, 0..100);
+    let window = fixture.take_updates().len();
+    assert!((1..50).contains(&window), "{window}");
+    fixture.deliver(2, 3, [99]);
+    assert_eq!(fixture.take_updates(), [(99, vec![2, 3])]);
+    fixture.relay.handle_agent_link_closed(0, fixture.now);
+    fixture.report(1);
+    assert_eq!(fixture.take_updates().len(), 2, "a closed link and an answer each free one slot");
+    fixture.run_for(11);
+    assert_eq!(fixture.take_updates().len(), window);
+}
+
+#[test]
+fn paced_update_is_sent_although_narrower_ones_are_always_due() {
+    let mut fixture = RelayFixture::new(100);
+    fixture.deliver(1, 2, 0..70);
+    (70..100).for_each(|slot| fixture.deliver(1, 3, [slot]));
+    assert_eq!(fixture.take_updates()[..16].iter().filter(|(link, _)| *link < 70).count(), 4);
+}
+
+#[test]
+fn new_leader_gets_every_host_with_its_last_report_and_a_deposed_one_nothing() {
+    let mut fixture = RelayFixture::new(1);
+    fixture.deliver(1, 2, [0]);
+    fixture.take_updates();
+    fixture.relay.handle_store_link_closed(LEADER, fixture.now);
+    assert!(fixture.report(0).is_empty() && !fixture.relay.has_leader());
+    fixture.receive_from_store(FOLLOWER, StoreToRelay::Leading { history: 1, term: TERM + 1 });
+    fixture.receive_from_store(LEADER, StoreToRelay::Leading { history: 1, term: TERM });
+    assert!(matches!(fixture.other_actions[..], [RelayAction::SendToStore(FOLLOWER, RelayToStore::Hello(_))]));
+    let events = fixture.take_events();
+    assert!(matches!(
+        events[..],
+        [(0, HostEvent::Attached { .. }), (0, HostEvent::Report(Report { received: 2, .. }))]
+    ));
+}
+
+#[test]
+fn full_relay_refuses_a_new_host_but_not_another_link_of_its_own() {
+    let mut fixture = RelayFixture::new(CAPACITY.into());
+    fixture.subscribe(200, 200);
+    fixture.subscribe(201, 0);
+    fixture.other_actions.retain(|action| matches!(action, RelayAction::CloseAgentLink(_)));
+    assert!(matches!(fixture.other_actions[..], [RelayAction::CloseAgentLink(200)]));
+    fixture.deliver(1, 2, [0, 100, 9_999]);
+    assert_eq!(fixture.take_updates(), [(0, vec![2]), (201, vec![2])]);
+}
+
+#[test]
+fn body_is_fetched_once_from_a_follower_and_then_served_from_the_cache() {
+    let mut fixture = RelayFixture::new(3);
+    [0, 1, 0].into_iter().for_each(|link| fixture.fetch(link, 5));
+    fixture.answer_fetch(FOLLOWER, 5, 100);
+    fixture.fetch(2, 5);
+    assert_eq!((fixture.fetches, fixture.bodies), (vec![(FOLLOWER, 5)], vec![(0, 100), (1, 100), (2, 100)]));
+}
+
+#[test]
+fn fetch_that_a_follower_fails_goes_to_the_leader_whose_refusal_is_final_and_not_cached() {
+    let fail_fetch: [fn(&mut RelayFixture); 3] = [
+        |fixture| fixture.answer_fetch(FOLLOWER, 5, 0),
+        |fixture| fixture.relay.handle_store_link_closed(FOLLOWER, fixture.now),
+        |fixture| fixture.run_for(500),
+    ];
+    for fail_fetch in fail_fetch {
+        let mut fixture = RelayFixture::new(1);
+        fixture.fetch(0, 5);
+        fail_fetch(&mut fixture);
+        fixture.poll();
+        assert_eq!((&fixture.fetches[..], fixture.bodies.len()), (&[(FOLLOWER, 5), (LEADER, 5)][..], 0));
+        fixture.answer_fetch(LEADER, 5, 0);
+        fixture.fetch(0, 5);
+        assert_eq!((fixture.fetches.len(), fixture.bodies), (3, vec![(0, 0)]));
+    }
+}
+
+#[test]
+fn cache_evicts_the_least_recently_used_body() {
+    let mut fixture = RelayFixture::new(1);
+    for revision in [1, 2, 1, 3, 1, 2] {
+        let fetch_count = fixture.fetches.len();
+        fixture.fetch(0, revision);
+        if fixture.fetches.len() > fetch_count {
+            fixture.answer_fetch(FOLLOWER, revision, 400_000);
+        }
+        fixture.receive_from_agent(0, AgentToRelay::BodyReceived);
+        assert!(fixture.relay.get_cached_bytes() <= 1_000_000);
+    }
+    assert_eq!(Vec::from_iter(fixture.fetches.iter().map(|(_, revision)| *revision)), [1, 2, 3, 2]);
+}
+
+#[test]
+fn large_body_for_many_hosts_is_paced_by_their_receipts_and_delays_no_small_one() {
+    let mut fixture = RelayFixture::new(20);
+    (0..19).for_each(|link| fixture.fetch(link, 5));
+    fixture.answer_fetch(FOLLOWER, 5, 400_000);
+    fixture.fetch(19, 6);
+    fixture.answer_fetch(FOLLOWER, 6, 100);
+    assert_eq!(std::mem::take(&mut fixture.bodies), [(0, 400_000), (1, 400_000), (19, 100)]);
+    fixture.receive_from_agent(0, AgentToRelay::BodyReceived);
+    assert_eq!(std::mem::take(&mut fixture.bodies), [(2, 400_000)]);
+    fixture.run_for(25);
+    assert_eq!(fixture.bodies, [(3, 400_000), (4, 400_000)], "silent hosts leave the window");
 }

@@ -1,13 +1,15 @@
-//! When an agent without a link connects, and to which relays.
+//! When an agent connects, and to which relays.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig};
-use epochwall_protocol::messages::RelayToAgent;
+use epochwall_protocol::messages::{Directory, DirectoryEntry, RelayToAgent};
 use epochwall_protocol::{LinkId, Time};
 
-use crate::agent::{PriorityIndex, create_config};
+use crate::agent_fixture::{AgentFixture, PriorityIndex, create_config};
+use crate::fixture::parse_id;
 
 enum Answer {
     Accept,
@@ -37,17 +39,16 @@ fn list_attempts(end: Time, answer_attempt: impl Fn(LinkId) -> Answer) -> Vec<(T
                 Answer::Ignore => {}
             }
         }
-        now = agent.get_next_deadline().unwrap();
+        now = agent.get_next_deadline();
     }
     attempts
 }
 
 #[test]
-fn standby_link_opens_a_second_after_the_first_link() {
-    let attempts = list_attempts(Time::from_secs(1), |_| Answer::Accept);
-    assert_eq!(attempts.len(), 1);
-    let attempts = list_attempts(Time::from_millis(2_200), |_| Answer::Accept);
-    assert!(attempts.len() >= 2 && attempts[0].1 != attempts[1].1, "{attempts:?}");
+fn second_link_opens_after_a_delay_and_no_third_follows() {
+    assert_eq!(list_attempts(Time::from_millis(700), |_| Answer::Accept).len(), 1);
+    let attempts = list_attempts(Time::from_secs(4), |_| Answer::Accept);
+    assert!(attempts.len() == 2 && attempts[0].1 != attempts[1].1, "{attempts:?}");
 }
 
 #[test]
@@ -55,28 +56,95 @@ fn stalled_attempt_is_followed_by_another_before_its_timeout() {
     let attempts =
         list_attempts(Time::from_millis(700), |link| if link == 0 { Answer::Ignore } else { Answer::Accept });
     assert_eq!(attempts.len(), 2);
-    assert!(attempts[1].0 > Time::from_millis(400), "{attempts:?}");
+    assert!(attempts[1].0 > Time::from_millis(200), "{attempts:?}");
 }
 
 #[test]
-fn attempts_stay_limited_after_a_search_ends_with_a_link_that_closes() {
-    // The first attempts time out, which starts the search. Every attempt that is ignored lasts at least 1.5 s.
-    for closing_link in 4..12 {
+fn concurrent_attempts_stay_limited_also_after_a_link_that_closes() {
+    for closing_link in 0..6 {
         let answer_attempt = |link| if link == closing_link { Answer::AcceptAndClose } else { Answer::Ignore };
-        let mut attempts = list_attempts(Time::from_secs(30), answer_attempt);
-        attempts.remove(closing_link as usize);
-        let is_burst = |window: &&[(Time, String)]| window[8].0 - window[0].0 < Duration::from_millis(1_500);
-        assert_eq!(attempts.windows(9).find(is_burst), None, "closing_link {closing_link}");
+        assert_eq!(list_attempts(Time::from_secs(30), answer_attempt).len(), 7, "closing_link {closing_link}");
     }
 }
 
 #[test]
-fn best_relay_is_retried_often_while_the_others_take_turns() {
-    let end = Time::from_secs(4);
-    let attempts = list_attempts(end, |_| Answer::Refuse);
-    let (best, others): (Vec<_>, Vec<_>) = attempts.iter().partition(|(_, address)| *address == attempts[0].1);
-    let times: Vec<_> = best.iter().map(|(time, _)| *time).chain([end]).collect();
-    assert!(times.windows(2).all(|pair| pair[1] - pair[0] < Duration::from_millis(750)), "{times:?}");
-    let other_addresses: std::collections::BTreeSet<_> = others.iter().map(|(_, address)| address).collect();
-    assert!(other_addresses.len() >= 24, "{attempts:?}");
+fn relays_that_refuse_take_turns_at_a_limited_rate() {
+    for answer_attempt in [|_| Answer::Refuse, |_| Answer::AcceptAndClose] {
+        let attempts = list_attempts(Time::from_secs(4), answer_attempt);
+        let addresses = BTreeSet::from_iter(attempts.iter().map(|(_, address)| address));
+        assert!(addresses.len() == 36 && attempts.len() < 72, "{attempts:?}");
+    }
+}
+
+#[test]
+fn silent_link_loses_its_primary_role_and_regains_it_by_an_answer() {
+    let mut fixture = AgentFixture::open_gate();
+    let get_primary = |fixture: &AgentFixture| fixture.agent.get_primary_link().map(|(link, _)| link);
+    assert_eq!(get_primary(&fixture), Some(0));
+    fixture.silent_links.insert(0);
+    fixture.run_for(8_500);
+    assert_eq!((get_primary(&fixture), fixture.links.contains(&0)), (Some(1), true));
+    fixture.receive(0, RelayToAgent::Pong);
+    assert_eq!(get_primary(&fixture), Some(0));
+}
+
+#[test]
+fn link_that_stays_silent_is_closed_and_replaced() {
+    let mut fixture = AgentFixture::open_gate();
+    fixture.silent_links.insert(0);
+    fixture.run_for(15_000);
+    assert!(fixture.links.iter().eq(&[1, 2]), "{:?}", fixture.links);
+}
+
+/// Relay `n` is in zone `n % 2` and failure domain `n % 4`.
+fn build_directory(relay_count: usize) -> Arc<Directory> {
+    let create_entry = |index: usize| DirectoryEntry {
+        address: index.to_string(),
+        failure_domain: (index % 4).to_string(),
+        zone: Some((index % 2).to_string()),
+        is_preferred: true,
+    };
+    Arc::new(Directory {
+        stamp: (1, 1, 1),
+        relays: (0..relay_count).map(create_entry).collect(),
+        ..Directory::default()
+    })
+}
+
+/// Returns the relays that a host in zone 0 settles on, the primary first.
+fn choose_relays(host_number: usize, directory: &Arc<Directory>) -> Vec<usize> {
+    let config =
+        AgentConfig { host: parse_id(&format!("host-{host_number}")), zone: Some("0".into()), ..create_config() };
+    let (mut agent, mut now) = (Agent::<PriorityIndex>::new(config, Vec::new(), Time::ZERO), Time::ZERO);
+    let mut links = BTreeMap::new();
+    while now < Duration::from_secs(30) {
+        agent.handle_timeout(now);
+        while let Some(action) = agent.poll_action() {
+            match action {
+                AgentAction::Connect { link, address } => {
+                    links.insert(link, address);
+                    agent.handle_relay_message(link, RelayToAgent::Directory(directory.clone()), now);
+                }
+                AgentAction::Disconnect(link) => drop(links.remove(&link)),
+                _ => {}
+            }
+        }
+        links.keys().for_each(|&link| agent.handle_relay_message(link, RelayToAgent::Pong, now));
+        now += Duration::from_millis(500);
+    }
+    let primary = agent.get_primary_link().unwrap().0;
+    links.remove(&primary).into_iter().chain(links.into_values()).map(|address| address.parse().unwrap()).collect()
+}
+
+#[test]
+fn hosts_spread_over_their_zone_in_two_failure_domains_and_move_only_to_a_new_relay() {
+    let (directory, larger_directory) = (build_directory(8), build_directory(9));
+    let mut primary_counts = [0; 8];
+    for host_number in 0..200 {
+        let [primary, secondary] = choose_relays(host_number, &directory)[..] else { panic!("expected two links") };
+        assert!(primary % 2 == 0 && secondary % 2 == 0 && primary % 4 != secondary % 4, "{primary}, {secondary}");
+        assert!([primary, 8].contains(&choose_relays(host_number, &larger_directory)[0]));
+        primary_counts[primary] += 1;
+    }
+    assert!(primary_counts.iter().step_by(2).all(|count| (30..=70).contains(count)), "{primary_counts:?}");
 }

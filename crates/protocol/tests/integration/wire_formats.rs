@@ -4,22 +4,29 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwall_policy::{RuleDelta, VmIdentity};
-use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, RuleIndex, SavedAgent};
+use epochwall_policy::VmIdentity;
+use epochwall_protocol::Location;
+use epochwall_protocol::agent::SavedAgent;
 use epochwall_protocol::command::{HandoffResult, SessionRequest};
+use epochwall_protocol::lease::{
+    FenceAnswer, Floor, HostAnswer, Renewer, RenewerAction, StoreToWitness, WitnessFeed, WitnessToStore,
+};
+use epochwall_protocol::lineage::{Lineage, Position, TERMS_PER_ERA};
 use epochwall_protocol::messages::*;
 use epochwall_protocol::state::{GrantState, PolicyEdit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::agent_fixture::{AgentFixture, POLICY, START_TIME, create_key, create_witness};
 use crate::fixture::*;
 use crate::formats::build_mixed_rules;
 
 // Fields of one type have distinct values, so that a reordering changes the bytes.
 const SESSION: SessionKey = SessionKey { history: 300, id: 2 };
-const CURSOR: Cursor = Cursor { subscription: 3, update_count: 4 };
+const POSITION: Position = Position { history: 301, era: 3, revision: 4 };
 const LEASE: Duration = Duration::from_millis(5_500);
-const SENT_AT: Duration = Duration::from_millis(1_250);
+const GRANT_STATES: [GrantState; 4] =
+    [GrantState::Staged, GrantState::Pending, GrantState::Active, GrantState::Revoked];
 
 fn build_session_request() -> SessionRequest {
     let (failure_domain, handoff_address) = ("rack-1".into(), "host-0:7400".into());
@@ -37,7 +44,8 @@ fn build_report() -> Report {
         handoff: Some(HandoffResult { epoch: 9, gap_us: Some(250) }),
     };
     let statuses = (0..3).map(build_status).collect();
-    Report { session: SESSION, sequence: 10, received: 12, applied: 11, statuses, dropped_vm_ms: 13 }
+    let (lagging, preparing) = (vec![60..=61], vec![62]);
+    Report { session: SESSION, sequence: 10, era: 11, received: 12, lagging, preparing, statuses, dropped_vm_ms: 13 }
 }
 
 fn build_directory() -> Arc<Directory> {
@@ -46,35 +54,48 @@ fn build_directory() -> Arc<Directory> {
     Arc::new(Directory { stamp: (SESSION.history, 14, 15), relays, revoked_serials: vec!["0a1b".into()] })
 }
 
-/// Each grant is an epoch and a state. The first is the receiving host's own.
-fn build_update(cursor: Cursor, grants: &[(u64, GrantState)]) -> Update {
-    let peer = Peer { host: parse_id("host-1"), handoff_address: "host-1:7400".into() };
-    let build_grant = |(index, &(epoch, state))| GrantView { epoch, state, peer: (index > 0).then(|| peer.clone()) };
+fn list_policy_sources() -> [PolicySource; 3] {
+    let edit = PolicyEdit { base: 17, version: 18, delta: build_rules([1]).compute_delta(&build_mixed_rules()) };
+    [PolicySource::Body, PolicySource::Edit(Arc::new(edit)), PolicySource::Prepared(19)]
+}
+
+fn build_peer() -> Peer {
+    Peer { host: parse_id("host-1"), handoff_address: "host-1:7400".into() }
+}
+
+fn list_effect_kinds() -> [EffectKind; 4] {
+    let build_grant = |(epoch, state)| GrantView { epoch, state, peer: (epoch > 20).then(build_peer) };
     let (mac, addresses) = (Some("52:54:00:12:34:56".parse().unwrap()), vec!["10.0.0.2/32".parse().unwrap()]);
     let view = VmView {
         modified: 26,
         spec_version: 16,
-        policies: vec![parse_id("acme.web")],
+        policies: vec![parse_id(POLICY)],
         identity: VmIdentity { mac, addresses, ..VmIdentity::default() },
-        grants: grants.iter().enumerate().map(build_grant).collect(),
+        grants: (20..).zip(GRANT_STATES).map(build_grant).collect(),
     };
-    let edit = PolicyEdit { base: 17, version: 18, delta: build_rules([1]).compute_delta(&build_mixed_rules()) };
-    Update {
-        session: SESSION,
-        cursor,
-        revision: 27,
+    let policies = list_policy_sources().map(|source| PolicyAnnouncement { body: create_key(POLICY, 18), source });
+    let rules = RuleChanges {
         vms: vec![(parse_id("vm"), view)],
         removed_vms: vec![parse_id("removed")],
-        policies: vec![PolicyUpdate { id: parse_id("acme.web"), version: 18, edits: vec![Arc::new(edit)] }],
-    }
+        policies: policies.into(),
+    };
+    let (table, mut lineage) = (create_witness().0, Lineage::default());
+    lineage.record_term(27 * TERMS_PER_ERA, 28);
+    let offer = SessionOffer {
+        nonce: [5; 32],
+        terms: table.get_session_terms(29, 30).unwrap(),
+        witnesses: table.get_witness_view(),
+    };
+    [
+        EffectKind::Rules(rules.clone()),
+        EffectKind::Host(Box::new(HostState { session: Some(offer), rules, lineage })),
+        EffectKind::Witnesses(table.get_witness_view()),
+        EffectKind::Prepare(vec![create_key(POLICY, 31)]),
+    ]
 }
 
-fn build_policy() -> RelayToAgent {
-    RelayToAgent::Policy { history: SESSION.history, id: parse_id("acme.web"), version: 18, rules: build_mixed_rules() }
-}
-
-fn build_renewals() -> Arc<Vec<Renewal>> {
-    Arc::new(vec![Renewal { host: 28, session: 29, generation: 30 }])
+fn build_effect() -> Arc<Effect> {
+    Arc::new(Effect { history: SESSION.history, era: 32, revision: 33, kind: EffectKind::Prepare(Vec::new()) })
 }
 
 /// Also asserts that the bytes decode to the same message.
@@ -95,117 +116,113 @@ fn encode_variants<M: Serialize + DeserializeOwned>(messages: &[M]) -> Vec<u8> {
 
 #[test]
 fn agent_service_matches_the_golden_file() {
-    let (vms, policies) = (vec![(parse_id("vm"), 31)], vec![(parse_id("acme.web"), 32)]);
     let requests = [
+        AgentToRelay::Subscribe { is_primary: true },
         AgentToRelay::Open(build_session_request()),
-        AgentToRelay::Subscribe(Subscription { session: SESSION, number: 33, revision: 34, vms, policies }),
-        AgentToRelay::Standby { primary: "relay:7300".into() },
-        AgentToRelay::Renew { sent_at: SENT_AT, generation: 35, cursor: CURSOR, report: build_report() },
-        AgentToRelay::Report { cursor: CURSOR, report: build_report() },
-        AgentToRelay::Fetch { policy: parse_id("acme.web") },
         AgentToRelay::End(SESSION),
+        AgentToRelay::Report { update_count: 34, report: Some(build_report()) },
+        AgentToRelay::Fetch(create_key(POLICY, 35)),
+        AgentToRelay::BodyReceived,
+        AgentToRelay::Ping,
+        AgentToRelay::Abandoned { position: POSITION, lease: LEASE },
     ];
-    let states = [GrantState::Staged, GrantState::Pending, GrantState::Active, GrantState::Revoked];
     let replies = [
         RelayToAgent::Directory(build_directory()),
-        RelayToAgent::Opened { nonce: [5; 32], session: SESSION, lease: LEASE, generation: 36 },
-        RelayToAgent::Ended(SESSION),
-        RelayToAgent::Update(build_update(CURSOR, &Vec::from_iter((20..).zip(states)))),
-        RelayToAgent::Lease { session: SESSION, sent_at: SENT_AT, generation: 37, progress: Some((CURSOR, 38)) },
-        build_policy(),
+        RelayToAgent::Update(vec![ChainedEffect { previous: 36, effect: build_effect() }]),
+        RelayToAgent::Body(Body { key: create_key(POLICY, 37), rules: Some((38, build_mixed_rules())) }),
+        RelayToAgent::Pong,
     ];
-    let encodings = [encode_variants(&requests), encode_variants(&replies), encode_variants(&states)];
+    let encodings = [
+        encode_variants(&requests),
+        encode_variants(&replies),
+        encode_variants(&list_effect_kinds()),
+        encode_variants(&list_policy_sources()),
+        encode_variants(&GRANT_STATES),
+    ];
     assert_golden("agent-v2.bin", &encodings.concat());
 }
 
+/// Effects and reports also travel on this service, so a change to those needs a new version of both.
 #[test]
-fn leader_service_matches_the_golden_file() {
+fn store_service_matches_the_golden_file() {
     let (history, term) = (SESSION.history, 39);
-    let (address, failure_domain, zone) = ("relay:7300".into(), "rack-2".into(), Some("west".into()));
+    let location =
+        Location { address: "relay:7300".into(), failure_domain: "rack-2".into(), zone: Some("west".into()) };
+    let events = [
+        HostEvent::Attached { host: parse_id("host-0"), is_primary: true },
+        HostEvent::Detached,
+        HostEvent::Open(build_session_request()),
+        HostEvent::End(SESSION),
+        HostEvent::Report(build_report()),
+        HostEvent::Abandoned { position: POSITION, lease: LEASE },
+    ];
     let requests = [
-        RelayToLeader::Hello(Hello { history, nonce: 40, address, failure_domain, zone, stream_after: Some(41) }),
-        RelayToLeader::Heartbeat { batch: 42, revision: Some(43), subscriber_count: 44, renewals: build_renewals() },
-        RelayToLeader::Reports(vec![(45, build_report())]),
-        RelayToLeader::Open { host: parse_id("host-0"), request: build_session_request() },
-        RelayToLeader::End { host: 46, session: SESSION },
-        RelayToLeader::Fenced { term, sessions: vec![(47, 48)] },
+        RelayToStore::Pong { best_store: Some((parse_id("store-0"), 40)) },
+        RelayToStore::Hello(Hello { history, term, location, capacity: 41 }),
+        RelayToStore::Hosts(HostBatch {
+            events: vec![(42, HostEvent::Detached)],
+            confirmations: vec![Confirmation { revision: 43, slots: vec![44] }],
+            timing: RelayTiming { queue_us: 45, host_us: 46, batch_us: 47 },
+        }),
+        RelayToStore::Fetch(create_key(POLICY, 48)),
+        RelayToStore::LaterLeader(POSITION),
+        RelayToStore::EarlierStore,
     ];
-    let entries = vec![Entry { term, data: None }, Entry { term, data: Some("request".into()) }];
     let replies = [
-        LeaderToRelay::Leading { history, term },
-        LeaderToRelay::Entries { history, first_revision: 49, entries },
-        LeaderToRelay::SnapshotRequired { history, revision: 50 },
-        LeaderToRelay::Renewed { batch: 51, generation: 52, refused: vec![53], barred: vec![54] },
-        LeaderToRelay::Directory(build_directory()),
-        LeaderToRelay::Floors(FloorTable { nonce: 55, history, term, generation: 56, floors: vec![57] }),
-        LeaderToRelay::Fence { history, term, sessions: vec![FencedSession { host: 58, session: 59, lease: LEASE }] },
+        StoreToRelay::Ping { relay_count: 49 },
+        StoreToRelay::Leading { history, term },
+        StoreToRelay::Deliver(vec![Delivery { effect: build_effect(), targets: vec![(50, 51)] }]),
+        StoreToRelay::Directory(build_directory()),
+        StoreToRelay::Body { key: create_key(POLICY, 52), is_found: true, message: "body".into() },
     ];
-    assert_golden("leader-v1.bin", &[encode_variants(&requests), encode_variants(&replies)].concat());
+    let encodings = [encode_variants(&requests), encode_variants(&replies), encode_variants(&events)];
+    assert_golden("store-v1.bin", &encodings.concat());
 }
 
 #[test]
-fn witness_service_matches_the_golden_file() {
-    let request = WitnessRequest { history: SESSION.history, generation: 60, batch: 61, renewals: build_renewals() };
-    let reply = WitnessReply { generation: 62, batch: 63, refused: vec![64] };
-    assert_golden("witness-v1.bin", &[encode_message(&request), encode_message(&reply)].concat());
+fn witness_feed_service_matches_the_golden_file() {
+    let (table, mut witness) = create_witness();
+    let mut status = witness.get_status(START_TIME);
+    status.divergent_claim = Some((53, POSITION));
+    let (floor, claim) = (Floor { session: 54, revision: 55 }, Floor { session: 56, revision: 57 });
+    let hosts = vec![HostAnswer { host: 58, floor, claim, wait: LEASE, silence: 2 * LEASE }];
+    let requests = [
+        WitnessToStore::Status(status.clone()),
+        WitnessToStore::Answer(FenceAnswer { history: SESSION.history, hosts }),
+        witness.handle_message(&StoreToWitness::QueryApprovalAges, START_TIME).unwrap(),
+    ];
+    status.table = None;
+    let replies = [
+        WitnessFeed::default().handle_message(&table, &WitnessToStore::Status(status)).unwrap(),
+        StoreToWitness::Query(Arc::new(vec![59])),
+        StoreToWitness::Keepalive,
+        StoreToWitness::QueryApprovalAges,
+    ];
+    assert_golden("witness-feed-v1.bin", &[encode_variants(&requests), encode_variants(&replies)].concat());
 }
 
-#[derive(Clone)]
-struct EmptyIndex;
-
-impl RuleIndex for EmptyIndex {
-    fn apply_delta(&self, _: &RuleDelta) -> Option<Self> {
-        None
-    }
-
-    fn needs_rebuild(&self) -> bool {
-        false
-    }
-}
-
-/// Returns the first action for which `select` returns a value.
-fn find_action<T>(agent: &mut Agent<EmptyIndex>, select: impl Fn(AgentAction<EmptyIndex>) -> Option<T>) -> T {
-    std::iter::from_fn(|| agent.poll_action()).find_map(select).unwrap()
+/// A change to the layout needs new values for the kinds of datagram.
+#[test]
+fn lease_datagrams_match_the_golden_file() {
+    let (table, mut witness) = create_witness();
+    let mut renewer = Renewer::new(table.get_session_terms(5, 6).unwrap(), table.get_witness_view(), Duration::ZERO);
+    renewer.handle_timeout(7, START_TIME);
+    let Some(RenewerAction::Send { datagram, .. }) = renewer.poll_action() else { panic!("expected a request") };
+    let reply = witness.handle_datagram(&datagram, START_TIME).unwrap();
+    assert_golden("lease-datagrams-v1.bin", &[&datagram[..], &reply[..]].concat());
 }
 
 /// Returns the state of an agent that has forwarded for a VM and then handed it off.
 fn save_agent() -> SavedAgent {
-    let config = AgentConfig {
-        host: parse_id("host-0"),
-        failure_domain: "rack-1".into(),
-        zone: None,
-        handoff_address: "host-0:7400".into(),
-        seed_addresses: vec!["relay:7300".into()],
-        random_seed: [1; 32],
-    };
-    let (mut agent, now) = (Agent::new(config, vec![[6; 16]], SENT_AT), SENT_AT);
-    let link = find_action(&mut agent, |action| match action {
-        AgentAction::Connect { link, .. } => Some(link),
-        _ => None,
-    });
-    agent.handle_relay_message(link, RelayToAgent::Directory(build_directory()), now);
-    let nonce = find_action(&mut agent, |action| match action {
-        AgentAction::Send(_, AgentToRelay::Open(request)) => Some(request.nonce),
-        _ => None,
-    });
-    let grants = [(20, GrantState::Active), (21, GrantState::Staged)];
-    for message in [
-        RelayToAgent::Opened { nonce, session: SESSION, lease: LEASE, generation: 36 },
-        RelayToAgent::Update(build_update(Cursor { subscription: 1, update_count: 1 }, &grants)),
-        RelayToAgent::Lease { session: SESSION, sent_at: SENT_AT, generation: 37, progress: None },
-        build_policy(),
-    ] {
-        agent.handle_relay_message(link, message, now);
-    }
-    let build = find_action(&mut agent, |action| match action {
-        AgentAction::BuildIndex { build, .. } => Some(build),
-        _ => None,
-    });
-    agent.handle_index_built(build, EmptyIndex, now);
-    assert!(agent.list_vm_statuses(now).any(|status| status.is_open));
-    agent.release_for_cutover(&parse_id("vm"), 21, now + Duration::from_millis(1)).unwrap();
-    agent.handle_handoff_confirmed(&parse_id("vm"), 21, now + Duration::from_millis(2));
-    agent.save()
+    let (mut fixture, vm) = (AgentFixture::open_gate(), parse_id("vm"));
+    fixture.receive(0, RelayToAgent::Directory(build_directory()));
+    let mut changes = fixture.describe_vm("vm", &[POLICY]);
+    changes.vms[0].1.grants.push(GrantView { epoch: 11, state: GrantState::Staged, peer: Some(build_peer()) });
+    fixture.send_changes(changes);
+    fixture.agent.handle_peer_contacted(&vm, 11, fixture.now);
+    fixture.agent.release_for_cutover(&vm, 11, fixture.now + Duration::from_millis(1)).unwrap();
+    fixture.agent.handle_handoff_confirmed(&vm, 11, fixture.now + Duration::from_millis(2));
+    fixture.agent.save()
 }
 
 #[test]
