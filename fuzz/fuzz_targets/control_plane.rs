@@ -1,4 +1,4 @@
-//! A leader and a relay that receive arbitrary well-formed requests and messages. Neither may panic.
+//! A leading store node and a relay that receive arbitrary well-formed requests and messages. Neither may panic.
 
 #![no_main]
 
@@ -6,35 +6,38 @@ use std::time::Duration;
 
 use epochwall_policy::{Id, RuleSet, VmIdentity};
 use epochwall_protocol::command::{Command, Request, SessionRequest};
-use epochwall_protocol::leader::{Leader, LeaderAction, LeaderConfig};
-use epochwall_protocol::messages::{
-    AgentToRelay, Entry, Hello, RelayToLeader, SessionKey, Subscription, WitnessRequest,
-};
+use epochwall_protocol::leader::LeaderConfig;
+use epochwall_protocol::lease::{FencerConfig, SetKind, WitnessToStore};
+use epochwall_protocol::messages::{AgentToRelay, Hello, HostBatch, HostEvent, RelayToStore};
 use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig};
-use epochwall_protocol::replica::Replica;
 use epochwall_protocol::state::{State, Tables, VmSpec};
-use epochwall_protocol::{HistoryId, LinkId, Term, Time};
+use epochwall_protocol::store::{StoreAction, StoreNode};
+use epochwall_protocol::{HistoryId, LinkId, Location, Term, Time};
 
 const HISTORY: HistoryId = 1;
 const TERM: Term = 1;
 const RELAY_LINK: LinkId = 10;
 const FUZZED_RELAY_LINK: LinkId = 11;
+const WITNESS_LINK: LinkId = 12;
 
 #[derive(Debug, serde::Deserialize)]
 enum Event {
     Request(Command),
     /// The flag selects one of two hosts.
     Agent(bool, AgentToRelay),
-    Relay(RelayToLeader),
-    Witness(WitnessRequest),
+    Relay(RelayToStore),
+    Witness(WitnessToStore),
     AdvanceMilliseconds(u16),
 }
 
 struct Cluster {
-    replica: Replica,
-    leader: Leader,
+    store: StoreNode,
     relay: Relay,
     now: Time,
+}
+
+fn create_location(address: &str) -> Location {
+    Location { address: address.to_owned(), failure_domain: address.to_owned(), zone: None }
 }
 
 fn create_id(text: &str) -> Id {
@@ -44,22 +47,19 @@ fn create_id(text: &str) -> Id {
 impl Cluster {
     /// Hosts `a` and `b` have sessions 1 and 2, and VM `v` with policy `p` is on `a`.
     fn new() -> Self {
-        let (state, now) = (State::from(Tables::new(HISTORY, Duration::from_secs(5))), Time::ZERO);
-        let config = RelayConfig {
-            nonce: 1,
-            address: "r".to_owned(),
-            failure_domain: String::new(),
-            zone: None,
-            is_embedded: false,
-        };
-        let mut relay = Relay::new(config, now);
-        relay.handle_snapshot(state.clone());
-        let mut leader = Leader::new(LeaderConfig { witness_limit: 3 }, TERM, &state, now);
-        leader.handle_link_opened(&state, RELAY_LINK, create_id("r"), false, now);
-        leader.handle_link_opened(&state, FUZZED_RELAY_LINK, create_id("s"), false, now);
-        let mut cluster = Self { replica: Replica::new(state, 1 << 20), leader, relay, now };
+        let now = Time::ZERO;
+        let config = RelayConfig { location: create_location("r"), capacity: 10, body_cache_limit_bytes: 1 << 10 };
+        let mut relay = Relay::new(config);
+        relay.handle_store_link_opened(RELAY_LINK, create_id("store"), now);
+        let mut store = StoreNode::new(LeaderConfig { fencer: FencerConfig::default(), secret: [1; 32] }, 1 << 12);
+        store.restore_state(State::from(Tables::new(HISTORY, Duration::from_secs(5))));
+        store.handle_raft_status(Some(TERM), Vec::new(), now);
+        store.handle_relay_link_opened(RELAY_LINK, create_id("r"), false, now);
+        store.handle_relay_link_opened(FUZZED_RELAY_LINK, create_id("s"), false, now);
+        store.handle_witness_link_opened(WITNESS_LINK, create_id("w"), SetKind::Dedicated);
+        let mut cluster = Self { store, relay, now };
         for (link, host) in [(0, create_id("a")), (1, create_id("b"))] {
-            cluster.relay.handle_agent_link_opened(link, host.clone());
+            cluster.relay.handle_agent_link_opened(link, host.clone(), now);
             let request = SessionRequest {
                 nonce: [0; 32],
                 abandoned_secrets: Vec::new(),
@@ -77,38 +77,34 @@ impl Cluster {
         cluster.commit_command(Command::PutPolicy { id: create_id("p"), rules: RuleSet::default() });
         cluster.commit_command(Command::PutVm { id: create_id("v"), spec });
         cluster.commit_command(Command::PlaceVm { id: create_id("v"), host: create_id("a"), expected_epoch: 0 });
-        assert!(cluster.replica.state.get_vm("v").unwrap().get_placement().is_some());
+        assert!(cluster.store.get_state().unwrap().get_vm("v").unwrap().get_placement().is_some());
         cluster.handle_event(Event::AdvanceMilliseconds(25));
         // Most messages are ignored before a subscription or a hello, which mutation alone rarely produces.
         for link in [false, true] {
-            let session = SessionKey { history: HISTORY, id: 1 + u64::from(link) };
-            let subscription = Subscription { session, number: 0, revision: 2, vms: Vec::new(), policies: Vec::new() };
-            cluster.handle_event(Event::Agent(link, AgentToRelay::Subscribe(subscription)));
+            cluster.handle_event(Event::Agent(link, AgentToRelay::Subscribe { is_primary: true }));
         }
-        assert_eq!(cluster.relay.count_subscribers(), 2);
-        let (address, failure_domain) = ("s".to_owned(), "s".to_owned());
-        let hello = Hello { history: HISTORY, nonce: 2, address, failure_domain, zone: None, stream_after: Some(0) };
-        cluster.handle_event(Event::Relay(RelayToLeader::Hello(hello)));
+        assert!(cluster.relay.count_hosts() == (2, 0) && cluster.relay.has_leader());
+        let hello = Hello { history: HISTORY, term: TERM, location: create_location("s"), capacity: 10 };
+        cluster.handle_event(Event::Relay(RelayToStore::Hello(hello)));
+        let events = vec![(0, HostEvent::Attached { host: create_id("a"), is_primary: false })];
+        cluster.handle_event(Event::Relay(RelayToStore::Hosts(HostBatch { events, ..HostBatch::default() })));
         cluster
     }
 
     fn commit_command(&mut self, command: Command) {
-        let request = Request::from(command);
-        let (_, effects) = self.replica.apply(Entry { term: TERM, data: Some(request.encode()) }, Some(request));
-        self.leader.handle_applied(&self.replica, &effects, self.now);
-        self.leader.feed_urgent_relays(&self.replica, self.now);
+        drop(self.store.apply_entry(TERM, Some(Request::from(command)), self.now));
     }
 
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Request(command) => self.commit_command(command),
             Event::Agent(link, message) => self.relay.handle_agent_message(link.into(), message, self.now),
-            Event::Relay(message) => self.leader.handle_message(&self.replica, FUZZED_RELAY_LINK, message, self.now),
-            Event::Witness(request) => drop(self.relay.handle_witness_request(&request, self.now)),
+            Event::Relay(message) => self.store.handle_relay_message(FUZZED_RELAY_LINK, message, self.now),
+            Event::Witness(message) => self.store.handle_witness_message(WITNESS_LINK, &message, self.now),
             Event::AdvanceMilliseconds(milliseconds) => {
                 self.now += Duration::from_millis(milliseconds.into());
-                self.leader.tick(&self.replica, self.now);
-                self.relay.tick(self.now);
+                self.store.handle_timeout(self.now);
+                self.relay.handle_timeout(self.now);
             }
         }
         while self.deliver_action() {}
@@ -116,20 +112,20 @@ impl Cluster {
 
     /// Returns whether there was an action.
     fn deliver_action(&mut self) -> bool {
-        if let Some(action) = self.leader.poll_action() {
+        if let Some(action) = self.store.poll_action(self.now) {
             match action {
-                LeaderAction::Send(RELAY_LINK, message) => {
-                    self.relay.handle_leader_message(RELAY_LINK, message, self.now)
+                StoreAction::SendToRelay(RELAY_LINK, message) => {
+                    self.relay.handle_store_message(RELAY_LINK, message, self.now)
                 }
-                LeaderAction::Propose(command) => self.commit_command(command),
-                LeaderAction::StartQuorumRound(round) => {
-                    self.leader.handle_quorum_round(&self.replica.state, round, self.now)
+                StoreAction::ServeBody(link, job) => {
+                    self.relay.handle_store_message(link, job.build_message(), self.now)
                 }
+                StoreAction::Propose(command) => self.commit_command(command),
                 _ => {}
             }
-        } else if let Some(action) = self.relay.poll_action() {
-            if let RelayAction::SendToLeader(link, message) = action {
-                self.leader.handle_message(&self.replica, link, message, self.now);
+        } else if let Some(action) = self.relay.poll_action(self.now) {
+            if let RelayAction::SendToStore(link, message) = action {
+                self.store.handle_relay_message(link, message, self.now);
             }
         } else {
             return self.relay.poll_update(self.now).is_some();

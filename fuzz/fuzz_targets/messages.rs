@@ -3,9 +3,8 @@
 #![no_main]
 
 use epochwall_protocol::command::Request;
-use epochwall_protocol::messages::{
-    AgentToRelay, Handoff, LeaderToRelay, RelayToAgent, RelayToLeader, WitnessReply, WitnessRequest,
-};
+use epochwall_protocol::lease::{StoreToWitness, WitnessToStore};
+use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent, RelayToStore, StoreToRelay};
 use epochwall_transport::{decode, encode};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -20,9 +19,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     check_message::<Request>(bytes);
     check_message::<AgentToRelay>(bytes);
     check_message::<RelayToAgent>(bytes);
-    check_message::<RelayToLeader>(bytes);
-    check_message::<LeaderToRelay>(bytes);
-    check_message::<WitnessRequest>(bytes);
-    check_message::<WitnessReply>(bytes);
+    check_message::<RelayToStore>(bytes);
+    check_message::<StoreToRelay>(bytes);
+    check_message::<WitnessToStore>(bytes);
+    check_message::<StoreToWitness>(bytes);
     check_message::<Handoff>(bytes);
 });

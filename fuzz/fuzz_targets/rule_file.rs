@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use epochwall_policy::convert::{AmbiguousIcmp, Members, Options, Source, convert_text};
+use epochwall_policy::convert::{Members, Options, Reading, Source, convert_text};
 use epochwall_policy::files::{Format, parse_policy};
 use epochwall_policy::{Rule, RuleSet, rule_array};
 
@@ -22,7 +22,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
     let options = Options {
         members: Members::parse(r#"{"g1": ["10.0.0.1", "::1"], "g2": []}"#).unwrap(),
-        ambiguous_icmp: Some(AmbiguousIcmp::Zero),
+        ambiguous_icmp: Some(Reading::Zero),
+        ambiguous_protocol: Some(Reading::Zero),
         ..Options::new("default".parse().unwrap())
     };
     for source in [Source::Aws, Source::Neutron, Source::Classbench] {

@@ -31,9 +31,17 @@ impl<const W: usize> Remainder<W> {
     /// Returns the position of a rule that equals `entry` and is not removed.
     pub fn find_entry(&self, entry: &Entry<W>) -> Option<usize> {
         let get_precedence = |group: usize| self.blocks[group * GROUP_BLOCKS].get_entry(0).get_precedence();
-        let group_count = self.group_count as usize;
-        let end = (0..group_count).take_while(|&group| get_precedence(group) <= entry.get_precedence()).count();
-        let start = (0..end).rfind(|&group| get_precedence(group) < entry.get_precedence()).unwrap_or(0);
+        // A binary search for the last group that starts before the entry's precedence, or the first group.
+        let (mut start, mut limit) = (0, self.group_count as usize);
+        while start + 1 < limit {
+            let middle = start.midpoint(limit);
+            *(if get_precedence(middle) < entry.get_precedence() { &mut start } else { &mut limit }) = middle;
+        }
+        let groups = start..self.group_count as usize;
+        let end = start + groups.take_while(|&group| get_precedence(group) <= entry.get_precedence()).count();
+        if start == end {
+            return None;
+        }
         dispatch!(Level::new(), simd => self.search_groups(simd, entry, start..end))
     }
 

@@ -18,6 +18,8 @@ const CHECKS_PER_ATTEMPT: u32 = 5;
 struct Fetch {
     key: BodyKey,
     is_prepared: bool,
+    /// No gate waits for it yet.
+    is_background: bool,
     /// The link that was asked last.
     link: Option<LinkId>,
     check_at: Time,
@@ -74,7 +76,12 @@ impl Fetches {
 
     /// Returns whether the body was being prepared.
     pub fn consume_preparation(&mut self, policy: &Id, key: Revision) -> bool {
-        self.preparations.extract_if(.., |other| other.key.policy == *policy && other.key.revision == key).count() > 0
+        let is_match = |other: &BodyKey| other.policy == *policy && other.revision == key;
+        for fetch in self.in_flight.iter_mut().filter(|fetch| fetch.is_background && is_match(&fetch.key)) {
+            // The next check pings the relay that has the fetch.
+            *fetch = Fetch { is_background: false, check_at: Time::ZERO, check_count: 1, ..fetch.clone() };
+        }
+        self.preparations.extract_if(.., |other| is_match(&other.key)).count() > 0
     }
 
     /// Returns the revisions of the preparations that still lack an index.
@@ -97,6 +104,7 @@ impl Fetches {
         self.in_flight.extend(key.cloned().map(|key| Fetch {
             key,
             is_prepared,
+            is_background: is_prepared,
             link: None,
             check_at: Time::ZERO,
             check_count: 0,
@@ -154,7 +162,7 @@ impl Fetches {
             let is_attempt_due = fetch.check_count.is_multiple_of(CHECKS_PER_ATTEMPT);
             // A prepared body is large and goes to many hosts, and only its author waits for it.
             let doubling_count =
-                if fetch.is_prepared { CHECKS_PER_ATTEMPT } else { fetch.check_count.min(CHECKS_PER_ATTEMPT) };
+                if fetch.is_background { CHECKS_PER_ATTEMPT } else { fetch.check_count.min(CHECKS_PER_ATTEMPT) };
             fetch.check_at = now + FETCH_CHECK_INTERVAL * (1 << doubling_count);
             fetch.check_count += 1;
             let stalled_link = fetch.link.filter(|&link| uplinks.is_ping_unanswered(link, now));

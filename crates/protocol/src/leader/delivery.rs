@@ -96,10 +96,13 @@ impl Deliveries {
     }
 
     pub fn record_received(&mut self, log: &EffectLog, host: HostIndex, revision: Revision, now: Time) {
-        if revision <= self.received[host as usize] {
+        let received = &mut self.received[host as usize];
+        // A current host answers a whole state with the revision that it had, which must also stop its timer.
+        if revision <= *received && *received < log.get_last_revision(host) {
             return;
         }
-        self.received[host as usize] = revision;
+        *received = revision.max(*received);
+        let revision = *received;
         let retransmission = &mut self.retransmissions[host as usize];
         // The hedge timers have skipped this host, so its own must run until it is current.
         if retransmission.due_at.take().is_some() && revision < log.get_last_revision(host) {

@@ -23,18 +23,26 @@ pub(super) struct ListedRelay {
 
 #[derive(Clone, Debug)]
 pub(super) struct DirectoryPublisher {
-    /// A relay stays for a while after it fails, so that a restart moves no host.
+    /// A relay is listed for a while after it fails, so that a restart moves no host. One that was only paused sends no
+    /// new `Hello`, so it stays here while its link is open.
     relays: BTreeMap<Id, ListedRelay>,
     current: Option<Arc<Directory>>,
     /// Until this time, relays may not have reached this leader yet.
     publish_at: Time,
+    updated_at: Time,
     /// Since this time, the responsive relays have had room for every host.
     sufficient_since: Option<Time>,
 }
 
 impl DirectoryPublisher {
     pub fn new(now: Time) -> Self {
-        Self { relays: BTreeMap::new(), current: None, publish_at: now + RECONNECT_GRACE / 4, sufficient_since: None }
+        Self {
+            relays: BTreeMap::new(),
+            current: None,
+            publish_at: now + RECONNECT_GRACE / 4,
+            updated_at: now,
+            sufficient_since: None,
+        }
     }
 
     pub fn add_relay(&mut self, link: LinkId, id: Id, is_embedded: bool, hello: Hello, now: Time) {
@@ -58,7 +66,9 @@ impl DirectoryPublisher {
     /// Call this after a pause of the leader's own, during which hosts could not reach it.
     pub fn restart_grace(&mut self, now: Time) {
         self.sufficient_since = None;
-        self.relays.values_mut().for_each(|relay| relay.responsive_at = now);
+        let listed =
+            self.relays.values_mut().filter(|relay| self.updated_at < relay.responsive_at + RELAY_REMOVAL_TIMEOUT);
+        listed.for_each(|relay| relay.responsive_at = now);
     }
 
     /// Returns the directory if it has changed.
@@ -69,16 +79,19 @@ impl DirectoryPublisher {
         term: Term,
         now: Time,
     ) -> Option<Arc<Directory>> {
+        self.updated_at = now;
         for relay in self.relays.values_mut().filter(|relay| links.is_connected(relay.link, now)) {
             relay.responsive_at = now;
         }
-        self.relays.retain(|_, relay| now < relay.responsive_at + RELAY_REMOVAL_TIMEOUT);
+        let is_recent = |relay: &ListedRelay| now < relay.responsive_at + RELAY_REMOVAL_TIMEOUT;
+        self.relays.retain(|_, relay| is_recent(relay) || links.find_link(relay.link).is_some());
+        let recent = self.relays.values().filter(|relay| is_recent(relay));
         let host_count = state.count_sessions();
-        let has_dedicated_relay = self.relays.values().any(|relay| !relay.is_embedded);
+        let has_dedicated_relay = recent.clone().any(|relay| !relay.is_embedded);
         // Hosts that outnumber the store nodes' capacity would overwhelm them with handshakes.
         let embedded_capacity: usize =
-            self.relays.values().filter(|relay| relay.is_embedded).map(|relay| relay.capacity).sum();
-        let listed = self.relays.values().filter(|relay| !relay.is_embedded || embedded_capacity >= host_count);
+            recent.clone().filter(|relay| relay.is_embedded).map(|relay| relay.capacity).sum();
+        let listed = recent.filter(|relay| !relay.is_embedded || embedded_capacity >= host_count);
         let capacity: usize =
             listed.clone().filter(|relay| relay.responsive_at == now).map(|relay| relay.capacity).sum();
         self.sufficient_since = (capacity >= host_count).then(|| self.sufficient_since.unwrap_or(now));

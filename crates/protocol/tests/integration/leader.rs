@@ -250,10 +250,12 @@ fn relay_that_left_the_directory_returns_when_it_answers_on_the_same_link() {
 }
 
 #[test]
-fn pause_of_the_leader_removes_no_relay() {
+fn pause_of_the_leader_neither_removes_a_relay_nor_lists_a_silent_one_again() {
     let mut fixture = LeaderFixture::new();
+    fixture.responsive_links = vec![SECONDARY];
+    fixture.run_for(6_000);
+    fixture.responsive_links.clear();
     fixture.now += std::time::Duration::from_secs(60);
-    fixture.node.handle_timeout(fixture.now);
-    fixture.poll();
-    assert_eq!(fixture.directory.relays.len(), 2);
+    fixture.run_for(100);
+    assert_eq!(fixture.directory.relays.len(), 1);
 }

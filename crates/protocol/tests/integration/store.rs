@@ -4,6 +4,7 @@ use epochwall_policy::{MAX_PATCHED_RULES, RuleSet};
 use epochwall_protocol::Revision;
 use epochwall_protocol::command::Command;
 use epochwall_protocol::messages::*;
+use epochwall_protocol::state::{GrantState, PolicyWrite};
 
 use crate::fixture::*;
 use crate::leader_fixture::*;
@@ -37,7 +38,7 @@ fn chain_of_a_host_has_only_its_own_effects() {
     assert_eq!(list_chain(0, start), [(start, wide), (wide, deletion)]);
     assert_eq!(list_chain(1, wide), []);
     assert_eq!(list_chain(2, wide), [(wide, narrow)]);
-    assert_eq!(get_last_changes(&fixture).removed_vms, [parse_id("vm")]);
+    assert_eq!(get_last_changes(&fixture).vms[0].1.grants[0].state, GrantState::Revoked);
 }
 
 #[test]
@@ -93,7 +94,7 @@ fn fetch_of_an_entry_that_is_not_applied_yet_waits_for_it() {
 fn upload_is_served_before_its_commit_which_then_names_the_preparation() {
     let mut fixture = LeaderFixture::new();
     let (id, rules) = (parse_id("acme.db"), build_rules(0..3_000));
-    let write = epochwall_protocol::state::PolicyWrite::Put(rules.clone());
+    let write = PolicyWrite::Put(rules.clone());
     let plan = write.plan_upload(&id, Some(&fixture.get_state().policies[&id])).unwrap();
     let upload = fixture.commit(plan.build_begin_command());
     plan.chunks.iter().for_each(|chunk| _ = fixture.commit(Command::ExtendUpload { upload, chunk: chunk.clone() }));

@@ -162,7 +162,7 @@ fn store_service_matches_the_golden_file() {
         RelayToStore::Hosts(HostBatch {
             events: vec![(42, HostEvent::Detached)],
             confirmations: vec![Confirmation { revision: 43, slots: vec![44] }],
-            timing: RelayTiming { queue_us: 45, host_us: 46, batch_us: 47 },
+            timings: vec![(63, RelayTiming { queue_us: 45, host_us: 46, batch_us: 47 })],
         }),
         RelayToStore::Fetch(create_key(POLICY, 48)),
         RelayToStore::LaterLeader(POSITION),
