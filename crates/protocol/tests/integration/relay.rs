@@ -195,7 +195,8 @@ fn host_that_disconnects_is_detached_and_holds_no_report() {
 /// A confirmation says that every change through its revision is enforced, and names no session or era.
 #[test]
 fn report_with_an_exception_or_with_news_is_never_reduced_to_a_confirmation() {
-    let edits: [(fn(&mut Report), usize); 6] = [
+    type EditReport = fn(&mut Report);
+    let edits: [(EditReport, usize); 6] = [
         (|report| report.lagging.push(2..=2), 2),
         (|report| report.preparing.push(2), 2),
         (|report| report.era = 1, 2),

@@ -174,6 +174,7 @@ fn store_service_matches_the_golden_file() {
         StoreToRelay::Deliver(vec![Delivery { effect: build_effect(), targets: vec![(50, 51)] }]),
         StoreToRelay::Directory(build_directory()),
         StoreToRelay::Body { key: create_key(POLICY, 52), is_found: true, message: "body".into() },
+        StoreToRelay::RevokedSerials(vec!["0a1b".into()]),
     ];
     let encodings = [encode_variants(&requests), encode_variants(&replies), encode_variants(&events)];
     assert_golden("store-v1.bin", &encodings.concat());
