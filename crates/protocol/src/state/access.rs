@@ -27,7 +27,8 @@ impl State {
 
     pub(super) fn revoke_certificate(&mut self, serial: String) -> Result<Outcome, Refusal> {
         // Renewals need no certificate. A host that can no longer receive this change loses its lease to a floor.
-        self.effects.has_new_witnesses = self.tables.revoked_serials.insert(serial).is_none();
+        let is_new = self.tables.revoked_serials.insert(serial).is_none();
+        self.effects.has_new_witnesses = is_new && self.feature_level > crate::released::FEATURE_LEVEL;
         self.accept()
     }
 
