@@ -100,7 +100,8 @@ impl Model {
             let time = release_times.entry(release.epoch).or_insert(NEVER);
             *time = release.sent.min(*time);
         }
-        let (mut model, mut revisions) = (Self::default(), HashSet::new());
+        let mut model = Self::default();
+        let mut revisions: HashSet<_> = history.restores.iter().map(|restore| restore.revision).collect();
         for (revision, event) in list_events(history) {
             let (write, commit) = match event {
                 Event::Write(write, commit) => (write, commit),

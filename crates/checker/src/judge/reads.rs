@@ -66,7 +66,9 @@ pub fn check_order(history: &History, model: &Model, report: &mut Report) {
         }
     }
     for (write, commit) in history.writes.iter().filter_map(|write| Some((write, write.commit?))) {
-        if let Some(excess) = find_excess(write.sent, commit.revision) {
+        // The model has verified that such a write changed nothing.
+        let is_restored = history.restores.iter().any(|restore| restore.revision == commit.revision);
+        if let Some(excess) = find_excess(write.sent, commit.revision).filter(|_| !is_restored) {
             report.add_violation(Promise::Durability, commit.received, &excess, write);
         }
     }
@@ -118,14 +120,14 @@ fn find_vm_validity(vm: &VmModel, value: &VmValue) -> Option<Validity> {
     }
     let grant = vm.grants.get(&value.latest_epoch).filter(|grant| grant.incarnation == incarnation)?;
     validity.start_at(grant.revision, grant.sent);
-    let expected_epoch = match (&grant.staging, value.staged_epoch) {
+    let expected_epoch = match (grant.staging.filter(|staging| !staging.is_recovered()), value.staged_epoch) {
         (None, None) => value.latest_epoch,
         (Some(staging), None) => {
             let (revision, sent) = staging.resolution?;
             validity.start_at(revision, sent);
             value.latest_epoch
         }
-        (Some(staging), Some(epoch)) if epoch == staging.epoch => {
+        (Some(staging), Some(epoch)) if epoch == value.latest_epoch => {
             validity.end_at(staging.resolution.map(|(revision, _)| revision));
             // A migration that has lost its source shows no host.
             if value.host.is_none() {

@@ -82,10 +82,11 @@ pub fn create_history() -> History {
 }
 
 impl History {
-    /// The write's epoch is its revision.
+    /// The write's epoch is its revision, or the one that a cutover names.
     pub fn add_write(&mut self, sent: Time, revision: u64, operation: Operation) -> &mut Write {
         let object = create_id(if operation.is_policy_write() { "web" } else { "vm" });
-        let commit = Some(Commit { received: sent + 10, revision, epoch: Some(revision) });
+        let epoch = if let Operation::Cutover { epoch } = operation { epoch } else { revision };
+        let commit = Some(Commit { received: sent + 10, revision, epoch: Some(epoch) });
         self.writes.push_mut(Write {
             object,
             operation,

@@ -139,6 +139,7 @@ fn a_fault_excuses_nothing_once_the_host_has_forwarded_two_leases_later() {
 fn an_abort_leaves_no_gap_unless_the_source_has_released() {
     let mut history = create_history();
     history.get_write(6).operation = Operation::Abort { epoch: 5 };
+    history.get_write(6).commit.as_mut().unwrap().epoch = Some(6);
     history.add_probe(3020, "a", create_packet(81), DROPPED, CLOSED);
     history.assert_violations(&[P6]);
     history.add_release(2500);

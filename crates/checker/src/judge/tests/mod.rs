@@ -3,4 +3,5 @@
 mod faults;
 mod fixture;
 mod gates;
+mod restores;
 mod store;

@@ -1,0 +1,65 @@
+//! Replays a restore: each object returns to its state at the source's revision, under a new version and epoch.
+
+use super::model::{Grant, Model, PolicyState, Staging, VmModel, VmState};
+use crate::history::{Commit, History, NEVER, Operation, Restore, Time, Write};
+
+impl Model {
+    pub fn apply_restore(&mut self, restore: &Restore, history: &History) {
+        let &Restore { source_revision, revision, sent } = restore;
+        for states in self.policies.values_mut() {
+            let source = states.iter().rfind(|state| state.revision <= source_revision).cloned();
+            states.extend(source.map(|source| PolicyState { revision, sent, ..source }));
+        }
+        // The new history acknowledges nothing while a host may forward under the old one.
+        let new_writes =
+            history.writes.iter().filter(|write| write.commit.is_some_and(|commit| commit.revision > revision));
+        let first_acknowledgement = new_writes.filter_map(|write| write.acknowledged).min().unwrap_or(NEVER);
+        for (vm_id, vm) in &mut self.vms {
+            vm.restore_state(restore, first_acknowledgement);
+            for policy_id in vm.states.last().into_iter().flat_map(|state| state.policy_ids.iter()) {
+                self.attachments.entry(policy_id.clone()).or_default().insert(vm_id.clone(), vm.states.len() - 1);
+            }
+        }
+    }
+
+    /// Returns whether `write` asked for the policies that a restore had already given the VM.
+    pub fn is_unchanged_since_restore(&self, write: &Write, commit: Commit, history: &History) -> bool {
+        let Operation::PutVm { policies, .. } = &write.operation else { return false };
+        let state = self.vms.get(&write.object).and_then(|vm| vm.states.last());
+        history.restores.iter().any(|restore| restore.revision == commit.revision)
+            && state.is_some_and(|state| *state.policy_ids == **policies)
+    }
+}
+
+impl VmModel {
+    fn restore_state(&mut self, restore: &Restore, first_acknowledgement: Time) {
+        let &Restore { source_revision, revision, sent } = restore;
+        self.allow_closing(sent);
+        self.grants.values_mut().for_each(|grant| grant.fenced_from = grant.fenced_from.min(first_acknowledgement));
+        if let Some(state) = self.states.last_mut() {
+            state.obsolete_from = state.obsolete_from.min(first_acknowledgement);
+        }
+        let source = self.states.iter().rfind(|state| state.revision <= source_revision);
+        let source_incarnation = source.and_then(|state| state.incarnation);
+        self.states.push(VmState {
+            revision,
+            sent,
+            // Every session ends, and its connections with it.
+            incarnation: source_incarnation.map(|_| revision),
+            policy_ids: source.map(|state| state.policy_ids.clone()).unwrap_or_default(),
+            policies: source.map(|state| state.policies.clone()).unwrap_or_default(),
+            obsolete_from: NEVER,
+        });
+        let latest = self.grants.values().rfind(|grant| grant.revision <= source_revision);
+        let Some(latest) = latest.filter(|grant| Some(grant.incarnation) == source_incarnation) else { return };
+        let mut grant = Grant::new(&latest.host, revision, revision, sent);
+        let is_open = |staging: &Staging| {
+            !staging.is_recovered() && staging.resolution.is_none_or(|(revision, _)| revision > source_revision)
+        };
+        if let Some(staging) = latest.staging.filter(is_open) {
+            grant.staging = Some(Staging { epoch: revision, sent, resolution: None, ..staging });
+            grant.may_open_from = NEVER;
+        }
+        self.grants.insert(revision, grant);
+    }
+}
