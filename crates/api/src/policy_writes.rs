@@ -112,7 +112,7 @@ impl Call {
 
 fn count_chunk_bytes(chunk: &UploadChunk) -> usize {
     match chunk {
-        UploadChunk::Remove(ids) => ids.iter().map(|id| id.as_str().len()).sum(),
+        UploadChunk::Remove(ids) | UploadChunk::KeepOnly(ids) => ids.iter().map(|id| id.as_str().len()).sum(),
         UploadChunk::Add(rules) => rules.get_encoded_size(),
     }
 }

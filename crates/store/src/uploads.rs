@@ -14,7 +14,7 @@ use tokio::sync::{RwLock, Semaphore, oneshot};
 use crate::{Store, StoreError};
 
 /// The uncommitted chunks of all uploads, and so the most that a small write can wait for.
-const WINDOW_CHUNK_COUNT: usize = 4;
+const WINDOW_CHUNK_COUNT: usize = 6;
 
 pub(crate) struct Uploads {
     window: Arc<Semaphore>,

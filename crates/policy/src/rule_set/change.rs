@@ -5,7 +5,10 @@ use std::{cmp::Ordering, ops::Range, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use super::{Chunk, RuleSet, builder::ChunkBuilder, count_bytes, find_chunk_index};
-use crate::{Id, MAX_PATCHED_RULES, MAX_RULES_PER_POLICY, RuleError, record::Record};
+use crate::{
+    Id, MAX_PATCHED_RULES, MAX_RULES_PER_POLICY, RuleError,
+    record::{Record, Records},
+};
 
 /// A change as a user submits it. Removals apply first, so one patch can replace a rule.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +181,15 @@ impl RuleSet {
             return Ok(());
         }
         let mut rule_count = self.len() + additions.len();
+        if removals.peek().is_none() && rule_count <= MAX_RULES_PER_POLICY && self.can_append(additions) {
+            additions.iter_records().for_each(|record| record_edit(None, Some(record)));
+            let (last_index, mut builder) = (self.chunks.len() - 1, ChunkBuilder::default());
+            builder.push_bytes(&self.chunks[last_index]);
+            additions.chunks.iter().for_each(|chunk| builder.push_chunk(chunk));
+            self.replace_chunks(last_index..self.chunks.len(), builder.into_chunks());
+            self.rule_count = rule_count as u32;
+            return Ok(());
+        }
         let mut additions = additions.iter_records().peekable();
         let (mut cursor, mut builder) = (Cursor::new(self), ChunkBuilder::with_chunk_capacity());
         let (mut first_chunk_index, mut is_changed) = (None, false);
@@ -223,6 +235,12 @@ impl RuleSet {
         self.replace_chunks(start..self.chunks.len() - cursor.unopened.len(), builder.into_chunks());
         self.rule_count = rule_count as u32;
         Ok(())
+    }
+
+    /// Returns whether `additions` has several chunks, which can be shared because all of its ids follow this set's.
+    fn can_append(&self, additions: &RuleSet) -> bool {
+        let ([first, _, ..], Some(last)) = (&*additions.chunks, self.chunks.last()) else { return false };
+        Records(last).last().is_some_and(|record| record.get_id_bytes() < Record::read_first(first).get_id_bytes())
     }
 
     fn replace_chunks(&mut self, range: Range<usize>, mut replacement: Vec<Chunk>) {

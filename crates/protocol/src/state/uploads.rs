@@ -21,6 +21,8 @@ const CHUNK_BYTES: usize = 128 << 10;
 const SMALL_POLICY_RULE_COUNT: usize = 1024;
 /// Reaching an edit scans and copies up to one chunk of the set, which costs as much as this many adjacent edits.
 const SEEK_WORK: usize = 19;
+/// One entry holds this many edits wherever they are.
+const SCATTERED_EDIT_LIMIT: usize = ENTRY_WORK_LIMIT / (1 + SEEK_WORK);
 /// The number of unchanged rules whose scan costs one unit of work.
 const SKIPPED_RULES_PER_WORK: usize = 4;
 
@@ -47,6 +49,8 @@ pub struct Upload {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum UploadChunk {
     Remove(Vec<Id>),
+    /// Removes every other rule. It can only be the first chunk.
+    KeepOnly(Vec<Id>),
     Add(RuleSet),
 }
 
@@ -72,7 +76,7 @@ impl PolicyWrite {
             Self::Put(rules) if rules.len().max(current_rule_count) <= SMALL_POLICY_RULE_COUNT => {
                 Some(Command::PutPolicy { id: id.clone(), rules: rules.clone() })
             }
-            Self::Patch(patch) if (patch.add.len() + patch.remove.len()) * (1 + SEEK_WORK) <= ENTRY_WORK_LIMIT => {
+            Self::Patch(patch) if patch.add.len() + patch.remove.len() <= SCATTERED_EDIT_LIMIT => {
                 Some(Command::PatchPolicy { id: id.clone(), patch: patch.clone() })
             }
             _ => None,
@@ -89,9 +93,7 @@ impl PolicyWrite {
         };
         let old_rules = current.map(|policy| policy.rules.clone()).unwrap_or_default();
         let delta = old_rules.compute_delta(&rules);
-        let mut removed_ids = delta.removed.iter_ids().map(|id| id.parse().expect("a rule's id is valid"));
-        let build_removal = |length| UploadChunk::Remove(removed_ids.by_ref().take(length).collect());
-        let mut chunks: Vec<_> = split_edits(&delta.removed, &old_rules).into_iter().map(build_removal).collect();
+        let mut chunks = plan_removals(&delta.removed, &old_rules);
         chunks.extend(delta.added.split_runs(split_edits(&delta.added, &rules)).into_iter().map(UploadChunk::Add));
         Ok(UploadPlan {
             policy: id.clone(),
@@ -102,6 +104,19 @@ impl PolicyWrite {
             chunks,
         })
     }
+}
+
+/// Returns the chunks that remove `removed` from `rules`.
+fn plan_removals(removed: &RuleSet, rules: &RuleSet) -> Vec<UploadChunk> {
+    let parse_id = |id: &str| id.parse().expect("a rule's id is valid");
+    if rules.len() - removed.len() <= SCATTERED_EDIT_LIMIT.min(removed.len()) && !removed.is_empty() {
+        return vec![UploadChunk::KeepOnly(rules.compute_delta(removed).removed.iter_ids().map(parse_id).collect())];
+    }
+    let mut ids = removed.iter_ids().map(parse_id);
+    split_edits(removed, rules)
+        .into_iter()
+        .map(|length| UploadChunk::Remove(ids.by_ref().take(length).collect()))
+        .collect()
 }
 
 /// Returns the lengths of the runs of `edited`, a subset of `rules`, that each fit one entry.
@@ -170,6 +185,11 @@ impl State {
         upload.digest = chunk.extend_digest(upload.digest);
         match chunk {
             UploadChunk::Remove(_) if !upload.delta.added.is_empty() => return Err(Refusal::UploadIncomplete),
+            UploadChunk::KeepOnly(_) if !upload.delta.is_empty() => return Err(Refusal::UploadIncomplete),
+            UploadChunk::KeepOnly(kept_ids) => {
+                let kept = upload.rules.patch_in_place(&RulePatch { add: RuleSet::default(), remove: kept_ids })?;
+                upload.delta.removed = std::mem::replace(&mut upload.rules, kept.removed);
+            }
             UploadChunk::Remove(remove) => {
                 let delta = upload.rules.patch_in_place(&RulePatch { add: RuleSet::default(), remove })?;
                 upload.delta.removed = add_rules(&upload.delta.removed, delta.removed)?;

@@ -50,7 +50,7 @@ fn largest_policy_is_replaced_in_bounded_chunks() {
     let (mut fixture, limit) = (Fixture::new(), MAX_RULES_PER_POLICY as u32);
     fixture.accept(put_policy("acme.web", limit..2 * limit));
     let count_edits = |chunk: &UploadChunk| match chunk {
-        UploadChunk::Remove(ids) => ids.len(),
+        UploadChunk::Remove(ids) | UploadChunk::KeepOnly(ids) => ids.len(),
         UploadChunk::Add(rules) => rules.len(),
     };
     let scattered = plan_put(&fixture, "acme.web", build_rules((limit..2 * limit).filter(|index| index % 100 > 0)));
@@ -74,6 +74,8 @@ fn commit_is_void_unless_the_base_and_every_chunk_are_intact() {
     let partial = upload_chunks(&mut fixture, &plan, &plan.chunks[..last_index]);
     assert_eq!(fixture.refuse(plan.build_commit_command(partial)), Refusal::UploadIncomplete);
     let late_removal = Command::ExtendUpload { upload: partial, chunk: UploadChunk::Remove(vec![parse_id("rule-10")]) };
+    assert_eq!(fixture.refuse(late_removal), Refusal::UploadIncomplete);
+    let late_removal = Command::ExtendUpload { upload: partial, chunk: UploadChunk::KeepOnly(Vec::new()) };
     assert_eq!(fixture.refuse(late_removal), Refusal::UploadIncomplete);
 
     let freed = upload_chunks(&mut fixture, &plan, &plan.chunks);
