@@ -69,17 +69,16 @@ fn check_responses(cluster: &TestCluster, expected: &Value, ignored_vm_fields: &
 
 #[test]
 fn data_directory_replays_to_the_state_of_the_backup() {
-    let expected = read_expected();
+    let mut expected = read_expected();
     let cluster = start_on_data(|_, directory| {
         for (name, length) in expected["file_lengths"].as_object().unwrap() {
             fs::copy(get_data_path("store-0").join(name), directory.join(name)).unwrap();
             File::options().write(true).open(directory.join(name)).unwrap().set_len(length.as_u64().unwrap()).unwrap();
         }
     });
-    assert_eq!(check_responses(&cluster, &expected, &[]), expected["keyed_patch"]["revision"]);
-
-    let token = expected["operator_token"].as_str().unwrap();
-    cluster.get_operator().run(&format!("cluster backup backup --token {token}")).expect(0, "wrote");
+    let mut operator = cluster.get_operator();
+    operator.token = expected["operator_token"].as_str().unwrap().to_owned();
+    operator.run("cluster backup backup").expect(0, "wrote");
     let [replayed, released] = [cluster.get_directory().join("backup"), get_data_path("backup")]
         .map(|path| Tables::read_snapshot(&mut File::open(path).unwrap()).unwrap());
     let describe = |tables: &Tables| {
@@ -90,6 +89,17 @@ fn data_directory_replays_to_the_state_of_the_backup() {
     let witnesses = released.leases.list_sets().last().unwrap();
     assert!(replayed.leases.list_sets().iter().any(|set| set.members == witnesses.members));
     assert_eq!(Value::from_iter(witnesses.members.iter().map(|witness| witness.id.as_str())), expected["witnesses"]);
+
+    // The hosts and their witnesses are gone, so the store serves nothing else until the operator attests that. The hosts'
+    // sessions then expire, and the open migration loses its source.
+    let set = replayed.leases.list_sets().iter().find(|set| set.members == witnesses.members).unwrap();
+    operator.send(&format!("POST /v1/cluster/witness-sets/{}/fence", set.id), Value::Null).expect(200);
+    let vms = expected["responses"]["/v1/vms"]["items"].as_array_mut().unwrap();
+    let migrating = vms.iter_mut().find(|vm| vm["id"] == "migrating").unwrap();
+    migrating["host"] = Value::Null;
+    migrating["epoch"] = 0.into();
+    migrating["migration"]["state"] = "source_lost".into();
+    assert_eq!(check_responses(&cluster, &expected, &[]), expected["keyed_patch"]["revision"]);
 }
 
 #[test]
