@@ -84,10 +84,10 @@ impl Fetches {
         self.preparations.extract_if(.., |other| is_match(&other.key)).count() > 0
     }
 
-    /// Returns the revisions of the preparations that still lack an index.
+    /// Returns the revisions of the preparations that are still being fetched or indexed.
     pub fn list_unfinished_preparations<I: RuleIndex>(&self, cache: &PolicyCache<I>) -> Vec<Revision> {
         let unfinished =
-            self.preparations.iter().filter(|other| !cache.is_prepared(&other.key.policy, other.key.revision));
+            self.preparations.iter().filter(|other| cache.is_preparing(&other.key.policy, other.key.revision));
         let mut revisions: Vec<_> = unfinished.map(|preparation| preparation.revision).collect();
         revisions.dedup();
         revisions

@@ -12,8 +12,8 @@ use crate::{HistoryId, Revision};
 const MAX_BODIES: usize = 256;
 const MAX_BODIES_PER_OWNER: usize = 32;
 /// No fetch starts while the encoded rules of the prepared bodies have this size.
-const MAX_BYTES: usize = 64 << 20;
-const MAX_BYTES_PER_OWNER: usize = 16 << 20;
+const MAX_BYTES: usize = 192 << 20;
+const MAX_BYTES_PER_OWNER: usize = 64 << 20;
 
 #[derive(Clone, Debug)]
 pub(super) struct PreparedBody<I> {
@@ -36,9 +36,11 @@ impl<I: RuleIndex> PolicyCache<I> {
         true
     }
 
-    /// Whether the body is indexed and not yet announced.
-    pub fn is_prepared(&self, policy: &Id, key: Revision) -> bool {
-        self.prepared.get(&(policy.clone(), key)).is_some_and(|body| body.index.is_some())
+    /// Whether the body is on its way to being indexed. One that has no room is not, because only a commit makes room.
+    pub fn is_preparing(&self, policy: &Id, key: Revision) -> bool {
+        self.prepared.get(&(policy.clone(), key)).is_some_and(|body| {
+            body.index.is_none() && (body.rules.is_some() || self.is_fetching(policy, key) || self.has_room(policy))
+        })
     }
 
     /// Also ends the wait for the body's fetch. If the body has been announced, that version is fetched instead.
@@ -99,12 +101,8 @@ impl<I: RuleIndex> PolicyCache<I> {
 impl<I: RuleIndex> PolicyCache<I> {
     /// The size of a body is unknown until it arrives, so each counts as large.
     pub(super) fn list_prepared_fetches(&self) -> impl Iterator<Item = Task> {
-        let has_room = count_bytes(self.prepared.values()) < MAX_BYTES;
-        let missing = self.prepared.iter().filter(move |((policy, key), body)| {
-            has_room
-                && body.rules.is_none()
-                && !self.fetches.iter().any(|(task, _)| task.policy == *policy && task.key == Some(*key))
-                && count_bytes(self.list_owner_bodies(policy)) < MAX_BYTES_PER_OWNER
+        let missing = (self.prepared.iter()).filter(|((policy, key), body)| {
+            body.rules.is_none() && !self.is_fetching(policy, *key) && self.has_room(policy)
         });
         missing.map(|((policy, key), _)| create_task(policy, *key, epochwall_policy::MAX_RULES_PER_POLICY))
     }
@@ -115,6 +113,15 @@ impl<I: RuleIndex> PolicyCache<I> {
             let is_running = self.builds.values().any(|build| is_build_of(build, policy, *key));
             (!is_running).then(|| create_task(policy, *key, rules.len()))
         })
+    }
+
+    fn is_fetching(&self, policy: &Id, key: Revision) -> bool {
+        self.fetches.iter().any(|(task, _)| task.policy == *policy && task.key == Some(key))
+    }
+
+    fn has_room(&self, policy: &Id) -> bool {
+        count_bytes(self.prepared.values()) < MAX_BYTES
+            && count_bytes(self.list_owner_bodies(policy)) < MAX_BYTES_PER_OWNER
     }
 
     /// Returns the bodies of all policies that have the same owner as `policy`.

@@ -162,8 +162,8 @@ impl<I: RuleIndex> CachedPolicy<I> {
 
     /// Returns each version whose index has become available.
     fn install_index(&mut self, version: Revision, index: I, build: Build) -> Vec<(Revision, I)> {
-        // The policy was dropped and announced again during the build. An index without its rules would be patched when
-        // they are fetched, and no VM would be given the result.
+        // The policy was dropped and announced again during the build. No gate may open without the rules, because a
+        // successor process could not reopen it.
         if self.get_rules_version() < version {
             return Vec::new();
         }

@@ -343,14 +343,14 @@ fn prepared_index_is_used_only_once_it_is_announced() {
         fixture.start_preparation();
         fixture.answer_prepared_fetch();
         let build = fixture.start_only_build();
-        assert_eq!((build.priority, fixture.cache.is_prepared(&id, KEY)), (BuildPriority::Preparation, false));
+        assert_eq!((build.priority, fixture.cache.is_preparing(&id, KEY)), (BuildPriority::Preparation, true));
         assert_eq!(fixture.finish_build(build), []);
-        assert!(fixture.cache.is_prepared(&id, KEY));
+        assert!(!fixture.cache.is_preparing(&id, KEY));
         assert_eq!(fixture.count_indexed_rules(), initial_rule_count);
         assert_eq!(fixture.cache.get_rules(&id).map(|rules| rules.len()), initial_rule_count);
         fixture.cache.retain_policies(&initial_rule_count.map(|_| &id).into_iter().collect());
         assert!(fixture.announce_prepared());
-        assert_eq!((fixture.count_indexed_rules(), fixture.cache.is_prepared(&id, KEY)), (Some(3), false));
+        assert_eq!((fixture.count_indexed_rules(), fixture.cache.prepared.len()), (Some(3), 0));
         assert!(fixture.add_rules(3..4));
         fixture.assert_idle();
         assert_eq!(fixture.cache.get_rules(&id), Some(build_rules(0..4)));
@@ -413,7 +413,7 @@ fn prepared_body_is_dropped_when_discarded_and_with_its_history() {
         drop_body(&mut fixture.cache);
         fixture.start_preparation();
         fixture.finish_build(build);
-        assert!(!fixture.cache.is_prepared(&id, KEY));
+        assert!(fixture.cache.is_preparing(&id, KEY));
     }
 }
 
@@ -421,13 +421,18 @@ fn prepared_body_is_dropped_when_discarded_and_with_its_history() {
 fn prepared_bodies_are_limited_in_number_and_bytes_for_each_owner() {
     let (mut fixture, id) = (Fixture::new(), parse_id(POLICY));
     assert_eq!((0..100).filter(|&key| fixture.cache.prepare(&id, key)).count(), 32);
-    let rules = build_rules(0..100_000);
+    let rules = build_rules(0..100_000)
+        .iter()
+        .map(|rule| Rule { id: parse_id(&format!("{:x<40}", rule.id)), ..rule })
+        .collect();
+    let rules = RuleSet::from_rules(rules).unwrap();
     let mut fetched_count = 0;
     while let Some((_, Some(key))) = fixture.start_fetches().pop() {
         fixture.cache.handle_prepared_fetched(HISTORY, &id, key, rules.clone());
         fetched_count += 1;
     }
-    assert_eq!(fetched_count, (16_usize << 20).div_ceil(rules.get_encoded_size()));
+    assert_eq!(fetched_count, (64_usize << 20).div_ceil(rules.get_encoded_size()));
+    assert!(fixture.cache.is_preparing(&id, 0) && !fixture.cache.is_preparing(&id, 31), "no write waits for room");
     assert!(fixture.cache.prepare(&parse_id("other.web"), KEY));
     assert_eq!(fixture.start_fetches(), [("other.web".to_owned(), Some(KEY))]);
     fixture.cache.discard_prepared(&id, 0);
