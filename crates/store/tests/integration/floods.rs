@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use epochwall_policy::{Action, Direction, Rule, RuleSet};
 use epochwall_protocol::command::{BulkVm, Command, SessionRequest};
 use epochwall_protocol::compute_digest;
+use epochwall_protocol::lineage::Era;
 use epochwall_protocol::messages::{AgentToRelay, BodyKey, EffectKind, RelayToAgent, Report, SessionKey, VmStatus};
 use epochwall_transport::{Link, Role, encode, services};
 use tokio::task::JoinSet;
@@ -41,7 +42,7 @@ fn request_session(serial: u64) -> AgentToRelay {
 }
 
 /// The leader shows `sequence` as the host's dropped time.
-fn build_report(session: SessionKey, sequence: u64, status_count: usize) -> AgentToRelay {
+fn build_report(session: SessionKey, era: Era, sequence: u64, status_count: usize) -> AgentToRelay {
     let status = VmStatus {
         vm: parse_id("vm"),
         epoch: 0,
@@ -54,6 +55,7 @@ fn build_report(session: SessionKey, sequence: u64, status_count: usize) -> Agen
     let report = Report {
         session,
         sequence,
+        era,
         received: session.id,
         lagging: Vec::new(),
         preparing: Vec::new(),
@@ -82,6 +84,7 @@ async fn call<T>(link: &mut Link, request: &AgentToRelay, select_reply: impl Fn(
 #[derive(Clone)]
 struct Host {
     session: SessionKey,
+    era: Era,
     /// The body of its VM's policy.
     body: BodyKey,
 }
@@ -101,12 +104,14 @@ async fn start_agent(fixture: &Fixture, host: &str, rule_count: u32) -> (Link, H
     let select_body = |message| {
         let RelayToAgent::Update(effects) = message else { return None };
         effects.iter().find_map(|chained| match &chained.effect.kind {
-            EffectKind::Host(state) => Some((chained.effect.history, state.rules.policies.first()?.body.clone())),
+            EffectKind::Host(state) => {
+                Some((chained.effect.history, chained.effect.era, state.rules.policies.first()?.body.clone()))
+            }
             _ => None,
         })
     };
-    let (history, body) = call(&mut link, &request_session(0), select_body).await;
-    (link, Host { session: SessionKey { history, id: id.unwrap().revision }, body })
+    let (history, era, body) = call(&mut link, &request_session(0), select_body).await;
+    (link, Host { session: SessionKey { history, id: id.unwrap().revision }, era, body })
 }
 
 /// Alternates fetches and receipts, so that only the throttle limits the bodies.
@@ -196,14 +201,14 @@ async fn flood_of_opens_on_several_links_does_not_fill_the_log() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn flood_of_large_reports_is_slowed() {
-    let build_message = |host: &Host, sequence| build_report(host.session, sequence, 200_000);
-    let rate_limit = REQUEST_BYTES_PER_SECOND / encode(&build_report(ANY_SESSION, 0, 200_000)).len() as f64;
+    let build_message = |host: &Host, sequence| build_report(host.session, host.era, sequence, 200_000);
+    let rate_limit = REQUEST_BYTES_PER_SECOND / encode(&build_report(ANY_SESSION, 0, 0, 200_000)).len() as f64;
     check_flood((1, 1), build_message, |counts| counts.report_sequence, rate_limit).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn flood_of_small_reports_is_slowed() {
-    let build_message = |host: &Host, sequence| build_report(host.session, sequence, 0);
+    let build_message = |host: &Host, sequence| build_report(host.session, host.era, sequence, 0);
     check_flood((1, 1), build_message, |counts| counts.report_sequence, MESSAGES_PER_SECOND).await;
 }
 
