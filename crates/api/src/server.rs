@@ -80,15 +80,20 @@ impl Drop for Connection {
     }
 }
 
+/// Half of the unused descriptors stay free for the log, snapshots, peers and hosts.
+fn compute_connection_limit() -> u64 {
+    let open_count = std::fs::read_dir("/proc/self/fd").map_or(0, |entries| entries.count() as u64);
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (descriptor_limit.saturating_sub(open_count) / 2).clamp(1, MAX_CONNECTION_COUNT)
+}
+
 pub async fn accept_connections(
     listener: TcpListener,
     tls_config: Arc<ServerConfig>,
     router: Router,
     gauge: Gauge,
 ) -> anyhow::Result<()> {
-    // Half of the descriptors stay free for the log, snapshots, peers and hosts.
-    let limit =
-        getrlimit(Resource::Nofile).current.map_or(MAX_CONNECTION_COUNT, |count| (count / 2).min(MAX_CONNECTION_COUNT));
+    let limit = compute_connection_limit();
     let acceptor = TlsAcceptor::from(tls_config);
     let connections = Arc::new(Mutex::new(Connections::default()));
     let mut tasks = JoinSet::new();
