@@ -192,6 +192,7 @@ impl Leader {
         }
         self.remove_relay(replica, link, now);
         self.routes.add_relay(link, now);
+        self.actions.extend(announce_revocations(&replica.state, link));
         let (id, is_embedded) = peer;
         self.directory.add_relay(link, id, is_embedded, hello, now);
         if let Some(directory) = self.directory.get_directory() {
@@ -251,6 +252,10 @@ impl Leader {
     pub(crate) fn handle_applied(&mut self, replica: &Replica, changed: &Effects, now: Time) {
         let state = &replica.state;
         self.grow_hosts(state);
+        // They go first, so that a revoked host's links close before the entry's effect can reach it.
+        if changed.has_new_witnesses {
+            self.actions.extend(self.routes.list_relays().filter_map(|(link, _)| announce_revocations(state, link)));
+        }
         self.deliveries.send_entry(&replica.effects, &mut self.routes, state.revision, now);
         for &host in &changed.sessions {
             self.routes.register_host(state, host);
@@ -468,4 +473,10 @@ impl Leader {
     fn propose(&mut self, command: Command) {
         self.actions.push_back(StoreAction::Propose(command));
     }
+}
+
+/// The directory lists them too, but a new leader holds it back until the relays have reported.
+fn announce_revocations(state: &State, link: LinkId) -> Option<StoreAction> {
+    let serials = Vec::from_iter(state.revoked_serials.iter().cloned());
+    (!serials.is_empty()).then_some(StoreAction::SendToRelay(link, StoreToRelay::RevokedSerials(serials)))
 }
