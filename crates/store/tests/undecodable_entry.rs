@@ -57,7 +57,10 @@ async fn obtain_lease(store: &Store, witness_address: SocketAddr) {
     loop {
         sleep(POLL_INTERVAL).await;
         let renewer = store.read_state(|state| {
-            Some(Renewer::new(state.leases.get_session_terms(0, 1)?, state.leases.get_witness_view(), Duration::ZERO))
+            let terms = state.leases.get_session_terms(0, 1)?;
+            let mut renewer = Renewer::new(terms, state.leases.get_witness_view(), Duration::ZERO);
+            renewer.set_era(state.lineage.get_era());
+            Some(renewer)
         });
         let Some(mut renewer) = renewer.flatten() else { continue };
         renewer.handle_timeout(0, read_lease_clock());
