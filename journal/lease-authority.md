@@ -106,3 +106,38 @@ never lost its lease, delayed 63 to 80% of the changes that touched it, for ever
   A scenario test found that a fenced host left the watch list while its next floor was in flight, so that changes waited 155 ms in place of under 50.
 - **Replies wait in the socket** until the retry deadline. The lease counts from sending, so reading late costs nothing, and a renewal takes two
   wake-ups in place of three or four.
+
+## Measured
+
+`scripts/benchmark_fleet.py failures` and `ill-hosts`, with `--lease-ms` 5000 and 2000 in turn, three runs each: the production scenario on 1,000 hosts,
+3 stores, 3 relays and 3 witnesses, on one otherwise idle 32-core machine. No run had a failed operation, a violation or a drop on a healthy host.
+Times are in milliseconds, as the range over the runs.
+
+| Period | Slowest change, 5 s lease | 2 s lease |
+|---|---|---|
+| No fault | 73-87 | 58-72 |
+| Leader killed | 384-506 | 398-432 |
+| Leader paused | 411-976 | 411-915 |
+| Relay killed | 62-90 | 63-74 |
+| Relay paused | 73-89 | 63-71 |
+| Relay stopped for 200 of every 400 ms | 160-450 | 175-182 |
+| Every relay restarted | 150-166 | 160-170 |
+| Host silent | 3,989-4,491 | 1,527-1,892 |
+| Rack silent | 5,031-5,095 | 1,982-2,021 |
+| ... changes that touch no silent host | 147-237 | 169-178 |
+
+Three hosts stalled again and again, for 0.9, 3 and 6 s at a time. From 15 s after that began:
+
+| p99 | 5 s lease | 2 s lease |
+|---|---|---|
+| Narrow; wide changes | 32-33; 163-186 | 32-33; 165-176 |
+| Changes that touch an ill host | 160-182 (slowest 418) | 165-170 (slowest 381) |
+| Other changes | 13-16 | 14-15 |
+
+- Probation is what bounds those: in the first 15 s, the p99 of the changes that touch an ill host is 3.6 to 4.3 s with the 5 s lease.
+- The host with 0.9 s stalls had no lease for 32 to 35 s of 52. Without probation its lease would never have lapsed. The losses of a host whose
+  session expired in its stalls were not measured, because the agent logs only the lapses within a session.
+- The 2 s lease dropped nothing here, and took 4% more CPU time in all. It was not run under overload, so the default stays at 5 s.
+- With 100 hosts, every store node and relay dead for 600 s, and one witness for the last 400, all 521,000 probes were forwarded (`outage 600`, one run).
+- One witness answers 179,000 to 186,000 renewals per CPU second in batches, and 48,000 to 144,000 when it wakes for each (`measure_witness`, three runs
+  each, loopback, on a loaded machine). 100,000 hosts ask each of five witnesses about 38,000 times per second at a 5 s lease, by calculation.

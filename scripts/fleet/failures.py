@@ -23,10 +23,12 @@ def format_latencies(samples: list[Record]) -> str:
     return f"{format_percentiles(latencies)}/{max(latencies):.0f} ({len(latencies)})" if latencies else "-"
 
 
-def sum_lapsed_seconds(log_file: Path) -> float:
-    """Returns for how long the agent had no lease, from its JSON log."""
-    lapses = re.findall(r'"outage":"([0-9.]+)(m?s)"', log_file.read_text())
-    return sum(float(value) / (1000 if unit == "ms" else 1) for value, unit in lapses)
+def describe_losses(log_file: Path) -> str:
+    """Reads the agent's JSON log, which gives the length of a lapse only if the session survived it."""
+    log = log_file.read_text()
+    lapses = re.findall(r'"outage":"([0-9.]+)(m?s)"', log)
+    seconds = sum(float(value) / (1000 if unit == "ms" else 1) for value, unit in lapses)
+    return f"lost its session {log.count('session ended')} times, and besides had no lease for {seconds:.1f} s"
 
 
 def replay_failures(binary: Path, arguments: list[str], periods: list[Period], ill_hosts: list[str]) -> None:
@@ -41,7 +43,7 @@ def replay_failures(binary: Path, arguments: list[str], periods: list[Period], i
         options += ["--relays", "3", "--tenant-changes-per-second", "10000", "--agent-argument=--log-format=json"]
         report = run_json(binary, "bench", "fleet", *options, *arguments)
         samples = [sample for sample in read_records(samples_file) if not sample["is_overload"]]
-        lapses = {host: sum_lapsed_seconds(cluster / "logs" / f"{host}.log") for host in ill_hosts}
+        losses = {host: describe_losses(cluster / "logs" / f"{host}.log") for host in ill_hosts}
     for title, start_s, end_s, _ in periods:
         period = [sample for sample in samples if start_s * 1000 <= sample["time_ms"] < end_s * 1000]
         changes = [sample for sample in period if sample["operation"] in ("narrow_ack", "wide_ack")]
@@ -55,8 +57,8 @@ def replay_failures(binary: Path, arguments: list[str], periods: list[Period], i
         names = list(groups) if groups["touching"] else ["narrow", "wide"]
         failed_count = sum(sample["status"] in ("refused", "failed") for sample in period)
         print(f"{title}:", *(f"{name} {format_latencies(groups[name])};" for name in names), f"failed {failed_count}")
-    for host, seconds in lapses.items():
-        print(f"{host} had no lease for {seconds:.1f} s")
+    for host, loss in losses.items():
+        print(host, loss)
     print(format_outcome(report))
 
 
