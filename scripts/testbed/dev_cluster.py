@@ -24,6 +24,10 @@ class DevCluster:
     token: str
     probe_addresses: dict[str, str]
 
+    def read_nodes(self, role: str) -> list[dict[str, Any]]:
+        nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
+        return [node for node in nodes if node["role"] == role]
+
     def create_tls_context(self) -> ssl.SSLContext:
         return ssl.create_default_context(cafile=self.ca_file)
 

@@ -16,7 +16,8 @@ class RepeatingTask:
         self.call_count = 0
         self.error: Exception | None = None
         self.is_stopping = threading.Event()
-        threading.Thread(target=self.repeat_action, args=(action, interval_s), daemon=True).start()
+        self.thread = threading.Thread(target=self.repeat_action, args=(action, interval_s), daemon=True)
+        self.thread.start()
         cleanup.callback(self.is_stopping.set)
 
     def repeat_action(self, action: Callable[[], None], interval_s: float) -> None:

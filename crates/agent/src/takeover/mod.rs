@@ -2,7 +2,7 @@
 //!
 //! | Predecessor | Successor |
 //! |---|---|
-//! | | sends its format version and its settings |
+//! | | sends the format versions that it reads, and its settings |
 //! | stops its event loop, and sends the state while its workers forward | |
 //! | | builds the indexes, imports the tables, and sends `()` |
 //! | suspends its workers, and sends the tables' changes and the ports | |
@@ -14,6 +14,7 @@
 
 mod channel;
 mod predecessor;
+mod preflight;
 mod successor;
 #[cfg(test)]
 mod tests;
@@ -35,28 +36,37 @@ pub(crate) const SOCKET_NAME: &str = "takeover.sock";
 pub const TAKE_OVER_VARIABLE: &str = "EPOCHWALL_TAKE_OVER";
 /// Raise this with any change to the encoding of the messages below, [`SavedAgent`] and table chunks included.
 const FORMAT_VERSION: u32 = 2;
+/// The format of release 0.1, which differs only in the type of [`Snapshot::agent`].
+const RELEASED_FORMAT_VERSION: u32 = 1;
 
 type TableChunks = BTreeMap<Id, Vec<Bytes>>;
 
-/// The first message and its answer. Their encodings never change.
+/// The first message and its answer. Their encodings are only ever extended.
 #[derive(Serialize, Deserialize)]
 struct Request {
-    format_version: u32,
+    oldest_format_version: u32,
     fixed_settings: String,
+    /// Release 0.1 ignores this field, and shuts down unless the other one is its own version. It does not send it, so
+    /// it cannot take over from a later release, which keeps running.
+    newest_format_version: u32,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Answer {
-    Accepted,
-    /// The formats differ, so the predecessor shuts down and the successor starts a session of its own.
+    /// The state follows in [`RELEASED_FORMAT_VERSION`].
+    AcceptedByRelease,
+    /// The successor does not read the predecessor's format, so the predecessor shuts down and the successor starts a session of its own.
     ShuttingDown,
     Refused(String),
+    Accepted {
+        format_version: u32,
+    },
 }
 
 /// Followed by the descriptors of the lock and of the two Unix listeners.
 #[derive(Serialize, Deserialize)]
-struct Snapshot {
-    agent: SavedAgent,
+struct Snapshot<A = SavedAgent> {
+    agent: A,
     tables: TableChunks,
     listen_address: SocketAddr,
     handoff_address: String,

@@ -74,22 +74,24 @@ impl AgentNode {
         let remaining_lease = self.read(|agent, now| agent.get_lease_deadline().saturating_sub(now));
         let timeout = if remaining_lease.is_zero() { UNLEASED_TIMEOUT } else { remaining_lease / 2 };
         let mut channel = Channel::new(stream.into_std()?, timeout)?;
-        let Request { format_version, fixed_settings } = channel.receive_message()?;
+        let Request { oldest_format_version, fixed_settings, newest_format_version } =
+            channel.receive_message().context("cannot read the successor's request; release 0.1 cannot take over")?;
+        let versions = oldest_format_version..=newest_format_version;
         let refusal = if fixed_settings != self.fixed_settings {
             Some(format!("only a full restart can change `{}` to `{fixed_settings}`", self.fixed_settings))
         } else {
             (!is_resumable)
                 .then(|| format!("a rule change or a handoff was in progress for {RESUMABLE_TIMEOUT:?}; try again"))
         };
-        if format_version != FORMAT_VERSION {
-            tracing::warn!("the successor reads takeover format {format_version}, not {FORMAT_VERSION}; shutting down");
+        if !versions.contains(&FORMAT_VERSION) {
+            tracing::warn!("the successor reads takeover formats {versions:?}, not {FORMAT_VERSION}; shutting down");
             channel.send_message(&Answer::ShuttingDown)?;
             self.shut_down().await;
         } else if let Some(reason) = refusal {
             channel.send_message(&Answer::Refused(reason.clone()))?;
             bail!(reason);
         } else {
-            channel.send_message(&Answer::Accepted)?;
+            channel.send_message(&Answer::Accepted { format_version: FORMAT_VERSION })?;
             let core = self.core.lock();
             // The exports have consumed changes that the targets of staged migrations still need.
             self.send_state(&core, &mut channel)

@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use epochwall_client::local::SocketPath;
-use epochwall_clock::read_lease_clock;
+use epochwall_clock::{convert_boot_time_to_lease_time, read_lease_clock};
 use epochwall_datapath::{Datapath, Descriptors, ImportError, PortDevice, PortDevices};
-use epochwall_protocol::agent::{Agent, AgentAction};
+use epochwall_protocol::agent::{Agent, AgentAction, SavedAgent};
 use epochwall_transport::Endpoint;
 
 use super::channel::Channel;
-use super::{Answer, FORMAT_VERSION, Remainder, Request, SOCKET_NAME, Snapshot, TableChunks};
+use super::preflight::check_cluster;
+use super::{Answer, FORMAT_VERSION, RELEASED_FORMAT_VERSION, Remainder, Request, SOCKET_NAME, Snapshot, TableChunks};
 use crate::lock::DirectoryLock;
 use crate::{AgentNode, AgentNodeConfig, Index, Resources};
 
@@ -39,21 +40,32 @@ impl AgentNode {
             result => result.with_context(|| format!("cannot connect to {}", path.display()))?,
         };
         let mut channel = Channel::new(stream, PREDECESSOR_TIMEOUT)?;
-        channel
-            .send_message(&Request { format_version: FORMAT_VERSION, fixed_settings: config.fixed_settings.clone() })?;
-        match channel.receive_message().context("the running agent did not answer")? {
-            Answer::Accepted => Self::adopt_state(config, endpoint, &mut channel).context("the takeover failed"),
+        channel.send_message(&Request {
+            oldest_format_version: RELEASED_FORMAT_VERSION,
+            fixed_settings: config.fixed_settings.clone(),
+            newest_format_version: FORMAT_VERSION,
+        })?;
+        let snapshot = match channel.receive_message().context("the running agent did not answer")? {
+            Answer::Accepted { format_version: FORMAT_VERSION } => channel.receive_message().map_err(Into::into),
+            Answer::Accepted { format_version } => bail!("the running agent chose the unknown format {format_version}"),
+            Answer::AcceptedByRelease => receive_released_snapshot(config, endpoint, &mut channel),
             Answer::ShuttingDown => {
                 channel.read_to_end(&mut Vec::new()).context("the running agent did not exit")?;
-                Ok(Takeover::NoPredecessor)
+                return Ok(Takeover::NoPredecessor);
             }
             Answer::Refused(reason) => bail!("the running agent refused the takeover: {reason}"),
-        }
+        };
+        let result = snapshot.and_then(|snapshot| Self::adopt_state(config, endpoint, &mut channel, snapshot));
+        result.context("the takeover failed")
     }
 
-    fn adopt_state(config: &AgentNodeConfig, endpoint: &Endpoint, channel: &mut Channel) -> Result<Takeover> {
+    fn adopt_state(
+        config: &AgentNodeConfig,
+        endpoint: &Endpoint,
+        channel: &mut Channel,
+        Snapshot { agent, tables, listen_address, handoff_address }: Snapshot,
+    ) -> Result<Takeover> {
         let started_at = Instant::now();
-        let Snapshot { agent, tables, listen_address, handoff_address } = channel.receive_message()?;
         let now = read_lease_clock();
         let agent = Agent::resume(config.create_agent_config(endpoint, &handoff_address), agent, now);
         let resources = Resources {
@@ -109,4 +121,20 @@ impl AgentNode {
             result.with_context(|| format!("cannot import the connections of VM {vm}"))
         })
     }
+}
+
+/// The predecessor's relays cannot renew this release's lease. So if there is a lease to lose, this fails unless the
+/// upgraded cluster can.
+fn receive_released_snapshot(config: &AgentNodeConfig, endpoint: &Endpoint, channel: &mut Channel) -> Result<Snapshot> {
+    let Snapshot { agent, tables, listen_address, handoff_address } = channel.receive_message()?;
+    let mut agent = SavedAgent::from_released(agent, convert_boot_time_to_lease_time);
+    let agent_config = config.create_agent_config(endpoint, &handoff_address);
+    if let Some(request) = agent.get_leased_session_request(&agent_config, read_lease_clock()) {
+        let listed_addresses = agent.get_directory().relays.iter().map(|relay| &relay.address);
+        let addresses = listed_addresses.chain(&config.seed_addresses).cloned().collect();
+        let directory =
+            check_cluster(endpoint, addresses, request).context("the agent of release 0.1 keeps running")?;
+        agent.update_directory(directory);
+    }
+    Ok(Snapshot { agent, tables, listen_address, handoff_address })
 }

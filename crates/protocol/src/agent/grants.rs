@@ -41,7 +41,7 @@ pub(super) struct GrantTracker {
     /// The epoch at which this host alone may forward.
     pub permitted_epoch: Option<Epoch>,
     /// The newest epoch that this session has released.
-    released_epoch: Epoch,
+    pub released_epoch: Epoch,
     /// The gate opens only at this version or later, so that the VM's rules never step back.
     pub version_floor: Revision,
     /// The gate has been open under a lease since the last release.
@@ -63,7 +63,7 @@ pub(super) struct GrantTracker {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Transfer {
     pub epoch: Epoch,
-    peer: Peer,
+    pub peer: Peer,
     pub is_contacted: bool,
     pub released_at: Option<Time>,
     pub result: Option<HandoffResult>,

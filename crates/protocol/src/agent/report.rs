@@ -22,7 +22,7 @@ const OUTAGE_REPORT_STEP_MS: u64 = 1000;
 /// Sums the time for which running VMs had no open gate or no lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct OutageMeter {
-    total: Duration,
+    pub total: Duration,
     measured_at: Time,
     running_count: u32,
     /// The running VMs whose gate is open.

@@ -7,14 +7,15 @@ use epochwall_policy::{Id, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use super::gates::Resident;
-use super::grants::GrantTracker;
+use super::grants::{GrantTracker, Transfer};
 use super::policies::PolicyUpdate;
 use super::report::OutageMeter;
-use super::session::Session;
+use super::session::{Secrets, Session};
 use super::{Agent, AgentAction, AgentConfig, RuleIndex};
-use crate::command::SessionSecret;
-use crate::messages::{BodyKey, Directory, VmView};
-use crate::{Revision, Time};
+use crate::command::{SessionRequest, SessionSecret};
+use crate::lineage::get_era;
+use crate::messages::{BodyKey, Directory, SessionKey, VmView};
+use crate::{Revision, Time, released};
 
 /// Everything but the links and the indexes. A change to the encoding needs a new takeover format version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +29,72 @@ pub struct SavedAgent {
     rules: Vec<(Id, Revision, RuleSet)>,
     residents: BTreeMap<Id, Resident>,
     outage: OutageMeter,
+}
+
+impl SavedAgent {
+    /// `convert_time` maps a past reading of the predecessor's clock to a time that is not after the true one.
+    pub fn from_released(saved: released::agent::SavedAgent, convert_time: impl Fn(Time) -> Time) -> Self {
+        let (_, term, _) = saved.directory.stamp;
+        let convert_session = |old: released::agent::Session| {
+            // The deadline is in the future, so the lease's start is converted. A session without a lease has none.
+            let deadline =
+                old.deadline.checked_sub(old.lease).map_or(Time::ZERO, |start| convert_time(start) + old.lease);
+            let key = SessionKey { history: old.history, id: old.id };
+            Session { era: get_era(term), ..Session::new(key, deadline, old.received) }
+        };
+        let convert_grants = |old: released::agent::GrantTracker| {
+            let mut grants = GrantTracker::default();
+            grants.permitted_epoch = old.permitted_epoch;
+            grants.released_epoch = old.released_epoch;
+            grants.version_floor = old.version_floor;
+            grants.has_forwarded = old.has_forwarded;
+            grants.transfer = old.transfer.map(|old| Transfer {
+                epoch: old.epoch,
+                peer: old.peer.into(),
+                is_contacted: old.is_contacted,
+                released_at: old.released_at.map(&convert_time),
+                result: old.result.map(Into::into),
+            });
+            grants
+        };
+        let convert_resident = |released::agent::Resident { epoch, is_running }| Resident { epoch, is_running };
+        let mut outage = OutageMeter::new(convert_time(saved.outage.measured_at));
+        outage.total = saved.outage.total;
+        outage.count_gates(saved.outage.running_count as usize, saved.outage.open_count as usize);
+        Self {
+            secrets: saved.secrets,
+            session: saved.session.map(convert_session),
+            directory: Arc::new(saved.directory.into()),
+            vms: saved.vms.into_iter().map(|(id, view, grants)| (id, view.into(), convert_grants(grants))).collect(),
+            announced_versions: saved.announced_versions,
+            body_keys: Vec::new(),
+            rules: saved.rules,
+            residents: saved.residents.into_iter().map(|(id, resident)| (id, convert_resident(resident))).collect(),
+            outage,
+        }
+    }
+
+    /// Returns the request that opened the session, if that has a lease at `now`. The leader answers a repeat of it with
+    /// the session's terms, and concludes nothing from it.
+    pub fn get_leased_session_request(&self, config: &AgentConfig, now: Time) -> Option<SessionRequest> {
+        self.session.as_ref().filter(|session| now < session.lease_deadline).map(|_| SessionRequest {
+            nonce: Secrets::new(self.secrets.clone()).get_nonce(),
+            abandoned_secrets: Vec::new(),
+            failure_domain: config.failure_domain.clone(),
+            handoff_address: config.handoff_address.clone(),
+        })
+    }
+
+    pub fn get_directory(&self) -> &Arc<Directory> {
+        &self.directory
+    }
+
+    /// Does nothing unless `directory` is newer.
+    pub fn update_directory(&mut self, directory: Arc<Directory>) {
+        if directory.stamp > self.directory.stamp {
+            self.directory = directory;
+        }
+    }
 }
 
 impl<I: RuleIndex> Agent<I> {
@@ -85,5 +152,63 @@ impl<I: RuleIndex> Agent<I> {
         agent.vms.index_policies();
         agent.reconcile(now);
         agent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::lease::{LeaseCommand, LeaseTable};
+    use crate::messages::*;
+    use crate::state::GrantState;
+
+    #[derive(Clone, Debug)]
+    struct NoIndex;
+
+    impl RuleIndex for NoIndex {
+        fn apply_delta(&self, _: &epochwall_policy::RuleDelta) -> Option<Self> {
+            None
+        }
+
+        fn needs_rebuild(&self) -> bool {
+            false
+        }
+    }
+
+    #[test]
+    fn policy_that_a_released_agent_lacked_is_fetched_once_its_key_arrives() {
+        let [vm, policy]: [Id; 2] = ["vm", "policy"].map(|text| text.parse().unwrap());
+        let grants = vec![GrantView { epoch: 4, state: GrantState::Active, peer: None }];
+        let (policies, identity) = (vec![policy.clone()], Default::default());
+        let view = VmView { modified: 4, spec_version: 3, policies, identity, grants };
+        let config = AgentConfig {
+            host: "host".parse().unwrap(),
+            failure_domain: String::new(),
+            zone: None,
+            handoff_address: String::new(),
+            seed_addresses: vec!["relay:1".into()],
+            random_seed: [0; 32],
+        };
+        let saved = SavedAgent {
+            session: Some(Session::new(SessionKey { history: 1, id: 1 }, Time::MAX, 4)),
+            vms: vec![(vm.clone(), view.clone(), GrantTracker::default())],
+            announced_versions: vec![(policy.clone(), 2)],
+            ..Agent::<NoIndex>::new(config.clone(), Vec::new(), Time::ZERO).save()
+        };
+        let nonce = saved.get_leased_session_request(&config, Time::ZERO).unwrap().nonce;
+        let mut agent = Agent::<NoIndex>::resume(config, saved, Time::ZERO);
+
+        let mut leases = LeaseTable::new(1, Time::from_secs(5));
+        leases.apply(5, &LeaseCommand::InstallSecret([0; 32]));
+        let (terms, witnesses) = (leases.get_session_terms(0, 1).unwrap(), leases.get_witness_view());
+        let body = BodyKey { policy, revision: 2, token: [7; 16] };
+        let policies = vec![PolicyAnnouncement { body: body.clone(), source: PolicySource::Body }];
+        let rules = RuleChanges { vms: vec![(vm, view)], removed_vms: Vec::new(), policies };
+        let state =
+            HostState { session: Some(SessionOffer { nonce, terms, witnesses }), rules, lineage: Default::default() };
+        let effect = Arc::new(Effect { history: 1, era: 0, revision: 5, kind: EffectKind::Host(Box::new(state)) });
+        agent.handle_relay_message(0, RelayToAgent::Update(vec![ChainedEffect { previous: 0, effect }]), Time::ZERO);
+        let is_fetch = |action| matches!(action, AgentAction::Send(_, AgentToRelay::Fetch(key)) if key == body);
+        assert!(std::iter::from_fn(|| agent.poll_action()).any(is_fetch));
     }
 }

@@ -1,8 +1,10 @@
-//! Frozen copies of the types that commit 6bbaf7d stored: log entries of format 1, and snapshots of version 2.
+//! Frozen copies of the types that commit 6bbaf7d stored: log entries of format 1, snapshots of version 2, and an
+//! agent's state in takeover format 1.
 //!
 //! Postcard is not self-describing, so the fields and variants here must never change. Only their conversions into the
 //! current types do. The types that are shared with `epochwall_policy` are pinned by this crate's golden files.
 
+pub mod agent;
 pub(crate) mod log;
 pub(crate) mod snapshot;
 
@@ -76,6 +78,25 @@ pub struct HandoffResult {
 impl From<HandoffResult> for command::HandoffResult {
     fn from(HandoffResult { epoch, gap_us }: HandoffResult) -> Self {
         Self { epoch, gap_us }
+    }
+}
+
+#[derive(Debug, Deserialize)]
+enum GrantState {
+    Staged,
+    Pending,
+    Active,
+    Revoked,
+}
+
+impl From<GrantState> for state::GrantState {
+    fn from(state: GrantState) -> Self {
+        match state {
+            GrantState::Staged => Self::Staged,
+            GrantState::Pending => Self::Pending,
+            GrantState::Active => Self::Active,
+            GrantState::Revoked => Self::Revoked,
+        }
     }
 }
 

@@ -8,7 +8,8 @@ use epochwall_policy::{Id, RuleDelta, RuleSet};
 use serde::Deserialize;
 
 use super::{
-    Author, Decision, FEATURE_LEVEL, HandoffResult, Idempotency, Quota, Token, VmSpec, Witness, convert_items,
+    Author, Decision, FEATURE_LEVEL, GrantState, HandoffResult, Idempotency, Quota, Token, VmSpec, Witness,
+    convert_items,
 };
 use crate::{command, state};
 
@@ -183,23 +184,9 @@ struct Grant {
     since: u64,
 }
 
-#[derive(Deserialize)]
-enum GrantState {
-    Staged,
-    Pending,
-    Active,
-    Revoked,
-}
-
 impl From<Grant> for state::Grant {
     fn from(Grant { host, epoch, state, since }: Grant) -> Self {
-        let state = match state {
-            GrantState::Staged => state::GrantState::Staged,
-            GrantState::Pending => state::GrantState::Pending,
-            GrantState::Active => state::GrantState::Active,
-            GrantState::Revoked => state::GrantState::Revoked,
-        };
-        Self { host, epoch, state, since }
+        Self { host, epoch, state: state.into(), since }
     }
 }
 
