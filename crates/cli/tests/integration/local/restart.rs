@@ -162,11 +162,22 @@ fn running_agent_resumes_its_workers_and_its_migration_if_the_successor_dies_bef
     assert!(fixture.is_answer_forwarded("host-1", 4000));
 }
 
+#[test]
+fn running_agent_continues_if_release_0_1_asks_to_take_over() {
+    // The length, then format version 1 and empty settings.
+    const REQUEST: [u8; 10] = [2, 0, 0, 0, 0, 0, 0, 0, 1, 0];
+    let fixture = Fixture::start();
+    let mut stream = UnixStream::connect(fixture.get_data_directory("host-0").join("takeover.sock")).unwrap();
+    stream.write_all(&REQUEST).unwrap();
+    assert_eq!(stream.read_to_end(&mut Vec::new()).unwrap(), 0);
+    assert!(fixture.send_packet("host-0", Direction::Ingress, &create_inbound_header(80)).is_forwarded());
+}
+
 /// The test plays the other release, first as the successor and then as the predecessor.
 #[test]
 fn releases_with_different_formats_fall_back_to_a_clean_restart() {
-    // These bytes are the same in every release: the length, then format version 127 and empty settings.
-    const REQUEST: [u8; 10] = [2, 0, 0, 0, 0, 0, 0, 0, 127, 0];
+    // The length, then the oldest format version, empty settings, and the newest format version.
+    const REQUEST: [u8; 11] = [3, 0, 0, 0, 0, 0, 0, 0, 126, 0, 127];
     const SHUTTING_DOWN: [u8; 9] = [1, 0, 0, 0, 0, 0, 0, 0, 1];
     let fixture = Fixture::start();
     let socket = fixture.get_data_directory("host-0").join("takeover.sock");
