@@ -134,7 +134,9 @@ impl From<Refusal> for ApiError {
         const CONFLICT: StatusCode = StatusCode::CONFLICT;
         const UNPROCESSABLE: StatusCode = StatusCode::UNPROCESSABLE_ENTITY;
         let (status, code) = match refusal {
-            PolicyNotFound(_) | VmNotFound(_) | TokenNotFound(_) => (StatusCode::NOT_FOUND, "not-found"),
+            PolicyNotFound(_) | VmNotFound(_) | TokenNotFound(_) | HostNotFound(_) => {
+                (StatusCode::NOT_FOUND, "not-found")
+            }
             UnknownVersion { .. } => (StatusCode::NOT_FOUND, "unknown-version"),
             ForeignPolicy { .. } | OperatorPolicy(_) | OperatorField(_) => (StatusCode::FORBIDDEN, "forbidden"),
             RepeatedPolicy { .. } | TooManyPolicies { .. } | RepeatedId(_) => {
@@ -158,6 +160,8 @@ impl From<Refusal> for ApiError {
             NotStaged { .. } => (CONFLICT, "not-staged"),
             AlreadyDecided { .. } => (CONFLICT, "already-decided"),
             QuotaExceeded { .. } => (CONFLICT, "quota-exceeded"),
+            HostHasSession(_) => (CONFLICT, "host-live"),
+            HostHasVms { .. } | HostInMigration { .. } => (CONFLICT, "host-in-use"),
             TokenExists(_) => (CONFLICT, "token-exists"),
             LastOperatorToken(_) => (CONFLICT, "last-operator-token"),
             SessionLive(_) | BaseMoved(_) | UploadIncomplete | Void => (CONFLICT, "conflict"),

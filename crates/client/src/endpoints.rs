@@ -145,6 +145,11 @@ impl Client {
         self.read_all_pages("/v1/hosts", filter).await
     }
 
+    /// Refused while the host is live or holds a VM.
+    pub async fn remove_host(&self, id: impl Display) -> Result<Change> {
+        self.write(Method::DELETE, &format_path("hosts", id)?, NO_BODY, &WriteOptions::default()).await
+    }
+
     /// Expires the host's session after one lease, without its witnesses' confirmation. See [`Fence`].
     pub async fn fence_host(&self, id: impl Display, fence: &Fence, options: &WriteOptions) -> Result<Change> {
         self.write(Method::POST, &(format_path("hosts", id)? + "/fence"), Some(fence), options).await

@@ -238,6 +238,11 @@ pub enum Command {
     StopHistory {
         proof: Proof,
     },
+    /// Refused while the host has a grant, an undecided migration, or a session other than `silent_session`, which ends.
+    RemoveHost {
+        id: Id,
+        silent_session: Option<SessionId>,
+    },
 }
 
 impl Command {
@@ -364,6 +369,18 @@ pub enum Refusal {
     LastOperatorToken(Id),
     #[error("host {0} already has a live session")]
     SessionLive(Id),
+    #[error("host {0} does not exist")]
+    HostNotFound(Id),
+    #[error("host {0} has a session; stop its agent first")]
+    HostHasSession(Id),
+    #[error(
+        "host {host} still holds {vm_count} VM{}, such as {vm}; run `epochwall host evacuate {host}` (with --cold if the \
+         host is dead) or delete them, and wait until that is enforced",
+        if *vm_count == 1 { "" } else { "s" }
+    )]
+    HostHasVms { host: Id, vm: Id, vm_count: usize },
+    #[error("the migration of VM {vm} could still move it to host {host}; cut it over or abort it")]
+    HostInMigration { host: Id, vm: Id },
     #[error("the entry is stale or repeated")]
     Void,
 }

@@ -93,7 +93,7 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         members: members.collect(),
         relays: Vec::new(),
         lease: describe_leases(state, &[]),
-        host_count: state.hosts.len(),
+        host_count: state.get_hosts_by_id().len(),
         live_host_count: 0,
         silent_host_count: 0,
         vm_count: state.vms.len() - deleted_vms.len(),

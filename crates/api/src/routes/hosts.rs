@@ -16,6 +16,7 @@ use epochwall_store::Store;
 use tokio::time::timeout_at;
 
 use super::ROWS_PER_LOCK;
+use super::access::commit_setting;
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::parameters::{Paging, PathId, parse_query};
@@ -31,6 +32,19 @@ pub async fn get_host(Extension(call): CallExtension, PathId(id): PathId) -> Res
     call.caller.require_operator_or_orchestrator()?;
     let host = call.read_state(|state| find_host(state, &id)).await?;
     Ok(encode_json(&call.api.store.read_leader(|leader, state, now| describe_host(leader, state, host, now))?))
+}
+
+/// Removes a host that is not live and holds no VM. It exists again once its agent connects.
+#[utoipa::path(delete, path = "/v1/hosts/{id}", tag = "hosts", params(PathId),
+    responses((status = 200, description = "The host is removed.", body = Change)))]
+pub async fn remove_host(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    call.caller.require_operator()?;
+    call.read_state(|_| Ok(())).await?;
+    let silent_session = call.api.store.read_leader(|leader, state, now| {
+        let host = state.find_host(id.as_str())?;
+        state.get_session_id(host).filter(|_| get_host_state(leader, state, host, now) == HostState::Silent)
+    })?;
+    commit_setting(&call, Command::RemoveHost { id, silent_session }).await
 }
 
 /// Lists hosts in id order.

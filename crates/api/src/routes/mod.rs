@@ -45,7 +45,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(changes::list_changes))
         .routes(routes!(changes::get_change))
         .routes(routes!(hosts::list_hosts))
-        .routes(routes!(hosts::get_host))
+        .routes(routes!(hosts::get_host, hosts::remove_host))
         .routes(routes!(hosts::fence_host))
         .routes(routes!(cluster::get_cluster))
         .routes(routes!(cluster::add_voter, cluster::remove_voter))

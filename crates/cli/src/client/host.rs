@@ -30,6 +30,8 @@ pub enum HostCommand {
     Get { host: Id },
     /// Migrate every VM away from hosts or a rack
     Evacuate(EvacuateArgs),
+    /// Remove a host that holds no VM and whose agent is stopped. It joins again if its agent connects
+    Remove { host: Id },
     /// End a silent host's session although its witnesses are unreachable, so that changes stop waiting for it
     Fence {
         host: Id,
@@ -72,6 +74,10 @@ impl HostCommand {
             }
             Self::Get { host } => context.print(&client.get_host(&host).await?, format_host),
             Self::Evacuate(arguments) => arguments.run(context).await,
+            Self::Remove { host } => {
+                let change = client.remove_host(&host).await?;
+                context.print(&change, |change| format!("{host}: removed at revision {}", change.revision))
+            }
             Self::Fence { host, .. } => {
                 let session = client.get_host(&host).await?.session.unwrap_or(0);
                 let change = client.fence_host(&host, &Fence { session }, &WriteOptions::default()).await?;

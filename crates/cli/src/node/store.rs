@@ -142,7 +142,8 @@ fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result 
         writer.write_gauge("store_revision", "Last applied revision", tables.revision as f64)?;
         writer.write_gauge("store_policies", "Policies", tables.policies.len() as f64)?;
         writer.write_gauge("store_vms", "VMs", tables.vms.len() as f64)?;
-        writer.write_gauge("store_hosts", "Hosts that have ever connected", tables.hosts.len() as f64)?;
+        let host_count = tables.hosts.iter().filter(|host| !host.is_removed).count();
+        writer.write_gauge("store_hosts", "Hosts that have connected and are not removed", host_count as f64)?;
         write_lease_metrics(&tables, writer)?;
     }
     let gauges = store.read_leader(|leader, state, now| {

@@ -81,7 +81,7 @@ struct Host {
 
 impl From<Host> for state::Host {
     fn from(Host { id, failure_domain, handoff_address, session }: Host) -> Self {
-        Self { id, failure_domain, handoff_address, session: session.map(Into::into) }
+        Self { id, failure_domain, handoff_address, session: session.map(Into::into), is_removed: false }
     }
 }
 

@@ -16,6 +16,7 @@ const PARALLEL_BUILD_ROW_COUNT: usize = 10_000;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Indexes {
     pub host_by_id: BTreeMap<Id, HostIndex>,
+    pub removed_hosts: HashMap<Id, HostIndex>,
     /// The live session of each host.
     sessions: Vec<Option<SessionId>>,
     session_count: usize,
@@ -123,20 +124,30 @@ impl Indexes {
         let mut indexes = Self::default();
         for host in &tables.hosts {
             indexes.add_host(host.id.clone(), host.session.as_ref().map(|session| session.id));
+            if host.is_removed {
+                indexes.remove_host(&host.id);
+            }
         }
         tables.vms.iter().for_each(|(id, vm)| indexes.add_grants(id, vm));
         indexes
     }
 
+    /// A removed host gets its old index.
     pub fn add_host(&mut self, id: Id, session: Option<SessionId>) -> HostIndex {
-        let host = self.sessions.len() as HostIndex;
+        let host = self.removed_hosts.remove(&id).unwrap_or_else(|| {
+            self.sessions.push(None);
+            self.host_vms.push(BTreeSet::new());
+            self.placed_vm_counts.push(0);
+            self.epoch_bounds.push(0);
+            self.sessions.len() as HostIndex - 1
+        });
         self.host_by_id.insert(id, host);
-        self.sessions.push(None);
         self.set_session(host, session);
-        self.host_vms.push(BTreeSet::new());
-        self.placed_vm_counts.push(0);
-        self.epoch_bounds.push(0);
         host
+    }
+
+    pub fn remove_host(&mut self, id: &Id) {
+        self.removed_hosts.extend(self.host_by_id.remove_entry(id));
     }
 
     pub fn set_session(&mut self, host: HostIndex, session: Option<SessionId>) {
@@ -255,7 +266,7 @@ impl State {
         self.indexes.host_by_id.get(id).copied()
     }
 
-    /// Returns every host in id order.
+    /// Returns the hosts in id order, apart from removed ones.
     pub fn get_hosts_by_id(&self) -> &BTreeMap<Id, HostIndex> {
         &self.indexes.host_by_id
     }

@@ -230,6 +230,7 @@ impl State {
             Command::ExtendUpload { upload, chunk } => return self.extend_upload(upload, chunk),
             Command::FreeUpload { upload } => return self.free_upload(upload),
             Command::OpenSession { host, request } => return self.open_session(host, request),
+            Command::RemoveHost { id, silent_session } => return self.remove_host(id, silent_session),
             Command::EndSession { host, session } => return self.end_sessions(&[(host, session)]),
             Command::ExpireSessions { term: measured, .. } if measured != term => return Err(Refusal::Void),
             Command::ExpireSessions { sessions, .. } => return self.end_sessions(&sessions),

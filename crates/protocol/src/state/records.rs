@@ -245,6 +245,8 @@ pub struct Host {
     pub failure_domain: String,
     pub handoff_address: String,
     pub session: Option<Session>,
+    /// The record stays, so that no index changes. A host that joins again with this id gets it back.
+    pub is_removed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -47,7 +47,7 @@ impl State {
         let session = Session { id: self.revision, nonce: request.nonce };
         let SessionRequest { failure_domain, handoff_address, .. } = request;
         let host = known_host.unwrap_or_else(|| self.indexes.add_host(id.clone(), None));
-        self.store_host(host, Host { id, failure_domain, handoff_address, session: Some(session) });
+        self.store_host(host, Host { id, failure_domain, handoff_address, session: Some(session), is_removed: false });
         self.tables.lineage.record_session(host);
         // A source must reconnect to this host, possibly at a new handoff address.
         for id in self.list_unsettled_vms(host) {
@@ -66,6 +66,35 @@ impl State {
         self.accept()
     }
 
+    /// A grant is removed only after its holder has closed the gate or lost its session. So a session without grants
+    /// forwards nothing, and can end without a fence, unless it may hold grants from lost entries.
+    pub(super) fn remove_host(&mut self, id: Id, silent_session: Option<SessionId>) -> Result<Outcome, Refusal> {
+        let Some(host) = self.find_host(id.as_str()) else { return Err(Refusal::HostNotFound(id)) };
+        let vms = self.get_host_vms(host);
+        if let Some(vm) = vms.first() {
+            return Err(Refusal::HostHasVms { host: id, vm: vm.clone(), vm_count: vms.len() });
+        }
+        // Either decision gives a grant to a host that may have lost its own.
+        let names_host = |vm: &&Id| {
+            self.vms[*vm]
+                .get_open_migration()
+                .is_some_and(|migration| [migration.source, migration.target].contains(&host))
+        };
+        if let Some(vm) = self.indexes.migrating_vms.iter().find(names_host) {
+            return Err(Refusal::HostInMigration { host: id, vm: vm.clone() });
+        }
+        if let Some(session) = self.get_session_id(host) {
+            if silent_session != Some(session) || self.lineage.continuity != Continuity::Verified {
+                return Err(Refusal::HostHasSession(id));
+            }
+            self.end_sessions(&[(host, session)])?;
+        }
+        self.apply_lease_command(&LeaseCommand::SetProbation { host, lease: None })?;
+        self.indexes.remove_host(&id);
+        Arc::make_mut(&mut self.tables.hosts[host as usize]).is_removed = true;
+        self.accept()
+    }
+
     fn store_host(&mut self, index: HostIndex, host: Host) {
         self.indexes.set_session(index, host.session.as_ref().map(|session| session.id));
         match self.tables.hosts.get_mut(index as usize) {
@@ -77,6 +106,11 @@ impl State {
 
     /// A change of the witness sets is held by every session, because a set is retired only once none uses it.
     pub(super) fn apply_lease_command(&mut self, command: &LeaseCommand) -> Result<Outcome, Refusal> {
+        if let LeaseCommand::SetProbation { host, .. } = *command
+            && self.hosts.get(host as usize).is_some_and(|host| host.is_removed)
+        {
+            return Err(Refusal::Void);
+        }
         let had_secret = self.leases.has_secret();
         self.effects.has_new_witnesses = self.tables.leases.apply(self.tables.revision, command);
         self.effects.has_new_secret = self.leases.has_secret() != had_secret;

@@ -1,9 +1,12 @@
 //! Sessions, grants and new histories.
 
+use std::time::Duration;
+
 use epochwall_protocol::command::{Command, Refusal};
+use epochwall_protocol::lease::LeaseCommand;
 use epochwall_protocol::state::Decision::{Abort, Cutover};
 use epochwall_protocol::state::GrantState::{Active, Pending, Revoked, Staged};
-use epochwall_protocol::state::State;
+use epochwall_protocol::state::{State, Tables};
 
 use crate::fixture::*;
 
@@ -121,4 +124,43 @@ fn new_history_ends_sessions_and_outranks_every_old_epoch_and_version() {
     assert!(matches!(fixture.refuse(finish_migration("vm", old_epoch, Cutover)), Refusal::NotStaged { .. }));
     fixture.accept(finish_migration("vm", HISTORY, Cutover));
     assert_eq!(fixture.list_grants(), [(1, HISTORY, Active)]);
+}
+
+fn remove_host(host: usize, silent_session: Option<u64>) -> Command {
+    Command::RemoveHost { id: parse_id(HOSTS[host]), silent_session }
+}
+
+#[test]
+fn host_is_not_removed_while_it_could_hold_a_vm() {
+    let mut fixture = Fixture::new();
+    let sessions = [0, 1].map(|host| fixture.state.get_session_id(host));
+    assert!(matches!(fixture.refuse(remove_host(0, sessions[0])), Refusal::HostHasVms { vm_count: 1, .. }));
+    assert!(matches!(fixture.refuse(remove_host(1, None)), Refusal::HostHasSession(_)));
+    assert!(matches!(fixture.refuse(remove_host(1, sessions[0])), Refusal::HostHasSession(_)));
+    let epoch = fixture.stage(1);
+    assert!(matches!(fixture.refuse(remove_host(1, sessions[1])), Refusal::HostHasVms { .. }));
+    // The source has no grant now, but an abort would give it one.
+    fixture.expire_session(0);
+    assert!(matches!(fixture.refuse(remove_host(0, None)), Refusal::HostInMigration { .. }));
+    fixture.accept(finish_migration("vm", epoch, Cutover));
+    fixture.accept(remove_host(0, None));
+    assert!(matches!(fixture.refuse(remove_host(0, None)), Refusal::HostNotFound(_)));
+    assert!(matches!(fixture.refuse(place_vm("vm", 0, epoch)), Refusal::UnknownHost(_)));
+}
+
+#[test]
+fn removed_host_leaves_probation_and_gets_its_index_back_after_a_snapshot() {
+    let mut fixture = Fixture::new();
+    let probation = Command::Lease(LeaseCommand::SetProbation { host: 1, lease: Some(Duration::from_secs(1)) });
+    fixture.accept(probation.clone());
+    fixture.accept(remove_host(1, fixture.state.get_session_id(1)));
+    assert_eq!(fixture.refuse(probation), Refusal::Void);
+
+    fixture.state = Tables::read_snapshot(&mut &encode_snapshot(&fixture.state)[..]).unwrap().into();
+    let list_indexes = |fixture: &Fixture| Vec::from_iter(fixture.state.get_hosts_by_id().values().copied());
+    assert_eq!((list_indexes(&fixture), fixture.state.count_sessions()), (vec![0, 2], 2));
+    assert!(!fixture.state.leases.is_on_probation(1));
+    fixture.accept(open_session(1, 9, &[]));
+    assert_eq!((list_indexes(&fixture), fixture.state.count_sessions()), (vec![0, 1, 2], 3));
+    fixture.stage(1);
 }

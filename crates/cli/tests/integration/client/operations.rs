@@ -110,3 +110,38 @@ fn host_with_a_revoked_certificate_loses_its_lease() {
         list_fields(&operator.get("/v1/hosts?state=live")["items"], "id") == ["host-1"]
     });
 }
+
+#[test]
+fn removed_host_disappears_and_can_join_again() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 3).with_lease_ms(2000));
+    cluster.create_vm("acme", "host-1");
+    let operator = cluster.get_operator();
+    let list_hosts = || list_fields(&operator.get("/v1/hosts")["items"], "id").join(" ");
+    cluster.create_tenant("acme").run("host remove host-0").expect(5, "operator");
+    let orchestrator = cluster.create_user(json!({"id": "scheduler", "role": "orchestrator"}));
+    orchestrator.run("host remove host-0").expect(5, "operator");
+    operator.send_bytes("DELETE /v1/hosts/host-9", Vec::new()).expect_problem(404, "host-9");
+    operator.send_bytes("DELETE /v1/hosts/host-0", Vec::new()).expect_problem(409, "stop its agent");
+
+    for host in ["host-0", "host-1"] {
+        cluster.kill_node(host).unwrap();
+        wait_until("the host is silent", || operator.get(&format!("/v1/hosts/{host}"))["state"] == "silent");
+    }
+    operator.send_bytes("DELETE /v1/hosts/host-1", Vec::new()).expect_problem(409, "host evacuate host-1");
+    let keyed_operator = operator.with_header("idempotency-key", "removal");
+    let removal = keyed_operator.send_bytes("DELETE /v1/hosts/host-0", Vec::new()).expect(200);
+    assert_eq!(keyed_operator.send_bytes("DELETE /v1/hosts/host-0", Vec::new()).expect(200), removal);
+    operator.run("host evacuate host-1 --cold").expect(0, "host-2");
+    operator.run("host remove host-1").expect(0, "removed");
+
+    assert_eq!(list_hosts(), "host-2");
+    operator.send_bytes("GET /v1/hosts/host-0", Vec::new()).expect(404);
+    let status = operator.get("/v1/cluster");
+    assert_eq!(["host_count", "live_host_count", "silent_host_count"].map(|key| status[key].clone()), [1, 1, 0]);
+    operator.send("POST /v1/vms/acme-vm/migration", json!({"target": "host-0"})).expect_problem(422, "host-0");
+
+    cluster.restart_node("host-0", RestartDisk::Current).unwrap();
+    wait_until("host-0 has joined again", || list_hosts() == "host-0 host-2");
+    operator.run("vm migrate acme-vm --to host-0").expect(0, "open on host-0");
+    assert!(cluster.is_forwarded("host-0", "acme-vm", 80));
+}
