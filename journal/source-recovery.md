@@ -24,6 +24,16 @@ that does not report it within a lease is not waited for.
 With two hosts, the grant model then found no violation in 1,518,030 states (two placements, one failure), 373,412 (one placement, two
 failures) and 425,263 (one placement, one change, one failure). It also checks that no recovery revokes a forwarding target.
 
+### Connections
+
+As first built, recovery revoked the target, which dropped the only copy of the table. `scripts/check_live_migration.py` failed at
+`kill_source_agent_during_copy`: the migration finished, but its TCP connections were lost, and before recovery existed they had survived.
+
+Keeping the revoked table for a later grant would need a way to tell a reused VM id, and would leave the source without connections until the
+cutover. Instead the target sends an ordinary handoff to the pending grant, if its own revoked grant is the only other one. The log would
+activate that grant on the target's report anyway. A target does so only if it saw the source fenced: after an ordinary abort the source's
+table is the newer one, and the copy would bring back closed connections.
+
 ## Late tables
 
 A target used to admit every host that it had seen with an older grant, for as long as it kept its epoch. Refusing a source at its retirement

@@ -102,6 +102,19 @@ impl GrantTracker {
         }
     }
 
+    /// Returns the revoked epoch of a target whose source was fenced during the staging. That target has the only copy of
+    /// the connection table. No other grant precedes the pending one, so its handoff permits only what the log would.
+    fn find_inherited_epoch(&self, view: &VmView) -> Option<Epoch> {
+        let [GrantView { epoch, state: Revoked, peer: None, .. }, GrantView { state: Pending, peer: Some(_), .. }] =
+            view.grants[..]
+        else {
+            return None;
+        };
+        let is_source_fenced = self.predecessors.values().any(|deadline| *deadline == Some(Time::ZERO));
+        let is_unused = self.permitted_epoch.is_none() && self.released_epoch < epoch;
+        (is_source_fenced && is_unused && self.newest_epoch == epoch).then_some(epoch)
+    }
+
     pub fn is_staging(&self) -> bool {
         self.transfer.as_ref().is_some_and(|transfer| transfer.released_at.is_none())
     }
@@ -213,7 +226,12 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Call this when the VM's view has changed.
     pub(super) fn follow_grants(&mut self, id: &Id, now: Time) {
-        let vm = &self.vms[id];
+        let vm = self.vms.get_mut(id).expect("the caller names a hosted VM");
+        if let Some(epoch) = vm.grants.find_inherited_epoch(&vm.view) {
+            // The release below hands the table on before any gate can open.
+            vm.grants.permitted_epoch = Some(epoch);
+            vm.grants.version_floor = vm.versions.get_current_version();
+        }
         let is_revoked = |epoch| vm.view.find_own_grant(epoch).is_none_or(|grant| grant.state == Revoked);
         if vm.grants.permitted_epoch.is_some_and(is_revoked) {
             self.release_epoch(id, now);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use epochwall_harness::cluster::RestartDisk;
 
 use super::fixture::{Fixture, assert_failure};
+use crate::client::fixture::wait_until;
 
 const TIMEOUT_EXIT_CODE: i32 = 6;
 /// They fill two chunks.
@@ -29,6 +30,25 @@ fn staging_returns_once_the_target_has_merged_the_table() {
     let epoch = fixture.read_json("host-0", "vm migrate vm --to host-1 --prepare")["epoch"].as_u64().unwrap();
     assert_eq!(fixture.read_json("host-1", "local counters vm")["connections"], CONNECTION_PORTS.len());
     release_and_check_connections(&fixture, epoch);
+}
+
+#[test]
+fn connections_return_to_a_source_that_crashed_while_staged_and_then_follow_the_cutover() {
+    let fixture = Fixture::start();
+    CONNECTION_PORTS.for_each(|port| fixture.send_query("host-0", port));
+    let epoch = fixture.read_json("host-0", "vm migrate vm --to host-1 --prepare")["epoch"].as_u64().unwrap();
+    fixture.cluster.kill_node("host-0").unwrap();
+    fixture.cluster.restart_node("host-0", RestartDisk::Current).unwrap();
+    fixture.cluster.wait_until_ready().unwrap();
+    wait_until("host-0 has the connections", || fixture.is_answer_forwarded("host-0", CONNECTION_PORTS.start));
+    assert!(fixture.read_json("host-0", "vm get vm")["epoch"].as_u64().unwrap() > epoch);
+
+    fixture.read_json("host-0", &format!("vm migrate vm --cutover --epoch {epoch}"));
+    for port in CONNECTION_PORTS {
+        wait_until("host-1 has the connection", || fixture.is_answer_forwarded("host-1", port));
+    }
+    assert!(!fixture.is_answer_forwarded("host-1", CONNECTION_PORTS.end));
+    assert!(!fixture.is_answer_forwarded("host-0", CONNECTION_PORTS.start));
 }
 
 #[test]
