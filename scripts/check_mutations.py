@@ -2,11 +2,13 @@
 """Removes each protocol rule in turn from a temporary copy of the source, and prints which check notices.
 
 The mutations are in crates/simulation/mutations. Each edit is [file, old text, new text], with the file relative to
-crates/protocol/src. An optional `test` names the test that is tried before the other checks.
+crates/protocol/src and the old text inside a function. An optional `test` names the test that is tried first.
+The copy is compiled once: each edited function gets one body for each mutation, which an environment variable selects.
 The exit status is 1 if a mutation survives that is not marked `redundant`, or the reverse.
 """
 
 import argparse
+import json
 import os
 import re
 import shutil
@@ -14,18 +16,21 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from queue import Queue
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 SOURCE_DIRECTORY = Path("crates/protocol/src")
-CARGO_OPTIONS = ["--quiet", "--profile", "simulation", "--package", "epochwall-simulation"]
-TEST_ARGUMENTS = ["test", "--package=epochwall-protocol", "--tests", "--"]
 CHECK_TIMEOUT_SECONDS = 900
-# The status with which timeout(1) reports that the limit passed.
-TIMEOUT_EXIT_STATUS = 124
+# The number of seeds that run before the scripted tests.
+FIRST_SEED_COUNT = 500
+FUNCTION_PATTERN = re.compile(r"^( *)(?:pub(?:\(\w+\))? )?fn ((?:(?!;\n).)*?)\{\n(.*?)^\1\}$", re.MULTILINE | re.DOTALL)
+SELECTOR_SOURCE = """
+static MUTATION: std::sync::LazyLock<usize> =
+    std::sync::LazyLock::new(|| std::env::var("MUTATION").unwrap().parse().unwrap());
+"""
 
 
 @dataclass(frozen=True)
@@ -37,6 +42,13 @@ class Mutation:
     test: str | None
     # Why the other rules imply this one, if they do.
     redundant: str | None
+
+
+@dataclass(frozen=True)
+class Executables:
+    simulate: str
+    check_grant_model: str
+    tests: list[str]
 
 
 def load_mutations(pattern: str) -> list[Mutation]:
@@ -52,82 +64,97 @@ def load_mutations(pattern: str) -> list[Mutation]:
     return selected
 
 
-def mutate_sources(workspace: Path, mutation: Mutation) -> dict[Path, str]:
-    """Returns the new text of each file that the mutation edits."""
-    sources: dict[Path, str] = {}
-    for file_name, old, new in mutation.edits:
-        path = workspace / SOURCE_DIRECTORY / file_name
-        text = sources.get(path) or path.read_text()
-        if text.count(old) != 1:
-            sys.exit(f"{mutation.rule}: {old!r} occurs {text.count(old)} times in {file_name}; expected once")
-        sources[path] = text.replace(old, new)
-    return sources
+def mutate_source(file_name: str, mutations: list[Mutation]) -> tuple[str, list[str]]:
+    """Returns the file's text with a branch for each mutation, and an error for each edit that does not apply."""
+    text = (REPOSITORY / SOURCE_DIRECTORY / file_name).read_text()
+    functions = list(FUNCTION_PATTERN.finditer(text))
+    # By the offset of a function, then by the index of a mutation.
+    bodies: dict[int, dict[int, str]] = defaultdict(dict)
+    errors = []
+    for index, mutation in enumerate(mutations):
+        for _, old, new in (edit for edit in mutation.edits if edit[0] == file_name):
+            function = next((function for function in functions if old in function[3]), None)
+            if function is None or text.count(old) != 1:
+                errors.append(f"{mutation.rule}: expected {old!r} once in {file_name}, inside a function")
+                continue
+            variants = bodies[function.start()]
+            variants[index] = variants.get(index, function[3]).replace(old, new)
+
+    def add_branches(function: re.Match[str]) -> str:
+        if function.start() not in bodies:
+            return function[0]
+        # All branches must have one type.
+        template = "Vec::from_iter({{\n{}}}).into_iter()" if "-> impl Iterator" in function[2] else "{{\n{}}}"
+        arms = [*bodies[function.start()].items(), ("_", function[3])]
+        branches = "".join(f"{pattern} => {template.format(body)},\n" for pattern, body in arms)
+        return f"{text[function.start() : function.start(3)]}match *crate::MUTATION {{\n{branches}}}\n}}"
+
+    return FUNCTION_PATTERN.sub(add_branches, text), errors
 
 
-def run_cargo(workspace: Path, arguments: list[str], thread_count: int) -> tuple[bool, str]:
-    """Returns whether the command succeeded, and its output."""
-    environment = os.environ | {
-        "CARGO_BUILD_JOBS": str(thread_count),
-        "CARGO_INCREMENTAL": "1",
-        "CARGO_PROFILE_SIMULATION_OPT_LEVEL": "2",
-        "CARGO_TARGET_DIR": str(workspace / "target"),
-        "RUSTFLAGS": "--cap-lints=allow",
-        "RUST_BACKTRACE": "0",
-        "RUST_TEST_THREADS": str(thread_count),
-    }
-    command = ["timeout", str(CHECK_TIMEOUT_SECONDS), "cargo", arguments[0], *CARGO_OPTIONS, *arguments[1:]]
-    result = subprocess.run(command, cwd=workspace, env=environment, capture_output=True, text=True, check=False)
-    if result.returncode == TIMEOUT_EXIT_STATUS:
-        result.stderr += f"{' '.join(command[2:])} timed out after {CHECK_TIMEOUT_SECONDS} s"
-    return result.returncode == 0, result.stdout + result.stderr
+def build_executables(workspace: Path, mutations: list[Mutation], job_count: int) -> Executables:
+    file_names = sorted({file_name for mutation in mutations for file_name, _, _ in mutation.edits})
+    sources = {file_name: mutate_source(file_name, mutations) for file_name in file_names}
+    if errors := [error for _, file_errors in sources.values() for error in file_errors]:
+        sys.exit("\n".join(errors))
+    shutil.copytree(REPOSITORY, workspace, ignore=shutil.ignore_patterns("target", ".git"))
+    for file_name, (text, _) in sources.items():
+        (workspace / SOURCE_DIRECTORY / file_name).write_text(text)
+    with (workspace / SOURCE_DIRECTORY / "lib.rs").open("a") as library:
+        library.write(SELECTOR_SOURCE)
+    command = ["cargo", "build", "--quiet", "--profile=simulation", f"--jobs={job_count}", "--tests", "--examples"]
+    command += ["--package=epochwall-simulation", "--package=epochwall-protocol"]
+    command += ["--message-format=json-render-diagnostics"]
+    environment = os.environ | {"CARGO_TARGET_DIR": str(workspace / "target"), "RUSTFLAGS": "--cap-lints=allow"}
+    result = subprocess.run(command, cwd=workspace, env=environment, stdout=subprocess.PIPE, text=True, check=False)
+    if result.returncode != 0:
+        sys.exit("the mutations do not compile")
+    artifacts = [artifact for artifact in map(json.loads, result.stdout.splitlines()) if artifact.get("executable")]
+    paths = {artifact["target"]["name"]: artifact["executable"] for artifact in artifacts}
+    # The tests of the protocol crate are the quickest.
+    artifacts.sort(key=lambda artifact: (artifact["manifest_path"], artifact["target"]["name"]))
+    tests = [artifact["executable"] for artifact in artifacts if artifact["profile"]["test"]]
+    return Executables(paths["simulate"], paths["check_grant_model"], tests)
 
 
-def list_simulation_checks(seed_count: int, thread_count: int) -> list[list[str]]:
-    """Returns the Cargo arguments for the first random seeds, the scripted tests of both crates and the other seeds."""
-    first_count = min(seed_count, 500)
-    simulate = ["run", "--example", "simulate", "--", "--max-failures=1", f"--threads={thread_count}"]
+def list_simulation_checks(executables: Executables, mutation: Mutation, seed_count: int) -> list[list[str]]:
+    """Returns the commands for the named test, the first random seeds, the scripted tests and the other seeds."""
+    first_count = min(seed_count, FIRST_SEED_COUNT)
+    simulate = [executables.simulate, "--max-failures=1", "--threads=1"]
+    skips = ["--skip=_model::", "--skip=random_runs_keep_every_promise"]
     return [
+        *([test, mutation.test] for test in executables.tests if mutation.test),
         [*simulate, f"--seeds={first_count}"],
-        [*TEST_ARGUMENTS, "--skip=_model::", "--skip=random_runs::", "--skip=formats::"],
+        *([test, *skips] for test in executables.tests),
         [*simulate, f"--first-seed={first_count}", f"--seeds={seed_count - first_count}"],
     ]
 
 
-def list_model_checks(thread_count: int) -> list[list[str]]:
-    search = ["run", "--example", "check_grant_model", "--", f"--threads={thread_count}"]
+def list_model_checks(executables: Executables) -> list[list[str]]:
+    search = [executables.check_grant_model, "--threads=1"]
     return [[*search, "--changes=1", "--failures=0"], [*search, "--changes=0", "--failures=1"]]
 
 
-def find_detection(workspace: Path, checks: list[list[str]], thread_count: int) -> str | None:
+def find_detection(mutation_index: int, checks: list[list[str]]) -> str | None:
     """Describes the first check that fails."""
-    for arguments in checks:
-        has_passed, output = run_cargo(workspace, arguments, thread_count)
+    environment = os.environ | {"MUTATION": str(mutation_index), "RUST_BACKTRACE": "0", "RUST_TEST_THREADS": "1"}
+    for command in checks:
+        try:
+            result = subprocess.run(
+                command, env=environment, capture_output=True, text=True, timeout=CHECK_TIMEOUT_SECONDS, check=False
+            )
+        except subprocess.TimeoutExpired as error:
+            return f"ERROR: {error}"
+        output = result.stdout + result.stderr
         if match := re.search(r"^seed (\d+) FAILED (\w+)", output, re.MULTILINE):
             return f"seed {match[1]}: {match[2]}"
         if match := re.search(r'counterexample: Some\(\("(\w+)', output):
             return f"search: {match[1]}"
         if tests := re.findall(r"^---- (?:\w+::)+(\w+) stdout", output, re.MULTILINE):
             return f"`{min(tests)}`"
-        if not has_passed:
+        if result.returncode != 0:
             return f"ERROR: {output[-2000:]}"
     return None
-
-
-def check_mutation(
-    workspaces: Queue[Path], mutation: Mutation, checks: list[list[str]], thread_count: int
-) -> str | None:
-    workspace = workspaces.get()
-    sources = mutate_sources(workspace, mutation)
-    originals = {path: path.read_text() for path in sources}
-    try:
-        for path, text in sources.items():
-            path.write_text(text)
-        named_checks = [[*TEST_ARGUMENTS, mutation.test]] if mutation.test and "simulate" in checks[0] else []
-        return find_detection(workspace, named_checks + checks, thread_count)
-    finally:
-        for path, text in originals.items():
-            path.write_text(text)
-        workspaces.put(workspace)
 
 
 def main() -> int:
@@ -137,34 +164,22 @@ def main() -> int:
     parser.add_argument("--rule", default="", help="check only the rules that match this regular expression")
     parser.add_argument("--seeds", type=int, default=10_000, help="number of random seeds for each mutation")
     parser.add_argument("--workers", type=int, default=worker_count, help="number of mutations to check at once")
-    parser.add_argument("--threads", type=int, default=1, help="number of threads for each worker")
     parser.add_argument("--grant-model", action="store_true", help="use the exhaustive search, not the simulation")
     arguments = parser.parse_args()
-    if arguments.grant_model:
-        checks = list_model_checks(arguments.threads)
-    else:
-        checks = list_simulation_checks(arguments.seeds, arguments.threads)
     # A failure without any mutation would make every mutation appear to be caught.
     control = Mutation("Control", "No rule is removed", [], None, "nothing is changed")
     mutations = [control, *load_mutations(arguments.rule)]
-    for mutation in mutations:
-        mutate_sources(REPOSITORY, mutation)
     failure_count = 0
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(arguments.workers) as executor:
-        workspaces: Queue[Path] = Queue()
-        # The dependencies are built once, in the workspace that the others are copied from.
-        first = Path(directory) / "0"
-        shutil.copytree(REPOSITORY, first, ignore=shutil.ignore_patterns("target", ".git"))
-        run_cargo(first, ["build", "--package=epochwall-protocol", "--tests"], arguments.workers * arguments.threads)
-        run_cargo(first, ["build", "--examples"], arguments.workers * arguments.threads)
-        for index in range(1, min(arguments.workers, len(mutations))):
-            workspaces.put(shutil.copytree(first, Path(directory) / str(index)))
-        workspaces.put(first)
-        detections = executor.map(
-            lambda mutation: check_mutation(workspaces, mutation, checks, arguments.threads), mutations
-        )
+        executables = build_executables(Path(directory) / "workspace", mutations, arguments.workers)
+
+        def check_mutation(index: int) -> str | None:
+            if arguments.grant_model:
+                return find_detection(index, list_model_checks(executables))
+            return find_detection(index, list_simulation_checks(executables, mutations[index], arguments.seeds))
+
         section = None
-        for mutation, detection in zip(mutations, detections, strict=True):
+        for mutation, detection in zip(mutations, executor.map(check_mutation, range(len(mutations))), strict=True):
             if mutation.section != section:
                 section = mutation.section
                 print(f"\n### {section}\n\n| Removed rule | Caught by |\n|---|---|")
