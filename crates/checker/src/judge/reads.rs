@@ -66,7 +66,9 @@ pub fn check_order(history: &History, model: &Model, report: &mut Report) {
         }
     }
     for (write, commit) in history.writes.iter().filter_map(|write| Some((write, write.commit?))) {
-        if let Some(excess) = find_excess(write.sent, commit.revision) {
+        // The model has verified that such a write changed nothing.
+        let is_restored = history.restores.iter().any(|restore| restore.revision == commit.revision);
+        if let Some(excess) = find_excess(write.sent, commit.revision).filter(|_| !is_restored) {
             report.add_violation(Promise::Durability, commit.received, &excess, write);
         }
     }
@@ -82,7 +84,9 @@ fn find_validity(model: &Model, read: &Read, padding_digests: &mut HashMap<Paddi
     match &read.value {
         ReadValue::NoPolicy => validity.end_at(policy_states.first().map(|state| state.revision)),
         ReadValue::Policy { version, digest } => {
-            let index = policy_states.binary_search_by_key(version, |state| state.revision).ok()?;
+            // A restore repeats a version.
+            let index =
+                policy_states.iter().rposition(|state| state.version == *version && state.sent <= read.received)?;
             let state = &policy_states[index];
             let padding = state.content.padding;
             let padding_digest = padding_digests.entry(padding).or_insert_with(|| compute_digest(padding.iter_rules()));
@@ -116,7 +120,7 @@ fn find_vm_validity(vm: &VmModel, value: &VmValue) -> Option<Validity> {
     }
     let grant = vm.grants.get(&value.latest_epoch).filter(|grant| grant.incarnation == incarnation)?;
     validity.start_at(grant.revision, grant.sent);
-    let expected_epoch = match (&grant.staging, value.staged_epoch) {
+    let expected_epoch = match (grant.staging.filter(|staging| !staging.is_recovered()), value.staged_epoch) {
         (None, None) => value.latest_epoch,
         (Some(staging), None) => {
             let (revision, sent) = staging.resolution?;
