@@ -174,3 +174,23 @@ fn cutting_one_node_off_from_one_role_stops_neither_changes_nor_traffic() {
         }
     }
 }
+
+#[test]
+fn report_that_a_slower_relay_delivers_late_does_not_replace_a_newer_one() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, leader) = (scenario.source, scenario.target, scenario.get_leader().unwrap());
+        let primary = scenario.find_primary_relay(target).unwrap();
+        let others: Vec<_> = scenario.list_dedicated_relays().filter(|&relay| relay != primary).collect();
+        scenario.inject(Fault::Paused(source));
+        scenario.inject(Fault::StalledBuilds(target));
+        scenario.block_senders(others.clone(), leader);
+        let staged = Condition::Staged { vm: parse_id("vm"), epoch: scenario.prepare(target) };
+        scenario.wait(millis(20));
+        scenario.block_receivers(target, others.clone());
+        scenario.repair(Fault::StalledBuilds(target));
+        scenario.wait(millis(50));
+        others.into_iter().for_each(|relay| scenario.repair(Fault::Blocked(relay, leader)));
+        scenario.repair(Fault::Paused(source));
+        scenario.wait_for(millis(100), staged);
+    });
+}

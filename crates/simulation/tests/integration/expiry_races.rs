@@ -199,3 +199,21 @@ fn source_that_dies_during_its_handoff_is_expired() {
         scenario.wait_for_gate(LEASE + millis(500), target);
     });
 }
+
+#[test]
+fn answer_from_before_a_floor_does_not_confirm_it() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, leader) = (scenario.source, scenario.get_leader().unwrap());
+        let witnesses = scenario.list_dedicated_witnesses();
+        scenario.inject(Fault::Isolated(source));
+        scenario.wait(LEASE + millis(500));
+        scenario.block_senders(witnesses.clone(), leader);
+        let revision = scenario.change_policy("web", Edit::Patch);
+        scenario.wait_for_event(millis(500), "floor proposals");
+        witnesses.clone().for_each(|witness| scenario.block_senders(0..3, witness));
+        scenario.wait(millis(20));
+        witnesses.clone().for_each(|witness| scenario.repair(Fault::Blocked(witness, leader)));
+        connect_source_to(scenario, witnesses);
+        assert!(scenario.get_gate("vm").is_some() && !scenario.is_resolved(&Condition::Acknowledged(revision)));
+    });
+}

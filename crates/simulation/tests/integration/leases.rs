@@ -78,3 +78,17 @@ fn oracle_notices_a_lease_that_is_measured_on_slewed_clocks() {
     };
     assert!((0..20).any(is_violated));
 }
+
+#[test]
+fn witness_that_missed_a_shorter_lease_does_not_prolong_it() {
+    for index in 0..3 {
+        run_scenario(Config::default(), |scenario| {
+            let (source, witness) = (scenario.source, scenario.list_witness_members()[index]);
+            scenario.block_senders(0..3, witness);
+            scenario.accept(Command::Lease(LeaseCommand::SetLease(LEASE / 10)));
+            scenario.wait(LEASE * 2);
+            scenario.inject(Fault::Isolated(source));
+            scenario.enforce_change("web", millis(1_000));
+        });
+    }
+}

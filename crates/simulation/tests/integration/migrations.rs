@@ -303,3 +303,49 @@ fn backup_from_the_precopy_restores_the_vm_on_its_source() {
         scenario.wait_for_gate(TIMEOUT, source);
     });
 }
+
+#[test]
+fn late_handoff_does_not_reopen_an_epoch_that_the_target_has_released() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, third) = (scenario.source, scenario.target, scenario.third);
+        let first_epoch = scenario.stage(target);
+        scenario.inject(Fault::Blocked(source, target));
+        scenario.finish(first_epoch, Cutover);
+        scenario.converge();
+        let epoch = scenario.stage(third);
+        scenario.release(target, epoch);
+        scenario.repair_all();
+        scenario.wait(millis(100));
+        assert_eq!(find_host(scenario, "vm"), Some(third));
+    });
+}
+
+#[test]
+fn source_is_not_recovered_on_a_report_from_before_its_handoff() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, relays) = (scenario.source, scenario.target, scenario.list_relays());
+        let epoch = scenario.stage(target);
+        scenario.block_receivers(target, relays);
+        scenario.release(source, epoch);
+        scenario.wait_for_gate(millis(5), target);
+        scenario.restart_node(source, Exit::Crash);
+        scenario.wait(millis(1_000));
+        scenario.repair_all();
+        scenario.wait(LEASE * 2);
+        assert_eq!(scenario.get_gate("vm").map(|(epoch, _)| epoch), Some(epoch));
+    });
+}
+
+#[test]
+fn target_admits_a_revoked_source_only_for_its_own_newest_epoch() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, third) = (scenario.source, scenario.target, scenario.third);
+        let revoked_epoch = scenario.stage(target);
+        scenario.inject(Fault::Isolated(source));
+        scenario.place("vm", third);
+        let newest_epoch = scenario.place("vm", target).epoch.unwrap();
+        scenario.wait(millis(100));
+        let admit = |epoch| admit_source(scenario, epoch);
+        assert_eq!([revoked_epoch, newest_epoch].map(admit), [Admission::Refused, Admission::Accepted]);
+    });
+}
