@@ -86,7 +86,7 @@ impl Oracle {
     }
 
     pub fn record_accepted(&mut self, revision: Revision, request: &Request, outcome: Outcome, now: Time) {
-        if matches!(request.command, Command::OpenSession { .. }) {
+        if matches!(request.command, Command::OpenSession { .. } | Command::VerifyHistory { .. }) {
             self.truncations.record_service();
         }
         let result = self.ledger.record(revision, request, outcome);
@@ -358,10 +358,10 @@ impl Oracle {
 
         self.forwarded_epochs.insert((vm.clone(), epoch));
         require!(self.truncations.may_forward(*position), "P5: {prefix} at {position:?}, which the serving log lacks");
+        require!(other_host.is_none(), "P3: {prefix}, and so does {other_host:?}");
         if self.truncations.has_open_loss() {
             return Ok(());
         }
-        require!(other_host.is_none(), "P3: {prefix}, and so does {other_host:?}");
         let live = self.ledger.sessions.get(host).map(|&id| SessionKey { history: self.ledger.history, id });
         let is_removed = self.truncations.is_removed(*position);
         require!(

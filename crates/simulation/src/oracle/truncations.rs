@@ -1,7 +1,7 @@
 //! The restores and disk losses that have removed entries from the log.
 //!
-//! A host may go on forwarding under removed entries, but only until the log serves again: until it next opens a session
-//! or acknowledges a change.
+//! A host may go on forwarding under removed entries, but only until the log serves again: until it is verified, opens
+//! a session or acknowledges a change.
 
 use epochwall_protocol::HistoryId;
 use epochwall_protocol::lineage::{Era, Position};
@@ -31,7 +31,7 @@ impl Truncations {
         self.has_open_loss = false;
     }
 
-    /// Returns whether fences may be among the lost entries, and the log has not yet found out.
+    /// Returns whether hosts may still be following the log from before a disk loss.
     pub fn has_open_loss(&self) -> bool {
         self.has_open_loss
     }

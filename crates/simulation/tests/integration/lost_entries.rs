@@ -108,3 +108,22 @@ fn restore_outlasts_the_leases_of_a_witness_set_that_is_newer_than_its_backup() 
         scenario.enforce_change("web", TIMEOUT);
     });
 }
+
+#[test]
+fn host_whose_fence_was_lost_does_not_forward_again() {
+    for witness_count in [0, 3] {
+        run_scenario(Config { witness_count, ..Config::default() }, |scenario| {
+            let (source, target, backup) = (scenario.source, scenario.target, scenario.take_backup());
+            scenario.inject(Fault::Isolated(source));
+            scenario.place("vm", target);
+            scenario.wait_for_gate(LEASE * 2, target);
+            scenario.lose_disks(backup);
+            scenario.repair_all();
+            scenario.wait(LEASE * 4);
+            assert!(scenario.is_history_stopped());
+            assert_eq!(find_host(scenario, "vm"), (witness_count > 0).then_some(target));
+            let backup = scenario.take_backup();
+            scenario.restore_backup(backup);
+        });
+    }
+}
