@@ -11,7 +11,7 @@ use crate::messages::{AgentToRelay, Body, BodyKey};
 use crate::timing::{FETCH_CHECK_INTERVAL, PREPARATION_TIMEOUT};
 use crate::{HistoryId, LinkId, Revision, Time};
 
-/// A relay that answers pings is asked again at every check of this number.
+/// A relay that answers pings is replaced at every check of this number, or asked again for a prepared body.
 const CHECKS_PER_ATTEMPT: u32 = 5;
 
 #[derive(Clone, Debug)]
@@ -169,7 +169,9 @@ impl Fetches {
             match fetch.link.filter(|_| !is_attempt_due && stalled_link.is_none()) {
                 Some(link) => actions.extend(uplinks.start_ping(link, now)),
                 None => {
-                    fetch.link = uplinks.choose_fetch_link(stalled_link);
+                    // A relay that is cut off from the store nodes answers pings too.
+                    let avoided_link = if fetch.is_background { stalled_link } else { fetch.link };
+                    fetch.link = uplinks.choose_fetch_link(avoided_link);
                     actions
                         .extend(fetch.link.map(|link| AgentAction::Send(link, AgentToRelay::Fetch(fetch.key.clone()))));
                 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::session::Session;
 use super::{Agent, AgentAction, RuleIndex};
-use crate::{Epoch, Time};
+use crate::{Epoch, Revision, Time};
 
 /// A VM that has a connection table on this host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +19,7 @@ pub(super) struct Resident {
 impl<I: RuleIndex> Agent<I> {
     pub(super) fn update_gates(&mut self, now: Time) {
         self.vm_deadline = None;
+        let closing_deadline = self.update_closing_deadline(now);
         if !self.index_replacements.is_empty() {
             self.actions.push_back(AgentAction::ReplaceIndexes(std::mem::take(&mut self.index_replacements)));
         }
@@ -28,7 +29,6 @@ impl<I: RuleIndex> Agent<I> {
         {
             return;
         }
-        let closing_deadline = self.session.as_ref().and_then(Session::get_closing_deadline);
         let has_lease = self.has_lease(now);
         let mut closed_count = 0;
         self.vms.settle(|id, vm| {
@@ -71,6 +71,14 @@ impl<I: RuleIndex> Agent<I> {
             self.actions.push_back(AgentAction::SetGates { lease_deadline, gates });
         }
         self.actions.extend(self.deferred_actions.drain(..));
+    }
+
+    /// A host that receives the required revision late gets half of its remaining lease to index it.
+    fn update_closing_deadline(&mut self, now: Time) -> Option<(Revision, Time)> {
+        let closing_deadline = self.session.as_ref().and_then(Session::get_closing_deadline);
+        self.below_floor_since = closing_deadline.map(|_| self.below_floor_since.unwrap_or(now));
+        let ((required, time), since) = closing_deadline.zip(self.below_floor_since)?;
+        Some((required, time.max((since + self.get_lease_deadline()) / 2)))
     }
 
     /// A table passes to a newer epoch only if one view shows both, which a reused VM id cannot.

@@ -153,6 +153,8 @@ pub struct Agent<I> {
     outage: report::OutageMeter,
     /// The earliest time at which a handoff or a wait for rules times out.
     vm_deadline: Option<Time>,
+    /// Since when only lagging gates have kept the host below its floor.
+    below_floor_since: Option<Time>,
     /// Changes of open gates that are not yet in an action.
     index_replacements: Vec<IndexReplacement<I>>,
     /// Gate changes that are not yet in an action. They follow those replacements.
@@ -187,6 +189,7 @@ impl<I: RuleIndex> Agent<I> {
             residents: BTreeMap::new(),
             outage: report::OutageMeter::new(now),
             vm_deadline: None,
+            below_floor_since: None,
             index_replacements: Vec::new(),
             gate_changes: Vec::new(),
             deferred_actions: Vec::new(),

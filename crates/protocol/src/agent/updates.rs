@@ -2,7 +2,7 @@
 
 use super::policies::PolicyUpdate;
 use super::{Agent, IndexReplacement, RuleIndex};
-use crate::lineage::Position;
+use crate::lineage::{Continuity, Position};
 use crate::messages::{ChainedEffect, Effect, EffectKind, HostState, PolicyAnnouncement, PolicySource, RuleChanges};
 use crate::{Revision, Time};
 
@@ -48,6 +48,7 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     fn apply_host_state(&mut self, effect: &Effect, state: &HostState, now: Time) {
+        self.abandon_lost_session(effect, state);
         let is_applicable = |own: Position| {
             (own.history, own.revision) <= (effect.history, effect.revision)
                 && !state.lineage.is_divergent(effect.history, own)
@@ -66,6 +67,18 @@ impl<I: RuleIndex> Agent<I> {
         removed_vms.iter().for_each(|id| self.discard_vm(id));
         self.set_views(&state.rules);
         self.apply_policies(&state.rules, previous_revision, now);
+    }
+
+    /// A session that has seen lost entries gets no lease once the log is verified without them.
+    fn abandon_lost_session(&mut self, effect: &Effect, state: &HostState) {
+        let is_lost = |own: Position| {
+            own.history == effect.history && own.era < effect.era && state.lineage.is_divergent(effect.history, own)
+        };
+        if state.lineage.continuity == Continuity::Verified && self.get_position().is_some_and(is_lost) {
+            self.adopt_session(effect.history, None);
+            // The log has reused the versions of the cached rules.
+            self.policies.enter_history(0);
+        }
     }
 
     fn apply_rule_changes(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {

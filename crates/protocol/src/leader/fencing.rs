@@ -125,7 +125,8 @@ impl Fencing {
             newest: revisions.last().copied().max(revocation.map(|(revision, _)| revision)).unwrap_or(oldest),
             has_received: progress.deliveries.get_received(host) >= oldest,
         });
-        let needs_expiry = revocation.is_some() || self.open_requests.contains_key(&host);
+        let blocks_recovery = awaited.is_some() && state.lineage.continuity == Continuity::Recovered;
+        let needs_expiry = revocation.is_some() || self.open_requests.contains_key(&host) || blocks_recovery;
         (awaited.is_some() || needs_expiry).then(|| LateHost {
             host,
             session,

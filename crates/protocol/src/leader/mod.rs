@@ -39,7 +39,7 @@ use self::watches::Watches;
 pub use self::watches::{ChangeTrace, Condition, LastHop, Resolution, WatchId};
 use crate::command::{Command, SessionRequest};
 use crate::lease::{ClusterSecret, FencerAction, FencerConfig, LeaseCommand, SetKind, WitnessToStore};
-use crate::lineage::Position;
+use crate::lineage::{Continuity, Position};
 use crate::messages::{Hello, HostBatch, HostEvent, RelayTiming, Report, StoreToRelay};
 use crate::state::{Effects, State};
 use crate::store::{RelayLinks, Replica, StoreAction};
@@ -306,8 +306,11 @@ impl Leader {
                 }
             }
             (HostEvent::Abandoned { position, lease }, _) => self.record_host_position(state, route, position, lease),
-            (HostEvent::Report(report), _) if state.is_divergent(report.get_position()) => {
+            (HostEvent::Report(report), host) if state.is_divergent(report.get_position()) => {
                 self.record_host_position(state, route, report.get_position(), Duration::ZERO);
+                if let Some(host) = host.filter(|_| self.get_suspension().is_none()) {
+                    self.deliveries.queue_state(host);
+                }
             }
             (HostEvent::Open(request), _) => self.handle_open(state, route, request, now),
             (HostEvent::End(session), Some(host)) => match state.is_session_live(host, session) {
@@ -435,6 +438,8 @@ impl Leader {
             match action {
                 FencerAction::Propose(command) => self.propose(Command::Lease(command)),
                 FencerAction::Send(link, message) => self.actions.push_back(StoreAction::SendToWitness(link, message)),
+                // After a recovery, a claim may be of lost entries, and a fenced host may hold the only proof of them.
+                FencerAction::Enforced { .. } if state.lineage.continuity == Continuity::Recovered => {}
                 FencerAction::Enforced { host, session, revision } if state.get_session_id(host) == Some(session) => {
                     self.acknowledgements.confirm_changes(host, revision, &[]);
                     self.resolve_watches(state, Some(LastHop::Fence(host)), &[], now);

@@ -44,7 +44,10 @@ impl Recoveries {
                 timer: ProposalTimer::default(),
             });
             // A target that has not renewed for a lease forwards nothing, so its report is not waited for.
-            if fencer.get_silence(migration.target, now).is_some_and(|silence| silence >= state.leases.get_lease()) {
+            if fencer
+                .get_silence(migration.target, now)
+                .is_some_and(|silence| silence >= state.leases.get_longest_lease())
+            {
                 recovery.deadline = now;
             }
             if recovery.is_due(state, reports, &id, migration, now) && recovery.timer.claim_proposal(now) {

@@ -107,7 +107,8 @@ impl Cluster {
         self.trace(node, format_args!("RELEASE {vm} to epoch {epoch}: {result:?}"));
         if result.is_ok() {
             self.count("hypervisor releases");
-            self.oracle.record_release(node, vm, epoch);
+            let session = self.get_process(node).agent.get_session_key();
+            self.oracle.record_release(node, session, vm, epoch);
         }
         self.drive_agent(node, |_, _| {});
         Some(result)

@@ -64,6 +64,11 @@ impl Cluster {
         self.replace_log(&tables, (era + 1) * TERMS_PER_ERA, Exit::PowerLoss);
     }
 
+    /// Returns whether the entries after `backup` made leases longer than any before. No log without them can outlast those.
+    pub fn has_longer_lease_than(&self, Backup(tables, _): &Backup) -> bool {
+        self.get_state().leases.get_longest_lease() > tables.leases.get_longest_lease()
+    }
+
     pub fn is_history_stopped(&self) -> bool {
         matches!(self.get_state().lineage.continuity, Continuity::Stopped(_))
     }

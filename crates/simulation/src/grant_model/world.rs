@@ -239,7 +239,7 @@ impl World {
                 let epoch = self.find_contacted_epoch(index).expect("the step was listed");
                 self.update_host(index, |host, oracle| {
                     if host.agent.release_for_cutover(&id, epoch, host.now).is_ok() {
-                        oracle.record_release(index, &id, epoch);
+                        oracle.record_release(index, host.agent.get_session_key(), &id, epoch);
                     }
                 });
             }

@@ -149,13 +149,12 @@ impl Oracle {
     }
 
     /// Call this before the agent's actions, which close the gate.
-    pub fn record_release(&mut self, process: ProcessId, vm: &Id, staged_epoch: Epoch) {
+    pub fn record_release(&mut self, process: ProcessId, session: Option<SessionKey>, vm: &Id, staged_epoch: Epoch) {
         let Datapath { gates, position, .. } = &self.datapaths[&process];
         let epoch =
             gates.get(vm).filter(|_| !self.truncations.is_removed(*position)).map(|published| published.gate.epoch);
         self.released_epochs.extend(epoch.filter(|&epoch| epoch < staged_epoch).map(|epoch| (vm.clone(), epoch)));
-        let session = self.datapaths[&process].report.as_ref().map(|report| report.session.id);
-        self.releasing_sessions.extend(session.map(|session| (vm.clone(), staged_epoch, session)));
+        self.releasing_sessions.extend(session.map(|session| (vm.clone(), staged_epoch, session.id)));
     }
 
     pub fn record_gates(

@@ -162,6 +162,7 @@ impl Run {
             }
             Kind::ForceExpiry if cluster.is_host_stopped(host) => cluster.force_expiry(host),
             Kind::LoseDisks => match self.backup.take() {
+                Some(backup) if cluster.has_longer_lease_than(&backup) => cluster.restore_backup(backup),
                 Some(backup) => cluster.lose_disks(backup),
                 None if cluster.random.random_bool(0.2) => cluster.lose_disks(cluster.take_backup()),
                 None => self.backup = Some(cluster.take_backup()),

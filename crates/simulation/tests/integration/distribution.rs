@@ -194,3 +194,15 @@ fn report_that_a_slower_relay_delivers_late_does_not_replace_a_newer_one() {
         scenario.wait_for(millis(100), staged);
     });
 }
+
+#[test]
+fn fetch_leaves_a_relay_that_answers_pings_but_reaches_no_store_node() {
+    run_scenario(Config::default(), |scenario| {
+        scenario.require_full_availability();
+        let relay = scenario.find_primary_relay(scenario.source).unwrap();
+        let revision = scenario.change_policy("web", Edit::Fetch);
+        scenario.wait_for_event(millis(10), "policy fetches");
+        scenario.block_receivers(relay, 0..3);
+        scenario.wait_for(Duration::from_secs(2), Condition::Acknowledged(revision));
+    });
+}

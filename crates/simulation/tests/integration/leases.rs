@@ -6,7 +6,7 @@ use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Condition;
 use epochwall_protocol::lease::LeaseCommand;
 use epochwall_simulation::cluster::{Cluster, Config, Fault, NodeId};
-use epochwall_simulation::workload::Edit;
+use epochwall_simulation::workload::{Edit, put_vm};
 
 use crate::scenario::*;
 
@@ -91,4 +91,35 @@ fn witness_that_missed_a_shorter_lease_does_not_prolong_it() {
             scenario.enforce_change("web", millis(1_000));
         });
     }
+}
+
+#[test]
+fn host_that_receives_its_floor_late_in_its_lease_still_gets_to_index_it() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, relays) = (scenario.source, scenario.list_relays());
+        scenario.require_full_availability();
+        scenario.block_senders(relays, source);
+        scenario.change_policy("web", Edit::Build);
+        let is_late = |cluster: &Cluster| {
+            cluster.find_agent(source).unwrap().get_lease_deadline() < cluster.read_clock(source) + LEASE / 5
+        };
+        scenario.run_until(LEASE, is_late).unwrap();
+        scenario.repair_all();
+        scenario.wait(LEASE);
+    });
+}
+
+#[test]
+fn host_that_still_renews_at_the_pace_of_a_longer_lease_is_not_silent() {
+    run_scenario(Config { lease: LEASE * 4, ..Config::default() }, |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        scenario.accept(put_vm("moved", &[]));
+        scenario.place("moved", source);
+        scenario.converge();
+        scenario.require_full_availability();
+        scenario.accept(Command::Lease(LeaseCommand::SetLease(LEASE / 10)));
+        scenario.inject(Fault::Blocked(source, target));
+        scenario.place("moved", target);
+        scenario.wait(LEASE * 2);
+    });
 }

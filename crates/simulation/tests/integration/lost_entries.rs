@@ -127,3 +127,43 @@ fn host_whose_fence_was_lost_does_not_forward_again() {
         });
     }
 }
+
+/// The first host has claimed a lost revision at the witnesses, or holds a lease from just before the loss.
+#[test]
+fn host_that_was_unreachable_during_the_recovery_still_proves_the_loss() {
+    for claims_lost_revision in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, backup) = (scenario.source, scenario.take_backup());
+            let relays = scenario.list_relays();
+            scenario.enforce_change("web", LEASE);
+            scenario.wait(if claims_lost_revision { LEASE / 2 } else { millis(0) });
+            scenario.inject_for(Fault::Isolated(source), LEASE * 3);
+            scenario.break_links(source, millis(1));
+            scenario.wait(millis(5));
+            // The new leader then reaches every relay at once, and raises a floor before the host is silent for a lease.
+            scenario.stop_nodes(relays, Exit::Crash);
+            scenario.lose_disks(backup);
+            scenario.list_dedicated_relays().for_each(|relay| scenario.repair(Fault::Stopped(relay, Exit::Crash)));
+            (0..3).for_each(|store| scenario.repair(Fault::Stopped(store, Exit::Crash)));
+            scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
+            let backup = scenario.take_backup();
+            scenario.restore_backup(backup);
+        });
+    }
+}
+
+#[test]
+fn agent_with_lost_entries_opens_a_new_session_if_its_host_was_verified_without_it() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, backup) = (scenario.source, scenario.take_backup());
+        scenario.enforce_change("web", LEASE);
+        scenario.inject(Fault::Isolated(source));
+        scenario.break_links(source, millis(1));
+        scenario.wait(millis(5));
+        scenario.lose_disks(backup);
+        scenario.inject(Fault::Duplicated(source));
+        scenario.wait_for_event(TIMEOUT, "sessions");
+        scenario.repair_all();
+        scenario.wait_for_gate(TIMEOUT, source);
+    });
+}
