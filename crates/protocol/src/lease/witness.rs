@@ -13,7 +13,7 @@ use super::feed::{
 };
 use super::sets::{Member, MemberTag, SetId, SetKind, SetStatus};
 use super::table::{Floor, HostTerms, Settings};
-use crate::lineage::Position;
+use crate::lineage::{Continuity, Position};
 use crate::{HistoryId, HostIndex, Revision, Time, add_drift_margin};
 
 /// The interval between a witness's status messages on each link.
@@ -69,6 +69,8 @@ pub struct Witness {
     /// When the approvals of a predecessor, or of an earlier history, have surely ended.
     inherited_end_at: Time,
     phase: WitnessPhase,
+    /// It has been registered in a verified log. Until then, it may lack floors that the store has lost.
+    has_every_floor: bool,
     table: Option<Table>,
     hosts: Vec<HostRecord>,
     divergent_claim: Option<(HostIndex, Position)>,
@@ -85,6 +87,7 @@ impl Witness {
             started_at: now,
             inherited_end_at: now,
             phase: WitnessPhase::Starting,
+            has_every_floor: false,
             table: None,
             hosts: Vec::new(),
             divergent_claim: None,
@@ -181,7 +184,7 @@ impl Witness {
             self.divergent_claim = Some((host, position));
             return None;
         }
-        let lease = table.settings.lease;
+        let lease = self.has_every_floor.then_some(table.settings.lease)?;
         let record = self.get_record_mut(host)?;
         // A replay must not make a host seem alive, or prolong the wait for it.
         if (claim, sent_at) <= record.newest_request {
@@ -212,8 +215,11 @@ impl Witness {
         let (claim, _) = record.newest_request;
         let floor = record.terms.floor;
         let approvals_end_at = if claim.session < floor.session { Time::ZERO } else { record.approvals_end_at };
-        let wait = approvals_end_at.max(self.inherited_end_at).saturating_sub(now);
-        HostAnswer { host, floor, claim, wait, silence: now.saturating_sub(record.heard_at.max(self.started_at)) }
+        let end_at = approvals_end_at.max(self.inherited_end_at);
+        // A host that holds a longer lease than the present one is not due to renew yet.
+        let lease = self.table.as_ref().map_or(Duration::MAX, |table| add_drift_margin(table.settings.lease));
+        let silent_since = record.heard_at.max(self.started_at).max(end_at.saturating_sub(lease));
+        HostAnswer { host, floor, claim, wait: end_at.saturating_sub(now), silence: now.saturating_sub(silent_since) }
     }
 
     fn apply_update(&mut self, update: &TableUpdate, now: Time) {
@@ -241,6 +247,7 @@ impl Witness {
             let ends = std::mem::take(&mut self.hosts).into_iter().map(|record| record.approvals_end_at);
             self.inherited_end_at = ends.fold(self.inherited_end_at, Time::max);
             self.phase = WitnessPhase::Starting;
+            self.has_every_floor = false;
         }
         for &(host, terms) in &update.hosts {
             if let Some(record) = self.get_record_mut(host) {
@@ -248,6 +255,8 @@ impl Witness {
             }
         }
         self.update_phase(&settings);
+        self.has_every_floor |=
+            self.phase == WitnessPhase::Active && settings.lineage.continuity == Continuity::Verified;
         let signer = settings.lease_secret.map(|secret| secret.create_signer());
         self.table = Some(Table { history, revision, settings, signer });
     }

@@ -1,6 +1,7 @@
 //! The tenants, the orchestrator and the hypervisors.
 
 use epochwall_protocol::command::{Command, Idempotency, Request};
+use epochwall_protocol::lineage::Continuity;
 use epochwall_protocol::state::Decision;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -47,9 +48,14 @@ impl Run {
     pub(super) fn perform_operation(&mut self) {
         self.operation_count += 1;
         let serial = self.operation_count;
+        let is_suspended = self.cluster.get_state().lineage.continuity != Continuity::Verified;
         let random = &mut self.cluster.random;
         // The first VM and the first policy are the busiest, so that operations on them overlap.
         let [policy, vm] = [POLICIES, VMS].map(|ids| ids[choose(random, &[0, 0, 0, 1, 1, 2])]);
+        // The API takes no write until the log is verified. A hypervisor's local call still works.
+        if is_suspended {
+            return drop(self.advance_placement(vm, policy));
+        }
         let edits = [(Edit::Patch, 8), (Edit::PatchAndRebuild, 6), (Edit::Build, 12), (Edit::Fetch, 1)];
         let edit = edits.choose_weighted(random, |(_, weight)| *weight).expect("the weights are positive").0;
         let policy_count = random.random_range(0..3);
