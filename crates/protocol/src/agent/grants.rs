@@ -41,7 +41,7 @@ pub(super) struct GrantTracker {
     /// The epoch at which this host alone may forward.
     pub permitted_epoch: Option<Epoch>,
     /// The newest epoch that this session has released.
-    released_epoch: Epoch,
+    pub released_epoch: Epoch,
     /// The gate opens only at this version or later, so that the VM's rules never step back.
     pub version_floor: Revision,
     /// The gate has been open under a lease since the last release.
@@ -63,7 +63,7 @@ pub(super) struct GrantTracker {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Transfer {
     pub epoch: Epoch,
-    peer: Peer,
+    pub peer: Peer,
     pub is_contacted: bool,
     pub released_at: Option<Time>,
     pub result: Option<HandoffResult>,
@@ -100,6 +100,19 @@ impl GrantTracker {
                 deadline.get_or_insert(if own.state == Staged { Time::ZERO } else { now + TABLE_DELIVERY_TIMEOUT });
             }
         }
+    }
+
+    /// Returns the revoked epoch of a target whose source was fenced during the staging. That target has the only copy of
+    /// the connection table. No other grant precedes the pending one, so its handoff permits only what the log would.
+    fn find_inherited_epoch(&self, view: &VmView) -> Option<Epoch> {
+        let [GrantView { epoch, state: Revoked, peer: None, .. }, GrantView { state: Pending, peer: Some(_), .. }] =
+            view.grants[..]
+        else {
+            return None;
+        };
+        let is_source_fenced = self.predecessors.values().any(|deadline| *deadline == Some(Time::ZERO));
+        let is_unused = self.permitted_epoch.is_none() && self.released_epoch < epoch;
+        (is_source_fenced && is_unused && self.newest_epoch == epoch).then_some(epoch)
     }
 
     pub fn is_staging(&self) -> bool {
@@ -213,7 +226,12 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Call this when the VM's view has changed.
     pub(super) fn follow_grants(&mut self, id: &Id, now: Time) {
-        let vm = &self.vms[id];
+        let vm = self.vms.get_mut(id).expect("the caller names a hosted VM");
+        if let Some(epoch) = vm.grants.find_inherited_epoch(&vm.view) {
+            // The release below hands the table on before any gate can open.
+            vm.grants.permitted_epoch = Some(epoch);
+            vm.grants.version_floor = vm.versions.get_current_version();
+        }
         let is_revoked = |epoch| vm.view.find_own_grant(epoch).is_none_or(|grant| grant.state == Revoked);
         if vm.grants.permitted_epoch.is_some_and(is_revoked) {
             self.release_epoch(id, now);
