@@ -45,6 +45,8 @@ pub struct Settings {
     pub seed: u64,
     pub host_count: usize,
     pub lease_ms: u64,
+    #[serde(default)]
+    pub are_clocks_slewed: bool,
     /// Whether the history has every fault that excuses a drop. Otherwise drops are only counted.
     pub are_faults_known: bool,
 }
@@ -182,6 +184,9 @@ pub struct Release {
     /// The staged epoch.
     pub epoch: u64,
     pub sent: Time,
+    /// When the call succeeded.
+    #[serde(default)]
+    pub confirmed: Option<Time>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -56,6 +56,9 @@ pub struct CheckOptions {
     /// Also step the nodes' wall clocks, by preloading this copy of libfaketimeMT.so.1
     #[arg(long, value_name = "FILE")]
     faketime_library: Option<PathBuf>,
+    /// Slew the nodes' clocks by 8.3% instead of stepping them
+    #[arg(long = "slew-clocks", requires = "faketime_library")]
+    are_clocks_slewed: bool,
     /// Seed of the load and the faults [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -78,8 +81,11 @@ pub fn run_check(binary: &Path, options: &CheckOptions) -> Result<Report> {
     let path = directory.join(HISTORY_FILE);
     ensure!(!path.exists(), "{} already exists; use a new --dir", path.display());
 
-    let clocks =
-        options.faketime_library.as_ref().map(|library| FakeClocks::create(library, &directory)).transpose()?;
+    let clocks = options
+        .faketime_library
+        .as_ref()
+        .map(|library| FakeClocks::create(library, &directory, options.are_clocks_slewed))
+        .transpose()?;
     let (manifest, cluster) = match &options.cluster {
         Some(cluster_directory) => (Manifest::read(cluster_directory)?, None),
         None => {
@@ -130,6 +136,7 @@ async fn record_history(
         seed,
         host_count,
         lease_ms,
+        are_clocks_slewed: options.are_clocks_slewed,
         are_faults_known: cluster.is_some() || options.expect_no_drops,
     };
     let (recorder, writer) = Recorder::create(path, settings)?;
@@ -147,7 +154,7 @@ async fn record_history(
         Some(cluster) => {
             let fault_count = options.faults.map_or((options.duration / SECONDS_PER_FAULT) as usize, usize::from);
             let run_load = load.run_during(inject_faults(cluster, &load, fault_kinds, fault_count, duration));
-            match clocks {
+            match clocks.filter(|_| !options.are_clocks_slewed) {
                 Some(clocks) => tokio::select! {
                     () = run_load => {}
                     Err(error) = clocks.step_continuously(manifest, &load) => return Err(error),

@@ -1,4 +1,7 @@
-//! Steps each node's wall clock with libfaketime, during all other faults. Monotonic clocks are left alone.
+//! Steps each node's wall clock with libfaketime, or slews its clocks, during all other faults.
+//!
+//! The library changes only what a process reads through libc, such as `Instant`. It would apply a step to a slewed
+//! monotonic clock too, so a run does one or the other.
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -7,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use epochwall_harness::cluster::{LocalCluster, Manifest, Node};
+use epochwall_harness::cluster::{LocalCluster, Manifest, Node, Role};
 use rand::Rng;
 
 use crate::history::{ClockStep, Record};
@@ -19,6 +22,8 @@ const STEP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_OFFSET_SECONDS: i64 = 20 * 86_400;
 const STEP_PROBABILITY: f64 = 0.1;
 const FAULTY_NODE_STEP_PROBABILITY: f64 = 0.5;
+/// chrony's default limit. Hosts run slow and the other nodes fast, which would make a lease outlast the wait for it.
+const SLEW_RATE: f64 = 1.0 / 12.0;
 const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
 /// libfaketime creates these files, followed by the pid, and a killed process leaves them behind.
 const SHARED_MEMORY_PREFIXES: [&str; 2] = ["faketime_shm_", "sem.faketime_sem_"];
@@ -28,20 +33,26 @@ pub struct FakeClocks {
     library: PathBuf,
     /// Holds each node's offset file.
     directory: PathBuf,
+    is_slewed: bool,
     earlier_leaked_files: HashSet<PathBuf>,
 }
 
 impl FakeClocks {
-    pub fn create(library: &Path, output_directory: &Path) -> Result<Self> {
+    pub fn create(library: &Path, output_directory: &Path, is_slewed: bool) -> Result<Self> {
         let library = library.canonicalize().with_context(|| format!("cannot find {}", library.display()))?;
         let directory = output_directory.canonicalize()?.join("clocks");
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        Ok(Self { library, directory, earlier_leaked_files: list_leaked_files() })
+        Ok(Self { library, directory, is_slewed, earlier_leaked_files: list_leaked_files() })
     }
 
     pub fn add_environment(&self, node: &mut Node) {
+        node.environment.insert("LD_PRELOAD".into(), self.library.display().to_string());
+        if self.is_slewed {
+            let rate = if node.role == Role::Agent { 1.0 - SLEW_RATE } else { 1.0 + SLEW_RATE };
+            node.environment.insert("FAKETIME".into(), format!("+0 x{rate:.4}"));
+            return;
+        }
         let variables = [
-            ("LD_PRELOAD", self.library.display().to_string()),
             ("FAKETIME_TIMESTAMP_FILE", self.directory.join(node.id.as_str()).display().to_string()),
             ("FAKETIME_CACHE_DURATION", STEP_INTERVAL.as_secs().to_string()),
             ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),

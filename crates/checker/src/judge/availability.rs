@@ -31,12 +31,17 @@ pub struct Outages {
     fleet_wide: Vec<Outage>,
     handoff_partitions: Vec<(Vec<Id>, Outage)>,
     probations: Vec<(Id, Time, Time)>,
+    lease_duration: Time,
     pub is_complete: bool,
 }
 
 impl Outages {
     pub fn new(history: &History) -> Self {
-        let mut outages = Self { is_complete: history.settings.are_faults_known, ..Self::default() };
+        let mut outages = Self {
+            is_complete: history.settings.are_faults_known,
+            lease_duration: history.settings.get_lease_duration(),
+            ..Self::default()
+        };
         let mut faults: Vec<_> = history.faults.iter().filter(|fault| fault.effect != Effect::Transparent).collect();
         faults.sort_by_key(|fault| (fault.effect == Effect::Duplicate, fault.start));
         for fault in faults {
@@ -134,8 +139,18 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], outages: &Outages, report: 
         let grant = vm.grants.get(&probe.get_open_reply()?.epoch)?;
         Some(OpenGate { sent: probe.sent, received: probe.received, grant })
     });
+    // A local release needs no store, so the target opens without the cutover call.
+    let released_gates = vm.grants.values().filter_map(|grant| {
+        let (sent, received) = (grant.may_open_from, grant.confirmed_release? + outages.lease_duration);
+        let source = &vm.grants[&grant.staging?.source_epoch].host;
+        (outages.is_healthy(source, sent, received) && outages.can_hand_off(source, &grant.host, sent, received))
+            .then_some(OpenGate { sent, received, grant })
+    });
     let mut gates_by_host = HashMap::<_, Vec<_>>::new();
-    confirmed_gates.chain(probed_gates).for_each(|gate| gates_by_host.entry(&gate.grant.host).or_default().push(gate));
+    confirmed_gates
+        .chain(released_gates)
+        .chain(probed_gates)
+        .for_each(|gate| gates_by_host.entry(&gate.grant.host).or_default().push(gate));
     gates_by_host.values_mut().for_each(|gates| gates.sort_by_key(|gate| gate.received));
     for probe in probes {
         let Some(gates) = gates_by_host.get(&probe.host) else { continue };

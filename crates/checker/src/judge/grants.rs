@@ -18,6 +18,7 @@ impl Grant {
             staging: None,
             may_open_from: sent,
             confirmed_open: None,
+            confirmed_release: None,
             may_close_from: NEVER,
             fenced_from: NEVER,
             table_epoch: revision,

@@ -42,6 +42,8 @@ pub struct Grant {
     pub may_open_from: Time,
     /// When a response confirmed that the gate is open.
     pub confirmed_open: Option<Time>,
+    /// When the source confirmed a local release to this grant.
+    pub confirmed_release: Option<Time>,
     /// When the call was sent that lets the host stop forwarding.
     pub may_close_from: Time,
     /// When a later placement or a deletion was first acknowledged.
@@ -123,6 +125,11 @@ impl Model {
             };
             if let Err((promise, reason)) = result {
                 report.add_violation(promise, commit.received, reason, write);
+            }
+        }
+        for release in &history.releases {
+            if let Some(grant) = model.vms.get_mut(&release.vm).and_then(|vm| vm.grants.get_mut(&release.epoch)) {
+                grant.confirmed_release = release.confirmed;
             }
         }
         for vm in model.vms.values_mut() {

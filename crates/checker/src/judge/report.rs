@@ -155,6 +155,9 @@ impl fmt::Display for Report {
         let Self { settings, counts, duration_seconds, longest_recovery_ms, .. } = self;
         let Settings { host_count, lease_ms, seed, unix_time_ms, .. } = settings;
         writeln!(output, "Run:         {duration_seconds} s, {host_count} hosts, lease {lease_ms} ms, seed {seed}")?;
+        if settings.are_clocks_slewed {
+            writeln!(output, "             with slewed clocks")?;
+        }
         writeln!(output, "Time 0:      {unix_time_ms} ms of Unix time")?;
         writeln!(output, "Faults:      {}", format_counts(&self.faults))?;
         writeln!(output, "             {} in all; the longest recovery took {longest_recovery_ms} ms", counts.faults)?;

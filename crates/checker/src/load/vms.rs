@@ -183,8 +183,9 @@ impl Driver<'_> {
             announce_step(MigrationStep::Release).await;
             let (vm, sent) = (self.vm.id.clone(), load.recorder.read_clock());
             let result = self.probe_during(agent.release_vm(&vm, epoch)).await;
+            let confirmed = result.is_ok().then(|| load.recorder.read_clock());
             if !result.is_err_and(|error| error.get_status().is_some_and(|status| status < 500)) {
-                load.recorder.append(Record::Release(Release { vm, epoch, sent }));
+                load.recorder.append(Record::Release(Release { vm, epoch, sent, confirmed }));
             }
             load.pause(MEAN_PRECOPY_TIME, &mut self.random).await;
         }

@@ -135,7 +135,7 @@ impl History {
     }
 
     pub fn add_release(&mut self, sent: Time) {
-        self.releases.push(Release { vm: create_id("vm"), epoch: 5, sent });
+        self.releases.push(Release { vm: create_id("vm"), epoch: 5, sent, confirmed: Some(sent + 10) });
     }
 
     /// Asserts that the judge finds violations of exactly these promises.

@@ -179,3 +179,15 @@ fn a_reused_id_inherits_neither_connections_nor_epochs() {
         });
     }
 }
+
+#[test]
+fn a_release_opens_the_target_within_a_lease_without_a_cutover() {
+    for (sent, failed_node, expected) in [(3511, "store", &[P6][..]), (3510, "store", &[]), (3511, "a", &[])] {
+        assert_doctored(expected, |history| {
+            history.writes.truncate(5);
+            history.add_release(2500);
+            history.add_fault(failed_node, 2400, 4000);
+            history.add_probe(sent, "b", create_packet(81), DROPPED, CLOSED);
+        });
+    }
+}
