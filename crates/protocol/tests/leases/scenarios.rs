@@ -86,6 +86,21 @@ fn a_silent_host_is_expired_only_once_something_waits() {
 }
 
 #[test]
+fn a_new_session_is_not_expired_for_the_silence_of_its_predecessor() {
+    let mut world = World::start(3, 3, 4);
+    world.witnesses.iter_mut().for_each(|witness| witness.is_cut_from_hosts = true);
+    world.run_for(2 * LEASE_MS);
+    world.hosts[0].session = None;
+    world.run_for(100);
+    let session = world.hosts[0].session;
+    world.hosts[0].needs_expiry = true;
+    world.run_for(LEASE_MS / 2);
+    assert!(session.is_some() && world.hosts[0].session == session);
+    world.run_for(LEASE_MS);
+    assert_ne!(world.hosts[0].session, session);
+}
+
+#[test]
 fn a_new_agent_expires_no_live_session_but_a_revocation_expires_one_without_relays() {
     let mut world = World::start(4, 3, 4);
     world.hosts[0].needs_expiry = true;

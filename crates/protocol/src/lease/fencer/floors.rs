@@ -144,10 +144,17 @@ impl HostTracker {
     }
 
     /// Returns the floor that the host is due, and whether it is early: only the cap on such floors allows it.
-    fn choose_floor(&self, context: &Context, late: &LateHost, blame: Option<Blame>) -> Option<(Floor, bool)> {
+    /// `session_age` bounds the silence, which the witnesses count from the host's previous session.
+    fn choose_floor(
+        &self,
+        context: &Context,
+        late: &LateHost,
+        blame: Option<Blame>,
+        session_age: Duration,
+    ) -> Option<(Floor, bool)> {
         let Context { table, sets, now, .. } = *context;
         let lease = table.get_lease();
-        let silence = self.get_silence(sets, lease, now).unwrap_or_default();
+        let silence = self.get_silence(sets, lease, now).unwrap_or_default().min(session_age);
         let bar = (Floor::from_barred_session(late.session), false);
         if silence >= lease {
             return Some(bar);
@@ -164,6 +171,11 @@ impl HostTracker {
             // A higher floor would end no lease sooner. It would outrun a host that is catching up.
             let is_catching_up = self.progress > unmet.progress && now < unmet.seen_at + lease;
             return (unmet.is_fenced && !is_catching_up).then_some((floor, false));
+        }
+        // A leader that hears no witnesses may hear no hosts either, and could not confirm a fence.
+        let is_recent = |answer: &Answer| (now < answer.received_at + FLOOR_DELAY.max(lease / 4)).then_some(());
+        if self.find_quorum_value(sets, (), is_recent).is_none() && !table.is_on_probation(late.host) {
+            return None;
         }
         // A host that has just met a floor gets the time to renew.
         let since = awaited.since.max(self.met_at).max(blame.since);
@@ -185,6 +197,8 @@ pub(super) struct Floors {
     /// The hosts whose floors have risen since the last query.
     raised_hosts: Vec<HostIndex>,
     query_at: Time,
+    /// When each host's session last changed in this term.
+    session_change_times: BTreeMap<HostIndex, Time>,
 }
 
 impl Floors {
@@ -229,8 +243,10 @@ impl Floors {
             input.late_hosts.iter().filter(is_at_risk).count() <= get_early_floor_limit(input.session_count);
         let mut floors = Vec::new();
         for late in input.late_hosts {
+            let changed_at = self.session_change_times.get(&late.host);
+            let session_age = changed_at.map_or(Duration::MAX, |&time| context.now.saturating_sub(time));
             if let Some(tracker) = self.hosts.get_mut(&late.host)
-                && let Some((floor, is_early)) = tracker.choose_floor(context, late, blame)
+                && let Some((floor, is_early)) = tracker.choose_floor(context, late, blame, session_age)
                 && (allows_early_floors || !is_early)
                 && floor > context.table.get_floor(late.host)
                 && claim_proposal(&mut tracker.proposed_at, context.now)
@@ -276,8 +292,9 @@ impl Floors {
         }
     }
 
-    pub fn forget_host(&mut self, host: HostIndex) {
+    pub fn forget_host(&mut self, host: HostIndex, now: Time) {
         self.hosts.remove(&host);
+        self.session_change_times.insert(host, now);
     }
 
     pub fn force_expiry(&mut self, host: HostIndex, session: SessionId) {

@@ -124,11 +124,21 @@ impl Membership {
         self.installing_since.is_some_and(|since| (now - since).as_millis() % 1000 < PROPOSAL_TIMEOUT.as_millis())
     }
 
-    pub fn update_sets(&mut self, context: &mut Context, input: &FencerInput, witness_limit: usize) {
+    /// `is_store_set_used` returns whether most hosts renew at the store nodes.
+    pub fn update_sets(
+        &mut self,
+        context: &mut Context,
+        input: &FencerInput,
+        witness_limit: usize,
+        is_store_set_used: impl Fn() -> bool,
+    ) {
         let Context { table, now, .. } = *context;
         self.retire_sets(context, input);
         let store_plan = self.plan_store_set(table, input.voters, now);
-        let dedicated_plan = self.plan_dedicated_set(table, witness_limit, now);
+        // Witnesses that only the store nodes cannot hear may be all that the hosts reach.
+        let is_safe =
+            |members: &Vec<Member>| !members.is_empty() || get_set_size(witness_limit) == 0 || is_store_set_used();
+        let dedicated_plan = self.plan_dedicated_set(table, witness_limit, now).filter(is_safe);
         let mut ready_plan = None;
         for (kind, plan, full_size) in [
             (SetKind::Dedicated, dedicated_plan, get_set_size(witness_limit)),

@@ -141,6 +141,9 @@ struct Blame {
     steady_since: Time,
 }
 
+/// Each witness's latest approval ages, with their arrival time.
+type ApprovalAges = BTreeMap<MemberTag, (Time, Arc<Vec<u32>>)>;
+
 #[derive(Clone, Debug)]
 pub struct Fencer {
     config: FencerConfig,
@@ -149,8 +152,7 @@ pub struct Fencer {
     probation: Probation,
     blame: Option<Blame>,
     ticked_at: Time,
-    /// Each witness's latest approval ages, with their arrival time.
-    approval_ages: BTreeMap<MemberTag, (Time, Arc<Vec<u32>>)>,
+    approval_ages: ApprovalAges,
     age_query_at: Time,
     /// The members of the table's sets, and their tags.
     sets: (Vec<Vec<Member>>, Vec<Vec<MemberTag>>),
@@ -183,7 +185,9 @@ impl Fencer {
         self.blame = input.can_blame_hosts.then_some(blame);
         self.update_tags(table);
         let context = &mut Context { table, sets: &self.sets.1, actions: &mut self.actions, now };
-        self.membership.update_sets(context, input, self.config.witness_limit);
+        let is_store_set_used =
+            || 2 * count_store_set_users(&self.sets.1, table, &self.approval_ages) >= input.session_count;
+        self.membership.update_sets(context, input, self.config.witness_limit, is_store_set_used);
         self.floors.update_hosts(context, input);
         if !self.membership.is_installing(now) {
             self.floors.raise_floors(context, input, self.blame);
@@ -237,7 +241,7 @@ impl Fencer {
     }
 
     pub fn handle_session_end(&mut self, host: HostIndex) {
-        self.floors.forget_host(host);
+        self.floors.forget_host(host, self.ticked_at);
     }
 
     /// Bars the session, and expires it after the longest lease even without the witnesses' confirmation.
@@ -278,6 +282,15 @@ impl Fencer {
             self.sets = (members.cloned().collect(), compute_tags(table));
         }
     }
+}
+
+/// Returns the number of hosts that a store node has approved within the last lease. `tags` are those of the table's sets.
+fn count_store_set_users(tags: &[Vec<MemberTag>], table: &LeaseTable, approval_ages: &ApprovalAges) -> usize {
+    let store_tags = table.list_sets().iter().zip(tags).filter(|(set, _)| set.kind == SetKind::Store);
+    let reports = store_tags.flat_map(|(_, tags)| tags).filter_map(|tag| approval_ages.get(tag));
+    let is_recent = |(_, age): &(usize, &u32)| age.checked_sub(1).is_some_and(|age| AGE_UNIT * age < table.get_lease());
+    let hosts = reports.flat_map(|(_, ages)| ages.iter().enumerate().filter(is_recent)).map(|(host, _)| host);
+    hosts.collect::<BTreeSet<_>>().len()
 }
 
 fn compute_tags(table: &LeaseTable) -> Vec<Vec<MemberTag>> {
