@@ -86,7 +86,7 @@ impl Oracle {
     }
 
     pub fn record_accepted(&mut self, revision: Revision, request: &Request, outcome: Outcome, now: Time) {
-        if matches!(request.command, Command::OpenSession { .. }) {
+        if matches!(request.command, Command::OpenSession { .. } | Command::VerifyHistory { .. }) {
             self.truncations.record_service();
         }
         let result = self.ledger.record(revision, request, outcome);
@@ -149,13 +149,12 @@ impl Oracle {
     }
 
     /// Call this before the agent's actions, which close the gate.
-    pub fn record_release(&mut self, process: ProcessId, vm: &Id, staged_epoch: Epoch) {
+    pub fn record_release(&mut self, process: ProcessId, session: Option<SessionKey>, vm: &Id, staged_epoch: Epoch) {
         let Datapath { gates, position, .. } = &self.datapaths[&process];
         let epoch =
             gates.get(vm).filter(|_| !self.truncations.is_removed(*position)).map(|published| published.gate.epoch);
         self.released_epochs.extend(epoch.filter(|&epoch| epoch < staged_epoch).map(|epoch| (vm.clone(), epoch)));
-        let session = self.datapaths[&process].report.as_ref().map(|report| report.session.id);
-        self.releasing_sessions.extend(session.map(|session| (vm.clone(), staged_epoch, session)));
+        self.releasing_sessions.extend(session.map(|session| (vm.clone(), staged_epoch, session.id)));
     }
 
     pub fn record_gates(
@@ -358,10 +357,10 @@ impl Oracle {
 
         self.forwarded_epochs.insert((vm.clone(), epoch));
         require!(self.truncations.may_forward(*position), "P5: {prefix} at {position:?}, which the serving log lacks");
+        require!(other_host.is_none(), "P3: {prefix}, and so does {other_host:?}");
         if self.truncations.has_open_loss() {
             return Ok(());
         }
-        require!(other_host.is_none(), "P3: {prefix}, and so does {other_host:?}");
         let live = self.ledger.sessions.get(host).map(|&id| SessionKey { history: self.ledger.history, id });
         let is_removed = self.truncations.is_removed(*position);
         require!(
