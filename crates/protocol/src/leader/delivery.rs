@@ -142,8 +142,12 @@ impl Deliveries {
     }
 
     pub fn handle_timeout(&mut self, replica: &Replica, routes: &mut Routes, now: Time) {
+        let mut has_evicted_entry = false;
         while let Some((_, (revision, attempt_count))) = pop_due(&mut self.hedge_timers, now) {
-            let Some(entry) = replica.effects.find_entry(revision) else { continue };
+            let Some(entry) = replica.effects.find_entry(revision) else {
+                has_evicted_entry = true;
+                continue;
+            };
             let host_count = entry.effects.iter().map(|addressed| addressed.hosts.len()).sum();
             // A host that is already late has its own timer, and says nothing about the usual delay.
             let is_late = |host: &HostIndex| self.received[*host as usize] < revision && !self.is_retransmitting(*host);
@@ -161,6 +165,12 @@ impl Deliveries {
                 continue;
             }
             late_hosts.into_iter().for_each(|host| self.hedge_host(replica, routes, host, now));
+        }
+        // The log no longer says which hosts that entry was for.
+        for host in 0..if has_evicted_entry { self.received.len() as HostIndex } else { 0 } {
+            if !self.is_current(replica, host) && !self.is_retransmitting(host) {
+                self.hedge_host(replica, routes, host, now);
+            }
         }
         while let Some((due_at, host)) = pop_due(&mut self.retransmission_timers, now) {
             if self.retransmissions[host as usize].due_at == Some(due_at) {

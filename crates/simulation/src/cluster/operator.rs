@@ -41,7 +41,8 @@ impl Cluster {
     pub fn restore_backup(&mut self, Backup(tables, oracle): Backup) {
         let history = (self.get_state().revision / HISTORY_SPACING + 1) * HISTORY_SPACING;
         let leases = self.get_state().leases.clone();
-        if !self.get_state().list_dedicated_witnesses().eq(tables.list_dedicated_witnesses()) {
+        let has_same_set = self.get_state().list_dedicated_witnesses().eq(tables.list_dedicated_witnesses());
+        if !has_same_set || self.get_count("disk losses") > 0 {
             self.list_dedicated_witnesses().for_each(|witness| self.restart_node(witness, Exit::Crash));
         }
         let mut tables = State::from(tables).start_history(history);
@@ -67,6 +68,11 @@ impl Cluster {
     /// Returns whether the entries after `backup` made leases longer than any before. No log without them can outlast those.
     pub fn has_longer_lease_than(&self, Backup(tables, _): &Backup) -> bool {
         self.get_state().leases.get_longest_lease() > tables.leases.get_longest_lease()
+    }
+
+    pub fn is_log_verified(&self) -> bool {
+        let lineage = &self.get_state().lineage;
+        lineage.continuity == Continuity::Verified && lineage.get_era() == get_era(self.raft.term)
     }
 
     pub fn is_history_stopped(&self) -> bool {

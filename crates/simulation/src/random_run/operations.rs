@@ -1,7 +1,6 @@
 //! The tenants, the orchestrator and the hypervisors.
 
 use epochwall_protocol::command::{Command, Idempotency, Request};
-use epochwall_protocol::lineage::Continuity;
 use epochwall_protocol::state::Decision;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -48,7 +47,7 @@ impl Run {
     pub(super) fn perform_operation(&mut self) {
         self.operation_count += 1;
         let serial = self.operation_count;
-        let is_suspended = self.cluster.get_state().lineage.continuity != Continuity::Verified;
+        let is_suspended = !self.cluster.is_log_verified();
         let random = &mut self.cluster.random;
         // The first VM and the first policy are the busiest, so that operations on them overlap.
         let [policy, vm] = [POLICIES, VMS].map(|ids| ids[choose(random, &[0, 0, 0, 1, 1, 2])]);

@@ -206,3 +206,15 @@ fn fetch_leaves_a_relay_that_answers_pings_but_reaches_no_store_node() {
         scenario.wait_for(Duration::from_secs(2), Condition::Acknowledged(revision));
     });
 }
+
+#[test]
+fn effect_whose_entry_has_left_the_effect_log_is_replaced_by_a_whole_state() {
+    run_scenario(Config { effect_log_limit_bytes: 0, ..Config::default() }, |scenario| {
+        let source = scenario.source;
+        let relay = scenario.find_primary_relay(source).unwrap();
+        scenario.inject(Fault::Blocked(relay, source));
+        let revision = scenario.change_policy("web", Edit::Patch);
+        scenario.change_policy("db", Edit::Patch);
+        scenario.wait_for(millis(100), Condition::Acknowledged(revision));
+    });
+}
