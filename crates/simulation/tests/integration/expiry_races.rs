@@ -207,11 +207,14 @@ fn answer_from_before_a_floor_does_not_confirm_it() {
         let witnesses = scenario.list_dedicated_witnesses();
         scenario.inject(Fault::Isolated(source));
         scenario.wait(LEASE + millis(500));
-        scenario.block_senders(witnesses.clone(), leader);
         let revision = scenario.change_policy("web", Edit::Patch);
+        scenario.inject(Fault::StalledProposals(leader));
         scenario.wait_for_event(millis(500), "floor proposals");
+        scenario.block_senders(witnesses.clone(), leader);
+        scenario.wait(millis(100));
         witnesses.clone().for_each(|witness| scenario.block_senders(0..3, witness));
-        scenario.wait(millis(20));
+        scenario.repair(Fault::StalledProposals(leader));
+        scenario.wait(millis(50));
         witnesses.clone().for_each(|witness| scenario.repair(Fault::Blocked(witness, leader)));
         connect_source_to(scenario, witnesses);
         assert!(scenario.get_gate("vm").is_some() && !scenario.is_resolved(&Condition::Acknowledged(revision)));
