@@ -17,7 +17,7 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connector::LimitedConnector;
@@ -84,6 +84,8 @@ pub(crate) struct Node {
     last_failure: Mutex<Option<Instant>>,
     /// Lets all requests that are outstanding on this node share one probe.
     probe_lock: tokio::sync::Mutex<()>,
+    /// Lets them share its timeout too.
+    silence: Notify,
     pool_waiters: Semaphore,
 }
 
@@ -101,6 +103,7 @@ impl Node {
             shortest_exchange: Mutex::new(MAX_PROBE_TIMEOUT),
             last_failure: Mutex::default(),
             probe_lock: tokio::sync::Mutex::default(),
+            silence: Notify::new(),
             pool_waiters: Semaphore::new(MAX_POOL_WAITER_COUNT),
         })
     }
@@ -136,6 +139,13 @@ impl Node {
     /// Returns once the node has been silent, or has led without a majority, for `timeout_factor` probe
     /// timeouts. A write may rightly wait for many seconds, so its own duration says nothing.
     pub async fn wait_until_silent(&self, http: &HttpClient, timeout_factor: u32) {
+        tokio::select! {
+            () = self.probe_until_timeout(http, timeout_factor) => self.silence.notify_waiters(),
+            () = self.silence.notified(), if timeout_factor == 1 => {}
+        }
+    }
+
+    async fn probe_until_timeout(&self, http: &HttpClient, timeout_factor: u32) {
         let probe = || async {
             let _guard = self.probe_lock.lock().await;
             while self.last_response.lock().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL) {

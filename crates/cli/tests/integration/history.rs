@@ -81,6 +81,8 @@ fn a_host_alone_proves_a_loss_and_a_new_history_ends_the_stop() {
     let old_disk = cluster.snapshot_disk("store-0").unwrap();
     cluster.get_operator().send("PATCH /v1/policies/acme.web", json!({"add": [create_rule(22)]})).expect(200);
     power_off(&cluster, &["store-0"]);
+    cluster.kill_node("relay-0").unwrap();
+    cluster.restart_node("relay-0", RestartDisk::Current).unwrap();
     cluster.kill_node("host-1").unwrap();
     cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
     wait_for_suspension(&cluster, "host-0 holds revision");
@@ -99,6 +101,18 @@ fn a_host_alone_proves_a_loss_and_a_new_history_ends_the_stop() {
         cluster.is_forwarded("host-0", "acme-vm", 80) && !cluster.is_forwarded("host-0", "acme-vm", 22)
     });
     revoke_rules(&cluster);
+}
+
+#[test]
+fn a_relay_proves_the_loss_of_a_write_that_reached_no_host() {
+    let cluster = start_cluster(1, 0);
+    let old_disk = cluster.snapshot_disk("store-0").unwrap();
+    cluster.get_operator().send("PUT /v1/policies/acme.unattached", json!({"rules": []})).expect(200);
+    // The leader states its position with its pings, and the API does not report what a relay has read.
+    std::thread::sleep(Duration::from_millis(LEASE_MS));
+    power_off(&cluster, &["store-0"]);
+    cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
+    wait_for_suspension(&cluster, "relay-0 holds revision");
 }
 
 #[test]

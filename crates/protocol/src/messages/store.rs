@@ -25,6 +25,8 @@ pub enum StoreToRelay {
         history: HistoryId,
         term: Term,
     },
+    /// The end of the leader's log. It follows each ping, so that relays can prove the loss of entries without effects.
+    Position(Position),
     Deliver(Vec<Delivery>),
     Directory(Arc<Directory>),
     /// `message` is an encoded [`RelayToAgent::Body`](super::RelayToAgent::Body), which all of its readers share.
@@ -53,8 +55,8 @@ pub enum RelayToStore {
     Hello(Hello),
     Hosts(HostBatch),
     Fetch(BodyKey),
-    /// Tells a leader that the relay follows one of a later history or era.
-    LaterLeader(Position),
+    /// The last position that a leader has stated. Or, to a leader of an earlier history or era, that of a later one.
+    Position(Position),
     /// The relay has a link to a store node that has led an earlier history.
     EarlierStore,
 }

@@ -170,6 +170,7 @@ impl Relay {
                 let notices = self.stores.list_era_notices(link).into_iter();
                 self.actions.extend(notices.map(|(link, notice)| RelayAction::SendToStore(link, notice)));
             }
+            StoreToRelay::Position(position) => self.stores.record_position(link, position),
             StoreToRelay::Leading { history, term } => self.follow_leader(link, history, term, now),
             // Effects are committed, whichever leader sent them.
             StoreToRelay::Deliver(deliveries) => {
@@ -277,6 +278,8 @@ impl Relay {
         }
         let hello = Hello { history, term, location: self.config.location.clone(), capacity: self.config.capacity };
         self.actions.push_back(RelayAction::SendToStore(link, RelayToStore::Hello(hello)));
+        let position = self.stores.get_position().map(RelayToStore::Position);
+        self.actions.extend(position.map(|position| RelayAction::SendToStore(link, position)));
         self.batcher = ReportBatcher::default();
         for slot in 0..self.hosts.len() as Slot {
             let Some(is_primary) = self.fanout.get_role(slot) else { continue };

@@ -26,6 +26,8 @@ pub(super) struct StoreLinks {
     leader_link: Option<LinkId>,
     history: HistoryId,
     term: Term,
+    /// The last one that a leader has stated.
+    position: Option<Position>,
 }
 
 impl StoreLinks {
@@ -57,6 +59,16 @@ impl StoreLinks {
         is_newest
     }
 
+    pub fn record_position(&mut self, link: LinkId, position: Position) {
+        if self.leader_link == Some(link) {
+            self.position = Some(position);
+        }
+    }
+
+    pub fn get_position(&self) -> Option<Position> {
+        self.position
+    }
+
     pub fn get_leader_link(&self) -> Option<LinkId> {
         self.leader_link
     }
@@ -73,7 +85,7 @@ impl StoreLinks {
         let led_era = self.links.get(&link).and_then(|store| store.led_era).filter(|&led| led < (history, era));
         let Some((led_history, _)) = led_era else { return Vec::new() };
         let leader_link = self.leader_link.filter(|_| led_history < history);
-        let notice = (link, RelayToStore::LaterLeader(Position { history, era, revision: 0 }));
+        let notice = (link, RelayToStore::Position(Position { history, era, revision: 0 }));
         leader_link.map(|link| (link, RelayToStore::EarlierStore)).into_iter().chain([notice]).collect()
     }
 

@@ -132,6 +132,12 @@ impl StoreNode {
             let relay_count = self.relays.count_dedicated_relays(now);
             let create_ping = |link| StoreAction::SendToRelay(link, StoreToRelay::Ping { relay_count });
             self.actions.extend(self.relays.list_links().map(create_ping));
+            // During a suspension, the relays keep the position from before it, for any later leader.
+            if let Some((_, replica)) = self.get_leader().filter(|(leader, _)| leader.get_suspension().is_none()) {
+                let message = StoreToRelay::Position(replica.get_position());
+                self.actions
+                    .extend(self.relays.list_links().map(|link| StoreAction::SendToRelay(link, message.clone())));
+            }
         }
         if let (Some(leader), Some(replica)) = (&mut self.leader, &self.replica) {
             leader.handle_timeout(replica, &self.relays, &self.voters, now);
@@ -226,7 +232,7 @@ impl StoreNode {
                 }
                 leader.handle_host_batch(replica, link, batch, now);
             }
-            (RelayToStore::LaterLeader(position), Some((leader, replica))) => {
+            (RelayToStore::Position(position), Some((leader, replica))) => {
                 leader.verification.record_position(&replica.state, &relay.id, position);
             }
             (RelayToStore::EarlierStore, Some((leader, replica))) => {

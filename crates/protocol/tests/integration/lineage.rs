@@ -282,7 +282,7 @@ fn a_replaced_history_stops_and_grants_no_lease() {
     let mut world = World::start();
     let (position, session) = (world.get_state().get_position(), world.get_state().get_session_id(0).unwrap());
     assert!(world.renew(0, session, position));
-    world.send(RelayToStore::LaterLeader(Position { history: 1000, era: 0, revision: 0 }));
+    world.send(RelayToStore::Position(Position { history: 1000, era: 0, revision: 0 }));
     world.run_for(LEASE / 10);
     assert!(world.is_stopped() && !world.renew(0, session, position));
 }
