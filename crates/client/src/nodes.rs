@@ -32,8 +32,10 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_ROUND_TRIP_COUNT: u32 = 5;
 /// Added to that time, for the node's scheduling delays.
 const PROBE_MARGIN: Duration = Duration::from_millis(100);
-/// The limit of that sum, which also applies to a node that has not answered yet.
-const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(750);
+/// The limit of that sum. It also applies to a node that has not answered yet, or has recently seemed silent.
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(900);
+/// A node that seems silent more often than this is overloaded, and repeating its calls would add to the load.
+const HEDGE_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a failed node is passed over, even if another node names it as the leader.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
 /// The number of requests to one node that wait in the pool for a connection. Any others wait in [`Node::send_request`].
@@ -86,6 +88,7 @@ pub(crate) struct Node {
     probe_lock: tokio::sync::Mutex<()>,
     /// Lets them share its timeout too.
     silence: Notify,
+    last_silence: Mutex<Option<Instant>>,
     pool_waiters: Semaphore,
 }
 
@@ -104,6 +107,7 @@ impl Node {
             last_failure: Mutex::default(),
             probe_lock: tokio::sync::Mutex::default(),
             silence: Notify::new(),
+            last_silence: Mutex::default(),
             pool_waiters: Semaphore::new(MAX_POOL_WAITER_COUNT),
         })
     }
@@ -140,7 +144,11 @@ impl Node {
     /// timeouts. A write may rightly wait for many seconds, so its own duration says nothing.
     pub async fn wait_until_silent(&self, http: &HttpClient, timeout_factor: u32) {
         tokio::select! {
-            () = self.probe_until_timeout(http, timeout_factor) => self.silence.notify_waiters(),
+            () = self.probe_until_timeout(http, timeout_factor) => {
+                if self.last_silence.lock().replace(Instant::now()).is_none_or(|time| time.elapsed() >= HEDGE_INTERVAL) {
+                    self.silence.notify_waiters();
+                }
+            }
             () = self.silence.notified(), if timeout_factor == 1 => {}
         }
     }
@@ -163,8 +171,11 @@ impl Node {
         };
         loop {
             sleep(PROBE_INTERVAL).await;
-            let probe_timeout = PROBE_MARGIN + *self.shortest_exchange.lock() * PROBE_ROUND_TRIP_COUNT;
-            if timeout(probe_timeout.min(MAX_PROBE_TIMEOUT).saturating_mul(timeout_factor), probe()).await.is_err() {
+            let probe_timeout = match *self.last_silence.lock() {
+                Some(time) if time.elapsed() < HEDGE_INTERVAL => MAX_PROBE_TIMEOUT,
+                _ => MAX_PROBE_TIMEOUT.min(PROBE_MARGIN + *self.shortest_exchange.lock() * PROBE_ROUND_TRIP_COUNT),
+            };
+            if timeout(probe_timeout.saturating_mul(timeout_factor), probe()).await.is_err() {
                 return;
             }
         }
