@@ -155,7 +155,7 @@ impl fmt::Display for Proof {
         write!(
             formatter,
             "the store has stopped, because {node} holds revision {revision} of history {history}, which its log lacks; \
-             unless a newer cluster has replaced this one, stop every store node, and start a new history \
+             unless a newer cluster has replaced this one, stop every store node and witness, and start a new history \
              with `epochwall store init --from-data-directory` or `--from-backup`"
         )
     }

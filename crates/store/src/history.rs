@@ -67,7 +67,7 @@ fn choose_history_id(tables: &Tables, unix_time_us: u64) -> HistoryId {
 
 /// Only a refused connection proves that a node is stopped. A machine that does not answer may be cut off and running.
 fn check_nodes_stopped(tables: &Tables, options: &RestoreOptions) -> anyhow::Result<()> {
-    // Dedicated witnesses may keep running, because the new leader waits until they confirm its history.
+    // Dedicated witnesses accept no connections. The new leader waits until they confirm its history.
     let sets = tables.leases.list_sets().iter();
     let members = sets
         .filter(|set| set.kind != SetKind::Dedicated && set.status != SetStatus::Stopped)

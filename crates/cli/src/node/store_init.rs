@@ -35,7 +35,7 @@ pub struct InitArgs {
     /// How long a host may forward without contact, and so how long a silent host delays a change [default: 5000]
     #[arg(long, value_parser = clap::value_parser!(u64).range(500..=600_000))]
     lease_ms: Option<u64>,
-    /// Restore this backup as a new history. First stop every store node of the old cluster
+    /// Restore this backup as a new history. First stop every store node and witness of the old cluster
     #[arg(long, group = "source", value_name = "FILE")]
     from_backup: Option<PathBuf>,
     /// Like --from-backup, from the data directory of a stopped store node

@@ -111,6 +111,10 @@ impl Verification {
             self.record_position(state, id, position);
             if (position.history, position.era) == (state.history, state.lineage.get_era()) {
                 self.witnesses.entry((id.clone(), status.address.clone())).or_insert(now);
+                // The backup may predate this witness's set.
+                if state.lineage.continuity == Continuity::Restored {
+                    self.lease_end = self.lease_end.max(now + status.inherited_wait.min(add_drift_margin(MAX_LEASE)));
+                }
             }
         }
         // A host that only the lost entries knew has no id here.

@@ -7,6 +7,7 @@ use epochwall_protocol::leader::{Condition, LeaderConfig, Suspension};
 use epochwall_protocol::lease::*;
 use epochwall_protocol::lineage::{Continuity, Position, Proof, TERMS_PER_ERA};
 use epochwall_protocol::messages::*;
+use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig};
 use epochwall_protocol::state::State;
 use epochwall_protocol::store::{EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
 use epochwall_protocol::timing::LEADER_TICK_INTERVAL;
@@ -305,6 +306,35 @@ fn a_restore_outlasts_the_longer_lease_that_a_host_reports() {
     assert!(!world.is_watch_resolved);
     world.run_for(LEASE / 5);
     assert!(world.is_watch_resolved);
+}
+
+#[test]
+fn a_restore_outlasts_the_approvals_of_witnesses_that_the_backup_lacks() {
+    let mut world = World::start();
+    world.commit(Command::Lease(LeaseCommand::SetLease(3 * LEASE)));
+    world.run_for(LEASE / 10);
+    assert!(world.renew(0, world.get_state().get_session_id(0).unwrap(), world.get_state().get_position()));
+    world.elect(Fixture::new().state.start_history(1000).into(), RECOVERY_TERM);
+    world.run_for(3 * LEASE);
+    assert!(!world.is_watch_resolved);
+    world.run_for(LEASE / 5);
+    assert!(world.is_watch_resolved);
+}
+
+#[test]
+fn a_relay_tells_the_leaders_of_two_histories_about_each_other() {
+    let location = Location { address: String::new(), failure_domain: String::new(), zone: None };
+    let mut relay = Relay::new(RelayConfig { location, capacity: 10, body_cache_limit_bytes: 0 });
+    for (link, history) in [(0, 1), (1, 1000)] {
+        relay.handle_store_link_opened(link, parse_id(&format!("store-{link}")), Time::ZERO);
+        relay.handle_store_message(link, StoreToRelay::Leading { history, term: TERM }, Time::ZERO);
+    }
+    relay.handle_store_message(0, StoreToRelay::Ping { relay_count: 1 }, Time::ZERO);
+    let actions: Vec<_> = std::iter::from_fn(|| relay.poll_action(Time::ZERO)).collect();
+    assert!(actions.iter().any(|action| matches!(action, RelayAction::SendToStore(1, RelayToStore::EarlierStore))));
+    assert!(actions.iter().any(|action| {
+        matches!(action, RelayAction::SendToStore(0, RelayToStore::Position(Position { history: 1000, .. })))
+    }));
 }
 
 #[test]

@@ -76,8 +76,6 @@ fn data_directory_replays_to_the_state_of_the_backup() {
             File::options().write(true).open(directory.join(name)).unwrap().set_len(length.as_u64().unwrap()).unwrap();
         }
     });
-    assert_eq!(check_responses(&cluster, &expected, &[]), expected["keyed_patch"]["revision"]);
-
     let token = expected["operator_token"].as_str().unwrap();
     cluster.get_operator().run(&format!("cluster backup backup --token {token}")).expect(0, "wrote");
     let [replayed, released] = [cluster.get_directory().join("backup"), get_data_path("backup")]
@@ -90,6 +88,13 @@ fn data_directory_replays_to_the_state_of_the_backup() {
     let witnesses = released.leases.list_sets().last().unwrap();
     assert!(replayed.leases.list_sets().iter().any(|set| set.members == witnesses.members));
     assert_eq!(Value::from_iter(witnesses.members.iter().map(|witness| witness.id.as_str())), expected["witnesses"]);
+
+    // The node has no mark, so it serves requests only once the sessions of the absent hosts are fenced.
+    cluster
+        .get_operator()
+        .run(&format!("cluster fence-witnesses {} --confirm-stopped --token {token}", witnesses.id))
+        .expect(0, "fenced");
+    assert_eq!(check_responses(&cluster, &expected, &[]), expected["keyed_patch"]["revision"]);
 }
 
 #[test]
