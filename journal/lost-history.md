@@ -28,25 +28,30 @@ A proof can arrive after an acknowledgement, so the leader suspends service unti
 
 | Who may forward under lost entries | What ends it |
 |---|---|
-| A host whose session the log knows | It reports the new era, which it takes only from a log that contains its position; or it is expired through the witnesses |
-| A host whose session only the lost entries knew, on the old leader's lease | One lease after the election |
-| The same, on witness leases | A witness with a floor table of the new era refuses divergent positions. One lease after a majority has one |
-| A verified host that later meets a relay with lost entries | That relay lacks the host's era, and does not serve it |
+| A host whose session the log knows | The era's first entry is a change that every session holds. A host enters the era only through a whole state whose lineage contains its position; or it is fenced |
+| A host whose session only the lost entries knew | Each renewal carries the era, and a witness with the new table refuses divergent ones. One lease after a majority of each set has that table |
+| A verified host that later gets a delayed effect of a lost entry | It ignores effects of any other era |
+| A host that fetches a body which a relay cached from a lost entry | A body's key includes the era of its revision |
+
+Relays without a log first had no proof at all: 500 lost writes to an unattached policy went unnoticed, although the revocation was rightly enforced. The leader now states its position with each ping.
 
 The cost is one lease without writes after a power loss of a majority. Sessions do not open meanwhile, since a restarted agent would forward under rules from before a lost
 revocation. Leases are renewed, since withholding them drops traffic in the common case of intact disks.
+
+After a stop, witnesses approve the last era that served again, since no acknowledged change is newer than its lost entries.
 
 The stop is a log entry, judged when it is applied. So a deposed leader that mistakes a later era for a loss stops nothing.
 
 Hosts are less trusted than relays, and a position is easy to forge. A host is believed only during a suspension, or if it has had no session since one.
 
-Not covered: the lost entries replaced a majority of the witnesses, the old ones have restarted, and the new ones and every affected host are cut off.
+Not covered: the lost entries replaced a majority of the witnesses, the old ones have restarted, and the new ones and every affected host are cut off. Nor can the relays of an upgraded
+release, which answer nothing, prove a loss.
 
 ## Restores
 
-- The backup cannot know a lease that a later restore raised. Waiting the maximum, 600 s, at every restore was rejected. `init` waits for the longer of the two leases that it knows,
-  and agents report their last lease. All sessions of a history have one duration, so one report covers the cut-off hosts.
+- The backup cannot know a lease that a later restore raised. Waiting the maximum, 600 s, at every restore was rejected. The leader waits for the longest lease that it knows,
+  agents report their last lease, and witnesses their last approvals. One report covers the cut-off hosts that had the same lease.
 - The history id was `max(time, revision + 2^40)`. For a backup of a restored history that is the same id at each restore for 12 days, even with a correct clock. It is now the time
   whenever that is ahead. With a clock that was stepped back, no local rule can know the other restore's id, so the agents' positions stop the store, and the next id starts beyond them.
   Changing the id in a running store would have made that automatic, at the price of a second way for a history to start.
-- A refused connection proves a node stopped; a timeout does not, and needs the operator's attestation. Backups now list the store nodes.
+- A refused connection proves a node stopped; a timeout does not, and needs the operator's attestation. The store nodes' addresses come from their witness set.

@@ -165,12 +165,13 @@ fn store_service_matches_the_golden_file() {
             timings: vec![(63, RelayTiming { queue_us: 45, host_us: 46, batch_us: 47 })],
         }),
         RelayToStore::Fetch(create_key(POLICY, 48)),
-        RelayToStore::LaterLeader(POSITION),
+        RelayToStore::Position(POSITION),
         RelayToStore::EarlierStore,
     ];
     let replies = [
         StoreToRelay::Ping { relay_count: 49 },
         StoreToRelay::Leading { history, term },
+        StoreToRelay::Position(POSITION),
         StoreToRelay::Deliver(vec![Delivery { effect: build_effect(), targets: vec![(50, 51)] }]),
         StoreToRelay::Directory(build_directory()),
         StoreToRelay::Body { key: create_key(POLICY, 52), is_found: true, message: "body".into() },
