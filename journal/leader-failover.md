@@ -33,7 +33,15 @@ Rejected: stepping down sooner, which would depose a leader whenever its followe
 `epochwall bench fleet --workload`, with the `steady` scenario on 50 hosts and five faults of `store_leader`, 6 s apart. Each figure is the slowest change around one fault, in ms.
 The three kinds ran at the same time on a shared 32-core machine, so the figures are rough.
 
-TABLE
+| Build, load average | Without a fault | Killed | Paused | Cut off |
+|---|---|---|---|---|
+| 6bbaf7d, 29 | 6 to 37 | 478 to 548 | 1,015 to 1,254 | 1,774 to 1,862 |
+| Unlimited hedging, 42 | 12 to 70 | 45 to 105 | 336 to 503 | 345 to 517 |
+| Unlimited hedging, 137 to 168, two runs | 102 to 4,312 | 135 to 1,045 | 468 to 1,089 | 520 to 4,647 |
+| Final, 96 to 107, three runs | 30 to 171 | 70 to 430 | 407 to 957 | 445 to 893 |
+
+Each fault cost exactly one term. The second and later rows also have the new distribution protocol. The goals are not shown on an idle machine.
 
 With the whole cluster and the client on two cores beside 16, 28 or 40 spinning processes, no run had an election, nor did any at 6bbaf7d. From 28 on, both releases are past their capacity, with or
 without hedging. At 16, the new protocol fell behind in five of seven runs with unlimited hedging and in one of four without any, and 6bbaf7d in neither of two; the other load on those cores varied.
+That comparison was not repeated with the limit.

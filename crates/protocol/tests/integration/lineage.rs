@@ -9,7 +9,7 @@ use epochwall_protocol::lineage::{Continuity, Position, Proof, TERMS_PER_ERA};
 use epochwall_protocol::messages::*;
 use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig};
 use epochwall_protocol::state::State;
-use epochwall_protocol::store::{EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
+use epochwall_protocol::store::{EFFECT_LOG_LIMIT_BYTES, EffectLog, StoreAction, StoreNode};
 use epochwall_protocol::timing::LEADER_TICK_INTERVAL;
 use epochwall_protocol::{HostIndex, LinkId, Location, Term, Time};
 
@@ -276,6 +276,24 @@ fn a_late_lost_session_gets_no_lease_and_stops_the_history_unless_its_host_is_ve
         assert_eq!(world.is_stopped(), is_stop_expected, "host {host}");
         assert!(!world.renew(host, lost.revision, lost), "it lacks the changes that were acknowledged meanwhile");
     }
+}
+
+#[test]
+fn a_reused_revision_has_another_body_key_than_the_lost_one() {
+    let survived = World::start().get_state().clone();
+    let [lost_key, reused_key] = [TERM, RECOVERY_TERM].map(|term| {
+        let mut state = survived.clone();
+        let _ = state.apply(term, None);
+        let mut effects = EffectLog::new(&state, EFFECT_LOG_LIMIT_BYTES);
+        let (_, changed) = state.apply(term, Some(put_policy("acme.web", [5]).into()));
+        effects.record_entry(&state, &changed);
+        match &effects.find_entry(state.revision).unwrap().effects[0].effect.kind {
+            EffectKind::Rules(changes) => changes.policies[0].body.clone(),
+            other => panic!("expected rule changes, got {other:?}"),
+        }
+    });
+    assert_eq!(lost_key.revision, reused_key.revision);
+    assert_ne!(lost_key, reused_key, "a relay would serve the lost body from its cache");
 }
 
 #[test]

@@ -26,7 +26,9 @@ fn store_stops_once_a_host_shows_a_lost_change_however_late() {
             scenario.enforce_change("web", LEASE);
             if is_isolated {
                 scenario.inject_for(Fault::Isolated(source), LEASE * 3);
-                // Its relays forget its report with its links.
+                // The relays would otherwise prove the loss at once.
+                let relays = scenario.list_relays();
+                relays.for_each(|relay| scenario.inject_for(Fault::Stopped(relay, Exit::Crash), millis(500)));
                 scenario.break_links(source, millis(1));
                 scenario.wait(millis(5));
             }
@@ -41,30 +43,19 @@ fn store_stops_once_a_host_shows_a_lost_change_however_late() {
 }
 
 #[test]
-fn cached_body_of_a_lost_entry_does_not_stand_for_the_entry_that_reuses_its_revision() {
+fn store_stops_once_a_relay_shows_a_lost_change_that_no_host_holds() {
     run_scenario(Config { relay_count: 1, ..Config::default() }, |scenario| {
-        let (source, backup) = (scenario.source, scenario.take_backup());
-        for _ in 0..40 {
-            let revision = scenario.change_policy("db", Edit::Patch);
-            scenario.accept(put_vm("vm", &["db"]));
-            scenario.wait(millis(20));
-            assert!(scenario.get_gate("vm").unwrap().1 >= revision);
-            scenario.accept(put_vm("vm", &[]));
-        }
-        // No host is left to prove the loss.
+        let backup = scenario.take_backup();
+        scenario.accept(put_vm("vm", &["db"]));
+        scenario.wait(millis(200));
         let hosts = scenario.list_hosts();
         scenario.stop_nodes(hosts, Exit::Crash);
         scenario.wait(millis(5));
         scenario.lose_disks(backup);
         scenario.repair_all();
-        scenario.wait_for_gate(TIMEOUT, source);
-        for _ in 0..40 {
-            for policies in [&["db"][..], &[]] {
-                scenario.change_policy("db", Edit::Patch);
-                scenario.accept(put_vm("vm", policies));
-                scenario.wait(millis(20));
-            }
-        }
+        scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
+        let backup = scenario.take_backup();
+        scenario.restore_backup(backup);
     });
 }
 
