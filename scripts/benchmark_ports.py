@@ -17,9 +17,16 @@ from pathlib import Path
 
 from testbed.classbench import convert_to_box, format_indexed_rule_set, generate_frames, load_rules
 from testbed.cluster import Cluster, add_binary_option, create_rule
-from testbed.filters import VM_ADDRESSES, FilteredLink, create_agent_link, create_bridge_link, translate_rules
+from testbed.filters import (
+    VM_ADDRESSES,
+    FilteredLink,
+    create_agent_link,
+    create_bridge_link,
+    declare_every_ipv4_address,
+    translate_rules,
+)
 from testbed.generator import FrameGenerator
-from testbed.namespaces import Namespace, open_testbed, wait_until
+from testbed.namespaces import Namespace, check_condition, open_testbed, wait_until
 
 NEW_FLOW_COUNT = 1_000_000
 STEP_DURATION_S, RATE_FACTOR, FIRST_RATE = 0.5, 1.15, 1000
@@ -54,6 +61,7 @@ def measure_packet_rate(link: FilteredLink, generator: FrameGenerator) -> float:
             time.sleep(0.05)
             best_rate = max(best_rate, (count_delivered(link) - initial_count) / STEP_DURATION_S)
             if best_rate < offered_rate / RATE_FACTOR**3:
+                check_condition(best_rate > FIRST_RATE / 2, f"only {best_rate} packets/s were delivered")
                 return best_rate
             is_far_from_limit = offered_rate < COARSE_STEP_LIMIT and best_rate * STEP_DURATION_S >= 0.999 * sent_count
             offered_rate *= RATE_FACTOR ** (4 if is_far_from_limit else 1)
@@ -78,12 +86,14 @@ def main() -> None:
         frames = generate_frames([convert_to_box(rule) for rule in rules], NEW_FLOW_COUNT)
         rules.append(IPERF_RULE)
         indexed_rule_set = format_indexed_rule_set([convert_to_box(rule) for rule in rules])
+        cluster = Cluster(testbed, arguments.binary)
         links = {
-            "epochwall": create_agent_link(Cluster(testbed, arguments.binary), rules, "taskset", "-c", filter_core)[0],
+            "epochwall": create_agent_link(cluster, rules, "taskset", "-c", filter_core)[0],
             "nftables, rule list": create_bridge_link(testbed, "list", translate_rules(rules)),
             "nftables, interval sets": create_bridge_link(testbed, "sets", indexed_rule_set),
             "unfiltered bridge": create_bridge_link(testbed, "bridge"),
         }
+        declare_every_ipv4_address(cluster)
         for link in links.values():
             steer_packets(link.host, "uplink", filter_core)
             steer_packets(link.host, "tap0", filter_core)

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from testbed.classbench import convert_to_box, generate_frames, load_rules
 from testbed.cluster import Cluster, add_binary_option, create_rule
-from testbed.filters import VM_ADDRESSES, VM_ID, VM_MAC, FilteredLink, create_agent_link
+from testbed.filters import VM_ADDRESSES, VM_ID, VM_MAC, FilteredLink, create_agent_link, declare_every_ipv4_address
 from testbed.generator import FrameGenerator
 from testbed.namespaces import check_condition, open_testbed
 
@@ -70,6 +70,7 @@ def main() -> None:
             threading.Thread(target=hold_descriptors, args=(notify_socket,), daemon=True).start()
         cluster = Cluster(testbed, arguments.binary)
         link, host = create_agent_link(cluster, [*rules, PING_RULE])
+        declare_every_ipv4_address(cluster)
         # Ports are attached again in order of id, so the measured one is the last.
         for index in range(arguments.idle_ports):
             vm, tap, uplink = f"idle-{index}", f"idle-tap{index}", f"idle-uplink{index}"

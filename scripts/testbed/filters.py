@@ -61,6 +61,11 @@ def create_agent_link(cluster: Cluster, rules: list[Rule], *launcher: Argument) 
     return link, host
 
 
+def declare_every_ipv4_address(cluster: Cluster) -> None:
+    """A port drops ingress frames for an address that its VM lacks, and ClassBench rules name arbitrary ones."""
+    cluster.call_api("PATCH", f"vms/{VM_ID}", {"addresses": ["0.0.0.0/0", VM_ADDRESSES[6]]})
+
+
 def create_bridge_link(testbed: Testbed, label: str, rule_set: str | None = None) -> FilteredLink:
     link = create_link(testbed, label, testbed.create_namespace(label))
     link.host.run_ip(
