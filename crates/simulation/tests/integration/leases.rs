@@ -6,7 +6,7 @@ use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Condition;
 use epochwall_protocol::lease::LeaseCommand;
 use epochwall_simulation::cluster::{Cluster, Config, Fault, NodeId};
-use epochwall_simulation::workload::Edit;
+use epochwall_simulation::workload::{Edit, put_vm};
 
 use crate::scenario::*;
 
@@ -77,4 +77,49 @@ fn oracle_notices_a_lease_that_is_measured_on_slewed_clocks() {
         scenario.run_for(LEASE * 2).is_err_and(|violation| violation.starts_with("P2") || violation.starts_with("P5"))
     };
     assert!((0..20).any(is_violated));
+}
+
+#[test]
+fn witness_that_missed_a_shorter_lease_does_not_prolong_it() {
+    for index in 0..3 {
+        run_scenario(Config::default(), |scenario| {
+            let (source, witness) = (scenario.source, scenario.list_witness_members()[index]);
+            scenario.block_senders(0..3, witness);
+            scenario.accept(Command::Lease(LeaseCommand::SetLease(LEASE / 10)));
+            scenario.wait(LEASE * 2);
+            scenario.inject(Fault::Isolated(source));
+            scenario.enforce_change("web", millis(1_000));
+        });
+    }
+}
+
+#[test]
+fn host_that_receives_its_floor_late_in_its_lease_still_gets_to_index_it() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, relays) = (scenario.source, scenario.list_relays());
+        scenario.require_full_availability();
+        scenario.block_senders(relays, source);
+        scenario.change_policy("web", Edit::Build);
+        let is_late = |cluster: &Cluster| {
+            cluster.find_agent(source).unwrap().get_lease_deadline() < cluster.read_clock(source) + LEASE / 5
+        };
+        scenario.run_until(LEASE, is_late).unwrap();
+        scenario.repair_all();
+        scenario.wait(LEASE);
+    });
+}
+
+#[test]
+fn host_that_still_renews_at_the_pace_of_a_longer_lease_is_not_silent() {
+    run_scenario(Config { lease: LEASE * 4, ..Config::default() }, |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        scenario.accept(put_vm("moved", &[]));
+        scenario.place("moved", source);
+        scenario.converge();
+        scenario.require_full_availability();
+        scenario.accept(Command::Lease(LeaseCommand::SetLease(LEASE / 10)));
+        scenario.inject(Fault::Blocked(source, target));
+        scenario.place("moved", target);
+        scenario.wait(LEASE * 2);
+    });
 }

@@ -99,3 +99,62 @@ fn restore_outlasts_the_leases_of_a_witness_set_that_is_newer_than_its_backup() 
         scenario.enforce_change("web", TIMEOUT);
     });
 }
+
+#[test]
+fn host_whose_fence_was_lost_does_not_forward_again() {
+    for witness_count in [0, 3] {
+        run_scenario(Config { witness_count, ..Config::default() }, |scenario| {
+            let (source, target, backup) = (scenario.source, scenario.target, scenario.take_backup());
+            scenario.inject(Fault::Isolated(source));
+            scenario.place("vm", target);
+            scenario.wait_for_gate(LEASE * 2, target);
+            scenario.lose_disks(backup);
+            scenario.repair_all();
+            scenario.wait(LEASE * 4);
+            assert!(scenario.is_history_stopped());
+            assert_eq!(find_host(scenario, "vm"), (witness_count > 0).then_some(target));
+            let backup = scenario.take_backup();
+            scenario.restore_backup(backup);
+        });
+    }
+}
+
+/// The first host has claimed a lost revision at the witnesses, or holds a lease from just before the loss.
+#[test]
+fn host_that_was_unreachable_during_the_recovery_still_proves_the_loss() {
+    for claims_lost_revision in [false, true] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, backup) = (scenario.source, scenario.take_backup());
+            let relays = scenario.list_relays();
+            scenario.enforce_change("web", LEASE);
+            scenario.wait(if claims_lost_revision { LEASE / 2 } else { millis(0) });
+            scenario.inject_for(Fault::Isolated(source), LEASE * 3);
+            scenario.break_links(source, millis(1));
+            scenario.wait(millis(5));
+            // The new leader then reaches every relay at once, and raises a floor before the host is silent for a lease.
+            scenario.stop_nodes(relays, Exit::Crash);
+            scenario.lose_disks(backup);
+            scenario.list_dedicated_relays().for_each(|relay| scenario.repair(Fault::Stopped(relay, Exit::Crash)));
+            (0..3).for_each(|store| scenario.repair(Fault::Stopped(store, Exit::Crash)));
+            scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
+            let backup = scenario.take_backup();
+            scenario.restore_backup(backup);
+        });
+    }
+}
+
+#[test]
+fn agent_with_lost_entries_opens_a_new_session_if_its_host_was_verified_without_it() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, backup) = (scenario.source, scenario.take_backup());
+        scenario.enforce_change("web", LEASE);
+        scenario.inject(Fault::Isolated(source));
+        scenario.break_links(source, millis(1));
+        scenario.wait(millis(5));
+        scenario.lose_disks(backup);
+        scenario.inject(Fault::Duplicated(source));
+        scenario.wait_for_event(TIMEOUT, "sessions");
+        scenario.repair_all();
+        scenario.wait_for_gate(TIMEOUT, source);
+    });
+}
