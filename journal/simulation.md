@@ -24,8 +24,48 @@ takes only whether a command was accepted, and the epochs that were issued.
 - Callers wait on every node that believes that it leads, and take the first acknowledgement.
 - A gate that forwards outside its host's live session fails at once, before any change makes it wrong. This catches most lease
   mutations without the further coincidence of a second host or a change.
+- Each report and each lease request is checked against the gates: every version that an open gate lacks must be in a lagging range, or above the claim.
+- An upload's rules come from its author, by digest, and not from the chunks that were logged.
+- A restore or a disk loss removes entries. Hosts may follow them until the log is verified, opens a session or acknowledges a change.
+  Between a disk loss and then, only P3's single forwarder is checked, because revisions are issued twice.
 
-## Bugs found
+## Bugs found in the protocol with stateless relays and direct witnesses
+
+The simulation was ported after that protocol was written, and was its first fault test. Each fix has a scenario, and a mutation that
+shows the scenario failing without it.
+
+| Bug | How it showed | Fix |
+|---|---|---|
+| One update removed a VM and staged it again. The agent created the new connection table, and then dropped it. | P5 in 6 of 1,000 seeds | Gates and tables are published between two effects that change views. |
+| After a disk loss, the store nodes' restarted witnesses renewed a host whose fence was lost, while its successor also forwarded. It lasted until the restore. | Suspected while writing the oracle, then scripted: P3 | A witness approves only once it has been registered in a verified log. Without dedicated witnesses, traffic now resumes a lease later after a total power loss. |
+| A recovery took a witness's record of a claim from the lost era, or a floor, for the host's confirmation. The host then counted as verified, so its proof of the loss was ignored. | No convergence in 2 of 100,000 seeds | A recovery takes only a report or an expiry. |
+| An agent with lost entries, whose host a second agent had verified, never gave up its session. | No convergence in 1 of 100,000 | It abandons a session that a verified log lacks, with its cached rules. |
+| After the lease was cut from 10 s to 2 s, hosts that still renewed every 3.3 s counted as silent and were barred. | P6 in 5 of 100,000 | Silence counts from when a host's own lease is down to the present duration. |
+| A host that received its floor in the last third of its lease closed the gate at once, without the few milliseconds for a fetch. | P6 in 2 of 100,000 | It gets half of what remains. |
+| A fetch stayed with a relay that answered pings but reached no store node, until the floor closed the gate. | P6 in 1 of 100,000 | Each repeat takes the other relay. |
+| An entry left the effect log before its hedge timer fired, so a lost effect was never sent again. | No convergence in 1 of 100,000, with an empty effect log | The leader then checks every host. |
+| A source's recovery waited a lease for a target that had already been silent for one. | A scenario's limit of two leases | It does not wait for such a target. |
+
+Two holes cannot be closed by a log that lacks the entries. The seeds therefore do not drop those entries unannounced, and the manual states both.
+
+| Lost from the log | Result | Now |
+|---|---|---|
+| A witness set, in a restore | A host that is cut off with the newer set forwards after the new history has acknowledged a change (scripted) | The restore's first step stops every witness. |
+| An entry that raised the longest lease | A host outlasts the suspension (1 of 100,000 seeds) | A restore takes `--lease-ms`. A disk loss has no such step, so the seeds turn it into a restore. |
+
+Other kinds of failure were the simulator's:
+
+| Symptom | Cause |
+|---|---|
+| No host forwards a staged VM | Its hypervisor had released it to a target that then died, where the source must not resume; or the releasing process had not reported its session yet. |
+| Two hosts forward after a disk loss | The simulated callers placed VMs while the log was unverified. The API holds such calls back. |
+| A lease outlasts a restore | The simulated operator judged from a log that had lost a witness set whether to stop the witnesses. |
+
+RUNS
+
+## Bugs found in the first protocol
+
+Its relays held replicas and were the witnesses. This section and the next four describe it.
 
 No run of the unmodified machines has broken P1 to P5. All five bugs cost availability. Each has a scripted test that fails
 without its fix.
@@ -109,7 +149,7 @@ change to the simulator, and needed scripts.
 
 ## Exhaustive search
 
-`check_grant_model` starts with one VM forwarding on the first host. It explores every order of commits, relay progress, index
+`check_grant_model` starts with one VM forwarding on the first host. It explores every order of commits, deliveries of effects, index
 builds, handoffs, hypervisor releases and timeouts, with deletion and id reuse. It checks P1 to P5 in every state, and convergence in
 every state that has no internal step left. There is one leader, and reports reach it at once.
 
@@ -124,14 +164,8 @@ every state that has no internal step left. There is one leader, and reports rea
 | 3 | 2 | 0 | 0 | 102,267 | 9 s | 0 |
 | 3 | 2 | 1 | 0 | 7,558,141 | 582 s | 0 |
 
-These ran on 3 threads of an overloaded 32-core machine, at commit 8d1f53b. Each further command multiplies the states by 20 to 130,
+These searched the first protocol, on 3 threads of an overloaded 32-core machine, at commit 8d1f53b. Each further command multiplies the states by 20 to 130,
 because states with different logs never merge. Three hosts with three placements did not finish in 15 minutes.
 
 The machines do not implement `Hash`, so an agent is identified by its `Debug` text, without two message counters. The first
 search never ended: a timeout step stayed enabled for a deleted VM, and advanced the clock forever.
-
-## A floor for a host that the table does not list
-
-The lease model needs such a host to have the floor "table revision + 1", and `WitnessRole` uses 0. They are equivalent. Hosts are
-never removed, and a listed host without a session does get revision + 1. An unlisted host therefore had no session up to that
-revision, and each of its sessions passes either floor.
