@@ -30,13 +30,16 @@ pub(super) struct Pacer {
 impl Pacer {
     /// Returns how many more paced updates may be sent now.
     pub fn get_capacity(&self) -> usize {
-        let window = MIN_WINDOW + self.get_window_range().saturating_sub(self.reduction_steps / STEPS_PER_UPDATE);
+        let (smallest, largest) = self.get_window_bounds();
+        let window = largest.saturating_sub(self.reduction_steps / STEPS_PER_UPDATE).max(smallest);
         window.saturating_sub(self.in_flight.len())
     }
 
-    /// Returns by how much the largest window exceeds the smallest.
-    fn get_window_range(&self) -> usize {
-        ((self.idle_round_trip.as_micros() / UPDATE_INTERVAL.as_micros()) as usize).saturating_sub(MIN_WINDOW)
+    /// Returns the smallest and the largest window. On a network whose delay varies, half of the round trips look queued
+    /// at any window, so the smallest grows with the round trip too.
+    fn get_window_bounds(&self) -> (usize, usize) {
+        let largest = (self.idle_round_trip.as_micros() / UPDATE_INTERVAL.as_micros()) as usize;
+        ((largest / 2).max(MIN_WINDOW), largest.max(MIN_WINDOW))
     }
 
     pub fn is_idle(&self) -> bool {
@@ -63,11 +66,12 @@ impl Pacer {
     /// are no longer than the path itself.
     pub fn acknowledge_update(&mut self, link: LinkId, now: Time) {
         let Some(sent_at) = self.remove_update(link) else { return };
+        let (smallest, largest) = self.get_window_bounds();
         self.reduction_steps = match now.saturating_sub(sent_at) > 2 * self.idle_round_trip {
             true => self.reduction_steps + 1,
             false => self.reduction_steps.saturating_sub(1),
         }
-        .min(self.get_window_range() * STEPS_PER_UPDATE);
+        .min((largest - smallest) * STEPS_PER_UPDATE);
     }
 
     pub fn expire_updates(&mut self, now: Time) {
@@ -102,8 +106,8 @@ mod tests {
         let idle_round_trip = Duration::from_millis(1);
         let (mut pacer, mut now) = (Pacer::default(), Time::ZERO);
         (0..1000).for_each(|_| pacer.record_idle_round_trip(idle_round_trip));
-        // The path serves one update per `service_time`, so it holds 20, then 200, then 1 without queueing.
-        for (service_micros, expected_windows) in [(50, 32..=50), (5, 95..=100), (1000, MIN_WINDOW..=MIN_WINDOW)] {
+        // The path serves one update per `service_time`, so it holds 33, then 200, then 1 without queueing.
+        for (service_micros, expected_windows) in [(30, 55..=80), (5, 95..=100), (1000, 49..=50)] {
             let service_time = Duration::from_micros(service_micros);
             for _ in 0..2000 {
                 (0..pacer.get_capacity()).for_each(|_| pacer.add_update(0, now));
