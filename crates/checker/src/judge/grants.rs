@@ -79,8 +79,16 @@ impl VmModel {
                 self.revoke_grants(write, commit, epoch);
                 self.grants.insert(epoch, create_grant(host, epoch));
             }
-            (Operation::Prepare { target }, staging) if staging.is_none_or(|staging| staging.is_recovered()) => {
-                let source_epoch = latest_epoch.ok_or((Promise::P3, "the VM was not placed"))?;
+            (Operation::Prepare { target }, staging) => {
+                // A second migration implies a recovery of the source, whether or not anything showed it.
+                if let Some(staging) = staging.filter(|staging| !staging.is_recovered()) {
+                    let source = self.grants[&staging.source_epoch].host.clone();
+                    self.lost_sources.push(LostSource { host: source, from: staging.sent, until: commit.received });
+                }
+                let source_epoch = staging
+                    .map(|staging| staging.source_epoch)
+                    .or(latest_epoch)
+                    .ok_or((Promise::P3, "the VM was not placed"))?;
                 let epoch = new_epoch?;
                 let released = release_times.get(&epoch).copied().unwrap_or(NEVER);
                 self.allow_closing(released);

@@ -224,11 +224,13 @@ fn list_events(history: &History) -> Vec<(u64, Event<'_>)> {
     let probed_epochs =
         history.probes.iter().filter_map(|probe| Some((probe.get_open_reply()?.epoch, &probe.vm, probe.received)));
     let read_epochs = history.reads.iter().filter_map(|read| match &read.value {
-        ReadValue::Vm(value) => Some((value.latest_epoch, &read.object, read.received)),
+        ReadValue::Vm(value) => {
+            Some([value.epoch, value.latest_epoch].map(|epoch| (epoch, &read.object, read.received)))
+        }
         _ => None,
     });
     let mut recoveries: Vec<_> =
-        probed_epochs.chain(read_epochs).filter(|(epoch, ..)| !revisions.contains(epoch)).collect();
+        probed_epochs.chain(read_epochs.flatten()).filter(|(epoch, ..)| !revisions.contains(epoch)).collect();
     recoveries.sort();
     recoveries.dedup_by_key(|(epoch, ..)| *epoch);
     events.extend(recoveries.into_iter().map(|(epoch, vm_id, time)| (epoch, Event::Recovery(vm_id, time))));

@@ -72,7 +72,9 @@ fn create_ingress_packet(protocol: u8, peer: IpAddr, destination_port: u16, rand
 
 /// Returns the reply on one of the VM's latest connections.
 pub fn create_reply_packet(view: &VmView, random: &mut StdRng) -> Packet {
-    let index = view.connection_count.saturating_sub(random.random_range(1..=3));
+    // Older connections date from before a migration's staging.
+    let age_limit = if random.random_bool(0.7) { 3 } else { 24 };
+    let index = view.connection_count.saturating_sub(random.random_range(1..=age_limit));
     Packet { is_reply: true, ..Packet::create_connection(index) }
 }
 
