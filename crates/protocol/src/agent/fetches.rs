@@ -144,6 +144,11 @@ impl Fetches {
         }
     }
 
+    /// Returns whether a gate may be waiting for a body.
+    pub fn has_foreground_fetch(&self) -> bool {
+        self.in_flight.iter().any(|fetch| !fetch.is_background)
+    }
+
     pub fn get_next_deadline(&self) -> Option<Time> {
         self.in_flight.iter().map(|fetch| fetch.check_at).min()
     }
@@ -162,16 +167,16 @@ impl Fetches {
             let is_attempt_due = fetch.check_count.is_multiple_of(CHECKS_PER_ATTEMPT);
             // A prepared body is large and goes to many hosts, and only its author waits for it.
             let doubling_count =
-                if fetch.is_background { CHECKS_PER_ATTEMPT } else { fetch.check_count.min(CHECKS_PER_ATTEMPT) };
+                if fetch.is_background { CHECKS_PER_ATTEMPT } else { fetch.check_count % CHECKS_PER_ATTEMPT };
             fetch.check_at = now + FETCH_CHECK_INTERVAL * (1 << doubling_count);
             fetch.check_count += 1;
-            let stalled_link = fetch.link.filter(|&link| uplinks.is_ping_unanswered(link, now));
+            let stalled_link = fetch.link.filter(|&link| uplinks.is_stalled(link, now));
             match fetch.link.filter(|_| !is_attempt_due && stalled_link.is_none()) {
                 Some(link) => actions.extend(uplinks.start_ping(link, now)),
                 None => {
                     // A relay that is cut off from the store nodes answers pings too.
                     let avoided_link = if fetch.is_background { stalled_link } else { fetch.link };
-                    fetch.link = uplinks.choose_fetch_link(avoided_link);
+                    fetch.link = uplinks.choose_fetch_link(avoided_link, now);
                     actions
                         .extend(fetch.link.map(|link| AgentAction::Send(link, AgentToRelay::Fetch(fetch.key.clone()))));
                 }
@@ -181,6 +186,9 @@ impl Fetches {
 
     /// Call this when a link has become usable.
     pub fn resume_fetches(&mut self) {
-        self.in_flight.iter_mut().filter(|fetch| fetch.link.is_none()).for_each(|fetch| fetch.check_at = Time::ZERO);
+        self.in_flight
+            .iter_mut()
+            .filter(|fetch| fetch.link.is_none() || !fetch.is_background)
+            .for_each(|fetch| fetch.check_at = Time::ZERO);
     }
 }

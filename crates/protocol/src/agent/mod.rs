@@ -267,7 +267,8 @@ impl<I: RuleIndex> Agent<I> {
         self.measure_outage(now);
         self.update_gates(now);
         let is_behind = self.session.as_ref().and_then(session::Session::get_missing_revision).is_some();
-        self.uplinks.check_progress(is_behind, now);
+        let is_lagging = self.session.as_ref().and_then(session::Session::get_closing_deadline).is_some();
+        self.uplinks.check_progress(is_behind, is_lagging && self.fetches.has_foreground_fetch(), now);
         self.uplinks.select_links(now, &mut self.actions);
         self.send_reports(now);
         self.send_session_request(now);

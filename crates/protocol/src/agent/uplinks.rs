@@ -69,6 +69,10 @@ pub(super) struct Uplinks {
     active_link: Option<LinkId>,
     /// When the links become suspect, while the witnesses require a revision that no update has brought.
     suspect_at: Option<Time>,
+    /// The witnesses require a revision or a body that the links have not brought.
+    is_below_floor: bool,
+    /// A gate is about to close for lack of a body, so an update does not prove that a link works.
+    is_fetch_overdue: bool,
     /// When [`Self::select_links`] next has work to do.
     deadline: Time,
     /// The work at `deadline` is only a routine ping, which can wait for the agent's next wake-up.
@@ -89,6 +93,8 @@ impl Uplinks {
             second_link_at: None,
             active_link: None,
             suspect_at: None,
+            is_below_floor: false,
+            is_fetch_overdue: false,
             deadline: Time::ZERO,
             is_deadline_routine: false,
         }
@@ -128,6 +134,9 @@ impl Uplinks {
         link.update_count += 1;
         link.needs_report = true;
         self.active_link = Some(id);
+        if self.is_fetch_overdue {
+            return;
+        }
         self.suspect_at = None;
         if std::mem::take(&mut link.suspect_until) > now {
             self.schedule_selection(now);
@@ -135,9 +144,12 @@ impl Uplinks {
     }
 
     /// `is_behind` says that the witnesses require a revision that the agent lacks. The leader would retransmit it on
-    /// any route that it has, so if nothing arrives, the agent needs other relays.
-    pub fn check_progress(&mut self, is_behind: bool, now: Time) {
-        self.suspect_at = is_behind.then(|| self.suspect_at.unwrap_or(now + RETRANSMISSION_DELAY_LIMIT / 2));
+    /// any route that it has, so if nothing arrives, the agent needs other relays. The same holds if `is_fetch_overdue`:
+    /// relays that cannot send to the store nodes still deliver updates.
+    pub fn check_progress(&mut self, is_behind: bool, is_fetch_overdue: bool, now: Time) {
+        self.is_fetch_overdue = is_fetch_overdue;
+        self.is_below_floor = is_behind || is_fetch_overdue;
+        self.suspect_at = self.is_below_floor.then(|| self.suspect_at.unwrap_or(now + RETRANSMISSION_DELAY_LIMIT / 2));
         if self.suspect_at.take_if(|time| now >= *time).is_some() {
             for link in self.links.iter_mut().filter(|link| link.is_working(now)) {
                 link.suspect_until = now + RELAY_REMOVAL_TIMEOUT;
@@ -185,14 +197,18 @@ impl Uplinks {
         ready_links.filter_map(|link| std::mem::take(&mut link.needs_report).then_some((link.id, link.update_count)))
     }
 
-    /// Returns the link that the leader used last, unless it is `avoided` and there is another.
-    pub fn choose_fetch_link(&self, avoided: Option<LinkId>) -> Option<LinkId> {
-        self.list_ready_links().min_by_key(|&link| (Some(link) == avoided, Some(link) != self.active_link))
+    /// Returns the link that the leader used last, unless it is stalled or `avoided` and there is another.
+    pub fn choose_fetch_link(&self, avoided: Option<LinkId>, now: Time) -> Option<LinkId> {
+        let get_rank =
+            |&link: &LinkId| (self.is_stalled(link, now), Some(link) == avoided, Some(link) != self.active_link);
+        self.list_ready_links().min_by_key(get_rank)
     }
 
-    pub fn is_ping_unanswered(&self, id: LinkId, now: Time) -> bool {
-        let link = self.links.iter().find(|link| link.id == id);
-        link.is_none_or(|link| link.pinged_at.is_some_and(|time| now >= time + FETCH_CHECK_INTERVAL))
+    /// Returns whether the link is closed or suspect, or has left a ping unanswered.
+    pub fn is_stalled(&self, id: LinkId, now: Time) -> bool {
+        self.links.iter().find(|link| link.id == id).is_none_or(|link| {
+            now < link.suspect_until || link.pinged_at.is_some_and(|time| now >= time + FETCH_CHECK_INTERVAL)
+        })
     }
 
     /// Returns `None` if a ping is already unanswered.
@@ -332,7 +348,14 @@ impl Uplinks {
             .iter()
             .enumerate()
             .filter(|(_, address)| find_link(address).is_none() && is_available(address));
-        candidates.min_by_key(count_failures).map(|(_, address)| address)
+        // A host below its floor has no time to try each relay. A store node's own relay depends on no other link.
+        let is_fallback = |address: &String| {
+            self.directory.relays.iter().any(|relay| relay.address == *address && !relay.is_preferred)
+        };
+        let needs_fallback = self.is_below_floor && !self.links.iter().any(|link| is_fallback(&link.address));
+        let get_rank =
+            |candidate: &(usize, &String)| (count_failures(candidate), needs_fallback && !is_fallback(candidate.1));
+        candidates.min_by_key(get_rank).map(|(_, address)| address)
     }
 
     /// Returns between a half and one and a half times `duration`.

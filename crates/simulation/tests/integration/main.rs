@@ -9,6 +9,7 @@ mod lease_model;
 mod leases;
 mod lost_entries;
 mod migrations;
+mod one_way_links;
 mod outages;
 mod random_runs;
 mod scenario;

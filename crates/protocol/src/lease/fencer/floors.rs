@@ -172,9 +172,9 @@ impl HostTracker {
             let is_catching_up = self.progress > unmet.progress && now < unmet.seen_at + lease;
             return (unmet.is_fenced && !is_catching_up).then_some((floor, false));
         }
-        // A leader that hears no witnesses may hear no hosts either, and could not confirm a fence.
+        // A leader that hears neither the host's relays nor the witnesses may be the one that is cut off.
         let is_recent = |answer: &Answer| (now < answer.received_at + FLOOR_DELAY.max(lease / 4)).then_some(());
-        if self.find_quorum_value(sets, (), is_recent).is_none() && !table.is_on_probation(late.host) {
+        if !late.is_path_healthy && self.find_quorum_value(sets, (), is_recent).is_none() {
             return None;
         }
         // A host that has just met a floor gets the time to renew.
