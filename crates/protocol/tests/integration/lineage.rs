@@ -7,8 +7,9 @@ use epochwall_protocol::leader::{Condition, LeaderConfig, Suspension};
 use epochwall_protocol::lease::*;
 use epochwall_protocol::lineage::{Continuity, Position, Proof, TERMS_PER_ERA};
 use epochwall_protocol::messages::*;
+use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig};
 use epochwall_protocol::state::State;
-use epochwall_protocol::store::{EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
+use epochwall_protocol::store::{EFFECT_LOG_LIMIT_BYTES, EffectLog, StoreAction, StoreNode};
 use epochwall_protocol::timing::LEADER_TICK_INTERVAL;
 use epochwall_protocol::{HostIndex, LinkId, Location, Term, Time};
 
@@ -278,11 +279,29 @@ fn a_late_lost_session_gets_no_lease_and_stops_the_history_unless_its_host_is_ve
 }
 
 #[test]
+fn a_reused_revision_has_another_body_key_than_the_lost_one() {
+    let survived = World::start().get_state().clone();
+    let [lost_key, reused_key] = [TERM, RECOVERY_TERM].map(|term| {
+        let mut state = survived.clone();
+        let _ = state.apply(term, None);
+        let mut effects = EffectLog::new(&state, EFFECT_LOG_LIMIT_BYTES);
+        let (_, changed) = state.apply(term, Some(put_policy("acme.web", [5]).into()));
+        effects.record_entry(&state, &changed);
+        match &effects.find_entry(state.revision).unwrap().effects[0].effect.kind {
+            EffectKind::Rules(changes) => changes.policies[0].body.clone(),
+            other => panic!("expected rule changes, got {other:?}"),
+        }
+    });
+    assert_eq!(lost_key.revision, reused_key.revision);
+    assert_ne!(lost_key, reused_key, "a relay would serve the lost body from its cache");
+}
+
+#[test]
 fn a_replaced_history_stops_and_grants_no_lease() {
     let mut world = World::start();
     let (position, session) = (world.get_state().get_position(), world.get_state().get_session_id(0).unwrap());
     assert!(world.renew(0, session, position));
-    world.send(RelayToStore::LaterLeader(Position { history: 1000, era: 0, revision: 0 }));
+    world.send(RelayToStore::Position(Position { history: 1000, era: 0, revision: 0 }));
     world.run_for(LEASE / 10);
     assert!(world.is_stopped() && !world.renew(0, session, position));
 }
@@ -305,6 +324,35 @@ fn a_restore_outlasts_the_longer_lease_that_a_host_reports() {
     assert!(!world.is_watch_resolved);
     world.run_for(LEASE / 5);
     assert!(world.is_watch_resolved);
+}
+
+#[test]
+fn a_restore_outlasts_the_approvals_of_witnesses_that_the_backup_lacks() {
+    let mut world = World::start();
+    world.commit(Command::Lease(LeaseCommand::SetLease(3 * LEASE)));
+    world.run_for(LEASE / 10);
+    assert!(world.renew(0, world.get_state().get_session_id(0).unwrap(), world.get_state().get_position()));
+    world.elect(Fixture::new().state.start_history(1000).into(), RECOVERY_TERM);
+    world.run_for(3 * LEASE);
+    assert!(!world.is_watch_resolved);
+    world.run_for(LEASE / 5);
+    assert!(world.is_watch_resolved);
+}
+
+#[test]
+fn a_relay_tells_the_leaders_of_two_histories_about_each_other() {
+    let location = Location { address: String::new(), failure_domain: String::new(), zone: None };
+    let mut relay = Relay::new(RelayConfig { location, capacity: 10, body_cache_limit_bytes: 0 });
+    for (link, history) in [(0, 1), (1, 1000)] {
+        relay.handle_store_link_opened(link, parse_id(&format!("store-{link}")), Time::ZERO);
+        relay.handle_store_message(link, StoreToRelay::Leading { history, term: TERM }, Time::ZERO);
+    }
+    relay.handle_store_message(0, StoreToRelay::Ping { relay_count: 1 }, Time::ZERO);
+    let actions: Vec<_> = std::iter::from_fn(|| relay.poll_action(Time::ZERO)).collect();
+    assert!(actions.iter().any(|action| matches!(action, RelayAction::SendToStore(1, RelayToStore::EarlierStore))));
+    assert!(actions.iter().any(|action| {
+        matches!(action, RelayAction::SendToStore(0, RelayToStore::Position(Position { history: 1000, .. })))
+    }));
 }
 
 #[test]
