@@ -31,7 +31,7 @@ Only the last was built. The others were compared with it on paper, so this tabl
 - The hedge delay follows the 95th percentile of each width class, between 4 and 40 ms for narrow changes.
 
 Apply and reports still share the store's lock. Renewals left it. Separating reports would need a copy of the sessions, grants and host ids
-in the leader; the per-hop trace never named the lock outside bulk loads, so it was not built.
+in the leader, and was not built. The wait for that lock is part of the trace's `leader-relay` hop, and has not been measured by itself.
 
 ## What went wrong first
 
@@ -44,7 +44,7 @@ floors stopped the leases. A window of 512 KiB of unconfirmed bodies per size cl
 | No window | 3,588 | 13,755 | 9 s | 2.1 VM-seconds |
 | Window | 49 | 1,608 | 14 s | 0 |
 
-The price is a slower bulk transfer wherever agents answer slowly: a 20,000-rule replacement on 10,000 hosts or more is staged for 5 to 7 s.
+The price is a slower bulk transfer wherever agents answer slowly: at 30,000 hosts, replacing a 20,000-rule policy on over 10,000 VMs took its author 5.3 and 6.6 s.
 
 **Overload fed itself.** At 3,000 changes/s on a starved machine the leader reached 4 GiB and changes timed out. By reading: a retransmitted
 chain encoded each effect once per host, every late host was retried, and hedged hosts arrived at their other relay in small groups, which
