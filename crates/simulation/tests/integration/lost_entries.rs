@@ -152,6 +152,8 @@ fn agent_with_lost_entries_opens_a_new_session_if_its_host_was_verified_without_
         scenario.break_links(source, millis(1));
         scenario.wait(millis(5));
         scenario.lose_disks(backup);
+        // A relay that kept running would prove the loss.
+        scenario.list_dedicated_relays().for_each(|relay| scenario.restart_node(relay, Exit::Crash));
         scenario.inject(Fault::Duplicated(source));
         scenario.wait_for_event(TIMEOUT, "sessions");
         scenario.repair_all();
