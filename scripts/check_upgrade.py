@@ -11,7 +11,7 @@ from pathlib import Path
 
 from testbed.cluster import add_binary_option, create_rule
 from testbed.filters import VM_ADDRESSES, VM_ID, VM_MAC, create_link
-from testbed.namespaces import JsonValue, Testbed, check_condition, open_testbed, wait_until
+from testbed.namespaces import JsonValue, check_condition, open_testbed, wait_until
 from testbed.probes import (
     CONNECTION_REVOKED,
     EGRESS,
@@ -62,8 +62,9 @@ class TrackedFlows:
 class PortTraffic:
     """A TCP connection, and UDP echoes that are never repeated, through a real port on `host`."""
 
-    def __init__(self, testbed: Testbed, cluster: UpgradingCluster, host: str, cleanup: ExitStack) -> None:
-        link = create_link(testbed, "port", cluster.namespace)
+    def __init__(self, cluster: UpgradingCluster, host: str) -> None:
+        cleanup = cluster.cleanup
+        link = create_link(cluster.testbed, "port", cluster.namespace)
         create_vm(cluster, VM_ID, host, mac=VM_MAC, addresses=list(VM_ADDRESSES.values()))
         cluster.run_local_command(host, "port", "attach", VM_ID, "--tap", "tap0", "--uplink", "uplink")
         listener, self.udp_server, tcp_client, self.udp_client = (
@@ -110,7 +111,7 @@ def read_sessions(cluster: UpgradingCluster) -> dict[str, JsonValue]:
     return {host: cluster.run_local_command(host, "local", "status")["session"] for host in HOSTS}
 
 
-def upgrade_stores(cluster: UpgradingCluster, is_rebooted: bool = False) -> None:
+def restart_stores(cluster: UpgradingCluster, is_rebooted: bool = False) -> None:
     for store in cluster.list_ids("store"):
         cluster.stop_node(store)
         if is_rebooted:
@@ -129,13 +130,13 @@ def check_takeover_is_refused(cluster: UpgradingCluster, host: str, message: str
     check_condition(message in log, f"the log of {host} lacks {message!r}")
 
 
-def check_upgrade(testbed: Testbed, cluster: UpgradingCluster, binary: Path) -> None:
+def check_upgrade(cluster: UpgradingCluster, binary: Path) -> None:
     cleanup = cluster.cleanup
     client = ProbeClient(cluster.dev.probe_addresses)
     cluster.wait_for_released_witnesses()
     for vm, host in {**VM_HOSTS, "staged": "host-1", "released": "host-1"}.items():
         create_vm(cluster, vm, host)
-    port = PortTraffic(testbed, cluster, "host-0", cleanup)
+    port = PortTraffic(cluster, "host-0")
     migrating_flows = TrackedFlows(cluster, {"staged": "host-1", "released": "host-1"})
     epochs = {
         vm: cluster.call_api("POST", f"vms/{vm}/migration", {"target": "host-2"})["epoch"]
@@ -185,8 +186,8 @@ def check_upgrade(testbed: Testbed, cluster: UpgradingCluster, binary: Path) -> 
     check_takeover_is_refused(cluster, "host-0", "upgrade the store nodes first")
     check_traffic("package installed, early reload refused")
 
-    upgrade_stores(cluster)
-    cluster.start_relays_and_witnesses()
+    restart_stores(cluster)
+    cluster.start_relays_and_witnesses(has_new_relays=True)
     cluster.wait_for_witness_sets("relay", "store", "dedicated")
     check_condition(read_data(cluster) == data, f"the data changed from {data} to {read_data(cluster)}")
     check_traffic("store nodes upgraded")
@@ -240,43 +241,25 @@ def check_upgrade(testbed: Testbed, cluster: UpgradingCluster, binary: Path) -> 
     print(f"none lost of {probe_count} probes and {port.udp_task.call_count} UDP echoes through a real port")
 
 
-def check_upgrade_with_faults(cluster: UpgradingCluster, binary: Path) -> None:
-    """The store nodes' machines reboot, and one host is dead, so the old relays have to be attested as stopped."""
-    cluster.wait_for_released_witnesses()
+def create_flows(cluster: UpgradingCluster, vm_hosts: dict[str, str]) -> TrackedFlows:
     for vm, host in VM_HOSTS.items():
         create_vm(cluster, vm, host)
-    flows = TrackedFlows(cluster, {vm: host for vm, host in VM_HOSTS.items() if host != "host-3"})
-    task = RepeatingTask(flows.check_replies, 0.002, cluster.cleanup)
-    cluster.stop_node("host-3", signal.SIGKILL)
-    cluster.install_binary(binary)
-    upgrade_stores(cluster, is_rebooted=True)
-    cluster.wait_for_witness_sets("relay", "store")
-    for host in flows.vm_hosts.values():
-        cluster.run_local_command(host, "local", "restart")
-    # The store nodes serve the agents until the relays return in place.
+    return TrackedFlows(cluster, vm_hosts)
+
+
+def fence_old_relays(cluster: UpgradingCluster) -> None:
+    """Restarts the relays in place with the new binary, and waits until the store serves requests."""
     for relay in cluster.list_ids("relay"):
         cluster.stop_node(relay)
         cluster.start_node(relay)
     old_set = next(item["id"] for item in cluster.list_witness_sets() if item["kind"] == "relay")
     command = ("cluster", "fence-witnesses", old_set, "--confirm-stopped", "--dir", cluster.dev.directory)
     cluster.namespace.run_command(cluster.binary, *command)
-    cluster.wait_for_witness_sets("store")
-    wait_until(lambda: cluster.call_api("GET", "cluster")["suspension"] is None, "the store serves requests")
-    for vm in VM_HOSTS:
-        cluster.call_api("PATCH", f"policies/{vm}", {"remove": ["revoked"]})
-    task.wait_for_progress("no packet is lost")
-    print(f"with rebooted store nodes and a dead host: none lost of {flows.client.sent_count} probes")
+    wait_until(lambda: cluster.call_api("GET", "cluster")["suspension"] is None, "the store serves requests", 60)
 
 
-def check_upgrade_without_relays(cluster: UpgradingCluster, binary: Path) -> None:
-    """Nothing renews the old agents' leases, so each host drops its traffic until its reload, but keeps its flows."""
-    for vm, host in VM_HOSTS.items():
-        create_vm(cluster, vm, host)
-    flows = TrackedFlows(cluster, VM_HOSTS)
-    flows.check_replies()
-    cluster.install_binary(binary)
-    upgrade_stores(cluster)
-    cluster.wait_for_witness_sets("store")
+def upgrade_hosts_without_leases(cluster: UpgradingCluster, flows: TrackedFlows) -> None:
+    """Each host drops its traffic until its reload, but keeps its flows."""
     cluster.call_api("PATCH", "policies/vm-3", {"remove": ["revoked"]})
 
     def probe_port(vm: str, port: int) -> int:
@@ -291,6 +274,50 @@ def check_upgrade_without_relays(cluster: UpgradingCluster, binary: Path) -> Non
         upgrade_host(vm)
     flows.check_replies()
     check_condition(probe_port("vm-3", REVOKED_PORT) == NO_MATCHING_RULE, "a revoked rule is in force")
+
+
+def check_upgrade_with_faults(cluster: UpgradingCluster, binary: Path) -> None:
+    """One host is dead, and the store nodes' machines reboot before any other host is upgraded."""
+    cluster.wait_for_released_witnesses()
+    flows = create_flows(cluster, {vm: host for vm, host in VM_HOSTS.items() if host != "host-3"})
+    task = RepeatingTask(flows.check_replies, 0.002, cluster.cleanup)
+    cluster.stop_node("host-3", signal.SIGKILL)
+    cluster.install_binary(binary)
+    restart_stores(cluster)
+    cluster.start_relays_and_witnesses(has_new_relays=False)
+    cluster.wait_for_witness_sets("relay", "store", "dedicated")
+    restart_stores(cluster, is_rebooted=True)
+    cluster.wait_for_witness_sets("relay", "store", "dedicated")
+    for host in flows.vm_hosts.values():
+        cluster.run_local_command(host, "local", "restart")
+    fence_old_relays(cluster)
+    for vm in VM_HOSTS:
+        cluster.call_api("PATCH", f"policies/{vm}", {"remove": ["revoked"]})
+    task.wait_for_progress("no packet is lost")
+    print(f"with a dead host and rebooted store nodes: none lost of {flows.client.sent_count} probes")
+
+
+def check_upgrade_with_early_reboot(cluster: UpgradingCluster, binary: Path) -> None:
+    """The new store starts with a recovery, so no new witness renews before the old leases have ended."""
+    cluster.wait_for_released_witnesses()
+    flows = create_flows(cluster, VM_HOSTS)
+    cluster.install_binary(binary)
+    restart_stores(cluster, is_rebooted=True)
+    cluster.wait_for_witness_sets("relay", "store")
+    check_takeover_is_refused(cluster, "host-0", "the store is recovering")
+    flows.check_replies()
+    fence_old_relays(cluster)
+    upgrade_hosts_without_leases(cluster, flows)
+    print("with a reboot between the releases: traffic paused until each reload, and every flow survived")
+
+
+def check_upgrade_without_relays(cluster: UpgradingCluster, binary: Path) -> None:
+    flows = create_flows(cluster, VM_HOSTS)
+    flows.check_replies()
+    cluster.install_binary(binary)
+    restart_stores(cluster)
+    cluster.wait_for_witness_sets("store")
+    upgrade_hosts_without_leases(cluster, flows)
     print("without dedicated relays: traffic paused until each reload, and every flow survived")
 
 
@@ -303,12 +330,14 @@ def main() -> None:
     if released_binary is None:
         print(f"Skipped: this repository lacks commit {RELEASED_COMMIT}. Fetch it, or pass --released-binary.")
         return
-    with open_testbed() as testbed, start_released_cluster(testbed, released_binary, 3) as cluster:
-        check_upgrade(testbed, cluster, arguments.binary)
-    with open_testbed() as testbed, start_released_cluster(testbed, released_binary, 3) as cluster:
-        check_upgrade_with_faults(cluster, arguments.binary)
-    with open_testbed() as testbed, start_released_cluster(testbed, released_binary, 0) as cluster:
-        check_upgrade_without_relays(cluster, arguments.binary)
+    for check, relay_count in (
+        (check_upgrade, 3),
+        (check_upgrade_with_faults, 3),
+        (check_upgrade_with_early_reboot, 3),
+        (check_upgrade_without_relays, 0),
+    ):
+        with open_testbed() as testbed, start_released_cluster(testbed, released_binary, relay_count) as cluster:
+            check(cluster, arguments.binary)
 
 
 if __name__ == "__main__":

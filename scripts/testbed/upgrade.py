@@ -41,8 +41,8 @@ def build_released_binary() -> Path | None:
 
 
 class UpgradingCluster:
-    def __init__(self, dev: DevCluster, namespace: Namespace, binary: Path) -> None:
-        self.dev, self.namespace, self.binary = dev, namespace, binary
+    def __init__(self, testbed: Testbed, dev: DevCluster, namespace: Namespace, binary: Path) -> None:
+        self.testbed, self.dev, self.namespace, self.binary = testbed, dev, namespace, binary
         # Closed before the nodes stop.
         self.cleanup = ExitStack()
         self.nodes = {node["id"]: node for role in ("store", "relay", "agent") for node in dev.read_nodes(role)}
@@ -103,7 +103,7 @@ class UpgradingCluster:
         node = self.nodes[node_id]
         node["pid"] = self.namespace.start_process(node_id, *node["command"]).pid
 
-    def start_relays_and_witnesses(self) -> None:
+    def start_relays_and_witnesses(self, has_new_relays: bool) -> None:
         """A new relay reuses the old one's certificate. A witness gets one from the existing authority."""
         certificates = Path(self.dev.ca_file).parent
         stores = ",".join(f"{node['machine']}:{node['port']}" for node in self.dev.read_nodes("store"))
@@ -112,7 +112,8 @@ class UpgradingCluster:
             self.namespace.run_command(
                 self.binary, "certificate", "issue", "--authority-directory", certificates, "--role=witness", witness_id
             )
-            for role, node_id, port in (("relay", relay["id"], RELAY_PORT), ("witness", witness_id, WITNESS_PORT)):
+            new_relays = [("relay", relay["id"], RELAY_PORT)] if has_new_relays else []
+            for role, node_id, port in (*new_relays, ("witness", witness_id, WITNESS_PORT)):
                 self.namespace.start_process(
                     f"new-{node_id}",
                     *(self.binary, role, "--listen", f"{relay['machine']}:{port}", "--stores", stores),
@@ -131,7 +132,7 @@ def start_released_cluster(testbed: Testbed, released_binary: Path, relay_count:
         enter_network_namespace(private.fileno())
         try:
             with start_dev_cluster(binary, "--hosts=4", f"--relays={relay_count}") as dev:
-                cluster = UpgradingCluster(dev, namespace, binary)
+                cluster = UpgradingCluster(testbed, dev, namespace, binary)
                 try:
                     yield cluster
                 finally:

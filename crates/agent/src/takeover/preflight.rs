@@ -11,7 +11,8 @@ use epochwall_clock::read_lease_clock;
 use epochwall_protocol::Time;
 use epochwall_protocol::command::SessionRequest;
 use epochwall_protocol::lease::{Member, Renewer, RenewerAction, WitnessSet, WitnessView};
-use epochwall_protocol::messages::{AgentToRelay, Directory, EffectKind, RelayToAgent, SessionOffer};
+use epochwall_protocol::lineage::Continuity;
+use epochwall_protocol::messages::{AgentToRelay, Directory, EffectKind, HostState, RelayToAgent, SessionOffer};
 use epochwall_transport::{Endpoint, Link, TransportError, services};
 use epochwall_witness::LeaseSocket;
 use tokio::task::JoinSet;
@@ -34,9 +35,13 @@ pub(super) fn check_cluster(
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let result = runtime.block_on(async {
             let deadline = Instant::now() + CHECK_TIMEOUT;
-            let (directory, offer) = find_offer(endpoint, addresses, request, deadline).await?;
-            check_witnesses(endpoint, &offer, deadline).await?;
-            Ok(directory)
+            let (directory, state) = fetch_host_state(endpoint, addresses, request, deadline).await?;
+            let offer = state.session.context("the host has no live session")?;
+            let result = check_witnesses(endpoint, &offer, deadline).await.map(|()| directory);
+            match state.lineage.continuity {
+                Continuity::Verified => result,
+                _ => result.context("the store is recovering, and witnesses that started since then renew no lease"),
+            }
         });
         // A name lookup may still be running.
         runtime.shutdown_background();
@@ -45,12 +50,12 @@ pub(super) fn check_cluster(
     std::thread::scope(|scope| scope.spawn(run_checks).join()).map_err(|_| anyhow!("the check panicked"))?
 }
 
-async fn find_offer(
+async fn fetch_host_state(
     endpoint: &Endpoint,
     addresses: BTreeSet<String>,
     request: SessionRequest,
     deadline: Instant,
-) -> Result<(Arc<Directory>, SessionOffer)> {
+) -> Result<(Arc<Directory>, HostState)> {
     let mut attempts = JoinSet::new();
     for address in addresses.clone() {
         let endpoint = endpoint.clone();
@@ -61,8 +66,8 @@ async fn find_offer(
         attempts.abort_all();
         link.sender.send(&AgentToRelay::Subscribe { is_primary: true });
         link.sender.send(&AgentToRelay::Open(request));
-        let offer = timeout_at(deadline, receive_offer(&mut link)).await.unwrap_or_else(|error| Err(error.into()));
-        return Ok((directory, offer.context("the store's leader did not confirm this host's session; try again")?));
+        let state = timeout_at(deadline, receive_host_state(&mut link)).await.unwrap_or_else(|error| Err(error.into()));
+        return Ok((directory, state.context("the store's leader did not confirm this host's session; try again")?));
     }
     bail!(
         "no relay or store node of this release answered at {}; upgrade the store nodes first, and list an upgraded \
@@ -83,13 +88,13 @@ async fn connect_relay(endpoint: &Endpoint, address: &str) -> Result<(Link, Arc<
     }
 }
 
-async fn receive_offer(link: &mut Link) -> Result<SessionOffer> {
+async fn receive_host_state(link: &mut Link) -> Result<HostState> {
     let mut update_count = 0;
     loop {
         let RelayToAgent::Update(effects) = link.receiver.receive().await? else { continue };
         for chained in effects {
             if let EffectKind::Host(state) = &chained.effect.kind {
-                return state.session.clone().context("the host has no live session");
+                return Ok(HostState::clone(state));
             }
         }
         // The relay sends the next update only after an answer.

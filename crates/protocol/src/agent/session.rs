@@ -145,10 +145,6 @@ impl<I: RuleIndex> Agent<I> {
         let Some((offer, key)) = offer.zip(offered_key).filter(is_own) else { return false };
         self.policies.enter_history(history);
         let session = self.session.get_or_insert_with(|| Session::new(key, Time::ZERO, 0));
-        if session.renewer.is_none() {
-            // The fetches so far had no key, so they were never sent.
-            self.policies.forget_fetches();
-        }
         let deadline = session.lease_deadline;
         session.renewer.get_or_insert_with(|| Renewer::new(offer.terms.clone(), offer.witnesses.clone(), deadline));
         self.set_witness_view(&offer.witnesses);
