@@ -238,6 +238,11 @@ impl Relay {
         let is_urgent = !answer.has_answered_update || !answer.completed.is_empty();
         self.batcher.add_timings(answer.completed, now);
         let Some(report) = report else { return };
+        // The next leader learns the host's statuses only from the report that is kept here.
+        if self.fanout.list_reports(slot).any(|kept| kept.session == report.session && kept.sequence > report.sequence)
+        {
+            return;
+        }
         let previous = self.fanout.replace_report(slot, link, report.clone());
         let is_routine = (report.session.history, report.era) == self.stores.get_era()
             && report.lagging.is_empty()

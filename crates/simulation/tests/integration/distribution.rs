@@ -218,3 +218,22 @@ fn effect_whose_entry_has_left_the_effect_log_is_replaced_by_a_whole_state() {
         scenario.wait_for(millis(100), Condition::Acknowledged(revision));
     });
 }
+
+#[test]
+fn late_report_does_not_replace_the_one_that_a_relay_keeps_for_the_next_leader() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, leader) = (scenario.source, scenario.target, scenario.get_leader().unwrap());
+        scenario.inject(Fault::Paused(source));
+        scenario.inject(Fault::StalledBuilds(target));
+        let staged = Condition::Staged { vm: parse_id("vm"), epoch: scenario.prepare(target) };
+        scenario.wait(millis(20));
+        let (message_count, relays) = (scenario.count_replayable_messages(), scenario.list_relays());
+        scenario.repair(Fault::StalledBuilds(target));
+        scenario.wait(millis(50));
+        scenario.block_senders(relays, target);
+        scenario.replay_messages(message_count);
+        scenario.elect_leader((leader + 1) % 3);
+        scenario.repair(Fault::Paused(source));
+        scenario.wait_for(millis(100), staged);
+    });
+}
