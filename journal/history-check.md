@@ -125,6 +125,40 @@ One finding is open:
   several times a second. In the second run the check's timers were late by only 0.1 to 0.7 s, so the changes seem to prolong the delays. The
   check's proxies were starved too.
 
+## Stateless relays, witnesses and rollbacks
+
+Relays lost their state, witnesses became a role, and the store began to act without a call. The promises were listed again.
+
+| New | Options | Chosen |
+|---|---|---|
+| A restore rolls the state back | A new load and a new history for each restore would miss a cut-off host that forwards for the old VMs | One history. Writes are held back while the backup is taken and while the stores stop, so the judge knows which survive |
+| A majority loses its disks | Requiring the stop would tie the check to one mechanism | A store that serves again gets no excuse. One that stops is restored from its data directory |
+| The store gives a migration's source a new epoch | Reading the store's log would share its code | An epoch that no call issued is accepted only during a migration, on its source, and after a fault of that source |
+| Probation shortens a lease | Excusing the host would hide closed gates | Only `lease_expired` is excused, and a probation needs a fault of that host |
+| Slewing | A step in libfaketime also moves a slewed monotonic clock | A run either steps or slews. Raw clocks are read without libc, so this finds only waits on `Instant` |
+
+The new faults were run against 6bbaf7d, with this checker built into that commit's source, 6 hosts and a 2 s lease:
+
+| Fault | Violations |
+|---|---|
+| `old-majority:all-stores` | 4 P1, 13 P5, 99 durability, and 1,914 others |
+| `restore-shorter-lease:stores-and-host`, with the lease raised by an earlier restore | 263 P1, 406 P3, 143 P4, 172 P6 |
+| 12 of `partition:host` with `--slew-clocks` | 96 P1, 18 P3, 8 P4; none without slewing |
+| 5 of `partition:leader-to-relays` | 3 progress |
+| 6 of `partition:source-to-target:prepare` | 12 connections; none until replies also probed connections from before the staging |
+
+On the new protocol they broke none of P1 to P5, and found five causes of drops on healthy hosts:
+
+1. **A leader that could send and not receive raised floors** (`partition-inbound:all-stores`, 931 drops). Its own relays counted as capacity, so it blamed
+   the hosts, and each that needed a fetch closed a gate. A floor now needs an answer from the host's relays or from a majority of every set.
+2. **The same leader dropped the dedicated witnesses after 10 s**, and hosts that learned of it had no set that they could reach. The regression test for the first
+   cause found this. The set is now given up only when half of the hosts renew at the store nodes.
+3. **Relays that could not send to the stores still delivered updates**, so no agent left them, and a fetch was repeated only every 6.4 s. An overdue fetch now makes
+   the links suspect.
+4. **A host below its floor tried the dedicated relays in turn**, 250 ms or more each. With four it closed a gate for 20 ms, and with twelve it lost its lease. It now
+   tries a store's relay first. This is the second finding above, which the rewrite had brought back.
+5. **A new session was barred for its predecessor's silence**, if something waited on it before its first renewal. Three of about 30 restores showed it, on one host each.
+
 ## Wrong guesses
 
 - The first finding looked like a safety hole, because hosts lost their sessions 20 ms after the heal while their leases were
