@@ -159,6 +159,10 @@ On the new protocol they broke none of P1 to P5, and found five causes of drops 
    tries a store's relay first. This is the second finding above, which the rewrite had brought back.
 5. **A new session was barred for its predecessor's silence**, if something waited on it before its first renewal. Three of about 30 restores showed it, on one host each.
 
+One finding is open. **A local release succeeds although the target lacks the source's version.** If the VM's rules change during pre-copy and the stores become
+unreachable before the target has fetched them, no host forwards until they return. One run of 42 one-way partitions showed it once, through the new rule that a target
+opens within a lease of a release.
+
 ## Wrong guesses
 
 - The first finding looked like a safety hole, because hosts lost their sessions 20 ms after the heal while their leases were
