@@ -220,3 +220,29 @@ fn answer_from_before_a_floor_does_not_confirm_it() {
         assert!(scenario.get_gate("vm").is_some() && !scenario.is_resolved(&Condition::Acknowledged(revision)));
     });
 }
+
+#[test]
+fn lost_expiry_is_proposed_again() {
+    run_scenario(Config::default(), |scenario| {
+        let (target, stall) = (scenario.target, stall_expiry(scenario));
+        scenario.config.loss_probability = 1.0;
+        scenario.repair(stall);
+        scenario.wait(millis(50));
+        scenario.config.loss_probability = 0.0;
+        assert_eq!(scenario.get_count("expiries"), 0);
+        scenario.wait_for_gate(millis(1_000), target);
+    });
+}
+
+#[test]
+fn fence_outlasts_the_last_lease_of_a_replaced_set() {
+    run_scenario(configure_spare_witnesses(3), |scenario| {
+        let source = scenario.source;
+        scenario.list_witness_members().into_iter().for_each(|member| scenario.block_receivers(member, 0..3));
+        scenario.wait_for_event(TIMEOUT, "witness installations");
+        scenario.wait(millis(20));
+        scenario.inject(Fault::Isolated(source));
+        scenario.wait(millis(100));
+        scenario.enforce_change("web", LEASE * 2);
+    });
+}

@@ -160,3 +160,17 @@ fn agent_with_lost_entries_opens_a_new_session_if_its_host_was_verified_without_
         scenario.wait_for_gate(TIMEOUT, source);
     });
 }
+
+#[test]
+fn restored_store_outlasts_the_last_approvals_of_witnesses_that_reach_it_late() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, backup) = (scenario.source, scenario.take_backup());
+        let partition = Fault::Partitioned(build_mask(scenario.list_dedicated_witnesses().chain([source])));
+        scenario.inject(partition);
+        scenario.restore_backup(backup);
+        scenario.wait(LEASE * 3);
+        scenario.inject(Fault::Isolated(source));
+        scenario.repair(partition);
+        scenario.enforce_change("web", LEASE * 3);
+    });
+}
