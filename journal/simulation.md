@@ -61,8 +61,6 @@ Other kinds of failure were the simulator's:
 | Two hosts forward after a disk loss | The simulated callers placed VMs while the log was unverified. The API holds such calls back. |
 | A lease outlasts a restore | The simulated operator judged from a log that had lost a witness set whether to stop the witnesses. |
 
-RUNS
-
 ## Bugs found in the first protocol
 
 Its relays held replicas and were the witnesses. This section and the next four describe it.
