@@ -4,6 +4,8 @@ use std::fs;
 use std::time::Duration;
 
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
+use epochwall_harness::probe::{Prober, create_tcp_header};
+use epochwall_policy::Direction;
 use serde_json::{Value, json};
 
 use crate::client::fixture::{RUNTIME, Run, TestCluster, create_rule, wait_until};
@@ -124,6 +126,79 @@ fn a_restore_is_refused_while_an_old_store_node_runs() {
     for source in ["--from-backup backup --confirm-stopped", "--from-data-directory data/store-0"] {
         restore_store(&cluster, "restored", source).expect(1, "store-1 still accepts connections");
     }
+}
+
+/// Restores the file `backup` into `directory`, while the cluster's only store node is stopped.
+fn restore_backup(cluster: &TestCluster, directory: &str, flags: &str) {
+    restore_store(cluster, directory, &format!("--from-backup backup {flags}")).expect(0, "Created history");
+}
+
+/// Starts `store-0` with `directory` as its data directory.
+fn start_store_from(cluster: &TestCluster, directory: &str) {
+    let data_directory = cluster.get_directory().join("data/store-0");
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::rename(cluster.get_directory().join(directory), data_directory).unwrap();
+    cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+}
+
+/// Waits until `acme-vm` is open at an epoch above `previous_epoch`, and returns that epoch.
+fn wait_for_later_epoch(cluster: &TestCluster, previous_epoch: u64) -> u64 {
+    let header = create_tcp_header(([203, 0, 113, 9], 50_000), ([10, 0, 0, 5], 80));
+    let prober = RUNTIME.block_on(Prober::new(cluster.get_manifest())).unwrap();
+    let mut epoch = 0;
+    wait_until(&format!("the VM is open above epoch {previous_epoch}"), || {
+        let reply = RUNTIME.block_on(prober.send_packet("host-0", "acme-vm", Direction::Ingress, &header)).unwrap();
+        epoch = reply.epoch;
+        reply.is_forwarded() && epoch > previous_epoch
+    });
+    epoch
+}
+
+#[test]
+fn a_restore_outlasts_a_lease_that_is_longer_than_its_backups() {
+    let cluster = start_cluster(1, 0);
+    cluster.get_operator().run("cluster backup backup").expect(0, "wrote");
+    let restore_with_longer_lease = || {
+        cluster.kill_node("store-0").unwrap();
+        restore_backup(&cluster, "restored", &format!("--lease-ms {}", 5 * LEASE_MS));
+        start_store_from(&cluster, "restored");
+    };
+    let epoch = wait_for_later_epoch(&cluster, 0);
+    restore_with_longer_lease();
+    wait_for_later_epoch(&cluster, epoch);
+
+    // The paused hosts keep their leases, and cannot report their duration.
+    ["host-0", "host-1"].iter().for_each(|host| cluster.pause_node(host).unwrap());
+    cluster.kill_node("relay-0").unwrap();
+    restore_with_longer_lease();
+    let client = cluster.create_client().unwrap();
+    wait_until("the store serves", || RUNTIME.block_on(client.get_vm("acme-vm")).is_ok());
+    cluster.get_operator().send("PUT /v1/policies/acme.web", json!({"rules": []})).expect(200);
+    cluster.kill_node("store-0").unwrap();
+    cluster.resume_node("host-0").unwrap();
+    assert!(!cluster.is_forwarded("host-0", "acme-vm", 80));
+}
+
+/// Starting two restores in reverse order is equivalent to stepping the wall clock back between them.
+#[test]
+fn a_restore_with_an_earlier_history_id_stops_and_the_next_raises_the_epochs() {
+    let cluster = start_cluster(1, 0);
+    cluster.get_operator().run("cluster backup backup").expect(0, "wrote");
+    let first_epoch = wait_for_later_epoch(&cluster, 0);
+    cluster.kill_node("store-0").unwrap();
+    ["earlier", "later"].iter().for_each(|directory| restore_backup(&cluster, directory, ""));
+    start_store_from(&cluster, "later");
+    let later_epoch = wait_for_later_epoch(&cluster, first_epoch);
+
+    cluster.kill_node("store-0").unwrap();
+    start_store_from(&cluster, "earlier");
+    wait_for_suspension(&cluster, "--from-data-directory");
+
+    cluster.kill_node("store-0").unwrap();
+    restore_store(&cluster, "restored", "--from-data-directory data/store-0").expect(0, "Created history");
+    start_store_from(&cluster, "restored");
+    wait_for_later_epoch(&cluster, later_epoch);
+    revoke_rules(&cluster);
 }
 
 #[test]
