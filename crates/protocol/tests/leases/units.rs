@@ -191,3 +191,16 @@ fn the_table_and_the_renewer_survive_serialization_and_print_no_key() {
     assert_eq!(fixture.renew_lease(&mut renewer, 0, LEASE), Some(RenewerAction::ExtendLease(LEASE + LEASE / 10)));
     assert!(!format!("{:?}", fixture.table).contains("1, 1, 1, 1"));
 }
+
+#[test]
+fn an_approval_with_the_maximum_sent_at_extends_no_lease() {
+    let mut fixture = Fixture::new();
+    let now = Time::from_secs(1);
+    let mut renewer = fixture.create_renewer();
+    let own_reply = fixture.witness.handle_datagram(&create_request(&mut renewer, 0, now), now).unwrap();
+    let late_request = create_request(&mut fixture.create_renewer(), 0, Time::from_nanos(u64::MAX));
+    renewer.handle_datagram(&fixture.witness.handle_datagram(&late_request, now).unwrap(), now);
+    assert!(renewer.poll_action().is_none());
+    renewer.handle_datagram(&own_reply, now);
+    assert_eq!(renewer.get_lease_deadline(), now + LEASE);
+}
