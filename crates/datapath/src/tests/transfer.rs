@@ -13,6 +13,7 @@ use super::frames::{FAMILIES, Packet};
 use crate::DropReason::*;
 use crate::ImportError;
 use crate::flow::tcp_flag::{ACK, RST, SYN};
+use crate::frame::{Content, parse_flow, parse_frame};
 use crate::verdict::Verdict;
 
 const IPV4: [&str; 2] = FAMILIES[0];
@@ -142,18 +143,27 @@ fn a_backlog_of_changes_wakes_the_exporter_once_and_unchanged_connections_do_not
     }
 }
 
+/// Looks the connection up without sending a packet, which would judge its entry.
+fn has_entry(vm: &TestVm, packet: &Packet) -> bool {
+    let frame = packet.to_frame();
+    let Content::Ip(datagram) = parse_frame(&frame, packet.direction, None).unwrap().content else { panic!("not IP") };
+    let key = parse_flow(&datagram, packet.direction).unwrap().key;
+    let store = &vm.gate.connections.lock().connections;
+    store.find(&key, store.hash_key(&key), 0).is_some()
+}
+
 /// The source opens, resets, reopens, evicts and revokes connections between exports, and after the last but one.
 #[test]
 fn the_target_decides_like_the_source_whenever_the_changes_are_exported() {
+    const CONNECTION_LIMIT: u32 = 12;
     let rule_sets = [vec![allow_port(Egress, 0)], vec![allow_port(Egress, 443)]];
     for seed in 0..200 {
         let mut random = SmallRng::seed_from_u64(seed);
-        let (mut source, mut target) = (TestVm::with_limit(&rule_sets[0], 12), TestVm::new(&[]));
+        let (mut source, mut target) = (TestVm::with_limit(&rule_sets[0], CONNECTION_LIMIT), TestVm::new(&[]));
         let segments: Vec<_> = (0..24)
             .map(|port| Packet::create_tcp(IPV4, Egress, [port, [80, 443][usize::from(port % 2)]], ACK))
             .collect();
-        // `None` for a connection that was revoked when the full table evicted an entry.
-        let (mut rule_index, mut is_open) = (0, vec![Some(false); segments.len()]);
+        let (mut rule_index, mut is_open) = (0, vec![false; segments.len()]);
         for _ in 0..100 {
             let index = random.random_range(0..segments.len());
             let segment = &segments[index];
@@ -163,20 +173,19 @@ fn the_target_decides_like_the_source_whenever_the_changes_are_exported() {
                     rule_index = 1 - rule_index;
                     source.set_rules(&rule_sets[rule_index]);
                 }
-                2..5 => {
-                    if source.send_packet(&segment.with_flags(RST)) == Verdict::Forward {
-                        is_open[index] = Some(false);
-                    }
-                }
+                2..5 => is_open[index] &= source.send_packet(&segment.with_flags(RST)) != Verdict::Forward,
                 _ => {
                     let handshake =
                         [segment.with_flags(SYN), segment.to_reply().with_flags(SYN | ACK), segment.clone()];
-                    let evicted_count = source.gate.connections.get_counters().evicted_connections;
-                    if handshake.iter().all(|packet| source.send_packet(packet) == Verdict::Forward) {
-                        is_open[index] = Some(true);
-                    }
-                    if rule_index == 1 && source.gate.connections.get_counters().evicted_connections > evicted_count {
-                        is_open.iter_mut().step_by(2).for_each(|is_open| *is_open = is_open.filter(|is_open| !is_open));
+                    let was_full = source.gate.connections.get_counters().connections == u64::from(CONNECTION_LIMIT);
+                    is_open[index] |= handshake.iter().all(|packet| source.send_packet(packet) == Verdict::Forward);
+                    // A full table may evict a revoked connection, and no other open one.
+                    let is_evicted = |&index: &usize| is_open[index] && !has_entry(&source, &segments[index]);
+                    let evicted_indexes: Vec<_> = (0..segments.len()).filter(is_evicted).collect();
+                    assert!(evicted_indexes.len() <= usize::from(was_full), "seed {seed}");
+                    for index in evicted_indexes {
+                        assert!(rule_index == 1 && index % 2 == 0, "seed {seed}, connection {index}");
+                        is_open[index] = false;
                     }
                 }
             }
@@ -188,9 +197,8 @@ fn the_target_decides_like_the_source_whenever_the_changes_are_exported() {
         for (index, reply) in segments.iter().map(Packet::to_reply).enumerate() {
             let verdict = target.send_packet(&reply);
             assert_eq!(verdict, source.send_packet(&reply), "seed {seed}, connection {index}");
-            if let Some(is_permitted) = if rule_index == 0 || index % 2 == 1 { is_open[index] } else { Some(false) } {
-                assert_eq!(verdict == Verdict::Forward, is_permitted, "seed {seed}, connection {index}");
-            }
+            let is_permitted = is_open[index] && (rule_index == 0 || index % 2 == 1);
+            assert_eq!(verdict == Verdict::Forward, is_permitted, "seed {seed}, connection {index}");
         }
     }
 }
