@@ -14,6 +14,11 @@ use epochwall_transport::{Endpoint, Role};
 use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};
 
+use crate::addresses::allocate_listen_address;
+
+#[path = "integration/addresses.rs"]
+mod addresses;
+
 /// Turns a hang into a failure.
 const TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -22,7 +27,7 @@ async fn start_store(directory: &Path) -> (Store, SocketAddr) {
     let request = CertificateRequest::new(Role::Store, "store-0".parse().unwrap());
     let endpoint =
         Endpoint::new(&Authority::create(directory).unwrap().issue_files(&request, directory).unwrap()).unwrap();
-    let mut listener = endpoint.listen("127.0.0.1:0".parse().unwrap(), &Store::list_services()).await.unwrap();
+    let mut listener = endpoint.listen(allocate_listen_address(), &Store::list_services()).await.unwrap();
     let (listen_address, id) = (listener.get_local_address(), endpoint.get_identity().id);
     let (address, tables) = (listen_address.to_string(), create_tables(Duration::from_millis(500)));
     let consensus = ConsensusConfig {

@@ -12,6 +12,8 @@ use epochwall_transport::certificates::{Authority, CertificateRequest};
 use epochwall_transport::{Endpoint, Link, Role, Service, services};
 use tempfile::TempDir;
 
+use crate::addresses::allocate_listen_address;
+
 /// Turns a hang into a failure.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -81,7 +83,7 @@ fn create_endpoint(authority: &Authority, directory: &TempDir, role: Role, id: &
 }
 
 async fn start_store(endpoint: Endpoint, consensus: ConsensusConfig) -> (Store, String) {
-    let mut listener = endpoint.listen("127.0.0.1:0".parse().unwrap(), &Store::list_services()).await.unwrap();
+    let mut listener = endpoint.listen(allocate_listen_address(), &Store::list_services()).await.unwrap();
     let (address, id) = (listener.get_local_address().to_string(), endpoint.get_identity().id);
     let (tables, voters) = (create_tables(Duration::from_secs(5)), [(id.clone(), address.clone())]);
     create_cluster(&consensus.data_directory, tables.history, &id, &voters, |writer| tables.write_snapshot(writer))

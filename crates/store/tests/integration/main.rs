@@ -1,5 +1,6 @@
 //! Tests of one real store node, and of the relay inside it, against mock agents on loopback.
 
+mod addresses;
 mod fixture;
 mod floods;
 mod uploads;
