@@ -1,6 +1,6 @@
-# Measurements of the API, the commands and the links
+# Measurements of the API, the commands, the links and the store
 
-These were taken for release 0.1 and stood in the manual's API, command and security pages. They were not repeated after the protocol's rewrite.
+These were taken for release 0.1 and stood in the manual's API, command, security and store pages. They were not repeated after the protocol's rewrite.
 docs/benchmarking.md has the commands.
 
 ## One tenant's flood
@@ -51,3 +51,35 @@ at a load average of 40 to 85, with one server thread. Cells give the range of t
 | Round trip on an established link meanwhile, p99 | 10–12 ms | 1.9–7.3 s | 26–229 ms |
 | Round trip behind a 16 MiB message, p50 | 3.4–8.2 ms | 25–37 ms | 10–11 ms |
 | Bulk throughput | 0.41–0.51 GB/s | 0.43–0.61 GB/s | 1.2–1.3 GB/s |
+
+## The store
+
+Three voters ran as processes on one 32-core AMD EPYC VM, over loopback with TLS, and shared one virtual disk (ext4 without a journal). Other work kept the load
+average between 55 and 90, so the benchmark ran at niceness -10. The state machine does nothing. Entries have 256 bytes and random arrival times; latency is from
+proposal to `apply` on the leader. Ranges cover three runs, and single values one. No run had a failure or an unplanned election.
+
+```sh
+cargo run --release -p epochwall-consensus --example measure_commit -- latency --rate 300 --seconds 5
+```
+
+| Load | Arguments | Commit p50, ms | Commit p99, ms | Leadership confirmation p99, ms |
+|---|---|---|---|---|
+| 300 entries/s | `latency` | 0.9–1.3 | 6.9–22 | 3.1–4.3 |
+| 3,000 entries/s | `latency --rate 3000` | 1.5–1.7 | 11–18 | 5.3–7.8 |
+| 300/s, no disk | `--directory /dev/shm latency` | 0.4–0.6 | 1.7–4.5 | 1.9–2.7 |
+| 300/s and continuous 4 MiB entries (180–220 MiB/s) | `latency --bulk-mib 4` | 11–13 | 29–44 | 7.8–8.5 |
+| 300/s and continuous 64 MiB entries | `latency --bulk-mib 64` | 246–275 | 624–673 | 8.4–12 |
+| 300/s while every voter writes 1,000 MiB (3 s) | `--state-mib 1000 latency --background snapshot-build` | 1.5–1.8 | 7.4–12 | 3.8–6.3 |
+| 300/s while a follower receives 2,000 MiB (7.5 s) | `--state-mib 2000 latency --background snapshot-transfer` | 2.7 | 14 | 6.5 |
+
+[leader-failover.md](leader-failover.md) has the time that changes wait when the leader is killed, paused or cut off.
+
+After `kill -9` of all three nodes, with 120,000 entries since the snapshot, writes resume in 1.2 to 2.8 s with the state of 500 hosts, and in 4.5 to 7.2 s with that of
+30,000 hosts (779 MB). These runs had normal priority:
+
+```sh
+cargo run --release -p epochwall-store --example measure_state -- --hosts 30000 --duration 40 --changes-per-second 3000 --snapshot-file fleet.backup
+benchmarks/recovery.py --binary target/release/epochwall --backup fleet.backup --patches 120000    # as root
+```
+
+The first command also times the state by itself. A one-rule change takes 7 to 15 µs to apply, and the snapshot 0.5 to 0.8 s to encode, 1 s to read and 0.5 s to index.
