@@ -44,6 +44,7 @@ shows the scenario failing without it.
 | A host that received its floor in the last third of its lease closed the gate at once, without the few milliseconds for a fetch. | P6 in 2 of 100,000 | It gets half of what remains. |
 | A fetch stayed with a relay that answered pings but reached no store node, until the floor closed the gate. | P6 in 1 of 100,000 | Each repeat takes the other relay. |
 | An entry left the effect log before its hedge timer fired, so a lost effect was never sent again. | No convergence in 1 of 100,000, with an empty effect log | The leader then checks every host. |
+| A replayed report replaced the newer one that a relay keeps, so the next leader never learned that a source had reached its target. TLS does not reorder so. | No convergence in 1 of 100,000 | The relay keeps the newest. |
 | A source's recovery waited a lease for a target that had already been silent for one. | A scenario's limit of two leases | It does not wait for such a target. |
 
 Two holes cannot be closed by a log that lacks the entries. The seeds therefore do not drop those entries unannounced, and the manual states both.
@@ -164,6 +165,13 @@ every state that has no internal step left. There is one leader, and reports rea
 
 These searched the first protocol, on 3 threads of an overloaded 32-core machine, at commit 8d1f53b. Each further command multiplies the states by 20 to 130,
 because states with different logs never merge. Three hosts with three placements did not finish in 15 minutes.
+
+The present protocol has more states, because effects in flight and a floor's timeout are steps too. On 10 threads at commit 2a008e5:
+
+| Hosts | Placement commands | Rule changes | Expiries and restarts | States | Time | Violations |
+|---|---|---|---|---|---|---|
+| 2 | 1 | 1 | 1 | 906,138 | 26 s | 0 |
+| 2 | 2 | 1 | 0 | 661,151 | 25 s | 0 |
 
 The machines do not implement `Hash`, so an agent is identified by its `Debug` text, without two message counters. The first
 search never ended: a timeout step stayed enabled for a deleted VM, and advanced the clock forever.
