@@ -3,10 +3,19 @@
 use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Condition;
 use epochwall_protocol::lease::LeaseCommand;
-use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault};
+use epochwall_protocol::lineage::Continuity;
+use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::{Edit, put_vm};
 
 use crate::scenario::*;
+
+/// Returns the node that proved the loss to the stopped store.
+fn find_proving_node(cluster: &Cluster) -> NodeId {
+    match &cluster.get_state().lineage.continuity {
+        Continuity::Stopped(proof) => cluster.find_node(proof.node.as_str()),
+        other => panic!("expected a stopped store, got {other:?}"),
+    }
+}
 
 #[test]
 fn store_that_lost_no_entry_serves_again_and_drops_no_traffic() {
@@ -36,6 +45,7 @@ fn store_stops_once_a_host_shows_a_lost_change_however_late() {
             let change = Condition::Acknowledged(scenario.change_policy("web", Edit::Patch));
             scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
             assert_eq!(scenario.is_resolved(&change), is_isolated);
+            assert!(!is_isolated || find_proving_node(scenario) == source);
             let backup = scenario.take_backup();
             scenario.restore_backup(backup);
         });
@@ -54,6 +64,26 @@ fn store_stops_once_a_relay_shows_a_lost_change_that_no_host_holds() {
         scenario.lose_disks(backup);
         scenario.repair_all();
         scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
+        assert!(scenario.list_dedicated_relays().contains(&find_proving_node(scenario)));
+        let backup = scenario.take_backup();
+        scenario.restore_backup(backup);
+    });
+}
+
+#[test]
+fn relays_prove_the_loss_before_a_change_waits_out_the_isolated_host() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, backup) = (scenario.source, scenario.take_backup());
+        scenario.enforce_change("web", LEASE);
+        scenario.wait(millis(200));
+        scenario.inject(Fault::Isolated(source));
+        scenario.break_links(source, millis(1));
+        scenario.wait(millis(5));
+        scenario.lose_disks(backup);
+        let change = Condition::Acknowledged(scenario.change_policy("web", Edit::Patch));
+        scenario.wait(LEASE * 3);
+        assert!(scenario.list_dedicated_relays().contains(&find_proving_node(scenario)));
+        assert!(!scenario.is_resolved(&change));
         let backup = scenario.take_backup();
         scenario.restore_backup(backup);
     });
