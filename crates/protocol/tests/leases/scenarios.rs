@@ -268,3 +268,17 @@ fn inherited_relays_block_fences_until_every_host_has_the_new_view() {
     assert!(world.table.list_sets().iter().all(|set| set.kind == SetKind::Store));
     assert!((0..4).all(|host| world.has_lease(host)));
 }
+
+#[test]
+fn a_forced_expiry_of_an_ended_session_spares_its_successor() {
+    let mut world = World::start(3, 3, 4);
+    let ended_session = world.hosts[0].session.take().unwrap();
+    world.run_for(100);
+    let session = world.hosts[0].session;
+    assert!(session.is_some_and(|session| session > ended_session));
+    world.fencer.force_expiry(0, ended_session);
+    world.commit_change([0]);
+    world.run_for(3 * LEASE_MS);
+    assert_eq!(world.hosts[0].session, session);
+    assert!(!world.is_awaited(0));
+}
