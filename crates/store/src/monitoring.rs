@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use epochwall_policy::Id;
 use epochwall_protocol::leader::Suspension;
-use epochwall_protocol::lineage::Continuity;
 use epochwall_transport::Endpoint;
 use tokio::time::MissedTickBehavior;
 
@@ -61,11 +60,9 @@ impl Store {
     /// Logs the leader's suspension if it differs from `logged`, and updates that.
     fn log_suspension(&self, logged: &mut Option<Suspension>) {
         // A deposed leader takes a later era for a loss, so a stop is logged only once it is committed.
-        let current = self.read_leader(|leader, state, _| match (leader.get_suspension(), &state.lineage.continuity) {
-            (Some(Suspension::Stopped(_)), Continuity::Verified | Continuity::Recovered | Continuity::Restored) => {
-                logged.clone()
-            }
-            (suspension, _) => suspension.cloned(),
+        let current = self.read_leader(|leader, _, _| match leader.get_suspension() {
+            Some(Suspension::Stopping(_)) => logged.clone(),
+            suspension => suspension.cloned(),
         });
         let Ok(current) = current else {
             return *logged = None;

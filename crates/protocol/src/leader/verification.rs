@@ -27,6 +27,9 @@ const NAMED_HOST_LIMIT: usize = 5;
 pub enum Suspension {
     #[error("{0}")]
     Stopped(Proof),
+    /// The stop is not yet in the log, so a new leader would not know of it.
+    #[error("the store is stopping, because its log lacks an entry that {} holds", .0.node)]
+    Stopping(Proof),
     #[error("relay {0} has reached a store node of an earlier history, which may be renewing leases; stop that node")]
     EarlierStore(Id),
     #[error(
@@ -83,14 +86,14 @@ impl Verification {
     }
 
     pub fn is_stopped(&self) -> bool {
-        matches!(self.suspension, Some(Suspension::Stopped(_)))
+        matches!(self.suspension, Some(Suspension::Stopping(_) | Suspension::Stopped(_)))
     }
 
     /// Takes what a relay or a witness holds.
     pub fn record_position(&mut self, state: &State, node: &Id, position: Position) {
         if self.proof.is_none() && !self.is_stopped() && state.is_divergent(position) {
             let proof = self.proof.insert(Proof { node: node.clone(), position });
-            self.suspension = Some(Suspension::Stopped(proof.clone()));
+            self.suspension = Some(Suspension::Stopping(proof.clone()));
         }
     }
 
@@ -151,7 +154,7 @@ impl Verification {
         self.suspension = self.find_suspension(state, acknowledgements, now);
         match (&self.suspension, &state.lineage.continuity) {
             (_, Continuity::Stopped(_)) => None,
-            (Some(Suspension::Stopped(proof)), _) => Some(Command::StopHistory { proof: proof.clone() }),
+            (Some(Suspension::Stopping(proof)), _) => Some(Command::StopHistory { proof: proof.clone() }),
             (Some(_), _) | (None, Continuity::Verified) => None,
             (None, _) => {
                 self.suspension = Some(Suspension::Leases);
@@ -163,8 +166,11 @@ impl Verification {
     fn find_suspension(&self, state: &State, acknowledgements: &Acknowledgements, now: Time) -> Option<Suspension> {
         let lease = add_drift_margin(state.leases.get_longest_lease());
         let continuity = &state.lineage.continuity;
-        if let (Continuity::Stopped(proof), _) | (_, Some(proof)) = (continuity, &self.proof) {
+        if let Continuity::Stopped(proof) = continuity {
             return Some(Suspension::Stopped(proof.clone()));
+        }
+        if let Some(proof) = &self.proof {
+            return Some(Suspension::Stopping(proof.clone()));
         }
         if let Some((relay, _)) = self.earlier_store.as_ref().filter(|(_, lease_end)| now < *lease_end) {
             return Some(Suspension::EarlierStore(relay.clone()));

@@ -39,6 +39,8 @@ fn evacuation_empties_a_rack_a_host_and_a_dead_host() {
     assert_eq!(count_all(), [0, 0, 3, 3]);
     operator.run("host evacuate host-2 --to host-3 --firewall-only").expect(0, "host-3");
     assert_eq!(count_all(), [0, 0, 0, 6]);
+    // A cutover returns before the source's grant is retired, and the next plan counts that grant.
+    wait_until("host-2 holds no grant", || operator.get("/v1/hosts/host-2")["vm_count"] == 0);
 
     cluster.kill_node("host-3").unwrap();
     wait_until("host-3 is silent", || operator.get("/v1/hosts/host-3")["state"] == "silent");
