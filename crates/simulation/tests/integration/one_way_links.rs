@@ -55,3 +55,24 @@ fn open_gate_survives_many_relays_that_are_cut_off() {
         scenario.wait(lease);
     });
 }
+
+#[test]
+fn open_gate_survives_stores_that_hear_other_nodes_only_briefly() {
+    let lease = millis(2_000);
+    run_scenario(Config { lease, ..Config::default() }, |scenario| {
+        scenario.require_full_availability();
+        scenario.wait(millis(3_000));
+        let stores = scenario.list_stores();
+        for _ in 0..6 {
+            for store in stores.clone() {
+                let senders = scenario.list_nodes().filter(|node| !stores.contains(node));
+                scenario.block_senders(senders, store);
+            }
+            scenario.change_policy("web", Edit::Fetch);
+            scenario.wait(lease * 3 / 2);
+            scenario.repair_all();
+            let duration = scenario.generate_duration(millis(60));
+            scenario.wait(duration);
+        }
+    });
+}

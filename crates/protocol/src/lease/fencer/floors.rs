@@ -56,6 +56,8 @@ struct HostTracker {
     stuck_since: Option<Time>,
     /// When it last met a floor.
     met_at: Time,
+    /// When the leader last heard neither the host's relays nor the witnesses.
+    cut_off_at: Time,
     answers: Vec<Answer>,
     is_late: bool,
     is_forced: bool,
@@ -146,7 +148,7 @@ impl HostTracker {
     /// Returns the floor that the host is due, and whether it is early: only the cap on such floors allows it.
     /// `session_age` bounds the silence, which the witnesses count from the host's previous session.
     fn choose_floor(
-        &self,
+        &mut self,
         context: &Context,
         late: &LateHost,
         blame: Option<Blame>,
@@ -173,21 +175,24 @@ impl HostTracker {
             return (unmet.is_fenced && !is_catching_up).then_some((floor, false));
         }
         // A leader that hears neither the host's relays nor the witnesses may be the one that is cut off.
-        let is_recent = |answer: &Answer| (now < answer.received_at + FLOOR_DELAY.max(lease / 4)).then_some(());
-        if !late.is_path_healthy && self.find_quorum_value(sets, (), is_recent).is_none() {
+        // So lateness counts only from when it began to hear the witnesses, until their last answers.
+        let heard_at = self.find_quorum_value(sets, now, |answer| Some(answer.received_at));
+        let heard_at = if late.is_path_healthy { Some(now) } else { heard_at };
+        let Some(heard_at) = heard_at.filter(|&time| now < time + FLOOR_DELAY.max(lease / 4)) else {
+            self.cut_off_at = now;
             return None;
-        }
+        };
         // A host that has just met a floor gets the time to renew.
-        let since = awaited.since.max(self.met_at).max(blame.since);
+        let since = awaited.since.max(self.met_at).max(self.cut_off_at).max(blame.since);
         // A host that has missed two renewals loses nothing by a floor.
-        if now >= since + lease || silence >= lease * 2 / 3 {
+        if heard_at >= since + lease || silence >= lease * 2 / 3 {
             return Some((floor, false));
         }
         let since = since.max(blame.steady_since);
         if table.is_on_probation(late.host) {
-            return (now >= since + PROBATION_FLOOR_DELAY).then_some((floor, false));
+            return (heard_at >= since + PROBATION_FLOOR_DELAY).then_some((floor, false));
         }
-        (!awaited.has_received && now >= since + FLOOR_DELAY).then_some((floor, true))
+        (!awaited.has_received && heard_at >= since + FLOOR_DELAY).then_some((floor, true))
     }
 }
 
