@@ -186,6 +186,8 @@ fn agent_with_lost_entries_opens_a_new_session_if_its_host_was_verified_without_
         scenario.list_dedicated_relays().for_each(|relay| scenario.restart_node(relay, Exit::Crash));
         scenario.inject(Fault::Duplicated(source));
         scenario.wait_for_event(TIMEOUT, "sessions");
+        // The leader believes the host until it has applied that session.
+        scenario.wait(millis(20));
         scenario.repair_all();
         scenario.wait_for_gate(TIMEOUT, source);
     });
