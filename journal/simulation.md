@@ -62,6 +62,15 @@ Other kinds of failure were the simulator's:
 | Two hosts forward after a disk loss | The simulated callers placed VMs while the log was unverified. The API holds such calls back. |
 | A lease outlasts a restore | The simulated operator judged from a log that had lost a witness set whether to stop the witnesses. |
 
+Each of these runs is seeds 0 to 99,999, about 40 simulated days, and took 6 to 8 minutes on 9 or 10 threads of a loaded machine.
+
+| Commit | Failures |
+|---|---|
+| 0b9b763 | 14: two of P5, eight of P6 and four of convergence |
+| Just before 0316960 | 4. The oracle had begun to check P3 after a disk loss. Three were the simulator's. |
+| a9cca55 | 1 of convergence |
+| 85218c6 | None. Seeds 100,000 to 154,999 passed too, on the same protocol code. |
+
 ## Bugs found in the first protocol
 
 Its relays held replicas and were the witnesses. This section and the next four describe it.
