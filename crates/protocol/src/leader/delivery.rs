@@ -17,6 +17,8 @@ use crate::{HostIndex, Revision, Time};
 
 /// The number of whole host states, of about 80 µs each, that are built between two other events.
 const STATE_BATCH_SIZE: usize = 8;
+/// The most that one batch of host events has built.
+const STATE_BATCH_LIMIT: usize = 256;
 /// A larger batch for one relay is split, so that it stays far below the link's message limit.
 const BATCH_DELIVERY_LIMIT: usize = 512;
 
@@ -177,7 +179,15 @@ impl Deliveries {
                 self.retransmit_within_budget(replica, routes, host, now);
             }
         }
-        for _ in 0..STATE_BATCH_SIZE {
+        self.send_states(replica, routes, STATE_BATCH_SIZE, now);
+    }
+
+    /// Sends up to `count` of the queued whole states.
+    ///
+    /// Call this with the size of each batch of host events too. Hosts that wait for their state repeat their requests, and
+    /// would otherwise leave the timer too few turns to ever answer them.
+    pub fn send_states(&mut self, replica: &Replica, routes: &Routes, count: usize, now: Time) {
+        for _ in 0..count.min(STATE_BATCH_LIMIT) {
             let Some(host) = self.state_queue.pop_front() else { break };
             self.send_state(replica, routes, host, now);
         }

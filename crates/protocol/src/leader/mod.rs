@@ -237,6 +237,7 @@ impl Leader {
             relay: link,
             is_retransmitted: leader.deliveries.is_retransmitting(host),
         };
+        let event_count = batch.events.len();
         for (slot, event) in batch.events {
             let route = Route { relay, slot };
             let hop = self.routes.find_host(route).map(|host| describe_hop(self, host));
@@ -255,6 +256,7 @@ impl Leader {
             }
         }
         self.resolve_watches(state, None, &[], now);
+        self.deliveries.send_states(replica, &self.routes, event_count, now);
     }
 
     pub(crate) fn handle_applied(&mut self, replica: &Replica, changed: &Effects, now: Time) {

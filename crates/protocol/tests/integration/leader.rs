@@ -134,6 +134,16 @@ fn whole_state_that_was_sent_to_a_current_host_does_not_delay_its_next_hedge() {
 }
 
 #[test]
+fn repeated_session_request_gets_the_state_although_the_timer_never_runs() {
+    let mut fixture = LeaderFixture::new();
+    let Command::OpenSession { request, .. } = open_session(2, 0, &[]) else { unreachable!() };
+    fixture.take_sent();
+    fixture.send_event(PRIMARY, 2, HostEvent::Open(request));
+    let revision = fixture.get_state().revision;
+    assert_eq!(fixture.take_sent(), [(PRIMARY, 2, 0, revision), (SECONDARY, 2, 0, revision)]);
+}
+
+#[test]
 fn new_leader_still_waits_for_a_change_and_sends_only_what_a_host_lacks() {
     let mut fixture = LeaderFixture::new();
     let (previous, revision) = change_narrow_policy(&mut fixture);
