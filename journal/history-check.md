@@ -147,7 +147,7 @@ The new faults were run against 6bbaf7d, with this checker built into that commi
 | 5 of `partition:leader-to-relays` | 3 progress |
 | 6 of `partition:source-to-target:prepare` | 12 connections; none until replies also probed connections from before the staging |
 
-On the new protocol they broke none of P1 to P5, and found five causes of drops on healthy hosts:
+On the new protocol they broke none of P1 to P5, and found six causes of drops on healthy hosts:
 
 1. **A leader that could send and not receive raised floors** (`partition-inbound:all-stores`, 931 drops). Its own relays counted as capacity, so it blamed
    the hosts, and each that needed a fetch closed a gate. A floor now needs an answer from the host's relays or from a majority of every set.
@@ -158,10 +158,25 @@ On the new protocol they broke none of P1 to P5, and found five causes of drops 
 4. **A host below its floor tried the dedicated relays in turn**, 250 ms or more each. With four it closed a gate for 20 ms, and with twelve it lost its lease. It now
    tries a store's relay first. This is the second finding above, which the rewrite had brought back.
 5. **A new session was barred for its predecessor's silence**, if something waited on it before its first renewal. Three of about 30 restores showed it, on one host each.
+6. **A leader counted the time in which it was cut off as its hosts' lateness.** It raised floors as soon as it heard again, and a second outage closed the gates that needed
+   a fetch: nine reports, at most one per 5 s, in 200 back-to-back partitions of all stores, and none after the fix. No mixed run showed it.
 
 One finding is open. **A local release succeeds although the target lacks the source's version.** If the VM's rules change during pre-copy and the stores become
-unreachable before the target has fetched them, no host forwards until they return. One run of 42 one-way partitions showed it once, through the new rule that a target
-opens within a lease of a release.
+unreachable before the target has fetched them, no host forwards until they return. The new rule that a target opens within a lease of a release
+reports it: 6 episodes in 500 back-to-back outages of all stores, with 24 hosts and a 2 s lease. Each affects one VM.
+
+### Results
+
+Commit `cc30737`, built without LTO, four runs at once on a shared 32-core machine with a load average of about 60. The first three draw from all 259 kinds, and met 208.
+
+| Arguments | Acknowledged writes | Probes | Violations |
+|---|---|---|---|
+| `--hosts 60 --relays 6 --duration 240 --faults 50 --seed 51` | 33,906 | 1,028,972 | None |
+| `--hosts 20 --lease-ms 2000 --duration 240 --faults 130 --seed 52`, with 1,251 clock steps | 19,202 | 817,613 | 142 of P6: one VM, released as the stores lost their disks, which fits the open finding |
+| `--hosts 20 --stores 5 --witnesses 5 --lease-ms 2000 --duration 240 --faults 130 --seed 53 --slew-clocks` | 22,434 | 767,965 | None |
+| `--hosts 12 --lease-ms 2000 --duration 100 --faults 21 --seed 54`, only restores and lost majorities | 2,963 | 418,904 | None |
+
+At `f432952`, before the sixth fix, eight mixed runs with 20 to 100 hosts and 585 faults had no violation.
 
 ## Wrong guesses
 
