@@ -44,12 +44,19 @@ floors stopped the leases. A window of 512 KiB of unconfirmed bodies per size cl
 | No window | 3,588 | 13,755 | 9 s | 2.1 VM-seconds |
 | Window | 49 | 1,608 | 14 s | 0 |
 
-The price is a slower bulk transfer wherever agents answer slowly: at 30,000 hosts, replacing a 20,000-rule policy on over 10,000 VMs took its author 5.3 and 6.6 s.
+The price is a slower bulk transfer wherever agents answer slowly: at 30,000 hosts, replacing a 20,000-rule policy on over 10,000 VMs took its author 4.9 to 6.6 s.
+The cold start of 10,000 hosts on one machine went from 24–37 s in 0.1 to 70–80 s; this window is the suspect, and that was not traced.
 
 **Overload fed itself.** At 3,000 changes/s on a starved machine the leader reached 4 GiB and changes timed out. By reading: a retransmitted
 chain encoded each effect once per host, every late host was retried, and hedged hosts arrived at their other relay in small groups, which
 are not paced. Three changes went in together, and were not measured apart: a batch holds an effect once, retransmissions have a budget of
 10,000 effects per second, and an entry that more than a sixteenth of its hosts lack is not hedged yet. Tenants also get 429 while 1,024 changes wait and a tenth of the hosts are 300 ms late.
+
+**A cold start starved itself.** One start in five at 30,000 hosts never finished: after four minutes, 30% of the sampled agents had a session. Only the leader's timer
+built whole states, eight per turn, and it took turns at the lock with 33 links full of session requests, which agents repeat every 200 ms until their state
+arrives. Starting the stores 12 s after the agents reproduced it: 975 hosts were live after 30 s. Each batch of host events now builds as many states as it has
+events, up to 256. In the same test, one run, 29,968 hosts were live at the first
+sample, about 3 s after the stores had started. The simulation cannot see this, because its events cost no time.
 
 **The first trace lied.** A batch carried the timing of whichever host had answered last, so a narrow change was charged a wide one's 116 ms in
 the relay's queue. Timings are now per effect, and that hop's p99 for narrow changes is 3 ms.
@@ -74,3 +81,13 @@ about 125 there and still 24 on loopback. No pacing at all is fastest at the med
 In the first large run, most of the slowest 2% of narrow changes had waited outside the server, in bursts of 70 ms every 5.17 s. No code has that
 period. The bursts were absent in the next run, whose driver generated its workload in memory, with no 5 GB file in its page cache. The machines' memory
 monitor is the suspect; that was not proven.
+
+## Result, and what to try next
+
+On the same machines, the narrow p99 was 59 and 75 ms against 148–179 for 0.1 and 47–57 for the floor; the wide p99 was 189 and 315 against 694–996 and 89–104. The medians
+hardly moved. Reports per VM, staging, fair builds, cheaper patches and hedging all arrived together, so only the pacing and the body window have figures of their own.
+
+- A wide change spends 70 ms in the relay's queue here, and 54 of 58 ms on one machine. A window that opens while no narrow change is in flight has not been tried.
+- The floor's wide change is twice as fast because its hosts do no work. An agent's cost per update has not been profiled on this protocol.
+- The cold start got slower. The window of 512 KiB waits for agents that are busy indexing, and its receipt could be sent before that.
+- Staging a VM fetches its bodies after the effect arrives. The leader knows which are new to the host, and could send them with it.
