@@ -107,7 +107,7 @@ fn a_delta_revokes_an_imported_connection_also_after_its_direction_was_corrected
     let (mut source, mut target) = (TestVm::new(&rules), TestVm::new(&rules));
     let replies = open_flows(&mut source, 9..11);
     target.assert_forwarded(&replies[0]);
-    source.gate.connections.export_all().iter().for_each(|chunk| target.gate.connections.import(chunk).unwrap());
+    target.import_chunks(&source.gate.connections.export_all());
     replies.iter().for_each(|reply| target.assert_forwarded(reply));
     target.apply_delta(0, &rules[..1], &[]);
     replies.iter().for_each(|reply| target.assert_dropped(reply, ConnectionRevoked));

@@ -81,7 +81,7 @@ fn new_connections_replace_the_silent_entries_of_a_denied_flood_and_no_others() 
             let mut target = TestVm::with_limit(&rules[..1], 5000);
             target.assert_dropped(&Packet::create_udp(IPV4, Egress, [1, 1], 0), NoMatchingRule);
             let chunks = source.gate.connections.export_all();
-            chunks.iter().for_each(|chunk| target.gate.connections.import(chunk).unwrap());
+            target.import_chunks(&chunks);
             target
         },
     ];
@@ -119,12 +119,7 @@ fn an_evicted_revoked_entry_is_removed_from_a_staged_copy() {
     let rules = [allow_port(Ingress, 22), allow_port(Ingress, 80)];
     let [mut source, mut target] = [(); 2].map(|()| TestVm::with_limit(&rules, 1));
     let transfer_changes = |source: &TestVm, target: &TestVm| {
-        source
-            .gate
-            .connections
-            .export_changes()
-            .iter()
-            .for_each(|chunk| target.gate.connections.import(chunk).unwrap());
+        target.import_chunks(&source.gate.connections.export_changes());
     };
     source.connect(IPV4, Ingress, [9, 80]);
     transfer_changes(&source, &target);

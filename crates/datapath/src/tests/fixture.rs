@@ -149,4 +149,8 @@ impl TestVm {
         self.assert_forwarded(&segment);
         [segment.clone(), segment.to_reply()]
     }
+
+    pub fn import_chunks(&self, chunks: &[bytes::Bytes]) {
+        chunks.iter().for_each(|chunk| self.gate.connections.import(chunk).unwrap());
+    }
 }

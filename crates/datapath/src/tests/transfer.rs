@@ -3,7 +3,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Wake, Waker};
 
-use bytes::Bytes;
 use epochwall_policy::Direction::{Egress, Ingress};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -19,10 +18,6 @@ use crate::verdict::Verdict;
 const IPV4: [&str; 2] = FAMILIES[0];
 const IPV4_RECORD_LENGTH: usize = 23;
 
-fn import_chunks(target: &TestVm, chunks: &[Bytes]) {
-    chunks.iter().for_each(|chunk| target.gate.connections.import(chunk).unwrap());
-}
-
 #[test]
 fn outbound_connections_survive_two_migrations_under_ingress_default_deny() {
     let rules = [allow_port(Egress, 0)];
@@ -36,21 +31,16 @@ fn outbound_connections_survive_two_migrations_under_ingress_default_deny() {
         let mut target = TestVm::new(&rules);
         let chunks = source.gate.connections.export_all();
         assert!(chunks.len() > 2 && chunks.iter().all(|chunk| chunk.len() <= 64 * 1024));
-        import_chunks(&target, &chunks);
+        target.import_chunks(&chunks);
         replies.iter().for_each(|reply| source.assert_forwarded(reply));
-        source
-            .gate
-            .connections
-            .export_changes()
-            .iter()
-            .for_each(|chunk| target.gate.connections.import(chunk).unwrap());
+        target.import_chunks(&source.gate.connections.export_changes());
 
         // Traffic on known connections is no change.
         replies.iter().for_each(|reply| source.assert_forwarded(reply));
         replies.push(source.connect(IPV4, Egress, [late_port, 443])[1].clone());
         let changes = source.gate.connections.export_changes();
         assert_eq!(changes.concat().len(), 1 + IPV4_RECORD_LENGTH);
-        import_chunks(&target, &changes);
+        target.import_chunks(&changes);
         replies.iter().for_each(|reply| target.assert_forwarded(reply));
         source = target;
     }
@@ -61,7 +51,7 @@ fn a_rule_revoked_between_staging_and_cutover_cuts_the_imported_connection() {
     let rules = [allow_port(Ingress, 22), allow_port(Egress, 0)];
     let (mut source, mut target) = (TestVm::new(&rules), TestVm::new(&rules));
     let segments = source.connect(IPV4, Ingress, [9, 22]);
-    import_chunks(&target, &source.gate.connections.export_changes());
+    target.import_chunks(&source.gate.connections.export_changes());
     target.set_rules(&rules[1..]);
     segments.iter().rev().for_each(|segment| target.assert_dropped(segment, ConnectionRevoked));
 }
@@ -76,7 +66,7 @@ fn a_late_record_corrects_the_direction_of_a_connection() {
     let [_, own_reply] = target.connect(IPV4, Egress, [9, 443]);
     target.set_rules(&rules[1..]);
     target.assert_forwarded(&request);
-    import_chunks(&target, &source.gate.connections.export_all());
+    target.import_chunks(&source.gate.connections.export_all());
     target.assert_dropped(&request, ConnectionRevoked);
     target.assert_forwarded(&own_reply);
 }
@@ -93,7 +83,7 @@ fn a_flow_that_stays_active_during_a_long_precopy_is_exported_again() {
     let chunks = source.gate.connections.export_changes();
     for (idle_time, is_forwarded) in [(29, true), (35, false)] {
         let mut target = TestVm::new(&[allow_port(Egress, 0)]);
-        import_chunks(&target, &chunks);
+        target.import_chunks(&chunks);
         target.advance_seconds(idle_time);
         assert_eq!(target.send_packet(&datagram.to_reply()) == Verdict::Forward, is_forwarded);
     }
@@ -104,12 +94,12 @@ fn a_connection_that_ended_after_staging_is_removed_unless_it_was_reopened() {
     let rules = [allow_port(Egress, 0)];
     let (mut source, mut target) = (TestVm::with_limit(&rules, 2), TestVm::new(&rules));
     let [ended, reopened] = [1, 2].map(|port| source.connect(IPV4, Egress, [port, 443]));
-    import_chunks(&target, &source.gate.connections.export_all());
+    target.import_chunks(&source.gate.connections.export_all());
     source.assert_forwarded(&reopened[0].with_flags(RST));
     source.connect(IPV4, Egress, [2, 443]);
     source.assert_forwarded(&ended[0].with_flags(RST));
     source.assert_forwarded(&Packet::create_tcp(IPV4, Egress, [3, 443], SYN));
-    import_chunks(&target, &source.gate.connections.export_changes());
+    target.import_chunks(&source.gate.connections.export_changes());
     target.assert_dropped(&ended[1], NoMatchingRule);
     target.advance_seconds(3600);
     target.assert_forwarded(&reopened[1]);
@@ -168,7 +158,7 @@ fn the_target_decides_like_the_source_whenever_the_changes_are_exported() {
             let index = random.random_range(0..segments.len());
             let segment = &segments[index];
             match random.random_range(0..10) {
-                0 => import_chunks(&target, &source.gate.connections.export_changes()),
+                0 => target.import_chunks(&source.gate.connections.export_changes()),
                 1 => {
                     rule_index = 1 - rule_index;
                     source.set_rules(&rule_sets[rule_index]);
@@ -190,7 +180,7 @@ fn the_target_decides_like_the_source_whenever_the_changes_are_exported() {
                 }
             }
         }
-        import_chunks(&target, &source.gate.connections.export_changes());
+        target.import_chunks(&source.gate.connections.export_changes());
         target.set_rules(&rule_sets[rule_index]);
         // Only established connections outlast this. A closed one that the source has evicted may remain until then.
         [&mut source, &mut target].into_iter().for_each(|vm| vm.advance_seconds(120));
@@ -231,7 +221,7 @@ fn format_version_1_has_fixed_bytes() {
         assert_eq!((&chunk[..12], &chunk[16..]), (before_time.as_slice(), addresses));
 
         // 65,536 ms remain.
-        import_chunks(&target, &[[&before_time, [0, 0, 1, 0].as_slice(), addresses].concat().into()]);
+        target.import_chunks(&[[&before_time, [0, 0, 1, 0].as_slice(), addresses].concat().into()]);
         target.advance_seconds(60);
         target.assert_forwarded(&reply);
     }
