@@ -64,6 +64,7 @@ impl PolicyContent {
             Action::Deny => 0,
             Action::Allow => 1,
             Action::AllowStateless => 2,
+            Action::Pass => 3,
         };
         let matches = rules.filter(|rule| is_match(rule, packet));
         matches.min_by_key(|rule| (rule.priority, rank_action(rule.action))).map(|rule| rule.action)
@@ -87,7 +88,7 @@ pub fn is_permitted(policies: &[Arc<PolicyContent>], packet: &Packet) -> bool {
     match policies.iter().find_map(|policy| policy.find_action(packet)) {
         Some(Action::Allow) => true,
         Some(Action::AllowStateless) => !packet.is_reply,
-        Some(Action::Deny) | None => false,
+        Some(Action::Deny | Action::Pass) | None => false,
     }
 }
 

@@ -156,7 +156,7 @@ impl PolicyIndex {
 ///
 /// A fingerprint is a hash of everything in the rule but its id, so it is the same in every index that has the rule.
 pub fn iter_fingerprints(rule: &Rule) -> impl Iterator<Item = u64> + use<> {
-    let rule = &RuleFields::from(rule);
+    let rule = &RuleFields::from_rule(rule, &Default::default());
     let ipv4 = Entry::<2>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction));
     let ipv6 = Entry::<8>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction));
     ipv4.into_iter().chain(ipv6)

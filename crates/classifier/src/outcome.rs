@@ -45,7 +45,7 @@ impl Outcome {
     /// Returns `None` if no rule matched.
     #[inline]
     pub fn get_action(self) -> Option<Action> {
-        Action::ALL.get((self.0 >> ACTION_SHIFT) as usize & 0b11).copied()
+        Action::TERMINAL.get((self.0 >> ACTION_SHIFT) as usize & 0b11).copied()
     }
 
     #[inline]

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Id, MAX_RULES_PER_POLICY};
+use crate::{Id, MAX_POLICY_BYTES, MAX_RULES_PER_POLICY, MAX_SET_RULES_PER_POLICY};
 
 /// The category of a [`RuleError`]. The variant order is part of the wire format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub enum RuleErrorKind {
     DuplicateId,
     /// A rule to remove is not in the set.
     UnknownId,
-    /// The set would exceed [`MAX_RULES_PER_POLICY`].
+    /// The set would exceed [`MAX_RULES_PER_POLICY`], [`MAX_SET_RULES_PER_POLICY`] or [`MAX_POLICY_BYTES`].
     TooManyRules,
     /// A delta was computed from a different set.
     DeltaMismatch,
@@ -67,6 +67,23 @@ impl RuleError {
     pub(crate) fn too_many_rules() -> Self {
         let reason =
             format!("too many rules: the limit is {MAX_RULES_PER_POLICY} per policy; split them across policies");
+        Self::new(RuleErrorKind::TooManyRules, None, reason)
+    }
+
+    pub(crate) fn too_many_set_rules() -> Self {
+        let reason = format!(
+            "too many rules name an address set or a group: the limit is {MAX_SET_RULES_PER_POLICY} per policy; split the \
+             rules across policies"
+        );
+        Self::new(RuleErrorKind::TooManyRules, None, reason)
+    }
+
+    pub(crate) fn too_many_bytes() -> Self {
+        let reason = format!(
+            "the packed rules exceed the limit of {} MiB per policy; shorten the descriptions, or split the rules \
+             across policies",
+            MAX_POLICY_BYTES >> 20
+        );
         Self::new(RuleErrorKind::TooManyRules, None, reason)
     }
 

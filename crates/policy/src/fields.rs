@@ -5,7 +5,9 @@ use std::{net::IpAddr, str::FromStr};
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
-use crate::{Action, Direction, Id, PortRange, Rule, RuleError, error::quote, id::ID_SYNTAX, protocol};
+use crate::{
+    Action, Description, Direction, Id, PortRange, Reference, Rule, RuleError, error::quote, id::ID_SYNTAX, protocol,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Field {
@@ -20,11 +22,16 @@ pub(crate) enum Field {
     DestinationPorts,
     IcmpType,
     IcmpCode,
+    SourceSet,
+    DestinationSet,
+    SourceGroup,
+    DestinationGroup,
+    Description,
 }
 
 impl Field {
     /// In declaration order.
-    pub const ALL: [(Self, &str); 11] = [
+    pub const ALL: [(Self, &str); 16] = [
         (Self::Id, "id"),
         (Self::Priority, "priority"),
         (Self::Direction, "direction"),
@@ -36,7 +43,16 @@ impl Field {
         (Self::DestinationPorts, "destination_ports"),
         (Self::IcmpType, "icmp_type"),
         (Self::IcmpCode, "icmp_code"),
+        (Self::SourceSet, "source_set"),
+        (Self::DestinationSet, "destination_set"),
+        (Self::SourceGroup, "source_group"),
+        (Self::DestinationGroup, "destination_group"),
+        (Self::Description, "description"),
     ];
+
+    /// The fields that limit the source: a prefix, an address set and a group. A rule has at most one of them.
+    pub const SOURCES: [Self; 3] = [Self::Source, Self::SourceSet, Self::SourceGroup];
+    pub const DESTINATIONS: [Self; 3] = [Self::Destination, Self::DestinationSet, Self::DestinationGroup];
 
     pub fn get_name(self) -> &'static str {
         Self::ALL[self as usize].1
@@ -159,6 +175,11 @@ impl RuleFields {
         rule.destination = self.parse_optional(Field::Destination, parse_prefix_value)?;
         rule.source_ports = self.parse_transport(rule.protocol, Field::SourcePorts, Field::IcmpType)?;
         rule.destination_ports = self.parse_transport(rule.protocol, Field::DestinationPorts, Field::IcmpCode)?;
+        rule.source_reference = self.parse_reference(Field::SOURCES)?;
+        rule.destination_reference = self.parse_reference(Field::DESTINATIONS)?;
+        if self.get_value(Field::Description).is_some_and(|value| *value != Value::Null) {
+            rule.description = self.parse_required(Field::Description, parse_description)?;
+        }
         check_structure(&rule)?;
         let is_protocol_named = self.get_value(Field::Protocol).is_some_and(|value| value.to_integer::<u8>().is_none());
         if rule.has_icmp_family_mismatch() && is_protocol_named {
@@ -166,6 +187,19 @@ impl RuleFields {
             return Err(self.create_error(Field::Protocol, reason));
         }
         Ok(rule)
+    }
+
+    /// `fields` is [`Field::SOURCES`] or [`Field::DESTINATIONS`].
+    fn parse_reference(&self, fields: [Field; 3]) -> Result<Option<Reference>, RuleError> {
+        let [_, set_field, group_field] = fields;
+        let set = self.parse_optional(set_field, parse_id)?.map(Reference::Set);
+        let group = self.parse_optional(group_field, parse_id)?.map(Reference::Group);
+        let mut present_fields = fields.into_iter().filter(|&field| self.get_value(field).is_some());
+        if let (Some(first), Some(second)) = (present_fields.next(), present_fields.next()) {
+            let reason = format!("cannot be combined with {}; write one rule for each", first.get_name());
+            return Err(self.create_error(second, reason));
+        }
+        Ok(set.or(group))
     }
 
     /// Parses the port field or the ICMP field that shares its range in [`Rule`].
@@ -238,7 +272,7 @@ pub(crate) fn check_protocol_can_match(rule: &Rule) -> Result<(), RuleError> {
     Err(error.with_rule(Some(rule.id.clone())))
 }
 
-/// Checks what every rule in a `RuleSet` satisfies: ordered ranges and one address family.
+/// Checks what every rule in a `RuleSet` satisfies: ordered ranges, one address family, and no prefix beside a reference.
 pub(crate) fn check_structure(rule: &Rule) -> Result<(), RuleError> {
     let create_error = |field: Field, value: String, reason: String| {
         Err(RuleError::invalid_field(field.get_name(), Some(quote(&value)), reason).with_rule(Some(rule.id.clone())))
@@ -250,6 +284,14 @@ pub(crate) fn check_structure(rule: &Rule) -> Result<(), RuleError> {
                 range.to_string(),
                 format!("reversed range; use {}-{}", range.last, range.first),
             );
+        }
+    }
+    for (field, prefix, reference) in [
+        (Field::Source, rule.source, &rule.source_reference),
+        (Field::Destination, rule.destination, &rule.destination_reference),
+    ] {
+        if let (Some(prefix), Some(reference)) = (prefix, reference) {
+            return create_error(field, prefix.to_string(), format!("cannot be combined with {reference}"));
         }
     }
     match (rule.source, rule.destination) {
@@ -273,6 +315,10 @@ fn parse_id(value: &Value) -> Result<Id, String> {
     Id::new(text).map_err(|_| ID_SYNTAX.to_owned())
 }
 
+fn parse_description(value: &Value) -> Result<Option<Description>, String> {
+    Description::parse(value.as_text().ok_or("a description is a string; put it in quotes")?)
+}
+
 fn parse_priority(value: &Value) -> Result<u32, String> {
     value.to_integer().ok_or_else(|| format!("use an integer from 0 to {}", u32::MAX))
 }
@@ -284,7 +330,7 @@ fn parse_direction(value: &Value) -> Result<Direction, String> {
 
 fn parse_action(value: &Value) -> Result<Action, String> {
     let action = Action::ALL.into_iter().find(|action| value.as_text() == Some(action.as_str()));
-    action.ok_or_else(|| "use allow, allow-stateless or deny".to_owned())
+    action.ok_or_else(|| "use allow, allow-stateless or deny; a fleet or operator policy can also use pass".to_owned())
 }
 
 fn parse_protocol(value: &Value) -> Result<Option<u8>, String> {

@@ -6,13 +6,16 @@
 pub mod classbench;
 #[cfg(feature = "files")]
 pub mod convert;
+mod description;
 mod error;
 mod fields;
 #[cfg(feature = "files")]
 pub mod files;
 mod id;
 mod identity;
+mod matching;
 mod record;
+mod reference;
 mod rule;
 pub mod rule_array;
 mod rule_fields;
@@ -23,17 +26,28 @@ mod schema;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+pub use description::Description;
 pub use error::{RuleError, RuleErrorKind};
 pub use fields::parse_prefix;
 pub use id::{Id, IdError};
 pub use identity::{MacAddress, MacAddressError, VmIdentity};
 pub use ipnet;
+pub use matching::{PolicyMatch, Tier, TieredMatch, find_policy_match, find_tiered_match};
+pub use reference::{Reference, ReferenceNumber, ReferenceTable};
 pub use rule::{Action, Direction, PacketHeader, PortRange, Rule, protocol};
 pub use rule_fields::{PrefixBits, RuleFields};
-pub use rule_set::{Digest, PolicyMatch, RuleDelta, RulePatch, RuleSet, find_policy_match, is_delta_patchable};
+pub use rule_set::{Digest, RuleDelta, RulePatch, RuleSet, is_delta_patchable};
 
 /// The largest number of rules in one policy.
 pub const MAX_RULES_PER_POLICY: usize = 100_000;
+/// The largest number of rules in one policy that name an address set or a group.
+pub const MAX_SET_RULES_PER_POLICY: usize = 4_096;
+/// The largest [`RuleSet::get_encoded_size`]. Only descriptions and references can make a policy so large.
+pub const MAX_POLICY_BYTES: usize = 16 << 20;
+/// The largest number of prefixes in one address set.
+pub const MAX_ADDRESSES_PER_SET: usize = 1_000_000;
+/// The largest number of VMs in a group that a rule names.
+pub const MAX_VMS_PER_GROUP: usize = 50_000;
 /// The most removed and added rules in a delta that needs no index build; see [`is_delta_patchable`].
 pub const MAX_PATCHED_RULES: usize = 1_024;
 /// The largest number of policies attached to one VM.

@@ -2,19 +2,24 @@
 //!
 //! | Bytes | Content |
 //! |---|---|
-//! | 1 | length of the whole record |
+//! | 1 | length of the whole record; see [`decode_length`] |
 //! | 1 + n | id length, id |
-//! | 1 | flags: bits 0-1 action, 2 egress, 3 has protocol, 4 has source, 5 has destination, 6 IPv6 |
+//! | 1 | flags: bits 0-1 action, 2 egress, 3 has protocol, 4 has source, 5 has destination, 6 IPv6, 7 has extension |
 //! | 1 | sizes: bits 0-1 and 2-3 count the source and destination port values, bits 4-6 the priority bytes |
 //! | 0-4 | priority, big-endian, without leading zero bytes |
 //! | 0-1 | protocol |
 //! | 0-17, twice | prefix length, then the address bytes that it covers |
 //! | 0, 2 or 4, twice | any port, one port, or first and last port, big-endian |
+//! | 0 or more | the [`extension`], then zeros up to the record's length |
+
+mod extension;
 
 use std::hint::select_unpredictable;
 use std::net::IpAddr;
 
-use crate::{Action, Direction, Id, PortRange, PrefixBits, Rule, RuleFields};
+use extension::{Extension, encode_extension, is_extension_needed};
+
+use crate::{Action, Direction, Id, PortRange, PrefixBits, Reference, ReferenceTable, Rule, RuleFields};
 
 const ACTION_MASK: u8 = 0b11;
 const EGRESS: u8 = 1 << 2;
@@ -22,8 +27,11 @@ const HAS_PROTOCOL: u8 = 1 << 3;
 const HAS_SOURCE: u8 = 1 << 4;
 const HAS_DESTINATION: u8 = 1 << 5;
 const IPV6: u8 = 1 << 6;
-const RESERVED: u8 = 1 << 7;
-/// The most bytes of a record after its id.
+const HAS_EXTENSION: u8 = 1 << 7;
+/// From this length on, a record is padded to a multiple of [`LENGTH_UNIT`]. Only an extension makes it so long.
+const MIN_PADDED_LENGTH: usize = 128;
+const LENGTH_UNIT: usize = 16;
+/// The most bytes of a record between its id and its extension.
 const WINDOW_BYTES: usize = 49;
 /// By prefix length. A load is faster than a 128-bit shift.
 static NETWORK_MASKS: [u128; 129] = {
@@ -50,7 +58,8 @@ pub(crate) fn encode_rule(rule: &Rule, output: &mut Vec<u8>) {
             | select_flag(rule.protocol.is_some(), HAS_PROTOCOL)
             | select_flag(rule.source.is_some(), HAS_SOURCE)
             | select_flag(rule.destination.is_some(), HAS_DESTINATION)
-            | select_flag(rule.is_ipv6() == Some(true), IPV6),
+            | select_flag(rule.is_ipv6() == Some(true), IPV6)
+            | select_flag(is_extension_needed(rule), HAS_EXTENSION),
     );
     let priority = &rule.priority.to_be_bytes()[rule.priority.leading_zeros() as usize / 8..];
     output.push(
@@ -73,7 +82,32 @@ pub(crate) fn encode_rule(rule: &Rule, output: &mut Vec<u8>) {
             output.extend(port.to_be_bytes());
         }
     }
-    output[start] = (output.len() - start) as u8;
+    if is_extension_needed(rule) {
+        encode_extension(rule, output);
+    }
+    output[start] = encode_length(output.len() - start);
+    output.resize(start + decode_length(output[start]), 0);
+}
+
+/// Returns the first byte of a record that has `length` bytes before any padding.
+fn encode_length(length: usize) -> u8 {
+    length.checked_sub(MIN_PADDED_LENGTH).map_or(length, |excess| MIN_PADDED_LENGTH + excess.div_ceil(LENGTH_UNIT))
+        as u8
+}
+
+/// Returns the length of a record. Its first byte counts bytes up to [`MIN_PADDED_LENGTH`], and then units.
+#[inline(always)]
+fn decode_length(first_byte: u8) -> usize {
+    let value = usize::from(first_byte);
+    if value <= MIN_PADDED_LENGTH {
+        return value;
+    }
+    decode_padded_length(value)
+}
+
+#[cold]
+fn decode_padded_length(value: usize) -> usize {
+    MIN_PADDED_LENGTH + (value - MIN_PADDED_LENGTH) * LENGTH_UNIT
 }
 
 fn count_port_values(range: PortRange) -> u8 {
@@ -88,14 +122,14 @@ impl<'a> Record<'a> {
     /// Returns the record at the start of untrusted `bytes`, if it is valid and canonical.
     #[inline]
     pub fn validate_first(bytes: &'a [u8]) -> Option<Self> {
-        let record = bytes.get(..usize::from(*bytes.first()?))?;
+        let record = bytes.get(..decode_length(*bytes.first()?))?;
         check_record(record).map(|()| Self(record))
     }
 
     /// Returns the record at the start of `bytes`, which hold valid records.
     #[inline]
     pub fn read_first(bytes: &'a [u8]) -> Self {
-        Self(&bytes[..usize::from(bytes[0])])
+        Self(&bytes[..decode_length(bytes[0])])
     }
 
     pub fn as_bytes(self) -> &'a [u8] {
@@ -113,16 +147,32 @@ impl<'a> Record<'a> {
 
     /// Returns the key that orders rules for evaluation, before their ids.
     pub fn get_precedence(self) -> (u32, Action) {
-        let fields = decode_fields(self.0);
+        let (fields, _) = decode_fixed_fields(self.0);
         (fields.priority, fields.action)
     }
 
     #[inline]
+    pub fn get_action(self) -> Action {
+        Action::ALL[usize::from(self.get_flags() & ACTION_MASK)]
+    }
+
+    /// Returns the source and the destination reference, or `None` if the record has no extension.
+    #[inline]
+    pub fn decode_references(self) -> Option<[Option<Reference>; 2]> {
+        (self.get_flags() & HAS_EXTENSION != 0).then(|| read_extension(self.0).decode_references())
+    }
+
+    #[inline]
+    fn get_flags(self) -> u8 {
+        self.0[2 + usize::from(self.0[1])]
+    }
+
+    #[inline]
     pub fn decode(self) -> Rule {
-        let (fields, flags) = (decode_fields(self.0), self.0[2 + usize::from(self.0[1])]);
+        let ((fields, _), flags) = (decode_fixed_fields(self.0), self.get_flags());
         let convert_prefix =
             |flag, prefix: PrefixBits| (flags & flag != 0).then(|| prefix.to_prefix(flags & IPV6 != 0));
-        Rule {
+        let mut rule = Rule {
             id: Id::from_validated(self.get_id()),
             priority: fields.priority,
             direction: fields.direction,
@@ -132,15 +182,45 @@ impl<'a> Record<'a> {
             destination: convert_prefix(HAS_DESTINATION, fields.destination),
             source_ports: fields.source_ports,
             destination_ports: fields.destination_ports,
+            source_reference: None,
+            destination_reference: None,
+            description: None,
+        };
+        if flags & HAS_EXTENSION != 0 {
+            let extension = read_extension(self.0);
+            [rule.source_reference, rule.destination_reference] = extension.decode_references();
+            rule.description = extension.decode_description();
         }
+        rule
     }
 }
 
-/// Decodes the valid record at the start of `bytes`. It is fastest if other bytes follow the record.
+/// Returns the extension of the valid record at the start of `bytes`, which has one.
+#[inline(never)]
+fn read_extension(bytes: &[u8]) -> Extension<'_> {
+    let (_, offset) = decode_fixed_fields(bytes);
+    Extension::take(&mut &bytes[offset..]).expect("a validated record")
+}
+
+/// Decodes the valid record at the start of `bytes`, whose references are in `references`. It is fastest if other bytes
+/// follow the record.
+#[inline(always)]
+pub(crate) fn decode_fields(bytes: &[u8], references: &ReferenceTable) -> RuleFields {
+    let (mut fields, _) = decode_fixed_fields(bytes);
+    if !references.is_empty()
+        && let Some(pair) = Record::read_first(bytes).decode_references()
+    {
+        [fields.source_reference, fields.destination_reference] =
+            pair.map(|reference| Some(references.get_number(&reference?).expect("the table lists every reference")));
+    }
+    fields
+}
+
+/// Returns the fields that precede the extension of the valid record at the start of `bytes`, and where they end.
 ///
 /// Each field is loaded at its largest size and masked, because branches on the flags and sizes would be mispredicted.
 #[inline(always)]
-pub(crate) fn decode_fields(bytes: &[u8]) -> RuleFields {
+fn decode_fixed_fields(bytes: &[u8]) -> (RuleFields, usize) {
     let body = &bytes[2 + usize::from(bytes[1])..];
     let mut padded;
     let window: &[u8; WINDOW_BYTES] = match body.first_chunk() {
@@ -160,7 +240,7 @@ pub(crate) fn decode_fields(bytes: &[u8]) -> RuleFields {
     let source = decode_prefix(window, &mut offset, flags & HAS_SOURCE != 0);
     let destination = decode_prefix(window, &mut offset, flags & HAS_DESTINATION != 0);
     let source_ports = decode_ports(window, &mut offset, sizes & 0b11);
-    RuleFields {
+    let fields = RuleFields {
         priority,
         direction: select_unpredictable(flags & EGRESS == 0, Direction::Ingress, Direction::Egress),
         action: Action::ALL[usize::from(flags & ACTION_MASK)],
@@ -170,7 +250,10 @@ pub(crate) fn decode_fields(bytes: &[u8]) -> RuleFields {
         destination,
         source_ports,
         destination_ports: decode_ports(window, &mut offset, sizes >> 2 & 0b11),
-    }
+        source_reference: None,
+        destination_reference: None,
+    };
+    (fields, bytes.len() - body.len() + offset)
 }
 
 #[inline(always)]
@@ -203,7 +286,7 @@ impl<'a> Iterator for Records<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Record<'a>> {
-        self.0.split_off(..usize::from(*self.0.first()?)).map(Record)
+        self.0.split_off(..decode_length(*self.0.first()?)).map(Record)
     }
 }
 
@@ -211,15 +294,15 @@ impl<'a> Iterator for Records<'a> {
 #[inline(always)]
 fn check_record(mut bytes: &[u8]) -> Option<()> {
     let input = &mut bytes;
-    let [_, id_length] = take_array(input)?;
+    let length = input.len();
+    let [length_byte, id_length] = take_array(input)?;
     let id = input.split_off(..usize::from(id_length))?;
     let [flags, sizes] = take_array(input)?;
     let priority = input.split_off(..usize::from(sizes >> 4))?;
     let has_family_without_address = flags & (IPV6 | HAS_SOURCE | HAS_DESTINATION) == IPV6;
-    if flags & RESERVED != 0 || has_family_without_address || priority.len() > 4 || priority.first() == Some(&0) {
+    if has_family_without_address || priority.len() > 4 || priority.first() == Some(&0) {
         return None;
     }
-    Action::ALL.get(usize::from(flags & ACTION_MASK))?;
     input.split_off(..usize::from(flags & HAS_PROTOCOL != 0))?;
     for flag in [HAS_SOURCE, HAS_DESTINATION] {
         if flags & flag != 0 {
@@ -228,6 +311,12 @@ fn check_record(mut bytes: &[u8]) -> Option<()> {
     }
     check_ports(input, sizes & 0b11)?;
     check_ports(input, sizes >> 2 & 0b11)?;
+    if flags & HAS_EXTENSION != 0 {
+        let is_valid = Extension::take(input)?.is_valid([flags & HAS_SOURCE != 0, flags & HAS_DESTINATION != 0]);
+        let is_padding_canonical =
+            encode_length(length - input.len()) == length_byte && input.iter().all(|&byte| byte == 0);
+        return (is_valid && is_padding_canonical && Id::is_valid(id)).then_some(());
+    }
     (input.is_empty() && Id::is_valid(id)).then_some(())
 }
 

@@ -5,7 +5,7 @@ use std::{fmt, net::IpAddr};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::Id;
+use crate::{Description, Id, Reference};
 
 /// IP protocol numbers and their names in rules.
 pub mod protocol {
@@ -75,16 +75,21 @@ pub enum Action {
     Allow,
     /// Forwards the packet only.
     AllowStateless,
+    /// Skips the rest of the policy's [tier](crate::Tier), so that the next tier decides.
+    Pass,
 }
 
 impl Action {
-    pub const ALL: [Self; 3] = [Self::Deny, Self::Allow, Self::AllowStateless];
+    pub const ALL: [Self; 4] = [Self::Deny, Self::Allow, Self::AllowStateless, Self::Pass];
+    /// The actions that decide a packet.
+    pub const TERMINAL: [Self; 3] = [Self::Deny, Self::Allow, Self::AllowStateless];
 
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Deny => "deny",
             Self::Allow => "allow",
             Self::AllowStateless => "allow-stateless",
+            Self::Pass => "pass",
         }
     }
 }
@@ -142,6 +147,11 @@ pub struct Rule {
     pub source_ports: PortRange,
     /// For ICMP, the code.
     pub destination_ports: PortRange,
+    /// Excludes `source`. It does not limit the rule to an address family.
+    pub source_reference: Option<Reference>,
+    /// Excludes `destination`.
+    pub destination_reference: Option<Reference>,
+    pub description: Option<Description>,
 }
 
 /// The fields of a packet that rules match.
@@ -169,16 +179,36 @@ impl Rule {
             destination: None,
             source_ports: PortRange::ANY,
             destination_ports: PortRange::ANY,
+            source_reference: None,
+            destination_reference: None,
+            description: None,
         }
     }
 
+    /// Like [`Self::matches_with`], with every reference empty.
     pub fn matches(&self, direction: Direction, header: &PacketHeader) -> bool {
+        self.matches_with(direction, header, |_, _| false)
+    }
+
+    /// `is_member` tells whether a reference contains an address.
+    pub fn matches_with(
+        &self,
+        direction: Direction,
+        header: &PacketHeader,
+        is_member: impl Fn(&Reference, IpAddr) -> bool,
+    ) -> bool {
         self.direction == direction
             && self.protocol.is_none_or(|number| number == header.protocol)
             && self.source_ports.contains(header.source_port)
             && self.destination_ports.contains(header.destination_port)
             && self.source.is_none_or(|prefix| prefix.contains(&header.source))
             && self.destination.is_none_or(|prefix| prefix.contains(&header.destination))
+            && self.source_reference.as_ref().is_none_or(|reference| is_member(reference, header.source))
+            && self.destination_reference.as_ref().is_none_or(|reference| is_member(reference, header.destination))
+    }
+
+    pub fn iter_references(&self) -> impl Iterator<Item = &Reference> {
+        self.source_reference.iter().chain(&self.destination_reference)
     }
 
     /// Whether an address limits the rule to IPv6 (`Some(true)`) or IPv4 (`Some(false)`).

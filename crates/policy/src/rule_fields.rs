@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::IpNet;
 
-use crate::{Action, Direction, PortRange, Rule};
+use crate::{Action, Direction, PortRange, Reference, ReferenceNumber, ReferenceTable, Rule};
 
 /// Everything in a [`Rule`] that decides a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +19,9 @@ pub struct RuleFields {
     pub destination: PrefixBits,
     pub source_ports: PortRange,
     pub destination_ports: PortRange,
+    /// With a reference, `source` matches every address.
+    pub source_reference: Option<ReferenceNumber>,
+    pub destination_reference: Option<ReferenceNumber>,
 }
 
 /// A prefix of either address family. The default matches every address.
@@ -51,8 +54,17 @@ impl From<IpNet> for PrefixBits {
     }
 }
 
-impl From<&Rule> for RuleFields {
-    fn from(rule: &Rule) -> Self {
+impl RuleFields {
+    #[inline]
+    pub fn has_reference(&self) -> bool {
+        self.source_reference.is_some() || self.destination_reference.is_some()
+    }
+
+    /// # Panics
+    /// If `references` lacks a reference of `rule`.
+    pub fn from_rule(rule: &Rule, references: &ReferenceTable) -> Self {
+        let get_number =
+            |reference: &Reference| references.get_number(reference).expect("`references` lists the rule's references");
         Self {
             priority: rule.priority,
             direction: rule.direction,
@@ -63,6 +75,8 @@ impl From<&Rule> for RuleFields {
             destination: rule.destination.map(PrefixBits::from).unwrap_or_default(),
             source_ports: rule.source_ports,
             destination_ports: rule.destination_ports,
+            source_reference: rule.source_reference.as_ref().map(get_number),
+            destination_reference: rule.destination_reference.as_ref().map(get_number),
         }
     }
 }

@@ -10,7 +10,7 @@ use serde::{
 use smol_str::{SmolStr, format_smolstr};
 
 use crate::{
-    PortRange, Rule,
+    PortRange, Reference, Rule,
     error::quote,
     fields::{Field, MAX_KEYS_PER_OBJECT, RuleFields, Value},
     protocol,
@@ -38,9 +38,17 @@ impl Serialize for Rule {
                 None => map.serialize_entry(Field::Protocol.get_name(), &number)?,
             }
         }
-        for (field, prefix) in [(Field::Source, self.source), (Field::Destination, self.destination)] {
+        for ([prefix_field, set_field, group_field], prefix, reference) in [
+            (Field::SOURCES, self.source, &self.source_reference),
+            (Field::DESTINATIONS, self.destination, &self.destination_reference),
+        ] {
             if let Some(prefix) = prefix {
-                map.serialize_entry(field.get_name(), &Displayed(prefix))?;
+                map.serialize_entry(prefix_field.get_name(), &Displayed(prefix))?;
+            }
+            match reference {
+                Some(Reference::Set(id)) => map.serialize_entry(set_field.get_name(), id)?,
+                Some(Reference::Group(id)) => map.serialize_entry(group_field.get_name(), id)?,
+                None => {}
             }
         }
         for (port_field, icmp_field, range) in [
@@ -52,6 +60,9 @@ impl Serialize for Rule {
             } else if range != PortRange::ANY {
                 map.serialize_entry(port_field.get_name(), &Displayed(range))?;
             }
+        }
+        if let Some(description) = &self.description {
+            map.serialize_entry(Field::Description.get_name(), description.as_str())?;
         }
         map.end()
     }

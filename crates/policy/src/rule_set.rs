@@ -3,15 +3,17 @@
 mod binary;
 mod builder;
 mod change;
+mod summary;
 
-use std::{fmt, sync::Arc};
+use std::{fmt, net::IpAddr, sync::Arc};
 
 pub(crate) use builder::RuleCollector;
 pub use change::{RuleDelta, RulePatch, is_delta_patchable};
 use serde::{Deserialize, Serialize};
+use summary::Summary;
 
 use crate::{
-    Direction, Id, PacketHeader, Rule, RuleError, RuleFields,
+    Direction, PacketHeader, Reference, ReferenceTable, Rule, RuleError, RuleFields,
     record::{Record, Records, decode_fields},
 };
 
@@ -27,13 +29,14 @@ pub struct RuleSet {
     chunks: Arc<[Chunk]>,
     rule_count: u32,
     byte_count: u32,
+    summary: Summary,
 }
 
 impl RuleSet {
     /// Packs `rules`, clearing any host bits.
     ///
     /// # Errors
-    /// A duplicate id, a reversed range, mixed address families, or too many rules.
+    /// A duplicate id, a reversed range, mixed address families, or too many rules, references or bytes.
     pub fn from_rules(rules: Vec<Rule>) -> Result<Self, RuleError> {
         let mut collector = RuleCollector::default();
         rules.iter().try_for_each(|rule| collector.push_rule(rule))?;
@@ -53,18 +56,35 @@ impl RuleSet {
         self.byte_count as usize
     }
 
+    /// Returns the distinct references of the rules, in O(1).
+    pub fn get_references(&self) -> &ReferenceTable {
+        &self.summary.references
+    }
+
+    /// Whether a rule has the action `pass`, in O(1).
+    pub fn has_pass(&self) -> bool {
+        self.summary.pass_count > 0
+    }
+
     /// Decodes the rules in id order.
     pub fn iter(&self) -> impl Iterator<Item = Rule> + Clone + '_ {
         self.iter_records().map(Record::decode)
     }
 
-    /// Calls `visit` for each rule in id order, without decoding the ids.
+    /// Decodes the rules that have a reference, in id order. It is O(1) for a set without any.
+    pub fn iter_rules_with_references(&self) -> impl Iterator<Item = Rule> + '_ {
+        let has_reference = |record: &Record| record.decode_references().is_some_and(|pair| pair != [None, None]);
+        self.iter_records().filter(has_reference).take(self.summary.set_rule_count as usize).map(Record::decode)
+    }
+
+    /// Calls `visit` for each rule in id order, without decoding the ids. References have their numbers in
+    /// [`Self::get_references`].
     #[inline(always)]
     pub fn visit_fields(&self, mut visit: impl FnMut(&RuleFields)) {
         for chunk in self.chunks.iter() {
             let mut records = Records(chunk);
             while !records.0.is_empty() {
-                visit(&decode_fields(records.0));
+                visit(&decode_fields(records.0, self.get_references()));
                 records.next();
             }
         }
@@ -87,10 +107,23 @@ impl RuleSet {
         Records(chunk).find(|record| record.get_id_bytes() == id.as_bytes()).map(Record::decode)
     }
 
-    /// The linear reference matcher: returns the matching rule with the lowest (priority, action, id).
+    /// Like [`Self::find_match_with`], with every reference empty.
     pub fn find_match(&self, direction: Direction, header: &PacketHeader) -> Option<Rule> {
+        self.find_match_with(direction, header, |_, _| false)
+    }
+
+    /// The linear reference matcher: returns the matching rule with the lowest (priority, action, id). `is_member` tells
+    /// whether a reference contains an address.
+    pub fn find_match_with(
+        &self,
+        direction: Direction,
+        header: &PacketHeader,
+        is_member: impl Fn(&Reference, IpAddr) -> bool,
+    ) -> Option<Rule> {
         // `min_by_key` keeps the first minimum, which has the lowest id.
-        self.iter().filter(|rule| rule.matches(direction, header)).min_by_key(|rule| (rule.priority, rule.action))
+        self.iter()
+            .filter(|rule| rule.matches_with(direction, header, &is_member))
+            .min_by_key(|rule| (rule.priority, rule.action))
     }
 
     /// Hashes the records. Equal sets have equal digests, whatever changes produced them.
@@ -156,22 +189,4 @@ impl fmt::Display for Digest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))
     }
-}
-
-/// The policy and rule that decide a packet.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PolicyMatch {
-    pub policy: Id,
-    pub rule: Rule,
-}
-
-/// Evaluates `policies` in order; the first with a matching rule decides. `None` means drop.
-pub fn find_policy_match<'a>(
-    policies: impl IntoIterator<Item = (&'a Id, &'a RuleSet)>,
-    direction: Direction,
-    header: &PacketHeader,
-) -> Option<PolicyMatch> {
-    policies.into_iter().find_map(|(policy, rules)| {
-        rules.find_match(direction, header).map(|rule| PolicyMatch { policy: policy.clone(), rule })
-    })
 }

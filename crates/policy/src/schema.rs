@@ -8,7 +8,7 @@ use utoipa::{
     },
 };
 
-use crate::{Action, Direction, Id, MacAddress, Rule, fields::Field};
+use crate::{Action, Description, Direction, Id, MacAddress, Rule, fields::Field};
 
 macro_rules! implement_schema {
     ($type:ty, $schema:expr) => {
@@ -22,7 +22,7 @@ macro_rules! implement_schema {
     };
 }
 
-implement_schema!(Id, create_string().pattern(Some("^[a-z0-9][a-z0-9._-]{0,62}$")));
+implement_schema!(Id, create_id());
 implement_schema!(MacAddress, create_string().pattern(Some("^[0-9a-fA-F]{2}(:[0-9a-fA-F]{2}){5}$")));
 implement_schema!(Direction, create_string().enum_values(Some(Direction::ALL.map(Direction::as_str))));
 implement_schema!(Action, create_string().enum_values(Some(Action::ALL.map(Action::as_str))));
@@ -30,6 +30,10 @@ implement_schema!(Rule, create_rule());
 
 fn create_string() -> ObjectBuilder {
     ObjectBuilder::new().schema_type(Type::String)
+}
+
+fn create_id() -> ObjectBuilder {
+    create_string().pattern(Some("^[a-z0-9][a-z0-9._-]{0,62}$"))
 }
 
 fn create_integer(maximum: u32, description: &str) -> ObjectBuilder {
@@ -63,6 +67,16 @@ fn create_property(field: Field) -> RefOr<Schema> {
         Field::Source | Field::Destination => create_string()
             .description(Some("An address, or a prefix without host bits. It limits the rule to its address family."))
             .examples(["203.0.113.0/24"])
+            .into(),
+        Field::SourceSet | Field::DestinationSet => create_id()
+            .description(Some("The id of an address set, in place of an address. An empty set matches nothing."))
+            .into(),
+        Field::SourceGroup | Field::DestinationGroup => create_id()
+            .description(Some("The id of a policy, in place of an address: the addresses of the VMs that have it attached, in the tenant of the filtered VM."))
+            .into(),
+        Field::Description => create_string()
+            .description(Some(format!("Any text of up to {} bytes in UTF-8.", Description::MAX_BYTES)))
+            .max_length(Some(Description::MAX_BYTES))
             .into(),
         Field::SourcePorts | Field::DestinationPorts => OneOfBuilder::new()
             .description(Some("Only with protocol tcp, udp or sctp."))

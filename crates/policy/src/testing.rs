@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use ipnet::IpNet;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
-use crate::{Action, Direction, Id, PacketHeader, PortRange, Rule, RulePatch, RuleSet, protocol};
+use crate::{Action, Direction, Id, PacketHeader, PortRange, Reference, Rule, RulePatch, RuleSet, protocol};
 
 const PROTOCOLS: [u8; 10] = [
     protocol::TCP,
@@ -25,6 +25,10 @@ const COMMON_PORTS: [u16; 8] = [0, 1, 22, 80, 443, 1023, 1024, u16::MAX];
 pub struct RuleGenerator {
     /// Available for a test's other random choices.
     pub random: StdRng,
+    /// A rule's source and destination are each one of these with probability 0.3. Empty by default.
+    pub references: Vec<Reference>,
+    /// [`Action::TERMINAL`] by default.
+    pub actions: &'static [Action],
     base_addresses: [u128; 4],
     generated_count: u64,
 }
@@ -32,7 +36,13 @@ pub struct RuleGenerator {
 impl RuleGenerator {
     pub fn new(seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        Self { base_addresses: [0, u128::MAX, random.random(), random.random()], random, generated_count: 0 }
+        Self {
+            base_addresses: [0, u128::MAX, random.random(), random.random()],
+            random,
+            references: Vec::new(),
+            actions: &Action::TERMINAL,
+            generated_count: 0,
+        }
     }
 
     /// Returns a rule whose id differs from every earlier one and sorts at a random position.
@@ -44,13 +54,17 @@ impl RuleGenerator {
             1..10 => self.random.random_range(0..8),
             _ => self.random.random::<u32>() >> self.random.random_range(0..32),
         };
-        let mut rule = Rule::new(id, priority, self.choose(&Direction::ALL), self.choose(&Action::ALL));
+        let mut rule = Rule::new(id, priority, self.choose(&Direction::ALL), self.choose(self.actions));
         rule.protocol = self.random.random_bool(0.85).then(|| self.choose(&PROTOCOLS));
         let is_ipv6 = self.choose_ipv6(rule.protocol);
         rule.source = self.random.random_bool(0.85).then(|| self.generate_prefix(is_ipv6));
         rule.destination = self.random.random_bool(0.6).then(|| self.generate_prefix(is_ipv6));
         rule.source_ports = self.generate_ports(rule.protocol, 0.3);
         rule.destination_ports = self.generate_ports(rule.protocol, 0.8);
+        rule.source_reference = self.choose_reference();
+        rule.source = rule.source.filter(|_| rule.source_reference.is_none());
+        rule.destination_reference = self.choose_reference();
+        rule.destination = rule.destination.filter(|_| rule.destination_reference.is_none());
         rule
     }
 
@@ -79,7 +93,7 @@ impl RuleGenerator {
         RulePatch { add: RuleSet::from_rules(add).expect("max_count is within the limit"), remove }
     }
 
-    /// Returns a header that matches `rule`, with each field often at a boundary.
+    /// Returns a header that matches `rule` apart from its references, with each field often at a boundary.
     pub fn generate_matching_header(&mut self, rule: &Rule) -> PacketHeader {
         let number = rule.protocol.unwrap_or_else(|| self.choose(&PROTOCOLS));
         let is_ipv6 = rule.is_ipv6().unwrap_or_else(|| self.choose_ipv6(Some(number)));
@@ -116,11 +130,17 @@ impl RuleGenerator {
         values[self.random.random_range(0..values.len())]
     }
 
+    fn choose_reference(&mut self) -> Option<Reference> {
+        let is_chosen = !self.references.is_empty() && self.random.random_bool(0.3);
+        is_chosen.then(|| self.references[self.random.random_range(0..self.references.len())].clone())
+    }
+
     fn choose_ipv6(&mut self, number: Option<u8>) -> bool {
         number == Some(protocol::ICMPV6) || (number != Some(protocol::ICMP) && self.random.random_bool(0.3))
     }
 
-    fn generate_prefix(&mut self, is_ipv6: bool) -> IpNet {
+    /// Returns a prefix that often overlaps those of the rules.
+    pub fn generate_prefix(&mut self, is_ipv6: bool) -> IpNet {
         let max_length = if is_ipv6 { 128 } else { 32 };
         let base_addresses = self.base_addresses;
         let noise = self.random.random::<u128>() >> self.random.random_range(0..max_length);

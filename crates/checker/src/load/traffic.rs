@@ -48,7 +48,7 @@ pub fn create_connection_rules(random: &mut StdRng) -> [Rule; 2] {
 }
 
 pub fn create_random_rule(index: usize, random: &mut StdRng) -> Rule {
-    let (direction, action) = (choose_value(&Direction::ALL, random), choose_value(&Action::ALL, random));
+    let (direction, action) = (choose_value(&Direction::ALL, random), choose_value(&Action::TERMINAL, random));
     let prefix = random.random_bool(0.6).then(|| choose_value(&PREFIXES, random).parse().expect("a valid prefix"));
     let first = random.random_range(1..=LAST_RANDOM_PORT);
     Rule {

@@ -135,7 +135,7 @@ mod tests {
             let [one, other]: [u16; 2] = random.random();
             PortRange { first: one.min(other), last: one.max(other) }
         });
-        Entry::from_rule(&(&rule).into()).unwrap()
+        Entry::from_rule(&epochwall_policy::RuleFields::from_rule(&rule, &Default::default())).unwrap()
     }
 
     /// A missing exclusion only costs time, so no comparison of verdicts would find it.

@@ -21,7 +21,7 @@ pub fn find_reference_verdict(rules: &RuleSet, (direction, header): &Packet) -> 
 
 /// Creates an ingress rule that matches everything. Its id and its priority are `number`.
 pub fn create_rule(number: u32) -> Rule {
-    Rule::new(format!("r{number}").parse().unwrap(), number, Direction::Ingress, Action::ALL[number as usize % 3])
+    Rule::new(format!("r{number}").parse().unwrap(), number, Direction::Ingress, Action::TERMINAL[number as usize % 3])
 }
 
 pub fn create_delta(removed: &[Rule], added: &[Rule]) -> RuleDelta {

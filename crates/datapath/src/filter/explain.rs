@@ -31,7 +31,7 @@ impl Decision {
     pub fn get_drop_reason(self) -> Option<DropReason> {
         match self {
             Self::Refused(reason) => Some(reason),
-            Self::Rule(None) => Some(DropReason::NoMatchingRule),
+            Self::Rule(None | Some(Action::Pass)) => Some(DropReason::NoMatchingRule),
             Self::Rule(Some(Action::Deny)) => Some(DropReason::DeniedByRule),
             Self::Exempt | Self::Rule(Some(Action::Allow | Action::AllowStateless)) => None,
         }

@@ -103,7 +103,7 @@ impl VmState {
         for (index, query) in iter_bits(selected).zip(&queries) {
             let Packet { flow, hash, frame_index } = &packets[index];
             verdicts[usize::from(*frame_index)] = match query.get_action() {
-                None => Verdict::Drop(DropReason::NoMatchingRule),
+                None | Some(Action::Pass) => Verdict::Drop(DropReason::NoMatchingRule),
                 Some(Action::Deny) => Verdict::Drop(DropReason::DeniedByRule),
                 Some(_) if stateless >> index & 1 == 1 => {
                     if let Some(entry_index) = self.connections.find(&flow.key, *hash, now) {

@@ -59,7 +59,14 @@ pub fn generate_rule(random: &mut impl Rng, id: Id, priorities: Range<u32>, ipv6
         Direction::Egress => (local, remote),
     };
     let (priority, action) = (random.random_range(priorities), choose_weighted(random, ACTIONS));
-    Rule { id, priority, direction, action, protocol, source, destination, source_ports, destination_ports }
+    Rule {
+        protocol,
+        source,
+        destination,
+        source_ports,
+        destination_ports,
+        ..Rule::new(id, priority, direction, action)
+    }
 }
 
 fn generate_ports(random: &mut impl Rng) -> PortRange {

@@ -30,7 +30,7 @@ pub(super) fn convert_filters(text: &str) -> Result<(RuleSet, Vec<String>)> {
                 warnings.push(format!("line {line}: ports without a protocol; converted for tcp, udp and sctp only"));
                 for name in ["tcp", "udp", "sctp"] {
                     let id = Id::from_validated(&format!("{}-{name}", rule.id));
-                    collector.push_rule(&Rule { id, protocol: protocol::get_number(name), ..rule })?;
+                    collector.push_rule(&Rule { id, protocol: protocol::get_number(name), ..rule.clone() })?;
                 }
             }
             Some(number) if has_ports && !protocol::has_ports(number) => {

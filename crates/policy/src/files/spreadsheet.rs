@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Columns of free text, which are not part of a rule.
-const NOTE_COLUMNS: [&str; 6] = ["description", "comment", "comments", "note", "notes", "remarks"];
+const NOTE_COLUMNS: [&str; 5] = ["comment", "comments", "note", "notes", "remarks"];
 /// Characters that editors substitute for the hyphen in a range.
 const DASHES: [char; 7] = ['-', '\u{2010}', '\u{2011}', '\u{2012}', '\u{2013}', '\u{2014}', '\u{2212}'];
 
@@ -48,22 +48,46 @@ fn read_fields(table: &Table, columns: &[(usize, Field)]) -> Result<RuleFields, 
     let get_cell = |index| table.get_cell(index).unwrap_or_default();
     let mut fields = RuleFields::default();
     for &(index, field) in columns {
-        let is_required = matches!(field, Field::Id | Field::Priority | Field::Direction | Field::Action);
+        // A set, a group or a description may be named `any`.
+        let accepts_any = matches!(
+            field,
+            Field::Protocol
+                | Field::Source
+                | Field::Destination
+                | Field::SourcePorts
+                | Field::DestinationPorts
+                | Field::IcmpType
+                | Field::IcmpCode
+        );
         let cell = get_cell(index);
-        if !cell.is_empty() && (is_required || !cell.eq_ignore_ascii_case("any")) {
+        let is_any = accepts_any && cell.eq_ignore_ascii_case("any");
+        if !cell.is_empty() && !is_any {
             fields.insert(field, Value::Text(normalize_cell(field, cell)));
         }
     }
-    // A blank cell may be a forgotten value, so it is valid only where the protocol has no such field.
+    // A blank cell may be a forgotten value, so it is valid only where the protocol has no such field, or another
+    // column gives the address.
+    let are_blank =
+        |group: [Field; 3]| columns.iter().all(|(index, field)| !group.contains(field) || get_cell(*index).is_empty());
     let is_blank_refused = |field| match field {
-        Field::Protocol | Field::Source | Field::Destination => true,
+        Field::Protocol => true,
+        Field::Source | Field::SourceSet | Field::SourceGroup => are_blank(Field::SOURCES),
+        Field::Destination | Field::DestinationSet | Field::DestinationGroup => are_blank(Field::DESTINATIONS),
         Field::SourcePorts | Field::DestinationPorts => fields.get_protocol().is_some_and(protocol::has_ports),
         Field::IcmpType | Field::IcmpCode => fields.get_protocol().is_some_and(protocol::is_icmp),
-        Field::Id | Field::Priority | Field::Direction | Field::Action => false,
+        Field::Id | Field::Priority | Field::Direction | Field::Action | Field::Description => false,
     };
     match columns.iter().find(|&&(index, field)| get_cell(index).is_empty() && is_blank_refused(field)) {
         Some((_, field)) => {
-            let reason = "the cell is blank; give a value, or write any to match anything";
+            let reason = match field {
+                Field::SourceSet | Field::SourceGroup => {
+                    "the cell is blank; give a value, or write any in a source column"
+                }
+                Field::DestinationSet | Field::DestinationGroup => {
+                    "the cell is blank; give a value, or write any in a destination column"
+                }
+                _ => "the cell is blank; give a value, or write any to match anything",
+            };
             Err(RuleError::invalid_field(field.get_name(), None, reason).with_rule(fields.get_id()))
         }
         None => Ok(fields),
@@ -71,8 +95,11 @@ fn read_fields(table: &Table, columns: &[(usize, Field)]) -> Result<RuleFields, 
 }
 
 fn normalize_cell(field: Field, cell: &str) -> SmolStr {
+    if field == Field::Description {
+        return cell.into();
+    }
     // Data frames write a column of integers with blank cells as `22.0`.
-    let is_text = matches!(field, Field::Id | Field::Source | Field::Destination);
+    let is_text = field == Field::Id || Field::SOURCES.contains(&field) || Field::DESTINATIONS.contains(&field);
     let cell = cell.strip_suffix(".0").filter(|_| !is_text).unwrap_or(cell);
     match cell.split_once(DASHES) {
         Some((first, last)) if matches!(field, Field::SourcePorts | Field::DestinationPorts) => {

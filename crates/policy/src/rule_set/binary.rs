@@ -8,7 +8,7 @@ use serde::{
 };
 
 use super::{
-    Chunk, RuleSet,
+    Chunk, RuleSet, Summary,
     builder::{ChunkBuilder, MAX_CHUNK_BYTES, MIN_CHUNK_BYTES},
 };
 use crate::{MAX_RULES_PER_POLICY, RuleError, record::Record};
@@ -69,6 +69,8 @@ impl<'de> Deserialize<'de> for DecodedChunks {
 struct Decoder {
     builder: ChunkBuilder,
     rule_count: usize,
+    byte_count: usize,
+    summary: Summary,
     last_id: Vec<u8>,
     has_final_chunk: bool,
 }
@@ -82,7 +84,7 @@ impl<'de> Visitor<'de> for Decoder {
 
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut sequence: A) -> Result<RuleSet, A::Error> {
         while sequence.next_element_seed(&mut self)?.is_some() {}
-        Ok(self.builder.finish_with_count(self.rule_count))
+        Ok(self.builder.finish_with(self.rule_count, self.summary))
     }
 }
 
@@ -115,7 +117,10 @@ impl Visitor<'_> for &mut Decoder {
             previous_id = record.get_id_bytes();
             remaining = &remaining[record.as_bytes().len()..];
             self.rule_count += 1;
+            self.summary.add_record(record);
         }
+        self.byte_count += chunk.len();
+        self.summary.check_limits(self.byte_count).map_err(E::custom)?;
         if self.rule_count > MAX_RULES_PER_POLICY {
             return Err(E::custom(RuleError::too_many_rules()));
         }

@@ -1,8 +1,8 @@
 //! Construction of sets: sorting rules and cutting their records into chunks.
 
-use super::{Chunk, RuleSet, count_bytes};
+use super::{Chunk, RuleSet, Summary, count_bytes};
 use crate::{
-    Id, MAX_RULES_PER_POLICY, Rule, RuleError,
+    Id, MAX_POLICY_BYTES, MAX_RULES_PER_POLICY, Rule, RuleError,
     fields::{RuleFields, check_structure},
     record::{Record, Records, encode_rule},
 };
@@ -19,6 +19,7 @@ pub(super) struct ChunkBuilder {
     chunks: Vec<Chunk>,
     pending: Vec<u8>,
     rule_count: usize,
+    summary: Summary,
 }
 
 impl ChunkBuilder {
@@ -29,6 +30,7 @@ impl ChunkBuilder {
 
     pub fn push_record(&mut self, record: Record<'_>) {
         self.rule_count += 1;
+        self.summary.add_record(record);
         self.push_bytes(record.as_bytes());
     }
 
@@ -80,17 +82,17 @@ impl ChunkBuilder {
     }
 
     /// Finishes a set built with [`Self::push_record`] alone.
-    pub fn finish(self) -> RuleSet {
-        let rule_count = self.rule_count;
-        self.finish_with_count(rule_count)
+    pub fn finish(mut self) -> RuleSet {
+        let (rule_count, summary) = (self.rule_count, std::mem::take(&mut self.summary));
+        self.finish_with(rule_count, summary)
     }
 
-    pub fn finish_with_count(self, rule_count: usize) -> RuleSet {
+    pub fn finish_with(self, rule_count: usize, summary: Summary) -> RuleSet {
         let chunks = self.into_chunks();
         if chunks.is_empty() {
             return RuleSet::default();
         }
-        RuleSet { byte_count: count_bytes(&chunks), chunks: chunks.into(), rule_count: rule_count as u32 }
+        RuleSet { byte_count: count_bytes(&chunks), chunks: chunks.into(), rule_count: rule_count as u32, summary }
     }
 }
 
@@ -113,7 +115,7 @@ impl RuleCollector {
         check_structure(rule).map_err(|error| error.with_index(self.rule_count))?;
         encode_rule(rule, &mut self.records);
         self.rule_count += 1;
-        Ok(())
+        if self.records.len() > MAX_POLICY_BYTES { Err(RuleError::too_many_bytes()) } else { Ok(()) }
     }
 
     pub fn finish(self) -> Result<RuleSet, RuleError> {
@@ -127,6 +129,7 @@ impl RuleCollector {
             }
             previous_id = record.get_id_bytes();
             builder.push_record(record);
+            builder.summary.check_limits(self.records.len())?;
         }
         Ok(builder.finish())
     }

@@ -4,7 +4,7 @@ use std::{cmp::Ordering, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Chunk, RuleSet, builder::ChunkBuilder, count_bytes, find_chunk_index};
+use super::{Chunk, RuleSet, Summary, builder::ChunkBuilder, count_bytes, find_chunk_index};
 use crate::{
     Id, MAX_PATCHED_RULES, MAX_RULES_PER_POLICY, RuleError,
     record::{Record, Records},
@@ -90,7 +90,7 @@ impl RuleSet {
     /// Returns this set with `patch` applied. An id listed twice in `remove` is removed once.
     ///
     /// # Errors
-    /// An id to remove is absent, an id to add remains present, or the result has too many rules.
+    /// An id to remove is absent, an id to add remains present, or the result exceeds a limit.
     pub fn apply_patch(&self, patch: &RulePatch) -> Result<RuleSet, RuleError> {
         let mut rules = self.clone();
         rules.apply_edits(patch.list_removals(), &patch.add, |_, _| ())?;
@@ -181,7 +181,10 @@ impl RuleSet {
             return Ok(());
         }
         let mut rule_count = self.len() + additions.len();
+        let mut byte_count = self.get_encoded_size() + additions.get_encoded_size();
+        let (mut removed_summary, added_summary) = (Summary::default(), &additions.summary);
         if removals.peek().is_none() && rule_count <= MAX_RULES_PER_POLICY && self.can_append(additions) {
+            self.replace_summary(&removed_summary, added_summary, byte_count)?;
             additions.iter_records().for_each(|record| record_edit(None, Some(record)));
             let (last_index, mut builder) = (self.chunks.len() - 1, ChunkBuilder::default());
             builder.push_bytes(&self.chunks[last_index]);
@@ -210,7 +213,10 @@ impl RuleSet {
                     return Err(RuleError::delta_mismatch(Id::from_validated(id)));
                 }
                 cursor.skip_record();
-                (removed, rule_count) = (Some(record), rule_count - 1);
+                removed = Some(record);
+                removed_summary.add_record(record);
+                rule_count -= 1;
+                byte_count -= record.as_bytes().len();
             }
             let added = additions.next_if(|record| record.get_id_bytes() == id.as_bytes());
             if let Some(record) = added {
@@ -232,7 +238,9 @@ impl RuleSet {
         while builder.has_small_remainder() && !cursor.unopened.is_empty() {
             cursor.copy_chunks(1, &mut builder);
         }
-        self.replace_chunks(start..self.chunks.len() - cursor.unopened.len(), builder.into_chunks());
+        let end = self.chunks.len() - cursor.unopened.len();
+        self.replace_summary(&removed_summary, added_summary, byte_count)?;
+        self.replace_chunks(start..end, builder.into_chunks());
         self.rule_count = rule_count as u32;
         Ok(())
     }
@@ -241,6 +249,14 @@ impl RuleSet {
     fn can_append(&self, additions: &RuleSet) -> bool {
         let ([first, _, ..], Some(last)) = (&*additions.chunks, self.chunks.last()) else { return false };
         Records(last).last().is_some_and(|record| record.get_id_bytes() < Record::read_first(first).get_id_bytes())
+    }
+
+    /// Changes nothing if the edited set, of `byte_count` bytes, would exceed a limit.
+    fn replace_summary(&mut self, removed: &Summary, added: &Summary, byte_count: usize) -> Result<(), RuleError> {
+        let summary = self.summary.replace_records(removed, added);
+        summary.check_limits(byte_count)?;
+        self.summary = summary;
+        Ok(())
     }
 
     fn replace_chunks(&mut self, range: Range<usize>, mut replacement: Vec<Chunk>) {

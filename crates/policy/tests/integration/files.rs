@@ -62,7 +62,7 @@ fn spreadsheet_layouts_do_not_change_the_policy() {
         CSV.replace(", reported", " reported").replace('\n', ",,\n,,,\n"),
         CSV.lines().map(|line| format!(",{line}\n")).collect(),
         CSV.to_uppercase(),
-        CSV.replace(",22,", ",22.0,").replace("description", "Remarks"),
+        CSV.replace(",22,", ",22.0,").replace("notes", "Remarks"),
         CSV.replace("source_ports", "Source Ports"),
         CSV.replace("1024-65535", "1024 – 65535"),
         format!("Web servers, production\n,,,\n{CSV}"),

@@ -20,7 +20,7 @@ fn rule_files_stop_at_their_limits() {
     for (format, text, expected) in [
         (Format::Yaml, padded_rule, "use an integer"),
         (Format::Yaml, "#\n".repeat(5_000_000) + "[]", "5000000 lines"),
-        (Format::Yaml, format!("id:\n{}rules: []", "- a\n".repeat(3_000_000)), "100000 rules"),
+        (Format::Yaml, format!("id:\n{}rules: []", "- a\n".repeat(4_000_000)), "100000 rules"),
         (Format::Csv, format!("{header}{}", ",".repeat(300_000)), "exceeds 256 KiB"),
         (Format::Csv, format!("{header}{}", "\"\n\",".repeat(100_000)), "exceeds 256 KiB"),
         (Format::Csv, ",".repeat(300_000), "exceeds 256 KiB"),

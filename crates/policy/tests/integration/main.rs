@@ -1,6 +1,7 @@
 mod convert;
 mod files;
 mod limits;
+mod references;
 mod rule_set;
 mod validation;
 

@@ -128,6 +128,6 @@ fn decoded_fields_equal_those_of_the_encoded_rules() {
     rules.sort_by(|left, right| left.id.cmp(&right.id));
     let (set, mut fields) = (RuleSet::from_rules(rules.clone()).unwrap(), Vec::new());
     set.visit_fields(|rule| fields.push(*rule));
-    assert_eq!(fields, Vec::from_iter(rules.iter().map(RuleFields::from)));
+    assert_eq!(fields, Vec::from_iter(rules.iter().map(|rule| RuleFields::from_rule(rule, &Default::default()))));
     assert_eq!(Vec::from_iter(set.iter()), rules);
 }
