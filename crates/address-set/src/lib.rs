@@ -1,0 +1,12 @@
+//! Immutable sets of IPv4 and IPv6 prefixes. The store keeps them, and the hosts match packets against the same form.
+
+mod encoding;
+mod lineage;
+mod node;
+mod range;
+mod set;
+mod tree;
+
+pub use encoding::DecodeError;
+pub use lineage::Lineage;
+pub use set::{AddressDelta, AddressSet};

@@ -1,0 +1,84 @@
+//! Addresses as integers, and prefixes as ranges of them.
+
+use std::cmp::Ordering;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use ipnet::IpNet;
+
+/// An IPv4 (`u32`) or IPv6 (`u128`) address in host order.
+pub trait Address: Copy + Ord + Into<u128> + TryFrom<u128> + 'static {
+    const BITS: u8;
+    const MAX: Self;
+
+    fn to_ip_address(self) -> IpAddr;
+}
+
+impl Address for u32 {
+    const BITS: u8 = 32;
+    const MAX: Self = Self::MAX;
+
+    fn to_ip_address(self) -> IpAddr {
+        Ipv4Addr::from_bits(self).into()
+    }
+}
+
+impl Address for u128 {
+    const BITS: u8 = 128;
+    const MAX: Self = Self::MAX;
+
+    fn to_ip_address(self) -> IpAddr {
+        Ipv6Addr::from_bits(self).into()
+    }
+}
+
+/// The first and the last address of a prefix. Ranges are ordered by address, and then by prefix length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Range<A> {
+    pub first: A,
+    pub last: A,
+}
+
+impl<A: Address> Range<A> {
+    /// Clears the host bits of `address`. Returns `None` if `address` or `prefix_length` is too large for the family.
+    pub fn new(address: u128, prefix_length: u8) -> Option<Self> {
+        let host_mask = !u128::MAX.unbounded_shl(A::BITS.checked_sub(prefix_length)?.into());
+        Some(Self { first: (address & !host_mask).try_into().ok()?, last: (address | host_mask).try_into().ok()? })
+    }
+
+    /// Returns `None` if `prefix` is of the other family.
+    pub fn from_prefix(prefix: IpNet) -> Option<Self> {
+        let address = match prefix.addr() {
+            IpAddr::V4(address) => address.to_bits().into(),
+            IpAddr::V6(address) => address.to_bits(),
+        };
+        Self::new(address, prefix.prefix_len()).filter(|_| prefix.max_prefix_len() == A::BITS)
+    }
+
+    /// Returns the ranges of this family in `prefixes`, sorted and without duplicates.
+    pub fn collect_sorted(prefixes: &[IpNet]) -> Vec<Self> {
+        let mut ranges: Vec<_> = prefixes.iter().copied().filter_map(Self::from_prefix).collect();
+        ranges.sort_unstable();
+        ranges.dedup();
+        ranges
+    }
+
+    pub fn get_prefix_length(self) -> u8 {
+        A::BITS - (self.first.into() ^ self.last.into()).count_ones() as u8
+    }
+
+    pub fn to_prefix(self) -> IpNet {
+        IpNet::new_assert(self.first.to_ip_address(), self.get_prefix_length())
+    }
+}
+
+impl<A: Ord> Ord for Range<A> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.first.cmp(&other.first).then(other.last.cmp(&self.last))
+    }
+}
+
+impl<A: Ord> PartialOrd for Range<A> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}

@@ -1,0 +1,163 @@
+//! One version of a set, and the deltas between versions.
+
+use std::fmt;
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::Lineage;
+use crate::range::{Address, Range};
+use crate::tree::Tree;
+
+/// An immutable set of IPv4 and IPv6 prefixes, which may be nested. Clones and versions share their memory.
+///
+/// Every method ignores the host bits of a prefix.
+#[derive(Clone, Default)]
+pub struct AddressSet {
+    pub(crate) ipv4: Tree<u32>,
+    pub(crate) ipv6: Tree<u128>,
+    lineage: Lineage<AddressDelta>,
+}
+
+/// A change of membership. A prefix in both lists is a member afterwards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AddressDelta {
+    pub removed: Vec<IpNet>,
+    pub added: Vec<IpNet>,
+}
+
+impl AddressDelta {
+    pub fn len(&self) -> usize {
+        self.removed.len() + self.added.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+impl AddressSet {
+    /// `prefixes` may have any order, and duplicates.
+    pub fn from_prefixes(prefixes: &[IpNet]) -> Self {
+        Self::from_trees(Tree::new(&Range::collect_sorted(prefixes)), Tree::new(&Range::collect_sorted(prefixes)))
+    }
+
+    pub(crate) fn from_trees(ipv4: Tree<u32>, ipv6: Tree<u128>) -> Self {
+        Self { ipv4, ipv6, lineage: Lineage::start() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.ipv4.range_count + self.ipv6.range_count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Returns the members in the order of [`IpNet`]: IPv4 first, by address and then by length.
+    pub fn iter(&self) -> impl Iterator<Item = IpNet> {
+        self.ipv4.iter().map(Range::to_prefix).chain(self.ipv6.iter().map(Range::to_prefix))
+    }
+
+    /// Whether exactly `prefix` is a member.
+    pub fn contains_prefix(&self, prefix: IpNet) -> bool {
+        Range::from_prefix(prefix).is_some_and(|range| self.ipv4.contains_range(range))
+            || Range::from_prefix(prefix).is_some_and(|range| self.ipv6.contains_range(range))
+    }
+
+    /// Whether any member contains `address`.
+    pub fn contains_address(&self, address: IpAddr) -> bool {
+        match address {
+            IpAddr::V4(address) => self.ipv4.contains_address(address.to_bits()),
+            IpAddr::V6(address) => self.ipv6.contains_address(address.to_bits()),
+        }
+    }
+
+    /// Returns the longest member that contains `address`.
+    pub fn find_match(&self, address: IpAddr) -> Option<IpNet> {
+        let mut prefixes = std::iter::successors(Some(IpNet::from(address)), IpNet::supernet);
+        prefixes.find(|&prefix| self.contains_prefix(prefix))
+    }
+
+    /// Returns the next version, in time proportional to `delta` and to the logarithm of the set's size. Removals of
+    /// absent prefixes and additions of members have no effect.
+    pub fn apply_delta(&self, delta: &AddressDelta) -> Self {
+        let delta = self.reduce_delta(delta);
+        if delta.is_empty() {
+            return self.clone();
+        }
+        let lineage = self.lineage.append(&delta, delta.len());
+        Self { ipv4: change_tree(&self.ipv4, &delta), ipv6: change_tree(&self.ipv6, &delta), lineage }
+    }
+
+    /// Returns the part of `delta` that has an effect on this set, sorted and without duplicates.
+    pub fn reduce_delta(&self, delta: &AddressDelta) -> AddressDelta {
+        let [mut removed, mut added] = [&delta.removed, &delta.added].map(|prefixes| {
+            let mut prefixes: Vec<_> = prefixes.iter().map(IpNet::trunc).collect();
+            prefixes.sort_unstable();
+            prefixes.dedup();
+            prefixes
+        });
+        removed.retain(|&prefix| self.contains_prefix(prefix) && added.binary_search(&prefix).is_err());
+        added.retain(|&prefix| !self.contains_prefix(prefix));
+        AddressDelta { removed, added }
+    }
+
+    /// Returns the sorted delta that turns this set into `next`. It reads both sets whole.
+    pub fn compute_delta(&self, next: &Self) -> AddressDelta {
+        let mut delta = AddressDelta::default();
+        let mut members = self.iter().peekable();
+        for prefix in next.iter() {
+            delta.removed.extend(std::iter::from_fn(|| members.next_if(|member| *member < prefix)));
+            if members.next_if_eq(&prefix).is_none() {
+                delta.added.push(prefix);
+            }
+        }
+        delta.removed.extend(members);
+        delta
+    }
+
+    /// Returns a number that only this version and its clones have in this process.
+    #[inline]
+    pub fn get_id(&self) -> u64 {
+        self.lineage.get_id()
+    }
+
+    /// Returns the reduced deltas from the version with `id` to `self`, oldest first, if they are few and small.
+    pub fn iter_deltas_since(&self, id: u64) -> Option<impl Iterator<Item = &AddressDelta>> {
+        self.lineage.iter_deltas_since(id)
+    }
+
+    /// Includes the memory that is shared with other versions. It visits every branch of the set.
+    pub fn get_size_bytes(&self) -> usize {
+        size_of::<Self>() + self.ipv4.get_size_bytes() + self.ipv6.get_size_bytes()
+    }
+}
+
+fn change_tree<A: Address>(tree: &Tree<A>, delta: &AddressDelta) -> Tree<A> {
+    tree.apply_changes(&Range::collect_sorted(&delta.removed), &Range::collect_sorted(&delta.added))
+}
+
+impl FromIterator<IpNet> for AddressSet {
+    fn from_iter<I: IntoIterator<Item = IpNet>>(prefixes: I) -> Self {
+        Self::from_prefixes(&Vec::from_iter(prefixes))
+    }
+}
+
+impl PartialEq for AddressSet {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_id() == other.get_id()
+            || (self.len() == other.len()
+                && self.ipv4.iter().eq(other.ipv4.iter())
+                && self.ipv6.iter().eq(other.ipv6.iter()))
+    }
+}
+
+impl Eq for AddressSet {}
+
+impl fmt::Debug for AddressSet {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_set().entries(self.iter()).finish()
+    }
+}

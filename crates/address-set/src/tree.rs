@@ -1,0 +1,208 @@
+//! The prefixes of one address family. A change copies only the paths to the changed leaves.
+
+use crate::node::{BRANCH_CAPACITY, Branch, LEAF_CAPACITY, Leaf, Node, Subtree};
+use crate::range::{Address, Range};
+
+/// A changed node with fewer elements than its capacity divided by this is merged with a neighbor.
+const MIN_FILL_DIVISOR: usize = 2;
+
+#[derive(Clone)]
+pub(crate) struct Tree<A> {
+    pub root: Option<Node<A>>,
+    pub range_count: usize,
+}
+
+impl<A> Default for Tree<A> {
+    fn default() -> Self {
+        Self { root: None, range_count: 0 }
+    }
+}
+
+impl<A: Address> Tree<A> {
+    /// `ranges` are sorted and have no duplicates.
+    pub fn new(ranges: &[Range<A>]) -> Self {
+        Self { root: create_root(create_leaves(ranges)), range_count: ranges.len() }
+    }
+
+    pub fn contains_range(&self, range: Range<A>) -> bool {
+        self.root.as_ref().is_some_and(|root| root.contains_range(range))
+    }
+
+    pub fn contains_address(&self, address: A) -> bool {
+        self.root.as_ref().is_some_and(|root| root.contains_address(address))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Range<A>> {
+        let mut stack: Vec<_> = self.root.iter().collect();
+        let leaves = std::iter::from_fn(move || {
+            loop {
+                match stack.pop()? {
+                    Node::Leaf(leaf) => return Some(leaf),
+                    Node::Branch(branch) => stack.extend(branch.children.iter().rev().map(|child| &child.node)),
+                }
+            }
+        });
+        leaves.flat_map(|leaf| leaf.iter())
+    }
+
+    /// `removed` are members and `added` are not. Both are sorted and have no duplicates.
+    pub fn apply_changes(&self, removed: &[Range<A>], added: &[Range<A>]) -> Self {
+        match &self.root {
+            _ if removed.is_empty() && added.is_empty() => self.clone(),
+            None => Self::new(added),
+            Some(root) => Self {
+                root: create_root(change_node(root, removed, added)),
+                range_count: self.range_count + added.len() - removed.len(),
+            },
+        }
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.root.as_ref().map_or(0, Node::get_size_bytes)
+    }
+}
+
+/// Returns the nodes that replace `node`. They have its height.
+fn change_node<A: Address>(node: &Node<A>, mut removed: &[Range<A>], mut added: &[Range<A>]) -> Vec<Subtree<A>> {
+    let branch = match node {
+        Node::Branch(branch) => branch,
+        Node::Leaf(leaf) => {
+            let kept = leaf.iter().filter(|range| removed.binary_search(range).is_err());
+            let mut ranges: Vec<_> = kept.chain(added.iter().copied()).collect();
+            ranges.sort();
+            return create_leaves(&ranges);
+        }
+    };
+    let mut children = Siblings::default();
+    let mut copied_count = 0;
+    while let Some(&next_range) = removed.first().into_iter().chain(added.first()).min() {
+        let index = branch.find_child(next_range);
+        (copied_count..index).for_each(|index| children.push(branch.clone_subtree(index)));
+        copied_count = index + 1;
+        let count_in_child = |ranges: &[Range<A>]| ranges.partition_point(|&range| branch.find_child(range) == index);
+        let child_removed = removed.split_off(..count_in_child(removed)).unwrap_or_default();
+        let child_added = added.split_off(..count_in_child(added)).unwrap_or_default();
+        for subtree in change_node(&branch.children[index].node, child_removed, child_added) {
+            children.push_changed(subtree);
+        }
+    }
+    (copied_count..branch.children.len()).for_each(|index| children.push(branch.clone_subtree(index)));
+    create_branches(children.subtrees)
+}
+
+/// Consecutive nodes of one height. None is underfull, unless it is the only one.
+struct Siblings<A> {
+    subtrees: Vec<Subtree<A>>,
+    needs_merge: bool,
+}
+
+impl<A> Default for Siblings<A> {
+    fn default() -> Self {
+        Self { subtrees: Vec::with_capacity(BRANCH_CAPACITY + 1), needs_merge: false }
+    }
+}
+
+impl<A: Address> Siblings<A> {
+    /// Appends a node that may be underfull.
+    fn push_changed(&mut self, subtree: Subtree<A>) {
+        self.needs_merge |= is_underfull(&subtree.node);
+        self.push(subtree);
+    }
+
+    fn push(&mut self, subtree: Subtree<A>) {
+        if self.needs_merge
+            && let Some(previous) = self.subtrees.pop()
+        {
+            self.subtrees.extend(merge_nodes(&previous.node, &subtree.node));
+            self.needs_merge = matches!(&self.subtrees[..], [only] if is_underfull(&only.node));
+        } else {
+            self.subtrees.push(subtree);
+        }
+    }
+}
+
+fn is_underfull<A: Address>(node: &Node<A>) -> bool {
+    match node {
+        Node::Leaf(leaf) => leaf.iter().count() < LEAF_CAPACITY / MIN_FILL_DIVISOR,
+        Node::Branch(branch) => branch.children.len() < BRANCH_CAPACITY / MIN_FILL_DIVISOR,
+    }
+}
+
+/// Returns one or two nodes with the content of both.
+fn merge_nodes<A: Address>(left: &Node<A>, right: &Node<A>) -> Vec<Subtree<A>> {
+    match (left, right) {
+        (Node::Leaf(left), Node::Leaf(right)) => create_leaves(&left.iter().chain(right.iter()).collect::<Vec<_>>()),
+        (Node::Branch(left), Node::Branch(right)) => {
+            let mut children = Siblings::default();
+            for branch in [left, right] {
+                (0..branch.children.len()).for_each(|index| children.push_changed(branch.clone_subtree(index)));
+            }
+            create_branches(children.subtrees)
+        }
+        _ => unreachable!("siblings have the same height"),
+    }
+}
+
+/// Returns the lengths of the fewest parts of at most `capacity` elements. They differ by at most one.
+fn split_evenly(element_count: usize, capacity: usize) -> impl Iterator<Item = usize> {
+    let part_count = element_count.div_ceil(capacity);
+    (0..part_count).map(move |part| (element_count + part) / part_count)
+}
+
+fn create_leaves<A: Address>(mut ranges: &[Range<A>]) -> Vec<Subtree<A>> {
+    split_evenly(ranges.len(), LEAF_CAPACITY)
+        .filter_map(|length| ranges.split_off(..length))
+        .map(Leaf::create)
+        .collect()
+}
+
+fn create_branches<A: Address>(children: Vec<Subtree<A>>) -> Vec<Subtree<A>> {
+    let mut children = children.into_iter();
+    split_evenly(children.len(), BRANCH_CAPACITY).map(|length| Branch::create(children.by_ref().take(length))).collect()
+}
+
+fn create_root<A: Address>(mut level: Vec<Subtree<A>>) -> Option<Node<A>> {
+    while level.len() > 1 {
+        level = create_branches(level);
+    }
+    let mut root = level.pop()?.node;
+    while let Node::Branch(branch) = &root
+        && let [only] = &branch.children[..]
+    {
+        root = only.node.clone();
+    }
+    Some(root)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    /// Returns the height.
+    fn check_balance(node: &Node<u32>) -> usize {
+        let Node::Branch(branch) = node else { return 0 };
+        assert!(branch.children.len() > 1 && !branch.children.iter().any(|child| is_underfull(&child.node)));
+        let heights: Vec<_> = branch.children.iter().map(|child| check_balance(&child.node)).collect();
+        assert!(heights.iter().all(|&height| height == heights[0]));
+        heights[0] + 1
+    }
+
+    /// The bounds on a lookup's cost and on memory depend on this.
+    #[test]
+    fn every_node_but_the_root_stays_half_full() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let mut tree = Tree::<u32>::default();
+        for _ in 0..300 {
+            let first = random.random_range(0..60_000u32);
+            let window = (first..first + (1 << random.random_range(0..16))).map(|first| Range { first, last: first });
+            let density = [0.0, 0.001, 0.05, 0.5, 1.0][random.random_range(0..5)];
+            let changed = window.filter(|&range| random.random_bool(density) != tree.contains_range(range));
+            let (removed, added): (Vec<_>, Vec<_>) = changed.partition(|&range| tree.contains_range(range));
+            tree = tree.apply_changes(&removed, &added);
+            tree.root.as_ref().map(check_balance);
+            assert_eq!(tree.iter().count(), tree.range_count);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Compares sets with a `BTreeSet` of prefixes.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use epochwall_address_set::{AddressDelta, AddressSet, DecodeError};
+use ipnet::IpNet;
+use rand::prelude::*;
+
+/// Draws from small regions at both ends of each family, so that prefixes collide and nest. Host bits may be set.
+fn generate_prefix(random: &mut StdRng, short_share: f64) -> IpNet {
+    let offset = random.random_range(0..1u128 << 15);
+    let bits = [offset, !offset, offset << 60 | offset << 14][random.random_range(0..3)];
+    let address: IpAddr =
+        if random.random() { Ipv4Addr::from_bits(bits as u32).into() } else { Ipv6Addr::from_bits(bits).into() };
+    let max_length = IpNet::from(address).prefix_len();
+    let max_host_bits = if random.random_bool(short_share) { max_length } else { 2 };
+    IpNet::new_assert(address, max_length - random.random_range(0..=max_host_bits))
+}
+
+fn find_longest_match(model: &BTreeSet<IpNet>, address: IpAddr) -> Option<IpNet> {
+    model.iter().copied().filter(|prefix| prefix.contains(&address)).max_by_key(IpNet::prefix_len)
+}
+
+#[test]
+fn deltas_and_lookups_agree_with_the_model() {
+    for (seed, short_share) in (0..).zip([0.0, 0.0002, 0.002, 0.3]) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (mut set, mut model) = (AddressSet::default(), BTreeSet::<IpNet>::new());
+        for _ in 0..60 {
+            let mut delta = AddressDelta::default();
+            let (added_count, removed_count) = (1 << random.random_range(0..12), 1 << random.random_range(0..13));
+            delta.added.extend((0..added_count).map(|_| generate_prefix(random, short_share)));
+            delta.removed.extend(model.iter().skip(random.random_range(0..=model.len())).take(removed_count));
+            delta.removed.extend([delta.added[0], generate_prefix(random, short_share)]);
+            let (previous, previous_model) = (set.clone(), model.clone());
+            delta.removed.iter().for_each(|prefix| _ = model.remove(&prefix.trunc()));
+            model.extend(delta.added.iter().map(IpNet::trunc));
+            set = previous.apply_delta(&delta);
+
+            assert!(set.iter().eq(model.iter().copied()) && set.len() == model.len());
+            assert!(previous.iter().eq(previous_model.iter().copied()));
+            let expected = AddressDelta {
+                removed: previous_model.difference(&model).copied().collect(),
+                added: model.difference(&previous_model).copied().collect(),
+            };
+            assert_eq!(previous.reduce_delta(&delta), expected);
+            assert_eq!(previous.compute_delta(&set), expected);
+            assert_eq!(set == previous, expected.is_empty());
+            assert_eq!(set.encode(), model.iter().rev().copied().collect::<AddressSet>().encode());
+            assert_eq!(postcard::from_bytes::<AddressSet>(&postcard::to_stdvec(&set).unwrap()).unwrap(), set);
+            for _ in 0..60 {
+                let prefix = generate_prefix(random, 0.1);
+                assert_eq!(set.contains_prefix(prefix), model.contains(&prefix.trunc()), "{prefix}");
+                for address in [prefix.network(), prefix.broadcast()] {
+                    let expected = find_longest_match(&model, address);
+                    assert_eq!(set.find_match(address), expected, "{address}");
+                    assert_eq!(set.contains_address(address), expected.is_some(), "{address}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_set_remembers_only_its_last_small_deltas() {
+    let create_delta = |hosts: std::ops::Range<u32>| AddressDelta {
+        added: hosts.map(|host| IpAddr::from(Ipv4Addr::from_bits(host)).into()).collect(),
+        removed: vec![],
+    };
+    let mut versions = vec![AddressSet::default()];
+    (0..9).for_each(|host| versions.push(versions[host as usize].apply_delta(&create_delta(0..host + 1))));
+    let list_deltas = |set: &AddressSet, since: usize| {
+        set.iter_deltas_since(versions[since].get_id()).map(|deltas| deltas.cloned().collect::<Vec<_>>())
+    };
+    assert_eq!(list_deltas(&versions[9], 7), Some(vec![create_delta(7..8), create_delta(8..9)]));
+    assert_eq!(list_deltas(&versions[9], 9), Some(vec![]));
+    assert_eq!(list_deltas(&versions[9], 0), None);
+    assert_eq!(list_deltas(&versions[9].apply_delta(&create_delta(0..100)), 9), None);
+}
+
+#[test]
+fn the_encoding_is_stable_and_corrupt_bytes_are_refused() {
+    let set: AddressSet = ["0.0.1.0/24", "0.0.1.0/32", "::5/128"].iter().map(|text| text.parse().unwrap()).collect();
+    let bytes = [1, 2, 24, 0x80, 2, 32, 0, 1, 128, 5];
+    assert_eq!(set.encode(), bytes);
+    for length in 0..bytes.len() {
+        assert_eq!(AddressSet::decode(&bytes[..length]), Err(DecodeError::Truncated));
+    }
+    for (bytes, expected) in [
+        (&[2, 0, 0][..], DecodeError::UnsupportedVersion(2)),
+        (&[1, 0, 0, 0], DecodeError::TrailingBytes(1)),
+        (&[1, 1, 33, 0, 0], DecodeError::InvalidPrefix(0)),
+        (&[1, 1, 24, 1, 0], DecodeError::InvalidPrefix(0)),
+        (&[1, 1, 32, 0x80, 0x80, 0x80, 0x80, 0x10, 0], DecodeError::InvalidPrefix(0)),
+        (&[1, 2, 32, 0, 32, 0, 0], DecodeError::InvalidPrefix(1)),
+        (&[1, 2, 32, 0, 24, 0, 0], DecodeError::InvalidPrefix(1)),
+        (&[1, 0xff, 0xff, 0xff, 0xff, 0x7f], DecodeError::Truncated),
+    ] {
+        assert_eq!(AddressSet::decode(bytes), Err(expected));
+    }
+}
