@@ -42,10 +42,13 @@ class ApiConnection:
     def __init__(self, cluster: DevCluster, url: str, token: str) -> None:
         self.connection = http.client.HTTPSConnection(urlsplit(url).netloc, context=cluster.create_tls_context())
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        # Of the last response.
+        self.server_timing = ""
 
     def send(self, method: str, path: str, body: bytes | None = None) -> tuple[int, bytes]:
         self.connection.request(method, path, body, self.headers)
         response = self.connection.getresponse()
+        self.server_timing = response.getheader("Server-Timing", "")
         return response.status, response.read()
 
     def call(self, method: str, path: str, body: object = None) -> Any:  # noqa: ANN401
@@ -59,13 +62,14 @@ class ApiConnection:
 
 
 @contextmanager
-def start_dev_cluster(binary: Path, *arguments: str) -> Iterator[DevCluster]:
+def start_dev_cluster(binary: Path, *arguments: str, is_quiet: bool = False) -> Iterator[DevCluster]:
+    output = subprocess.DEVNULL if is_quiet else sys.stderr
     with tempfile.TemporaryDirectory(prefix="epochwall-") as parent:
         directory = Path(parent, "cluster")
         try:
-            subprocess.run([binary, "dev", "up", "--dir", directory, *arguments], check=True, stdout=sys.stderr)
+            subprocess.run([binary, "dev", "up", "--dir", directory, *arguments], check=True, stdout=output)
             manifest = json.loads((directory / "cluster.json").read_text())
             probes = {node["id"]: node["probe_address"] for node in manifest["nodes"] if node["role"] == "agent"}
             yield DevCluster(directory, manifest["api"], manifest["ca_file"], manifest["token"], probes)
         finally:
-            subprocess.run([binary, "dev", "down", "--force", "--dir", directory], check=False, stdout=sys.stderr)
+            subprocess.run([binary, "dev", "down", "--force", "--dir", directory], check=False, stdout=output)
