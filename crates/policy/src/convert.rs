@@ -9,7 +9,7 @@ mod neutron;
 mod openstack_cli;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, BufWriter, Write},
     path::{Path, PathBuf},
 };
@@ -19,11 +19,11 @@ use clap::{Args, ValueEnum};
 pub use group::Members;
 use serde::Serialize;
 
-use crate::{Id, RuleSet, files};
+use crate::{AddressSet, Id, IdError, Reference, RuleSet, files};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Source {
-    /// The output of `aws ec2 describe-security-groups`
+    /// The output of `aws ec2 describe-security-groups` or `describe-security-group-rules`
     Aws,
     /// A Neutron API response, or `openstack security group rule list` as JSON or CSV
     Neutron,
@@ -31,6 +31,8 @@ pub enum Source {
     Classbench,
     /// A spreadsheet with Epochwall's field names as its header
     Csv,
+    /// A list of addresses and prefixes, which becomes an address set
+    Addresses,
 }
 
 /// The meaning of a value that may stand for 0 or for any value.
@@ -50,13 +52,13 @@ pub struct ConvertArgs {
     from: Source,
     /// The export, or - for standard input
     file: PathBuf,
-    /// The policy id where the file has none [default: the file's name]
+    /// The policy or address set id where the file has none [default: the file's name]
     #[arg(long)]
     id: Option<Id>,
-    /// Name each policy TENANT.ID
+    /// Name each policy and address set TENANT.ID
     #[arg(long)]
     tenant: Option<Id>,
-    /// A JSON file with the addresses of each group or prefix list that rules refer to: {"sg-1": ["10.0.0.5"]}
+    /// Replace the references to these groups and prefix lists with one rule for each address: {"sg-1": ["10.0.0.5"]}
     #[arg(long, value_name = "FILE")]
     members: Option<PathBuf>,
     /// Neutron: treat groups as stateless where the export does not say
@@ -77,6 +79,8 @@ pub struct Options {
     pub default_id: Id,
     /// Whether the user chose `default_id`.
     pub is_id_explicit: bool,
+    /// The owner of every policy and address set.
+    pub tenant: Option<Id>,
     pub members: Members,
     pub is_stateless: bool,
     pub ambiguous_icmp: Option<Reading>,
@@ -88,30 +92,69 @@ impl Options {
         Self {
             default_id,
             is_id_explicit: false,
+            tenant: None,
             members: Members::default(),
             is_stateless: false,
             ambiguous_icmp: None,
             ambiguous_protocol: None,
         }
     }
+
+    fn qualify_id(&self, id: &Id) -> Result<Id, IdError> {
+        self.tenant.as_ref().map_or_else(|| Ok(id.clone()), |tenant| Id::new(&format!("{tenant}.{id}")))
+    }
+
+    fn qualify_keys<T>(&self, items: BTreeMap<Id, T>) -> Result<BTreeMap<Id, T>, IdError> {
+        items.into_iter().map(|(id, item)| Ok((self.qualify_id(&id)?, item))).collect()
+    }
 }
 
 #[derive(Debug, Default)]
 pub struct Conversion {
     pub policies: BTreeMap<Id, RuleSet>,
+    pub address_sets: BTreeMap<Id, AddressSet>,
     /// Each way in which the policies may differ from the export.
     pub warnings: Vec<String>,
 }
 
 pub fn convert_text(source: Source, text: &str, options: &Options) -> Result<Conversion> {
     ensure!(!text.trim().is_empty(), "the file is empty");
-    let (rules, warnings) = match source {
-        Source::Aws => return aws::convert_export(text, options),
-        Source::Neutron => return neutron::convert_export(text, options),
-        Source::Classbench => classbench::convert_filters(text)?,
-        Source::Csv => (files::parse_policy(text, files::Format::Csv)?, Vec::new()),
+    let name_policy = |(rules, warnings)| Conversion {
+        policies: [(options.default_id.clone(), rules)].into(),
+        warnings,
+        ..Conversion::default()
     };
-    Ok(Conversion { policies: [(options.default_id.clone(), rules)].into(), warnings })
+    let Conversion { policies, address_sets, warnings } = match source {
+        Source::Aws => aws::convert_export(text, options)?,
+        Source::Neutron => neutron::convert_export(text, options)?,
+        Source::Classbench => name_policy(classbench::convert_filters(text)?),
+        Source::Csv => name_policy((files::parse_policy(text, files::Format::Csv)?, Vec::new())),
+        Source::Addresses => Conversion {
+            address_sets: [(options.default_id.clone(), files::parse_addresses(text)?)].into(),
+            ..Conversion::default()
+        },
+    };
+    let mut conversion = Conversion {
+        policies: options.qualify_keys(policies)?,
+        address_sets: options.qualify_keys(address_sets)?,
+        warnings,
+    };
+    conversion.warn_about_absent_references();
+    Ok(conversion)
+}
+
+impl Conversion {
+    fn warn_about_absent_references(&mut self) {
+        let references = self.policies.values().flat_map(|rules| rules.get_references().iter());
+        for reference in BTreeSet::from_iter(references.map(|(_, reference)| reference)) {
+            let fix = match reference {
+                Reference::Set(id) if !self.address_sets.contains_key(id) => "fill it with `address-set apply`",
+                Reference::Group(id) if !self.policies.contains_key(id) => "attach that policy to its members",
+                _ => continue,
+            };
+            self.warnings.push(format!("{reference} is not in the export, and matches nothing until you {fix}"));
+        }
+    }
 }
 
 /// Prints the policies to standard output and the warnings to standard error.
@@ -122,11 +165,24 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
         #[serde(with = "crate::rule_array")]
         rules: RuleSet,
     }
+    #[derive(Serialize)]
+    struct NamedSet {
+        id: Id,
+        #[serde(with = "crate::address_array")]
+        addresses: AddressSet,
+    }
+    #[derive(Serialize)]
+    struct Document {
+        policies: Vec<Policy>,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        address_sets: Vec<NamedSet>,
+    }
     let ConvertArgs { from, file, id, tenant, members, stateless, ambiguous_icmp, ambiguous_protocol } = arguments;
     let read_members =
         |path: PathBuf| Members::parse(&files::read_text(&path)?).with_context(|| files::format_path(&path));
     let options = Options {
         is_id_explicit: id.is_some(),
+        tenant,
         default_id: id.unwrap_or_else(|| derive_id(&file)),
         members: members.map(read_members).transpose()?.unwrap_or_default(),
         is_stateless: stateless,
@@ -135,15 +191,14 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
     };
     let conversion =
         convert_text(from, &files::read_text(&file)?, &options).with_context(|| files::format_path(&file))?;
-    let mut policies = Vec::new();
-    for (id, rules) in conversion.policies {
-        let id = tenant.as_ref().map_or(Ok(id.clone()), |tenant| Id::new(&format!("{tenant}.{id}")))?;
-        policies.push(Policy { id, rules });
-    }
+    let document = Document {
+        policies: conversion.policies.into_iter().map(|(id, rules)| Policy { id, rules }).collect(),
+        address_sets: conversion.address_sets.into_iter().map(|(id, addresses)| NamedSet { id, addresses }).collect(),
+    };
     let warnings: String = conversion.warnings.iter().map(|warning| format!("warning: {warning}\n")).collect();
     io::stderr().write_all(warnings.as_bytes())?;
     let mut output = BufWriter::new(io::stdout().lock());
-    serde_json::to_writer_pretty(&mut output, &BTreeMap::from([("policies", policies)])).map_err(io::Error::from)?;
+    serde_json::to_writer_pretty(&mut output, &document).map_err(io::Error::from)?;
     writeln!(output)?;
     Ok(output.flush()?)
 }

@@ -358,7 +358,7 @@ fn parse_icmp_value(value: &Value) -> Result<PortRange, String> {
 
 const PREFIX_SYNTAX: &str = "use one address or one prefix, such as 10.0.0.5, 10.0.0.0/24 or 2001:db8::/32";
 
-fn parse_prefix_value(value: &Value) -> Result<IpNet, String> {
+pub(crate) fn parse_prefix_value(value: &Value) -> Result<IpNet, String> {
     parse_prefix(value.as_text().ok_or(PREFIX_SYNTAX)?)
 }
 

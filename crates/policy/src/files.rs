@@ -1,5 +1,6 @@
-//! Rule files in YAML, JSON and CSV. Errors name the file, line, rule, field and fix.
+//! Rule files in YAML, JSON and CSV, and address files. Errors name the file, line, rule, field and fix.
 
+mod addresses;
 mod json;
 mod spreadsheet;
 pub(crate) mod table;
@@ -12,6 +13,7 @@ use std::{
     path::Path,
 };
 
+pub use addresses::{parse_addresses, read_address_file};
 use anyhow::{Context, anyhow, ensure};
 use serde::Deserialize;
 
@@ -113,7 +115,7 @@ pub(crate) fn check_line_count(text: &str) -> Result<(), ParseError> {
 
 /// Reads UTF-8, or UTF-16 with a byte-order mark, from `path`, or from standard input if `path` is `-`.
 ///
-/// Invalid bytes become U+FFFD, which no rule field accepts.
+/// Invalid bytes become U+FFFD, which only a description accepts.
 pub fn read_text(path: &Path) -> anyhow::Result<String> {
     let read_bytes = || {
         let reader: Box<dyn Read> =

@@ -3,6 +3,7 @@
 //! [`Rule`] serializes as the public JSON form. [`RuleSet`] serializes as the compact binary form;
 //! use [`rule_array`] where a set appears in JSON.
 
+pub mod address_array;
 pub mod classbench;
 #[cfg(feature = "files")]
 pub mod convert;
@@ -27,6 +28,7 @@ mod schema;
 pub mod testing;
 
 pub use description::Description;
+pub use epochwall_address_set::{AddressDelta, AddressSet};
 pub use error::{RuleError, RuleErrorKind};
 pub use fields::parse_prefix;
 pub use id::{Id, IdError};

@@ -1,13 +1,13 @@
-//! What AWS and Neutron security groups share: allow rules whose remote side is a prefix or another group.
+//! What AWS and Neutron security groups share: allow rules whose remote side is a prefix, a group or an address set.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use ipnet::IpNet;
+use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
-use super::Conversion;
+use super::{Conversion, Options};
 use crate::{
-    Action, Direction, Id, PortRange, Rule,
+    Action, Description, Direction, Id, PortRange, Reference, Rule,
     error::quote,
     fields::{check_protocol_can_match, parse_prefix, parse_prefix_with_host_bits},
     files::{MAX_FILE_ENTRIES, parse_json_document},
@@ -48,8 +48,18 @@ pub(super) struct Template<'a> {
     /// Names the entry in messages.
     pub entry: &'a str,
     pub rule: Rule,
-    /// Limits a group's members to one family.
+    /// Limits the rule to one family.
     pub is_ipv6: Option<bool>,
+    /// Whether the export has no id for the rule, so that one is derived from its content.
+    pub is_id_derived: bool,
+}
+
+pub(super) fn convert_description(text: Option<&str>) -> Result<Option<Description>> {
+    Description::parse(text.unwrap_or_default()).map_err(|reason| anyhow!("description: {reason}"))
+}
+
+pub(super) fn get_whole_family(is_ipv6: bool) -> IpNet {
+    if is_ipv6 { Ipv6Net::default().into() } else { Ipv4Net::default().into() }
 }
 
 pub(super) fn create_rule(id: Id, direction: Direction, action: Action) -> Rule {
@@ -75,24 +85,16 @@ struct PolicyDraft {
 }
 
 pub(super) struct GroupConverter<'a> {
-    members: &'a Members,
+    options: &'a Options,
     policies: BTreeMap<Id, PolicyDraft>,
-    /// For each group without members, the first entry and field that refer to it.
-    missing_groups: BTreeMap<String, String>,
     /// The members of all references so far, including repeated ones and those of the other address family.
     expanded_member_count: usize,
     pub warnings: Vec<String>,
 }
 
 impl<'a> GroupConverter<'a> {
-    pub fn new(members: &'a Members) -> Self {
-        Self {
-            members,
-            policies: BTreeMap::new(),
-            missing_groups: BTreeMap::new(),
-            expanded_member_count: 0,
-            warnings: Vec::new(),
-        }
+    pub fn new(options: &'a Options) -> Self {
+        Self { options, policies: BTreeMap::new(), expanded_member_count: 0, warnings: Vec::new() }
     }
 
     /// Ensures that a group without rules still yields a policy.
@@ -115,16 +117,62 @@ impl<'a> GroupConverter<'a> {
         Ok(prefix.trunc())
     }
 
-    /// Adds the rule under the template's own id.
-    pub fn add_rule(&mut self, template: &Template, remote: IpNet) -> Result<()> {
-        let Some(rule) = self.complete_rule(template, remote) else { return Ok(()) };
-        Ok(self.policies.entry(template.policy.clone()).or_default().collector.push_rule(&rule)?)
+    pub fn add_prefix_rule(&mut self, template: &Template, remote: IpNet) -> Result<()> {
+        let mut rule = template.rule.clone();
+        match rule.direction {
+            Direction::Ingress => rule.source = Some(remote),
+            Direction::Egress => rule.destination = Some(remote),
+        }
+        self.add_rule(template, rule)
     }
 
-    /// Sets the remote side. Returns `None`, with a warning, if no packet could match the rule.
-    fn complete_rule(&mut self, template: &Template, remote: IpNet) -> Option<Rule> {
-        let rule = set_remote(template, remote);
-        let Err(error) = check_protocol_can_match(&rule) else { return Some(rule) };
+    /// Adds a rule that names the group or set `name`, or one rule for each of its members if the options list them.
+    pub fn add_reference_rules(
+        &mut self,
+        template: &Template,
+        field: &str,
+        name: &str,
+        create_reference: fn(Id) -> Reference,
+    ) -> Result<()> {
+        if let Some(members) = self.options.members.0.get(name) {
+            return self.add_member_rules(template, field, name, members);
+        }
+        let id = Id::new(name).and_then(|id| self.options.qualify_id(&id)).context(field.to_owned())?;
+        let (mut rule, reference) = (template.rule.clone(), Some(create_reference(id)));
+        // A reference matches both families, so the VM's own side carries the limit.
+        let family = template.is_ipv6.map(get_whole_family);
+        match rule.direction {
+            Direction::Ingress => rule = Rule { source_reference: reference, destination: family, ..rule },
+            Direction::Egress => rule = Rule { destination_reference: reference, source: family, ..rule },
+        }
+        // Without an address, the protocol would be refused for both families.
+        if family.is_none() && check_protocol_can_match(&rule).is_err() {
+            for is_ipv6 in [false, true] {
+                let template = Template { is_ipv6: Some(is_ipv6), rule: template.rule.clone(), ..*template };
+                self.add_reference_rules(&template, field, name, create_reference)?;
+            }
+            return Ok(());
+        }
+        self.add_rule(template, rule)
+    }
+
+    fn add_rule(&mut self, template: &Template, mut rule: Rule) -> Result<()> {
+        if !self.check_rule_can_match(template, &rule) {
+            return Ok(());
+        }
+        let draft = self.policies.entry(template.policy.clone()).or_default();
+        if template.is_id_derived {
+            rule.id = derive_rule_id(&rule);
+            if !draft.derived_ids.insert(rule.id.clone()) {
+                return Ok(());
+            }
+        }
+        Ok(draft.collector.push_rule(&rule)?)
+    }
+
+    /// Returns `false`, with a warning, if no packet could match the rule.
+    fn check_rule_can_match(&mut self, template: &Template, rule: &Rule) -> bool {
+        let Err(error) = check_protocol_can_match(rule) else { return true };
         self.add_policy(template.policy);
         let warning = format!(
             "{}: protocol {} is an IPv6 extension header, which rules cannot match; it yields no IPv6 rule, so allow \
@@ -135,32 +183,17 @@ impl<'a> GroupConverter<'a> {
         if self.warnings.last() != Some(&warning) {
             self.warnings.push(warning);
         }
-        None
+        false
     }
 
-    /// Adds the rule once, with a hash of its content appended to its id. The id therefore stays the
-    /// same when other entries or members change, and a repeated import yields a minimal difference.
-    pub fn add_derived_rule(&mut self, template: &Template, remote: IpNet) -> Result<()> {
-        let Some(mut rule) = self.complete_rule(template, remote) else { return Ok(()) };
-        let mut record = Vec::new();
-        encode_rule(&rule, &mut record);
-        let digest = ring::digest::digest(&ring::digest::SHA256, &record);
-        let hash = u64::from_be_bytes(*digest.as_ref().first_chunk().expect("SHA-256 yields 32 bytes"));
-        rule.id = Id::from_validated(&format!("{:.46}-{hash:016x}", rule.id));
-        let draft = self.policies.entry(template.policy.clone()).or_default();
-        if draft.derived_ids.insert(rule.id.clone()) {
-            draft.collector.push_rule(&rule)?;
-        }
-        Ok(())
-    }
-
-    /// Adds one rule per member of `group`.
-    pub fn add_member_rules(&mut self, template: &Template, field: &str, group: &str) -> Result<()> {
+    fn add_member_rules(
+        &mut self,
+        template: &Template,
+        field: &str,
+        group: &str,
+        members: &BTreeSet<IpNet>,
+    ) -> Result<()> {
         let entry = template.entry;
-        let Some(members) = self.members.0.get(group) else {
-            self.missing_groups.entry(group.to_owned()).or_insert_with(|| format!("{entry}: {field}"));
-            return Ok(());
-        };
         self.expanded_member_count += members.len();
         ensure!(
             self.expanded_member_count <= MAX_FILE_ENTRIES,
@@ -172,30 +205,26 @@ impl<'a> GroupConverter<'a> {
             self.add_policy(template.policy);
             self.warnings.push(format!("{entry}: {field} {} has no matching members; it yields no rule", quote(group)));
         }
-        members.try_for_each(|&prefix| self.add_derived_rule(template, prefix))
+        let template = Template { is_id_derived: true, rule: template.rule.clone(), ..*template };
+        members.try_for_each(|&prefix| self.add_prefix_rule(&template, prefix))
     }
 
     pub fn finish(self) -> Result<Conversion> {
-        if !self.missing_groups.is_empty() {
-            let format_reference = |(group, reference): (&String, _)| format!("\n  {reference} {}", quote(group));
-            bail!(
-                "rules refer to groups whose members are not in the file; list each group's addresses in \
-                 --members FILE, as {{\"GROUP\": [\"10.0.0.5\"]}}:{}",
-                self.missing_groups.iter().map(format_reference).collect::<String>()
-            );
-        }
         let mut policies = BTreeMap::new();
         for (id, draft) in self.policies {
             let rules = draft.collector.finish().with_context(|| format!("group {id}"))?;
             policies.insert(id, rules);
         }
-        Ok(Conversion { policies, warnings: self.warnings })
+        Ok(Conversion { policies, warnings: self.warnings, ..Conversion::default() })
     }
 }
 
-fn set_remote(template: &Template, remote: IpNet) -> Rule {
-    match template.rule.direction {
-        Direction::Ingress => Rule { source: Some(remote), ..template.rule.clone() },
-        Direction::Egress => Rule { destination: Some(remote), ..template.rule.clone() },
-    }
+/// Appends a hash of what `rule` matches to its id. The id therefore stays the same when other entries, members or its
+/// description change, and a repeated import yields a minimal difference.
+fn derive_rule_id(rule: &Rule) -> Id {
+    let mut record = Vec::new();
+    encode_rule(&Rule { description: None, ..rule.clone() }, &mut record);
+    let digest = ring::digest::digest(&ring::digest::SHA256, &record);
+    let hash = u64::from_be_bytes(*digest.as_ref().first_chunk().expect("SHA-256 yields 32 bytes"));
+    Id::from_validated(&format!("{:.46}-{hash:016x}", rule.id))
 }

@@ -1,18 +1,19 @@
 //! Neutron security groups, as the networking API returns them.
 
-use std::collections::{HashMap, hash_map::Entry};
+use std::collections::{BTreeMap, HashMap, hash_map::Entry};
 
 use anyhow::{Context, Result, bail, ensure};
-use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use serde::Deserialize;
 
 use super::{
     Conversion, Options, Reading,
-    group::{GroupConverter, Template, convert_icmp_value, convert_port, create_rule},
+    group::{
+        GroupConverter, Template, convert_description, convert_icmp_value, convert_port, create_rule, get_whole_family,
+    },
     openstack_cli,
 };
 use crate::{
-    Action, Direction, Id, PortRange,
+    Action, AddressSet, Direction, Id, PortRange, Reference,
     error::quote,
     fields::{Value, parse_decimal},
     files::parse_json_document,
@@ -48,10 +49,20 @@ struct Export {
     security_group: Option<Group>,
     security_groups: Option<Vec<Group>>,
     security_group_rules: Option<Vec<NeutronRule>>,
+    address_groups: Option<Vec<AddressGroup>>,
+    #[serde(default)]
+    address_groups_links: Vec<PageLink>,
     #[serde(default)]
     security_groups_links: Vec<PageLink>,
     #[serde(default)]
     security_group_rules_links: Vec<PageLink>,
+}
+
+#[derive(Deserialize)]
+struct AddressGroup {
+    id: Id,
+    #[serde(with = "crate::address_array")]
+    addresses: AddressSet,
 }
 
 #[derive(Deserialize)]
@@ -85,19 +96,21 @@ pub(super) struct NeutronRule {
     pub remote_group_id: Option<String>,
     /// Absent where Neutron has no address groups.
     pub remote_address_group_id: Option<String>,
+    pub description: Option<String>,
 }
 
 pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion> {
-    let mut converter = GroupConverter::new(&options.members);
+    let mut converter = GroupConverter::new(options);
     let mut is_group_stateful = HashMap::new();
+    let mut address_sets = BTreeMap::new();
     let is_api_response = text.trim_start().starts_with('{');
     let rules = if is_api_response {
-        read_api_response(text, &mut is_group_stateful)?
+        read_api_response(text, &mut is_group_stateful, &mut address_sets)?
     } else {
         openstack_cli::read_rules(text, options.ambiguous_icmp, &mut converter.warnings)?
     };
     is_group_stateful.keys().for_each(|group| converter.add_policy(group));
-    if is_group_stateful.is_empty() && rules.is_empty() {
+    if is_group_stateful.is_empty() && rules.is_empty() && address_sets.is_empty() {
         // The API's rules name their group, so an earlier import did not use the file's name.
         ensure!(
             options.is_id_explicit || !is_api_response,
@@ -137,12 +150,17 @@ pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion
         let entry = format!("group {policy}: rule {}", rule.id);
         rule.add_rules(&mut converter, policy, &entry, action, options).context(entry)?;
     }
-    converter.finish()
+    Ok(Conversion { address_sets, ..converter.finish()? })
 }
 
-fn read_api_response(text: &str, is_group_stateful: &mut HashMap<Id, bool>) -> Result<Vec<NeutronRule>> {
+fn read_api_response(
+    text: &str,
+    is_group_stateful: &mut HashMap<Id, bool>,
+    address_sets: &mut BTreeMap<Id, AddressSet>,
+) -> Result<Vec<NeutronRule>> {
     let export: Export = parse_json_document(text).context("expected a Neutron API response with all fields")?;
     for (field, links) in [
+        ("address_groups_links", &export.address_groups_links),
         ("security_groups_links", &export.security_groups_links),
         ("security_group_rules_links", &export.security_group_rules_links),
     ] {
@@ -150,9 +168,15 @@ fn read_api_response(text: &str, is_group_stateful: &mut HashMap<Id, bool>) -> R
     }
     let has_rule_list = export.security_group_rules.is_some();
     ensure!(
-        has_rule_list || export.security_group.is_some() || export.security_groups.is_some(),
-        "expected security_groups or security_group_rules at the top level"
+        has_rule_list
+            || export.security_group.is_some()
+            || export.security_groups.is_some()
+            || export.address_groups.is_some(),
+        "expected security_groups, security_group_rules or address_groups at the top level"
     );
+    for AddressGroup { id, addresses } in export.address_groups.into_iter().flatten() {
+        ensure!(address_sets.insert(id.clone(), addresses).is_none(), "address group {id} appears more than once");
+    }
     let mut rules = export.security_group_rules.unwrap_or_default();
     for group in export.security_groups.into_iter().flatten().chain(export.security_group) {
         ensure!(
@@ -192,12 +216,12 @@ impl NeutronRule {
         action: Action,
         options: &Options,
     ) -> Result<()> {
-        let whole_family = match &*self.ethertype.to_ascii_lowercase() {
-            "ipv4" => IpNet::from(Ipv4Net::default()),
-            "ipv6" => IpNet::from(Ipv6Net::default()),
+        let is_ipv6 = match &*self.ethertype.to_ascii_lowercase() {
+            "ipv4" => false,
+            "ipv6" => true,
             _ => bail!("ethertype {}: expected IPv4 or IPv6", quote(&self.ethertype)),
         };
-        let is_ipv6 = whole_family.addr().is_ipv6();
+        let whole_family = get_whole_family(is_ipv6);
         let mut rule = create_rule(self.id.clone(), self.direction, action);
         rule.protocol = match convert_protocol(&self.protocol)? {
             // Neutron reads icmp in an IPv6 rule as ICMPv6.
@@ -219,16 +243,21 @@ impl NeutronRule {
             number => number,
         };
         (rule.source_ports, rule.destination_ports) = self.convert_ports(rule.protocol)?;
-        let template = Template { policy, entry, rule, is_ipv6: Some(is_ipv6) };
+        rule.description = convert_description(self.description.as_deref())?;
+        let template = Template { policy, entry, rule, is_ipv6: Some(is_ipv6), is_id_derived: false };
         let prefix = match &self.remote_ip_prefix {
             Some(text) => converter.parse_remote_prefix(&template, "remote_ip_prefix", text)?,
             None => whole_family,
         };
         // The OpenStack CLI prints the whole family beside a remote group; the group applies.
         match (&self.remote_group_id, &self.remote_address_group_id, prefix == whole_family) {
-            (None, None, _) => converter.add_rule(&template, prefix),
-            (Some(group), None, true) => converter.add_member_rules(&template, "remote_group_id", group),
-            (None, Some(group), true) => converter.add_member_rules(&template, "remote_address_group_id", group),
+            (None, None, _) => converter.add_prefix_rule(&template, prefix),
+            (Some(group), None, true) => {
+                converter.add_reference_rules(&template, "remote_group_id", group, Reference::Group)
+            }
+            (None, Some(group), true) => {
+                converter.add_reference_rules(&template, "remote_address_group_id", group, Reference::Set)
+            }
             _ => bail!("give only one of remote_ip_prefix, remote_group_id and remote_address_group_id"),
         }
     }

@@ -139,6 +139,7 @@ fn convert_row(row: Row, ambiguous_icmp: Option<Reading>, warnings: &mut Vec<Str
         remote_ip_prefix,
         remote_group_id,
         remote_address_group_id: address_group,
+        description: None,
     })
 }
 

@@ -46,7 +46,7 @@ fn aws_protocols_and_icmp_fields_keep_their_meaning() {
         "ingress allow icmp source:10.0.0.0/8 icmp_type:0 icmp_code:0",
         "ingress allow icmp source:10.0.0.0/8 icmp_type:8",
         "ingress allow icmpv6 source:2001:db8::/32",
-        "ingress allow tcp source:0.0.0.0/0 destination_ports:80-443",
+        "ingress allow tcp source:0.0.0.0/0 destination_ports:80-443 description:Public",
         "ingress allow tcp source:::/0 destination_ports:80-443",
     ];
     assert_rules(&conversion, "sg-0a1", &expected);
@@ -55,11 +55,10 @@ fn aws_protocols_and_icmp_fields_keep_their_meaning() {
 }
 
 #[test]
-fn aws_references_need_members_and_their_rule_ids_are_stable() {
+fn listed_members_replace_references_with_stable_rule_ids() {
     let export = wrap_aws_permission(
         r#""IpProtocol": "-1", "UserIdGroupPairs": [{"GroupId": "sg-2", "UserId": "1"}], "PrefixListIds": [{"PrefixListId": "pl-3"}]"#,
     );
-    assert_refused(Source::Aws, &export, &["sg-1", "IpPermissions[0]", "\"sg-2\"", "\"pl-3\"", "--members"]);
     let convert = |members| convert_text(Source::Aws, &export, &create_options_with_members(members)).unwrap();
     let old = convert(r#"{"sg-2": ["10.0.0.5"], "pl-3": []}"#);
     assert_rules(&old, "sg-1", &["ingress allow source:10.0.0.5/32"]);
@@ -68,6 +67,72 @@ fn aws_references_need_members_and_their_rule_ids_are_stable() {
     let delta = old.policies["sg-1"].compute_delta(&new.policies["sg-1"]);
     assert_eq!((delta.removed.len(), delta.added.len()), (0, 1));
     assert_contains(&Members::parse(r#"{"sg-2": ["10.0.0.5/24"]}"#).unwrap_err().to_string(), &["sg-2", "host bits"]);
+}
+
+#[test]
+fn aws_references_are_kept_in_the_tenants_namespace() {
+    let options = Options { tenant: "acme".parse().ok(), ..create_options() };
+    let export = wrap_aws_permission(
+        r#""IpProtocol": "-1", "UserIdGroupPairs": [{"GroupId": "sg-1", "Description": "Peers"}, {"GroupId": "sg-2"}],
+           "PrefixListIds": [{"PrefixListId": "pl-3"}]"#,
+    );
+    let conversion = convert_text(Source::Aws, &export, &options).unwrap();
+    let expected = [
+        "ingress allow source_group:acme.sg-1 description:Peers",
+        "ingress allow source_group:acme.sg-2",
+        "ingress allow source_set:acme.pl-3",
+    ];
+    assert_rules(&conversion, "acme.sg-1", &expected);
+    assert_eq!(conversion.warnings.len(), 2);
+    assert_contains(&conversion.warnings.concat(), &["address set \"acme.pl-3\"", "group \"acme.sg-2\""]);
+    let renamed = convert_text(Source::Aws, &export.replace("Peers", "Cluster"), &options).unwrap();
+    assert!(renamed.policies["acme.sg-1"].iter_ids().eq(conversion.policies["acme.sg-1"].iter_ids()));
+
+    let export = wrap_aws_permission(r#""IpProtocol": "44", "UserIdGroupPairs": [{"GroupId": "sg-1"}]"#);
+    let conversion = convert_text(Source::Aws, &export, &create_options()).unwrap();
+    assert_rules(&conversion, "sg-1", &["ingress allow 44 source_group:sg-1 destination:0.0.0.0/0"]);
+    assert_contains(&conversion.warnings.concat(), &["extension header"]);
+}
+
+#[test]
+fn aws_rule_lists_keep_their_ids() {
+    let export = r#"{"SecurityGroupRules": [
+        {"SecurityGroupRuleId": "sgr-1", "GroupId": "sg-1", "GroupOwnerId": "1", "IsEgress": false, "IpProtocol": "tcp",
+         "FromPort": 22, "ToPort": 22, "CidrIpv4": "203.0.113.0/24", "Description": "SSH", "Tags": []},
+        {"SecurityGroupRuleId": "sgr-2", "GroupId": "sg-1", "IsEgress": true, "IpProtocol": "-1", "FromPort": -1,
+         "ToPort": -1, "ReferencedGroupInfo": {"GroupId": "sg-2", "UserId": "1"}},
+        {"SecurityGroupRuleId": "sgr-3", "GroupId": "sg-2", "IsEgress": true, "IpProtocol": "icmp", "FromPort": 8,
+         "ToPort": -1, "PrefixListId": "pl-3"}]}"#;
+    let conversion = convert_text(Source::Aws, export, &create_options()).unwrap();
+    let expected = [
+        "egress allow destination_group:sg-2",
+        "ingress allow tcp source:203.0.113.0/24 destination_ports:22 description:SSH",
+    ];
+    assert_rules(&conversion, "sg-1", &expected);
+    assert_rules(&conversion, "sg-2", &["egress allow icmp destination_set:pl-3 icmp_type:8"]);
+    assert!(conversion.policies["sg-1"].iter_ids().eq(["sgr-1", "sgr-2"]));
+    for (old, new, expected) in [
+        (r#""CidrIpv4": "203.0.113.0/24","#, "", "rule sgr-1: give exactly one of"),
+        (r#""Tags": []"#, r#""PrefixListId": "pl-3""#, "rule sgr-1: give exactly one of"),
+        (r#""IsEgress": false,"#, "", "IsEgress"),
+        (r#""Tags""#, r#""Condition""#, "Condition"),
+        ("203.0.113.0/24", "::/0", "CidrIpv4 \"::/0\""),
+        ("sgr-2", "sgr-1", "duplicate id"),
+    ] {
+        assert_refused(Source::Aws, &export.replacen(old, new, 1), &[expected]);
+    }
+}
+
+#[test]
+fn neutron_address_groups_become_sets_and_references_keep_their_ethertype() {
+    let export = NEUTRON
+        .replacen('{', r#"{"address_groups": [{"id": "x", "addresses": ["10.0.0.0/8", "2001:db8::1/128"]}], "#, 1)
+        .replacen(r#"{"id": "a","#, r#"{"id": "a", "remote_address_group_id": "x", "description": "Backups","#, 1);
+    let conversion = convert_text(Source::Neutron, &export, &create_options()).unwrap();
+    let expected = r#""action":"allow","source":"::/0","destination_set":"x","description":"Backups"}"#;
+    assert_contains(&serde_json::to_string(&conversion.policies["g1"].get("a")).unwrap(), &[expected]);
+    assert_eq!(conversion.address_sets["x"].len(), 2);
+    assert_eq!(conversion.warnings, [""; 0]);
 }
 
 #[test]
@@ -122,8 +187,8 @@ fn neutron_entries_that_could_widen_access_are_refused() {
         (r#""port_range_max": 22"#, r#""port_range_max": null"#, "give both or neither"),
         ("vrrp", "vrp", "group g2: rule e: protocol \"vrp\""),
         ("203.0.113.0/24", "::/0", "address family"),
-        (r#""remote_group_id": null"#, r#""remote_group_id": "g2""#, "rule a: remote_group_id \"g2\""),
-        (r#"{"id": "a","#, r#"{"id": "a", "remote_address_group_id": "x","#, "remote_address_group_id \"x\""),
+        (r#""remote_group_id": null"#, r#""remote_group_id": "G 2""#, "rule a: remote_group_id: invalid id"),
+        (r#"{"id": "b","#, r#"{"id": "b", "remote_address_group_id": "x","#, "give only one of"),
         ("{", r#"{"security_groups_links": [{"rel": "next", "href": ""}], "#, "truncated"),
         ("security_groups", "groups", "expected security_groups"),
     ] {
@@ -180,7 +245,12 @@ fn an_emptied_group_yields_an_empty_policy() {
 fn a_remote_group_wins_over_the_printed_ip_range() {
     let json = r#"[{"ID": "a", "IP Protocol": "tcp", "Ethertype": "IPv4", "IP Range": "0.0.0.0/0", "Port Range": "80:81",
         "Direction": "ingress", "Remote Security Group": "g2", "Remote Address Group": null, "Security Group": "g1"}]"#;
-    assert_refused(Source::Neutron, json, &["rule a", "\"g2\"", "--members"]);
+    let conversion = convert_text(Source::Neutron, json, &create_options()).unwrap();
+    assert_rules(
+        &conversion,
+        "g1",
+        &["ingress allow tcp source_group:g2 destination:0.0.0.0/0 destination_ports:80-81"],
+    );
     assert_refused(Source::Neutron, &json.replace("Remote Security", "Remote"), &["Remote Security Group: missing"]);
     let mut options = create_options_with_members(r#"{"g2": ["10.0.0.5", "2001:db8::5"]}"#);
     let conversion = convert_text(Source::Neutron, json, &options).unwrap();

@@ -95,6 +95,30 @@ fn yaml_aliases_are_resolved_and_scalars_are_not_reinterpreted() {
 }
 
 #[test]
+fn references_and_descriptions_are_the_same_in_every_format() {
+    let json = r#"[
+        {"id": "a", "priority": 1, "direction": "ingress", "action": "pass", "source_set": "any", "description": "=Any, 1.0"},
+        {"id": "b", "priority": 2, "direction": "ingress", "action": "allow", "source_group": "web-1.0", "description": "ANY"},
+        {"id": "c", "priority": 3, "direction": "ingress", "action": "deny"}]"#;
+    let yaml = "\
+- {id: a, priority: 1, direction: ingress, action: pass, source_set: any, description: '=Any, 1.0'}
+- {id: b, priority: 2, direction: ingress, action: allow, source_group: web-1.0, description: ANY}
+- {id: c, priority: 3, direction: ingress, action: deny, description: }";
+    let csv = "\
+id,priority,direction,action,source,source_set,Source Group,description
+a,1,ingress,pass,,any,,\"=Any, 1.0\"
+b,2,ingress,allow,any,,web-1.0,ANY
+c,3,ingress,deny,any,,,";
+    let expected = read_file("a.json", json).unwrap();
+    assert_eq!(expected.get_references().len(), 2);
+    assert_eq!(read_file("a.yaml", yaml).unwrap(), expected);
+    assert_eq!(read_file("a.csv", csv).unwrap(), expected);
+    assert_contains(&read_file("a.csv", csv.replace("deny,any", "deny,")).unwrap_err(), &["line 4", "blank"]);
+    let without_source = "id,priority,direction,action,source_set\na,1,ingress,allow,";
+    assert_contains(&read_file("a.csv", without_source).unwrap_err(), &["source_set: the cell is blank"]);
+}
+
+#[test]
 fn a_protocol_that_no_packet_matches_is_refused() {
     for number in [0, 43, 44, 51, 60] {
         for (source, is_valid) in [("::/0", false), ("0.0.0.0/0", true), ("any", number == 51)] {

@@ -1,3 +1,4 @@
+mod addresses;
 mod convert;
 mod files;
 mod limits;

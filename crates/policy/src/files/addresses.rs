@@ -1,0 +1,91 @@
+//! Address files: a plain list, or JSON.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+
+use super::{ParseError, check_line_count, format_path, is_json, parse_json_document, read_text};
+use crate::{AddressSet, address_array, fields::Value};
+
+const EMPTY_SET_HINT: &str = "for a set without addresses, use a file that contains []";
+
+/// Reads the members of one address set from `path`, or from standard input if `path` is `-`.
+pub fn read_address_file(path: &Path) -> Result<AddressSet> {
+    parse_addresses(&read_text(path)?).with_context(|| format_path(path))
+}
+
+pub fn parse_addresses(text: &str) -> Result<AddressSet> {
+    if is_json(text) { parse_json(text) } else { Ok(parse_list(text)?) }
+}
+
+/// Parses one address or prefix on each line. `#` and `;` start a comment.
+fn parse_list(text: &str) -> Result<AddressSet, ParseError> {
+    check_line_count(text)?;
+    let mut prefixes = Vec::new();
+    // A lone CR also ends a line, so that a comment cannot hide the entries after it.
+    for (index, line) in text.lines().flat_map(|line| line.split('\r')).enumerate() {
+        let (entry, comment) = line.split_once(['#', ';']).unwrap_or((line, ""));
+        let (entry, create_error) = (entry.trim(), |reason| ParseError::new(index + 1, reason));
+        if entry.is_empty() {
+            continue;
+        }
+        // A spreadsheet may quote its cells.
+        let entry = entry.strip_prefix('"').and_then(|entry| entry.strip_suffix('"')).unwrap_or(entry);
+        address_array::push_prefix(&mut prefixes, &Value::Text(entry.into())).map_err(create_error)?;
+        let is_after_semicolon = line[..line.len() - comment.len()].ends_with(';');
+        if is_after_semicolon && comment.split(';').any(|cell| crate::parse_prefix(cell.trim()).is_ok()) {
+            return Err(create_error("';' starts a comment; put each address on its own line".to_owned()));
+        }
+    }
+    // A file without entries is usually a failed download, and must not empty a block list.
+    if prefixes.is_empty() {
+        return Err(ParseError::new(1, format!("the file has no address; {EMPTY_SET_HINT}")));
+    }
+    Ok(AddressSet::from_prefixes(&prefixes))
+}
+
+#[derive(Deserialize)]
+struct Addresses(#[serde(with = "address_array")] AddressSet);
+
+#[derive(Deserialize)]
+struct Document {
+    addresses: Option<Addresses>,
+    /// From Neutron's API.
+    address_group: Option<AddressGroup>,
+    /// From `aws ec2 get-managed-prefix-list-entries`.
+    #[serde(rename = "Entries")]
+    entries: Option<Vec<PrefixListEntry>>,
+    #[serde(rename = "NextToken")]
+    next_token: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct AddressGroup {
+    addresses: Addresses,
+}
+
+#[derive(Deserialize)]
+struct PrefixListEntry {
+    #[serde(rename = "Cidr")]
+    prefix: Value,
+}
+
+fn parse_json(text: &str) -> Result<AddressSet> {
+    if text.trim_start().starts_with('[') {
+        return Ok(parse_json_document::<Addresses>(text)?.0);
+    }
+    let Document { addresses, address_group, entries, next_token } = parse_json_document(text)?;
+    ensure!(next_token.is_none_or(|token| token.is_empty()), "NextToken: the export is truncated; export all pages");
+    match (addresses, address_group, entries) {
+        (Some(addresses), None, None) | (None, Some(AddressGroup { addresses }), None) => Ok(addresses.0),
+        (None, None, Some(entries)) => {
+            let mut prefixes = Vec::new();
+            for entry in entries {
+                address_array::push_prefix(&mut prefixes, &entry.prefix).map_err(anyhow::Error::msg)?;
+            }
+            Ok(AddressSet::from_prefixes(&prefixes))
+        }
+        _ => bail!("expected exactly one of addresses, address_group and Entries at the top level"),
+    }
+}
