@@ -219,9 +219,14 @@ impl Datapath {
     /// Passes `frames` through a worker under the gate of `vm`, and returns their verdicts. It blocks until then.
     ///
     /// The frames use an empty connection table of their own, so they change nothing for the VM's live traffic.
-    pub fn replay_frames(&self, vm: Id, frames: Vec<(Direction, Bytes)>) -> Vec<Result<(), DropReason>> {
+    pub fn replay_frames(
+        &self,
+        vm: Id,
+        nic: Option<Id>,
+        frames: Vec<(Direction, Bytes)>,
+    ) -> Vec<Result<(), DropReason>> {
         let (sender, receiver) = mpsc::channel();
-        let port = ReplayPort::new(vm, frames, ConnectionTable::new(self.config.connections), sender);
+        let port = ReplayPort::new(vm, nic, frames, ConnectionTable::new(self.config.connections), sender);
         let _registration = self.select_worker().add_port(Arc::new(Mutex::new(port)));
         receiver.recv().expect("the worker outlives the call")
     }

@@ -5,11 +5,45 @@ use std::{fmt, net::IpAddr, str::FromStr};
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use crate::Id;
 use crate::error::quote;
 
-/// The inputs of the address checks and of the exemptions for control protocols. Only an operator sets them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The NICs of a VM. They share its gate, its policies and its connection table. Only an operator sets them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VmIdentity {
+    pub primary_nic: NicIdentity,
+    /// With distinct ids.
+    pub additional_nics: Vec<(Id, NicIdentity)>,
+}
+
+impl VmIdentity {
+    /// A `nic` of `None` is the primary NIC.
+    #[inline]
+    pub fn find_nic(&self, nic: Option<&str>) -> Option<&NicIdentity> {
+        let Some(nic) = nic else { return Some(&self.primary_nic) };
+        self.additional_nics.iter().find(|(id, _)| id.as_str() == nic).map(|(_, identity)| identity)
+    }
+
+    /// Yields the primary NIC first.
+    pub fn iter_nics(&self) -> impl Iterator<Item = &NicIdentity> + Clone {
+        std::iter::once(&self.primary_nic).chain(self.additional_nics.iter().map(|(_, identity)| identity))
+    }
+
+    /// Yields the `addresses` of every NIC.
+    pub fn iter_addresses(&self) -> impl Iterator<Item = &IpNet> + Clone {
+        self.iter_nics().flat_map(|nic| &nic.addresses)
+    }
+}
+
+impl From<NicIdentity> for VmIdentity {
+    fn from(primary_nic: NicIdentity) -> Self {
+        Self { primary_nic, additional_nics: Vec::new() }
+    }
+}
+
+/// The inputs of the address checks and of the exemptions for control protocols, on one NIC.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NicIdentity {
     pub mac: Option<MacAddress>,
     pub addresses: Vec<IpNet>,
     pub source_check: bool,
@@ -23,7 +57,7 @@ pub struct VmIdentity {
     pub advertises_routers: bool,
 }
 
-impl Default for VmIdentity {
+impl Default for NicIdentity {
     fn default() -> Self {
         Self {
             mac: None,

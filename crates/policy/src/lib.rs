@@ -32,7 +32,7 @@ pub use epochwall_address_set::{AddressDelta, AddressSet};
 pub use error::{RuleError, RuleErrorKind};
 pub use fields::parse_prefix;
 pub use id::{Id, IdError};
-pub use identity::{MacAddress, MacAddressError, VmIdentity};
+pub use identity::{MacAddress, MacAddressError, NicIdentity, VmIdentity};
 pub use ipnet;
 pub use matching::{PolicyMatch, Tier, TieredMatch, find_policy_match, find_tiered_match};
 pub use reference::{Reference, ReferenceNumber, ReferenceTable};

@@ -181,7 +181,7 @@ pub(crate) fn close_ports(datapath: &Datapath) {
 /// Returns the reason for which a port of `vm` drops every frame, even under a valid lease.
 fn find_drop_reason(datapath: &Datapath, vm: &Id) -> Option<DropReason> {
     match datapath.get_gate(vm.as_str()) {
-        Some(gate) => (!is_identity_declared(&gate.identity)).then_some(DropReason::IdentityUndeclared),
+        Some(gate) => (!is_identity_declared(&gate.identity.primary_nic)).then_some(DropReason::IdentityUndeclared),
         None => Some(DropReason::GateClosed),
     }
 }

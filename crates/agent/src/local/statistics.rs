@@ -92,23 +92,25 @@ fn describe_drops(records: Vec<DropRecord>, policies: &Policies) -> Vec<DroppedP
 pub(super) async fn replay_capture(
     State(node): NodeState,
     Path(vm): Path<Id>,
-    Query(ReplayQuery { direction }): Query<ReplayQuery>,
+    Query(ReplayQuery { direction, nic }): Query<ReplayQuery>,
     capture: Bytes,
 ) -> Result<Json<Vec<FrameVerdict>>> {
     let refuse = |detail: String| LocalError::new(StatusCode::UNPROCESSABLE_ENTITY, detail);
     let gate = node.datapath.get_gate(vm.as_str());
     let gate = gate.ok_or_else(|| LocalError::new(StatusCode::NOT_FOUND, format!("VM {vm} has no open gate here")))?;
-    if direction.is_none() && gate.identity.mac.is_none() {
+    let identity = gate.identity.find_nic(nic.as_ref().map(Id::as_str)).cloned();
+    let identity = identity.ok_or_else(|| refuse(format!("`nic` is not one of the additional_nics of VM {vm}")))?;
+    if direction.is_none() && identity.mac.is_none() {
         return Err(refuse(format!("VM {vm} has no mac by which to tell its own frames; give a direction")));
     }
     let replay_frames = move || {
         let frames = read_capture(&capture[..]).map_err(|error| refuse(error.to_string()))?;
-        let own_macs = gate.identity.mac.iter().chain(&gate.identity.additional_macs);
+        let own_macs = identity.mac.iter().chain(&identity.additional_macs);
         let is_from_vm = |frame: &Bytes| own_macs.clone().any(|mac| frame.get(6..12) == Some(&mac.0));
         let get_direction =
             |frame| direction.unwrap_or(if is_from_vm(frame) { Direction::Egress } else { Direction::Ingress });
         let directions: Vec<_> = frames.iter().map(get_direction).collect();
-        let verdicts = node.datapath.replay_frames(vm, directions.iter().copied().zip(frames).collect());
+        let verdicts = node.datapath.replay_frames(vm, nic, directions.iter().copied().zip(frames).collect());
         let drop_reasons = verdicts.into_iter().map(|verdict| verdict.err().map(|reason| reason.to_string()));
         let verdicts = directions.into_iter().zip(drop_reasons);
         Ok(Json(verdicts.map(|(direction, drop_reason)| FrameVerdict { direction, drop_reason }).collect()))

@@ -97,7 +97,7 @@ fn released_agents_state_is_resumed_whole() {
     let open_gates: Vec<_> = gates.iter().filter_map(|(vm, gate)| Some((vm.as_str(), gate.as_ref()?))).collect();
     let summaries: Vec<_> = open_gates.iter().map(|(vm, gate)| (*vm, gate.epoch, gate.version)).collect();
     assert_eq!(summaries, [("running", 12, 11), ("staged", 16, 15)]);
-    assert_eq!(open_gates[0].1.identity.addresses, ["10.0.0.5/32".parse().unwrap()]);
+    assert_eq!(open_gates[0].1.identity.primary_nic.addresses, ["10.0.0.5/32".parse().unwrap()]);
     assert_eq!(transfers, [(parse_id("staged"), 23, parse_id("host-1"))]);
     assert_eq!(agent.get_session_key().unwrap().id, 7);
     assert_eq!((agent.get_lease_deadline() - now).as_millis() / 100, 47);

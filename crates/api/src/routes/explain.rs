@@ -4,7 +4,7 @@ use axum::Extension;
 use axum::response::Response;
 use epochwall_client::types::{Explanation, PacketQuery, Verdict};
 use epochwall_datapath::{Decision, DropReason, Prediction, is_identity_declared, predict_verdict};
-use epochwall_policy::{Action, Direction, PacketHeader, PolicyMatch, find_policy_match, protocol};
+use epochwall_policy::{Action, Direction, Id, PacketHeader, PolicyMatch, find_policy_match, protocol};
 
 use crate::call::{CallExtension, encode_json};
 use crate::error::{ApiError, Result};
@@ -23,7 +23,10 @@ pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) 
     let caller = call.caller.clone();
     call.run_blocking(move || {
         let vm = caller.find_vm(&tables, &id)?;
-        let (identity, placement) = (&vm.spec.identity, vm.get_placement());
+        let identity = vm.spec.identity.find_nic(packet.nic.as_ref().map(Id::as_str));
+        let identity =
+            identity.ok_or_else(|| ApiError::invalid(format!("`nic` is not one of the additional_nics of VM {id}")))?;
+        let placement = vm.get_placement();
         let find_match = |direction, header: &PacketHeader| {
             find_policy_match(vm.spec.list_policies().map(|id| (id, &tables.policies[id].rules)), direction, header)
         };

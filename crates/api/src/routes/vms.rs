@@ -4,9 +4,9 @@ use axum::Extension;
 use axum::response::Response;
 use epochwall_client::MAX_BULK_VM_COUNT;
 use epochwall_client::types::{
-    BulkLoad, Cutover, ItemVersion, Migration, MigrationState, Page, PageQuery, Vm, VmFilter, VmPatch, VmSpec,
+    BulkLoad, Cutover, ItemVersion, Migration, MigrationState, Nic, Page, PageQuery, Vm, VmFilter, VmPatch, VmSpec,
 };
-use epochwall_policy::{Id, VmIdentity};
+use epochwall_policy::{Id, NicIdentity};
 use epochwall_protocol::command::Command;
 use epochwall_protocol::state::{self, BulkEdit, Decision, GrantState, Tables, VmEdit};
 use imbl::OrdSet;
@@ -147,7 +147,7 @@ fn matches_filter(tables: &Tables, vm: &state::Vm, filter: &VmFilter) -> bool {
 
 fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm) -> Vm {
     let get_host_id = |host| tables.get_host(host).id.clone();
-    let placement = vm.get_placement();
+    let (nic, placement) = (&vm.spec.identity.primary_nic, vm.get_placement());
     let cutover = vm
         .migration
         .as_deref()
@@ -157,13 +157,14 @@ fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm) -> Vm {
         tenant: vm.spec.tenant.clone(),
         policies: vm.spec.policies.clone(),
         operator_policies: vm.spec.operator_policies.clone(),
-        mac: vm.spec.identity.mac,
-        addresses: vm.spec.identity.addresses.clone(),
-        source_check: vm.spec.identity.source_check,
-        additional_macs: vm.spec.identity.additional_macs.clone(),
-        dhcp_servers: vm.spec.identity.dhcp_servers.clone(),
-        serves_dhcp: vm.spec.identity.serves_dhcp,
-        advertises_routers: vm.spec.identity.advertises_routers,
+        mac: nic.mac,
+        addresses: nic.addresses.clone(),
+        source_check: nic.source_check,
+        additional_macs: nic.additional_macs.clone(),
+        dhcp_servers: nic.dhcp_servers.clone(),
+        serves_dhcp: nic.serves_dhcp,
+        advertises_routers: nic.advertises_routers,
+        additional_nics: vm.spec.identity.additional_nics.iter().cloned().map(Nic::from).collect(),
         host: placement.map(|grant| get_host_id(grant.host)),
         epoch: placement.map_or(0, |grant| grant.epoch),
         latest_epoch: vm.latest_epoch,
@@ -195,12 +196,13 @@ fn convert_patch(patch: VmPatch) -> Result<VmEdit> {
         dhcp_servers: patch.dhcp_servers,
         serves_dhcp: patch.serves_dhcp,
         advertises_routers: patch.advertises_routers,
+        additional_nics: patch.additional_nics.map(|nics| nics.into_iter().map(Nic::into_parts).collect()),
     })
 }
 
 /// Turns an edit into an operator's PUT. Omitting `operator_policies` must not lift a restriction, so it has no default.
 fn add_defaults(edit: VmEdit) -> VmEdit {
-    let default = VmIdentity::default();
+    let default = NicIdentity::default();
     VmEdit {
         can_create: true,
         mac: edit.mac.or(Some(default.mac)),
@@ -210,6 +212,7 @@ fn add_defaults(edit: VmEdit) -> VmEdit {
         dhcp_servers: edit.dhcp_servers.or(Some(default.dhcp_servers)),
         serves_dhcp: edit.serves_dhcp.or(Some(default.serves_dhcp)),
         advertises_routers: edit.advertises_routers.or(Some(default.advertises_routers)),
+        additional_nics: edit.additional_nics.or(Some(Vec::new())),
         ..edit
     }
 }

@@ -41,6 +41,9 @@ pub enum PortCommand {
         /// ingress or egress [default: egress for frames from the VM's MAC address, otherwise ingress]
         #[arg(long, value_parser = super::vm::parse_direction)]
         direction: Option<Direction>,
+        /// One of the VM's additional NICs [default: the primary NIC]
+        #[arg(long, value_name = "ID")]
+        nic: Option<Id>,
     },
 }
 
@@ -109,9 +112,9 @@ impl LocalGroup<PortCommand> {
                 self.call_agent(async |agent| agent.detach_port(vm).await, |_| format!("{vm}: detached"))
             }
             PortCommand::List => self.call_agent(async |agent| agent.list_ports().await, |ports| format_ports(ports)),
-            PortCommand::Replay { vm, file, direction } => {
+            PortCommand::Replay { vm, file, direction, nic } => {
                 let capture = read_capture_file(file).with_context(|| format!("cannot read {}", file.display()))?;
-                let query = ReplayQuery { direction: *direction };
+                let query = ReplayQuery { direction: *direction, nic: nic.clone() };
                 let replay = async |agent: AgentClient| agent.replay_capture(vm, &query, capture).await;
                 self.call_agent(replay, |verdicts| format_verdicts(verdicts))
             }

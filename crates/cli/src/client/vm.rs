@@ -2,12 +2,14 @@
 
 use std::net::IpAddr;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use epochwall_client::WriteOptions;
-use epochwall_client::types::{Explanation, MigrationState, PacketQuery, Placement, Verdict, Vm, VmFilter, VmSpec};
+use epochwall_client::types::{
+    Explanation, MigrationState, Nic, PacketQuery, Placement, Verdict, Vm, VmFilter, VmSpec,
+};
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Direction, Id, MacAddress, parse_prefix};
+use epochwall_policy::{Direction, Id, MacAddress, NicIdentity, parse_prefix};
 
 use super::migrate::MigrateArgs;
 use super::output::{format_fields, format_list, format_optional};
@@ -83,6 +85,12 @@ pub struct SpecArgs {
     /// The policies that are evaluated before the tenant's
     #[arg(long, value_name = "ID,...", value_delimiter = ',', num_args = 0..=1)]
     operator_policies: Option<Vec<Id>>,
+    /// Apply --mac and the flags after it to this additional NIC, which is added if it is missing
+    #[arg(long, value_name = "ID")]
+    nic: Option<Id>,
+    /// Remove these additional NICs
+    #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+    remove_nics: Vec<Id>,
     #[arg(long)]
     mac: Option<MacAddress>,
     /// The addresses or prefixes that the VM may send from
@@ -106,11 +114,25 @@ pub struct SpecArgs {
 }
 
 impl SpecArgs {
-    fn apply_to(self, spec: VmSpec) -> VmSpec {
+    fn apply_to(mut self, mut spec: VmSpec) -> Result<VmSpec> {
+        spec.policies = self.policies.take().unwrap_or(spec.policies);
+        spec.operator_policies = self.operator_policies.take().or(spec.operator_policies);
+        for id in &self.remove_nics {
+            let nics = spec.additional_nics.get_or_insert_default();
+            ensure!(nics.iter().any(|nic| nic.id == *id), "--remove-nics {id}: the VM has no such additional NIC");
+            nics.retain(|nic| nic.id != *id);
+        }
+        let Some(id) = self.nic.take() else { return Ok(self.apply_to_primary_nic(spec)) };
+        let nics = spec.additional_nics.get_or_insert_default();
+        match nics.iter_mut().find(|nic| nic.id == id) {
+            Some(nic) => *nic = self.apply_to_additional_nic(nic.clone()),
+            None => nics.push(self.apply_to_additional_nic((id, NicIdentity::default()).into())),
+        }
+        Ok(spec)
+    }
+
+    fn apply_to_primary_nic(self, spec: VmSpec) -> VmSpec {
         VmSpec {
-            tenant: spec.tenant,
-            policies: self.policies.unwrap_or(spec.policies),
-            operator_policies: self.operator_policies.or(spec.operator_policies),
             mac: self.mac.or(spec.mac),
             addresses: self.addresses.or(spec.addresses),
             source_check: self.source_check.or(spec.source_check),
@@ -118,6 +140,20 @@ impl SpecArgs {
             dhcp_servers: self.dhcp_servers.or(spec.dhcp_servers),
             serves_dhcp: self.serves_dhcp.or(spec.serves_dhcp),
             advertises_routers: self.advertises_routers.or(spec.advertises_routers),
+            ..spec
+        }
+    }
+
+    fn apply_to_additional_nic(self, nic: Nic) -> Nic {
+        Nic {
+            id: nic.id,
+            mac: self.mac.or(nic.mac),
+            addresses: self.addresses.unwrap_or(nic.addresses),
+            source_check: self.source_check.unwrap_or(nic.source_check),
+            additional_macs: self.additional_macs.unwrap_or(nic.additional_macs),
+            dhcp_servers: self.dhcp_servers.unwrap_or(nic.dhcp_servers),
+            serves_dhcp: self.serves_dhcp.unwrap_or(nic.serves_dhcp),
+            advertises_routers: self.advertises_routers.unwrap_or(nic.advertises_routers),
         }
     }
 }
@@ -144,6 +180,9 @@ pub struct ExplainArgs {
     icmp_type: Option<u8>,
     #[arg(long, value_name = "CODE")]
     icmp_code: Option<u8>,
+    /// One of the VM's additional NICs [default: the primary NIC]
+    #[arg(long, value_name = "ID")]
+    nic: Option<Id>,
 }
 
 pub(super) fn parse_direction(text: &str) -> Result<Direction, &'static str> {
@@ -159,7 +198,7 @@ impl VmCommand {
                     // A mistyped host must not leave an unplaced VM behind.
                     client.get_host(host).await?;
                 }
-                let spec = fields.apply_to(VmSpec::new(tenant, Vec::new()));
+                let spec = fields.apply_to(VmSpec::new(tenant, Vec::new()))?;
                 let result = client.put_vm(&vm, &spec, &WriteOptions { if_match: Some(0), ..Default::default() }).await;
                 let change = result.map_err(|error| {
                     // The API hides from a tenant whether a VM that is not its own exists.
@@ -178,7 +217,7 @@ impl VmCommand {
             Self::Update { vm, fields, wait } => {
                 let change = loop {
                     let current = client.get_vm(&vm).await?;
-                    let spec = fields.clone().apply_to(current.to_spec());
+                    let spec = fields.clone().apply_to(current.to_spec())?;
                     let write = async |options: &WriteOptions| client.put_vm(&vm, &spec, options).await;
                     match wait.submit(context, Some(current.version), write).await {
                         // A change to an attached policy also advances the version.
@@ -222,6 +261,7 @@ impl VmCommand {
                     destination_port: arguments.destination_port,
                     icmp_type: arguments.icmp_type,
                     icmp_code: arguments.icmp_code,
+                    nic: arguments.nic,
                 };
                 context.print(&client.explain_packet(&arguments.vm, &packet).await?, format_explanation)
             }
@@ -246,6 +286,10 @@ pub fn format_migration(vm: &Vm) -> String {
     }))
 }
 
+fn format_nic(nic: &Nic) -> String {
+    format!("{} ({}; {})", nic.id, format_optional(nic.mac), format_list(&nic.addresses))
+}
+
 fn format_vm(vm: &Vm) -> String {
     let gap = vm.last_cutover.and_then(|cutover| cutover.gap_us).map(|gap_us| format!("{gap_us} us"));
     format_fields([
@@ -264,6 +308,7 @@ fn format_vm(vm: &Vm) -> String {
         ("DHCP servers", format_list(&vm.dhcp_servers)),
         ("Serves DHCP", vm.serves_dhcp.to_string()),
         ("Advertises routers", vm.advertises_routers.to_string()),
+        ("Additional NICs", format_list(vm.additional_nics.iter().map(format_nic))),
         ("Migration", format_migration(vm)),
         ("Last cutover gap", format_optional(gap)),
     ])

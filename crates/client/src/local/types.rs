@@ -124,6 +124,8 @@ pub struct DroppedPacket {
 pub struct ReplayQuery {
     /// By default, a frame from the VM's `mac` is egress and any other is ingress.
     pub direction: Option<Direction>,
+    /// One of the VM's `additional_nics`. Defaults to the primary NIC.
+    pub nic: Option<Id>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -180,6 +180,9 @@ pub struct BulkVm {
     pub serves_dhcp: Option<bool>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub advertises_routers: Option<bool>,
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "super::vms::nics::deserialize_nics")]
+    #[schema(max_items = 15)]
+    pub additional_nics: Option<Vec<super::Nic>>,
 }
 
 impl BulkVm {
@@ -195,6 +198,7 @@ impl BulkVm {
             dhcp_servers,
             serves_dhcp,
             advertises_routers,
+            additional_nics,
         } = spec;
         Self {
             id,
@@ -209,6 +213,7 @@ impl BulkVm {
             dhcp_servers,
             serves_dhcp,
             advertises_routers,
+            additional_nics,
         }
     }
 
@@ -227,6 +232,7 @@ impl BulkVm {
             dhcp_servers,
             serves_dhcp,
             advertises_routers,
+            additional_nics,
         } = self;
         (
             id,
@@ -242,6 +248,7 @@ impl BulkVm {
                 dhcp_servers,
                 serves_dhcp,
                 advertises_routers,
+                additional_nics,
             },
         )
     }

@@ -1,5 +1,7 @@
 //! VMs, their placement and migration, and packet explanations.
 
+pub(super) mod nics;
+
 use std::net::IpAddr;
 
 use epochwall_policy::{Direction, Id, MAX_POLICIES_PER_VM, MacAddress, Rule, parse_prefix};
@@ -7,6 +9,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+pub use self::nics::Nic;
 use super::bounded::{deserialize_list, deserialize_optional_list};
 
 const MAX_ADDRESSES_PER_VM: usize = 256;
@@ -53,6 +56,10 @@ pub struct VmSpec {
     /// True lets the VM send router advertisements. Defaults to false.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub advertises_routers: Option<bool>,
+    /// The NICs besides the primary one, which the fields above describe.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "nics::deserialize_nics")]
+    #[schema(max_items = 15)]
+    pub additional_nics: Option<Vec<Nic>>,
 }
 
 impl VmSpec {
@@ -68,6 +75,7 @@ impl VmSpec {
             dhcp_servers: None,
             serves_dhcp: None,
             advertises_routers: None,
+            additional_nics: None,
         }
     }
 }
@@ -113,6 +121,10 @@ pub struct VmPatch {
     /// True lets the VM send router advertisements.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub advertises_routers: Option<bool>,
+    /// The NICs besides the primary one, which the fields above describe.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "nics::deserialize_nics")]
+    #[schema(max_items = 15)]
+    pub additional_nics: Option<Vec<Nic>>,
 }
 
 impl From<VmSpec> for VmPatch {
@@ -128,6 +140,7 @@ impl From<VmSpec> for VmPatch {
             dhcp_servers: spec.dhcp_servers,
             serves_dhcp: spec.serves_dhcp,
             advertises_routers: spec.advertises_routers,
+            additional_nics: spec.additional_nics,
         }
     }
 }
@@ -159,6 +172,7 @@ pub struct Vm {
     pub dhcp_servers: Vec<IpAddr>,
     pub serves_dhcp: bool,
     pub advertises_routers: bool,
+    pub additional_nics: Vec<Nic>,
     /// Null before the first placement, and while a migration has lost its source.
     pub host: Option<Id>,
     /// The epoch that `host` holds, or 0.
@@ -186,6 +200,7 @@ impl Vm {
             dhcp_servers: Some(self.dhcp_servers.clone()),
             serves_dhcp: Some(self.serves_dhcp),
             advertises_routers: Some(self.advertises_routers),
+            additional_nics: Some(self.additional_nics.clone()),
         }
     }
 }
@@ -271,6 +286,8 @@ pub struct PacketQuery {
     /// Defaults to 0.
     #[param(maximum = 255)]
     pub icmp_code: Option<u8>,
+    /// One of the VM's `additional_nics`. Defaults to the primary NIC.
+    pub nic: Option<Id>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

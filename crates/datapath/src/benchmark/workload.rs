@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use epochwall_classifier::PolicyIndex;
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Action, Direction, Id, MacAddress, PacketHeader, PortRange, Rule, RuleSet, VmIdentity};
+use epochwall_policy::{
+    Action, Direction, Id, MacAddress, NicIdentity, PacketHeader, PortRange, Rule, RuleSet, VmIdentity,
+};
 use epochwall_policy::{find_policy_match, protocol};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
@@ -80,14 +82,14 @@ impl Workload {
         }
         for number in 0..VM_COUNT {
             let address = workload.expand_address(0x0a00_0001 + number as u32, 0);
-            let identity = VmIdentity {
+            let identity = NicIdentity {
                 mac: Some(MacAddress(DEFAULT_MAC)),
                 addresses: vec![address.into()],
-                ..VmIdentity::default()
+                ..NicIdentity::default()
             };
             let mut policies = vec![OPERATOR_POLICY, 2 + 2 * number, 3 + 2 * number];
             policies.extend(number.is_multiple_of(4).then_some(LARGE_POLICY));
-            workload.vms.push(Vm { id: create_id("vm", number), identity: Arc::new(identity), policies });
+            workload.vms.push(Vm { id: create_id("vm", number), identity: Arc::new(identity.into()), policies });
         }
         workload
     }
@@ -179,7 +181,7 @@ impl Workload {
                 _ => unreachable!("a workload has one address family"),
             };
         }
-        let local = vm.identity.addresses[0].addr();
+        let local = vm.identity.primary_nic.addresses[0].addr();
         let (source, destination) = if direction == Direction::Ingress { (remote, local) } else { (local, remote) };
         let ports = rule.map_or(PortRange::ANY, |rule| rule.destination_ports);
         PacketHeader {

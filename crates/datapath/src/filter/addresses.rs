@@ -1,6 +1,6 @@
 //! Checks that the source of an egress frame, and the destination of an ingress one, is the VM's own.
 
-use epochwall_policy::{Direction, VmIdentity};
+use epochwall_policy::{Direction, NicIdentity};
 
 use crate::DropReason;
 use crate::flow::{to_address, to_bits};
@@ -9,14 +9,14 @@ const LINK_LOCAL_PREFIX: u128 = 0xfe80 << 112;
 pub(super) const BROADCAST_MAC: [u8; 6] = [0xff; 6];
 
 /// Whether a real port may forward anything for the VM.
-pub fn is_identity_declared(identity: &VmIdentity) -> bool {
+pub fn is_identity_declared(identity: &NicIdentity) -> bool {
     !identity.source_check || (identity.mac.is_some() && !identity.addresses.is_empty())
 }
 
 /// Checks what the VM declares, unless its `source_check` is false.
 #[derive(Clone, Copy)]
 pub(super) struct AddressCheck<'a> {
-    pub identity: &'a VmIdentity,
+    pub identity: &'a NicIdentity,
     /// `None` accepts any.
     mac: Option<[u8; 6]>,
     /// The network and mask of the VM's first IPv4 and first IPv6 prefix, which most packets use.
@@ -25,7 +25,7 @@ pub(super) struct AddressCheck<'a> {
 
 impl<'a> AddressCheck<'a> {
     #[inline]
-    pub fn new(identity: &'a VmIdentity) -> Self {
+    pub fn new(identity: &'a NicIdentity) -> Self {
         let addresses = if identity.source_check { &identity.addresses[..] } else { &[] };
         // No address has a bit outside its mask.
         let mut first_prefixes = [[u128::from(!addresses.is_empty()), 0]; 2];
@@ -92,7 +92,7 @@ impl<'a> AddressCheck<'a> {
 
     #[inline(never)]
     fn search_addresses(&self, bits: u128, is_ipv6: bool) -> bool {
-        let (VmIdentity { addresses, mac, additional_macs, .. }, address) = (self.identity, to_address(bits, is_ipv6));
+        let (NicIdentity { addresses, mac, additional_macs, .. }, address) = (self.identity, to_address(bits, is_ipv6));
         addresses.iter().any(|prefix| prefix.contains(&address))
             || (mac.is_none() && is_link_local(bits))
             || mac.iter().chain(additional_macs).any(|mac| bits == derive_link_local_address(mac.0))

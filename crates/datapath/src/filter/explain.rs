@@ -1,7 +1,7 @@
 //! Predicts a port's verdict for a packet of which only the header is known, by running the port's own checks on
 //! sample packets.
 
-use epochwall_policy::{Action, Direction, PacketHeader, VmIdentity, protocol};
+use epochwall_policy::{Action, Direction, NicIdentity, PacketHeader, protocol};
 
 use super::addresses::{AddressCheck, BROADCAST_MAC};
 use super::control::ControlCheck;
@@ -59,7 +59,7 @@ enum Variant {
 ///
 /// `action` is that of the first rule that matches the packet, and `find_action` returns the same for another packet.
 pub fn predict_verdict(
-    identity: &VmIdentity,
+    identity: &NicIdentity,
     direction: Direction,
     header: &PacketHeader,
     action: Option<Action>,
@@ -107,7 +107,7 @@ pub fn predict_verdict(
 }
 
 struct Sample<'a> {
-    identity: &'a VmIdentity,
+    identity: &'a NicIdentity,
     direction: Direction,
     header: &'a PacketHeader,
 }

@@ -9,6 +9,8 @@ mod link_history;
 mod policies;
 mod tracking;
 
+use std::collections::BTreeMap;
+
 use addresses::AddressCheck;
 pub use addresses::is_identity_declared;
 use arrayvec::ArrayVec;
@@ -39,6 +41,8 @@ pub(crate) struct Batch<'a> {
     pub direction: Direction,
     pub frames: &'a [&'a [u8]],
     pub port_kind: PortKind,
+    /// `None` is the VM's primary NIC.
+    pub nic: Option<&'a str>,
     /// Whether the port can keep a fragment that precedes its first fragment.
     pub can_hold: bool,
 }
@@ -63,6 +67,7 @@ struct Context<'a> {
     gate: &'a Gate,
     direction: Direction,
     port_kind: PortKind,
+    nic: Option<&'a str>,
     addresses: AddressCheck<'a>,
     /// In milliseconds of the clock.
     now: u64,
@@ -74,7 +79,8 @@ pub(crate) struct VmState {
     pub policies: PolicyTracker,
     pub drop_log: DropLog,
     fragments: FragmentTracker,
-    link_history: LinkHistory,
+    /// By NIC, because each is on a link of its own. The primary NIC has the empty key.
+    link_histories: BTreeMap<String, LinkHistory>,
     /// How many more entries the current batch may check for revocation.
     revocation_budget: usize,
     /// Indexed by [`Direction`].
@@ -88,7 +94,7 @@ impl VmState {
             policies: PolicyTracker::default(),
             drop_log: DropLog::default(),
             fragments: FragmentTracker::default(),
-            link_history: LinkHistory::default(),
+            link_histories: BTreeMap::new(),
             revocation_budget: 0,
             counters: Default::default(),
         }
@@ -97,12 +103,14 @@ impl VmState {
     /// Writes `result.verdicts`, and shortens them if only the first frames can be filtered in a bounded time.
     pub fn filter_batch(&mut self, gate: &Gate, batch: &Batch<'_>, now: u64, result: &mut BatchResult) {
         let BatchResult { verdicts, has_first_fragment, frame_limit, .. } = result;
-        let Batch { direction, port_kind, .. } = *batch;
-        if port_kind == PortKind::Real && !is_identity_declared(&gate.identity) {
+        let Batch { direction, port_kind, nic, .. } = *batch;
+        let identity = gate.identity.find_nic(nic);
+        let Some(identity) = identity.filter(|identity| port_kind == PortKind::Test || is_identity_declared(identity))
+        else {
             verdicts.fill(Verdict::Drop(DropReason::IdentityUndeclared));
             return;
-        }
-        let context = Context { gate, direction, port_kind, addresses: AddressCheck::new(&gate.identity), now };
+        };
+        let context = Context { gate, direction, port_kind, nic, addresses: AddressCheck::new(identity), now };
         *frame_limit = self.policies.adopt_gate(gate, &mut self.connections);
         self.revocation_budget = self.policies.get_search_limit();
         verdicts.truncate(*frame_limit);
@@ -205,7 +213,7 @@ impl VmState {
             }
         };
         let flow = (!datagram.is_later_fragment()).then(|| parse_flow(&datagram, direction)).transpose()?;
-        let history = &mut self.link_history;
+        let history = self.link_histories.entry(context.nic.unwrap_or_default().to_owned()).or_default();
         if (ControlCheck { addresses, history, datagram: &datagram, direction, local_mac, now }).check_packet()? {
             return Ok(Verdict::Forward);
         }

@@ -65,9 +65,11 @@ fn answer_request(
     let (tag, rest) = request.split_first_chunk::<8>()?;
     let (&[direction, id_length], rest) = rest.split_first_chunk()?;
     let direction = *Direction::ALL.get(usize::from(direction))?;
-    let (vm, frame) = rest.split_at_checked(id_length.into())?;
-    let batch = Batch { direction, frames: &[frame], port_kind: PortKind::Test, can_hold };
-    let result = pipeline.process_batch(str::from_utf8(vm).unwrap_or_default(), &batch);
+    let (id, frame) = rest.split_at_checked(id_length.into())?;
+    let id = str::from_utf8(id).unwrap_or_default();
+    let (vm, nic) = id.split_once('/').map_or((id, None), |(vm, nic)| (vm, Some(nic)));
+    let batch = Batch { direction, frames: &[frame], port_kind: PortKind::Test, nic, can_hold };
+    let result = pipeline.process_batch(vm, &batch);
     let verdict_number = match result.verdicts[0] {
         Verdict::Hold => return Some(result),
         Verdict::Forward => 0,

@@ -73,6 +73,7 @@ fn read_frames(reader: &mut dyn Read, frames: &mut Vec<Bytes>) -> anyhow::Result
 
 pub(crate) struct ReplayPort {
     vm: Id,
+    nic: Option<Id>,
     frames: Vec<(Direction, Bytes)>,
     /// Replaces the VM's table, so that a replay never opens a path for live traffic.
     connections: ConnectionTable,
@@ -86,20 +87,22 @@ pub(crate) struct ReplayPort {
 impl ReplayPort {
     pub fn new(
         vm: Id,
+        nic: Option<Id>,
         frames: Vec<(Direction, Bytes)>,
         connections: ConnectionTable,
         result_sender: Sender<Vec<Result<(), DropReason>>>,
     ) -> Self {
-        Self { vm, frames, connections, results: Vec::new(), held: HeldFrames::new(), result_sender }
+        Self { vm, nic, frames, connections, results: Vec::new(), held: HeldFrames::new(), result_sender }
     }
 }
 
 impl Port for ReplayPort {
     fn run_turn(&mut self, pipeline: &mut Pipeline, _: &mut FrameBuffers) -> NextTurn {
-        let Self { vm, frames, connections, results, held, result_sender } = self;
+        let Self { vm, nic, frames, connections, results, held, result_sender } = self;
+        let nic = nic.as_ref().map(Id::as_str);
         let submit_frame = |pipeline: &mut Pipeline, index: usize, can_hold| {
             let (direction, frame) = &frames[index];
-            let batch = Batch { direction: *direction, frames: &[frame], port_kind: PortKind::Test, can_hold };
+            let batch = Batch { direction: *direction, frames: &[frame], port_kind: PortKind::Test, nic, can_hold };
             pipeline.process_batch_with_table(vm.as_str(), &batch, Some(connections))
         };
         let to_result = |verdict| match verdict {

@@ -34,7 +34,8 @@ pub(crate) struct StreamPort {
 impl StreamPort {
     pub fn new(gate: &Gate, packets_per_second: u32, config: &DatapathConfig) -> Self {
         let frame_interval = Duration::from_secs(1) / packets_per_second.max(1);
-        let local_address = gate.identity.addresses.iter().map(|prefix| prefix.addr()).find(IpAddr::is_ipv4);
+        let local_address =
+            gate.identity.primary_nic.addresses.iter().map(|prefix| prefix.addr()).find(IpAddr::is_ipv4);
         Self {
             port: SyntheticPort::new(gate.vm.clone(), Trace::new(&gate.identity), frame_interval),
             identity: gate.identity.clone(),

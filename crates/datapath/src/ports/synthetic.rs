@@ -103,7 +103,7 @@ pub(crate) struct Trace {
 impl Trace {
     pub fn new(identity: &VmIdentity) -> Self {
         Self {
-            mac: identity.mac.map_or(DEFAULT_MAC, |mac| mac.0),
+            mac: identity.primary_nic.mac.map_or(DEFAULT_MAC, |mac| mac.0),
             bytes: Vec::new(),
             batches: Vec::new(),
             loop_start: 0,
@@ -200,7 +200,13 @@ impl Port for SyntheticPort {
         };
         let frames: ArrayVec<&[u8], BATCH_SIZE> =
             remaining_lengths.iter().take(self.frame_limit).map(take_frame).collect();
-        let input = Batch { direction: batch.direction, frames: &frames, port_kind: PortKind::Test, can_hold: false };
+        let input = Batch {
+            direction: batch.direction,
+            frames: &frames,
+            port_kind: PortKind::Test,
+            nic: None,
+            can_hold: false,
+        };
         let result = pipeline.process_batch(self.vm.as_str(), &input);
         let wrong_verdicts = (result.forwarded ^ batch.expected >> self.submitted_count) << (BATCH_SIZE - frames.len());
         self.unexpected_count += u64::from(wrong_verdicts.count_ones());

@@ -90,8 +90,10 @@ impl Port for VmPort {
     fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn {
         let Self { vm, devices: Some(devices), counters, held, frame_limit } = self else { return NextTurn::Never };
         let mut forward_frames = |pipeline: &mut Pipeline, direction, frames: &[&[u8]], can_hold| -> BatchResult {
-            let result =
-                pipeline.process_batch(vm.as_str(), &Batch { direction, frames, port_kind: PortKind::Real, can_hold });
+            let result = pipeline.process_batch(
+                vm.as_str(),
+                &Batch { direction, frames, port_kind: PortKind::Real, nic: None, can_hold },
+            );
             let forwarded: ArrayVec<_, BATCH_SIZE> = iter_bits(result.forwarded).map(|index| frames[index]).collect();
             let refused_count = devices.get_path(direction).1.transmit_frames(&forwarded);
             counters.transmitted += (forwarded.len() - refused_count) as u64;

@@ -1,8 +1,8 @@
 use epochwall_policy::Direction::{Egress, Ingress};
-use epochwall_policy::{MacAddress, VmIdentity};
+use epochwall_policy::{MacAddress, NicIdentity, VmIdentity};
 
 use super::control::{LINK_LOCAL, OTHER_MAC, build_arp, create_neighbor_message, create_router_advertisement};
-use super::fixture::{TestVm, create_identity};
+use super::fixture::{TestVm, create_id, create_identity};
 use super::frames::{FAMILIES, Packet, VM_MAC};
 use crate::DropReason::*;
 use crate::verdict::Verdict;
@@ -28,10 +28,10 @@ fn egress_needs_the_vms_own_mac_and_address() {
     frame[6..12].copy_from_slice(&OTHER_MAC);
     vm.assert_frame_dropped(Egress, &frame, SpoofedMac);
 
-    vm.set_identity(VmIdentity { addresses: vec!["10.0.0.4/30".parse().unwrap()], ..create_identity() });
+    vm.set_identity(NicIdentity { addresses: vec!["10.0.0.4/30".parse().unwrap()], ..create_identity() });
     vm.assert_forwarded(&create_packet("10.0.0.7"));
     vm.assert_dropped(&create_packet("10.0.0.8"), SpoofedAddress);
-    for identity in [VmIdentity { source_check: false, ..create_identity() }, VmIdentity::default()] {
+    for identity in [NicIdentity { source_check: false, ..create_identity() }, NicIdentity::default()] {
         vm.set_identity(identity);
         vm.assert_forwarded(&create_packet("10.9.9.9"));
         assert_eq!(vm.send_frame(Egress, &frame), Verdict::Forward);
@@ -73,7 +73,7 @@ fn ingress_unicast_needs_the_vms_own_mac_and_address() {
     }
     let arp = build_arp(0x0806, OTHER_MAC, "10.0.0.1");
     vm.assert_frame_dropped(Ingress, &[&OTHER_MAC, &arp[6..]].concat(), SpoofedMac);
-    for identity in [VmIdentity { source_check: false, ..create_identity() }, VmIdentity::default()] {
+    for identity in [NicIdentity { source_check: false, ..create_identity() }, NicIdentity::default()] {
         vm.set_identity(identity);
         assert_eq!(vm.send_frame(Ingress, &build_frame(OTHER_MAC, &create_packet("10.0.0.7"))), Verdict::Forward);
     }
@@ -92,7 +92,7 @@ fn an_additional_mac_counts_as_the_vms_own_everywhere() {
         (Egress, replace_macs(&create_neighbor_message(136, derived_address, derived_address, OTHER_MAC))),
     ];
     frames.iter().for_each(|(direction, frame)| vm.assert_frame_dropped(*direction, frame, SpoofedMac));
-    vm.set_identity(VmIdentity { additional_macs: vec![MacAddress(OTHER_MAC)], ..create_identity() });
+    vm.set_identity(NicIdentity { additional_macs: vec![MacAddress(OTHER_MAC)], ..create_identity() });
     frames.iter().for_each(|(direction, frame)| assert_eq!(vm.send_frame(*direction, frame), Verdict::Forward));
     vm.assert_forwarded(&datagram);
     vm.assert_frame_dropped(Egress, &build_arp(0x0806, [2; 6], "10.0.0.5"), SpoofedMac);
@@ -114,6 +114,33 @@ fn a_guest_with_a_random_link_local_address_configures_itself_without_rules() {
     vm.assert_forwarded(&create_advertisement(RANDOM_LINK_LOCAL, ROUTER));
     vm.assert_forwarded(&Packet { source: ROUTER, ..solicit.to_reply().with_bytes(8, &[2]) });
     vm.assert_forwarded(&create_neighbor_message(135, RANDOM_LINK_LOCAL, ROUTER, VM_MAC));
+}
+
+#[test]
+fn each_nic_has_its_own_addresses_and_link_history() {
+    let mut vm = TestVm::allow_everything();
+    let addresses = vec!["10.1.0.5/32".parse().unwrap()];
+    let storage = NicIdentity { mac: Some(MacAddress(OTHER_MAC)), addresses, ..NicIdentity::default() };
+    let additional_nics = vec![(create_id("storage"), storage), (create_id("twin"), create_identity())];
+    vm.gate.identity = VmIdentity { primary_nic: create_identity(), additional_nics }.into();
+    vm.publish_gate();
+    let [primary, storage] =
+        ["10.0.0.5", "10.1.0.5"].map(|local| Packet::create_udp([local, "192.0.2.1"], Egress, [9, 53], 0));
+    let replace_macs = |packet: &Packet| [&OTHER_MAC, &OTHER_MAC, &packet.to_frame()[12..]].concat();
+    vm.assert_forwarded(&primary);
+    vm.assert_dropped(&storage, SpoofedAddress);
+    vm.assert_frame_dropped(Egress, &replace_macs(&storage), SpoofedMac);
+    vm.assert_forwarded(&create_router_advertisement([RANDOM_LINK_LOCAL, ROUTER], Ingress));
+    vm.assert_forwarded(&create_advertisement(RANDOM_LINK_LOCAL, ROUTER));
+
+    vm.nic = Some("storage");
+    assert_eq!(vm.send_frame(Egress, &replace_macs(&storage)), Verdict::Forward);
+    vm.assert_frame_dropped(Egress, &replace_macs(&primary), SpoofedAddress);
+    vm.assert_dropped(&storage, SpoofedMac);
+    vm.nic = Some("twin");
+    vm.assert_dropped(&create_advertisement(RANDOM_LINK_LOCAL, ROUTER), SpoofedAddress);
+    vm.nic = Some("missing");
+    vm.assert_dropped(&primary, crate::DropReason::IdentityUndeclared);
 }
 
 #[test]
@@ -139,6 +166,6 @@ fn a_random_link_local_address_serves_nothing_but_configuration() {
     ] {
         vm.assert_dropped(&packet, SpoofedAddress);
     }
-    vm.set_identity(VmIdentity { addresses: vec!["fe80::5/128".parse().unwrap()], ..create_identity() });
+    vm.set_identity(NicIdentity { addresses: vec!["fe80::5/128".parse().unwrap()], ..create_identity() });
     vm.assert_dropped(&create_solicitation(RANDOM_LINK_LOCAL), SpoofedAddress);
 }

@@ -5,7 +5,7 @@ use epochwall_classifier::PolicyIndex;
 use epochwall_policy::Direction::{Egress, Ingress};
 use epochwall_policy::testing::RuleGenerator;
 use epochwall_policy::{
-    Action, Direction, Id, PacketHeader, PortRange, Rule, RuleDelta, RuleSet, VmIdentity, find_policy_match, protocol,
+    Action, Direction, Id, NicIdentity, PacketHeader, PortRange, Rule, RuleDelta, RuleSet, find_policy_match, protocol,
 };
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -138,7 +138,7 @@ fn after_each_random_change_batches_agree_with_a_reference_filter() {
     for seed in 0..60 {
         let (mut generator, mut random) = (RuleGenerator::new(seed), SmallRng::seed_from_u64(seed));
         let (mut vm, mut reference) = (TestVm::new(&[]), ReferenceFilter::default());
-        vm.set_identity(VmIdentity::default());
+        vm.set_identity(NicIdentity::default());
         let pool = generator.generate_rules(60);
         let flows: Vec<_> = std::iter::repeat_with(|| generator.generate_packet(&pool))
             .map(|(origin, header)| SyntheticFlow { origin, header })

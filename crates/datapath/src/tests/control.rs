@@ -1,5 +1,5 @@
 use epochwall_policy::Direction::{Egress, Ingress};
-use epochwall_policy::{Action, Direction, VmIdentity};
+use epochwall_policy::{Action, Direction, NicIdentity};
 
 use super::fixture::{TestVm, create_identity, create_rule};
 use super::frames::{FAMILIES, Packet, VM_MAC, build_ethernet, get_octets};
@@ -198,7 +198,7 @@ fn dhcp_with_a_declared_server_is_exempt_until_the_server_is_removed() {
     let mut vm = create_quarantined_vm();
     for ends in FAMILIES {
         let messages = [create_dhcp_message(ends, Egress, true), create_dhcp_message(ends, Ingress, false)];
-        vm.set_identity(VmIdentity { dhcp_servers: vec![ends[1].parse().unwrap()], ..create_identity() });
+        vm.set_identity(NicIdentity { dhcp_servers: vec![ends[1].parse().unwrap()], ..create_identity() });
         for message in &messages {
             vm.assert_forwarded(message);
             vm.assert_dropped(&message.with_bytes(8, &[99]), DeniedByRule);
@@ -217,7 +217,7 @@ fn the_operator_can_let_a_guest_serve_dhcp_or_advertise_routers() {
         (["255.255.255.255", "0.0.0.0"], ["10.0.0.5", "10.0.0.77"]),
         (["ff02::1:2", "fe80::77"], [LINK_LOCAL, "fe80::77"]),
     ];
-    vm.set_identity(VmIdentity { serves_dhcp: true, ..create_identity() });
+    vm.set_identity(NicIdentity { serves_dhcp: true, ..create_identity() });
     for (request_ends, reply_ends) in exchanges {
         vm.assert_forwarded(&create_dhcp_message(request_ends, Ingress, true));
         vm.assert_forwarded(&create_dhcp_message(reply_ends, Egress, false));
@@ -225,7 +225,7 @@ fn the_operator_can_let_a_guest_serve_dhcp_or_advertise_routers() {
     FAMILIES.into_iter().for_each(|ends| vm.assert_dropped(&create_dhcp_message(ends, Egress, false), DeniedByRule));
     vm.assert_dropped(&advertisement, GuestServerMessage);
 
-    vm.set_identity(VmIdentity { advertises_routers: true, ..create_identity() });
+    vm.set_identity(NicIdentity { advertises_routers: true, ..create_identity() });
     vm.assert_forwarded(&advertisement);
     vm.assert_dropped(&Packet { source: "fe80::1", ..advertisement.clone() }, SpoofedAddress);
     vm.assert_dropped(&Packet { source: "fe80::1:2:3:4", ..advertisement.clone() }, GuestServerMessage);

@@ -1,5 +1,5 @@
 use epochwall_policy::Direction::{Egress, Ingress};
-use epochwall_policy::{Action, Direction, Rule, RuleSet, VmIdentity, find_policy_match, protocol};
+use epochwall_policy::{Action, Direction, NicIdentity, Rule, RuleSet, find_policy_match, protocol};
 
 use super::control::{LINK_LOCAL, create_dhcp_message, create_neighbor_message, create_router_advertisement};
 use super::fixture::{TestVm, allow_port, create_id, create_identity, create_rule};
@@ -10,7 +10,7 @@ use crate::frame::{Content, parse_flow, parse_frame};
 use crate::verdict::Verdict;
 use crate::{Decision, Prediction, predict_verdict};
 
-fn predict_packet(identity: &VmIdentity, rules: &[Rule], packet: &Packet) -> Prediction {
+fn predict_packet(identity: &NicIdentity, rules: &[Rule], packet: &Packet) -> Prediction {
     let (frame, direction) = (packet.to_frame(), packet.direction);
     let Content::Ip(datagram) = parse_frame(&frame, direction, None).unwrap().content else { panic!("not IP") };
     let header = parse_flow(&datagram, direction).unwrap().key.to_header(direction);
@@ -57,8 +57,8 @@ fn the_prediction_is_a_new_ports_verdict_and_names_an_exception_where_a_used_por
     let dhcp_servers = FAMILIES.map(|ends| ends[1].parse().unwrap()).to_vec();
     let identities = [
         create_identity(),
-        VmIdentity { dhcp_servers, serves_dhcp: true, advertises_routers: true, ..create_identity() },
-        VmIdentity { source_check: false, ..create_identity() },
+        NicIdentity { dhcp_servers, serves_dhcp: true, advertises_routers: true, ..create_identity() },
+        NicIdentity { source_check: false, ..create_identity() },
     ];
     let rule_sets = [
         vec![allow_port(Ingress, 0)],

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use epochwall_classifier::PolicyIndex;
-use epochwall_policy::{Action, Direction, Id, MacAddress, PortRange, Rule, RuleDelta, RuleSet, VmIdentity};
+use epochwall_policy::{Action, Direction, Id, MacAddress, NicIdentity, PortRange, Rule, RuleDelta, RuleSet};
 
 use super::frames::{FAMILIES, Packet, VM_MAC};
 use crate::filter::{Batch, PortKind};
@@ -31,14 +31,15 @@ pub fn allow_port(direction: Direction, port: u16) -> Rule {
     create_rule(direction, Action::Allow, port)
 }
 
-pub fn create_identity() -> VmIdentity {
+pub fn create_identity() -> NicIdentity {
     let addresses = FAMILIES.map(|ends| ends[0].parse::<std::net::IpAddr>().unwrap().into()).to_vec();
-    VmIdentity { mac: Some(MacAddress(VM_MAC)), addresses, ..VmIdentity::default() }
+    NicIdentity { mac: Some(MacAddress(VM_MAC)), addresses, ..NicIdentity::default() }
 }
 
 pub struct TestVm {
     pub gate: Gate,
     pub port_kind: PortKind,
+    pub nic: Option<&'static str>,
     publisher: Publisher<Gates>,
     pipeline: Pipeline,
 }
@@ -54,9 +55,10 @@ impl TestVm {
 
     pub fn with_config(rules: &[Rule], config: ConnectionConfig) -> Self {
         let ((publisher, mut readers), connections) = (Publisher::new(1), Arc::new(ConnectionTable::new(config)));
-        let identity = Arc::new(create_identity());
+        let identity = Arc::new(create_identity().into());
         let gate = Gate { vm: create_id("vm"), epoch: 1, version: 0, identity, policies: vec![], connections };
-        let mut vm = Self { gate, port_kind: PortKind::Test, pipeline: Pipeline::new(readers.remove(0)), publisher };
+        let mut vm =
+            Self { gate, port_kind: PortKind::Test, nic: None, pipeline: Pipeline::new(readers.remove(0)), publisher };
         vm.set_rules(rules);
         vm
     }
@@ -79,8 +81,8 @@ impl TestVm {
         self.publish_gate();
     }
 
-    pub fn set_identity(&mut self, identity: VmIdentity) {
-        self.gate.identity = Arc::new(identity);
+    pub fn set_identity(&mut self, identity: NicIdentity) {
+        self.gate.identity = Arc::new(identity.into());
         self.publish_gate();
     }
 
@@ -104,7 +106,7 @@ impl TestVm {
     }
 
     pub fn send_batch(&mut self, direction: Direction, frames: &[&[u8]]) -> Vec<Verdict> {
-        let batch = Batch { direction, frames, port_kind: self.port_kind, can_hold: true };
+        let batch = Batch { direction, frames, port_kind: self.port_kind, nic: self.nic, can_hold: true };
         let result = self.pipeline.process_batch("vm", &batch);
         assert_eq!(result.forwarded, select_bits(&result.verdicts, |&verdict| verdict == Verdict::Forward));
         result.verdicts.to_vec()

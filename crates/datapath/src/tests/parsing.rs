@@ -1,5 +1,5 @@
 use epochwall_policy::Direction::{Egress, Ingress};
-use epochwall_policy::{PortRange, Rule, VmIdentity};
+use epochwall_policy::{NicIdentity, PortRange, Rule};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -159,13 +159,13 @@ fn a_deferred_checksum_cannot_overwrite_filtered_fields() {
 
     let frame = add_header(0, 0, 0, &segment);
     for identity in
-        [VmIdentity { mac: None, ..create_identity() }, VmIdentity { addresses: vec![], ..create_identity() }]
+        [NicIdentity { mac: None, ..create_identity() }, NicIdentity { addresses: vec![], ..create_identity() }]
     {
         vm.set_identity(identity);
         vm.assert_frame_dropped(Egress, &frame, IdentityUndeclared);
         vm.assert_frame_dropped(Ingress, &frame, IdentityUndeclared);
     }
-    vm.set_identity(VmIdentity { source_check: false, ..VmIdentity::default() });
+    vm.set_identity(NicIdentity { source_check: false, ..NicIdentity::default() });
     assert_eq!(vm.send_frame(Egress, &frame), Verdict::Forward);
 }
 

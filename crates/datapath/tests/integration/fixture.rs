@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 
 use epochwall_classifier::PolicyIndex;
 use epochwall_datapath::{Datapath, Gate};
-use epochwall_policy::{Action, Direction, Id, MacAddress, PortRange, Rule, RuleSet, VmIdentity};
+use epochwall_policy::{Action, Direction, Id, MacAddress, NicIdentity, PortRange, Rule, RuleSet};
 use etherparse::{IpNumber, Ipv4Header, PacketBuilder};
 
 pub const TIMEOUT: Duration = Duration::from_secs(30);
@@ -25,7 +25,7 @@ pub fn create_gate(datapath: &Datapath, vm: &str, version: u64, port: u16) -> Ga
         vm: create_id(vm),
         epoch: 7,
         version,
-        identity: Arc::new(VmIdentity { mac: Some(MacAddress(VM_MAC)), addresses, ..VmIdentity::default() }),
+        identity: Arc::new(NicIdentity { mac: Some(MacAddress(VM_MAC)), addresses, ..NicIdentity::default() }.into()),
         policies: vec![(create_id("policy"), Arc::new(PolicyIndex::build(&rules)))],
         connections: datapath.create_connection_table(),
     }

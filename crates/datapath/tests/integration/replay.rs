@@ -50,7 +50,7 @@ fn a_replay_tracks_its_own_connections_and_leaves_the_live_table_alone() {
     frames.resize(200, (Egress, reply.into()));
     let mut expected = vec![Err(DropReason::NoMatchingRule), Err(DropReason::MissingFirstFragment)];
     expected.resize(200, Ok(()));
-    assert_eq!(datapath.replay_frames(create_id("a"), frames), expected);
+    assert_eq!(datapath.replay_frames(create_id("a"), None, frames), expected);
     assert_eq!(gate.connections.get_counters(), Default::default());
-    assert_eq!(datapath.replay_frames(create_id("b"), vec![]), []);
+    assert_eq!(datapath.replay_frames(create_id("b"), None, vec![]), []);
 }

@@ -26,7 +26,7 @@ pub struct VmIdentity {
 
 impl From<VmIdentity> for epochwall_policy::VmIdentity {
     fn from(VmIdentity { mac, addresses, source_check }: VmIdentity) -> Self {
-        Self { mac, addresses, source_check, ..Self::default() }
+        epochwall_policy::NicIdentity { mac, addresses, source_check, ..Default::default() }.into()
     }
 }
 

@@ -1,7 +1,7 @@
 //! Partial and conditional writes of VMs. They are resolved when the entry is applied, so no stale read decides them.
 
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Id, MacAddress, RuleSet, VmIdentity};
+use epochwall_policy::{Id, MacAddress, NicIdentity, RuleSet, VmIdentity};
 use serde::{Deserialize, Serialize};
 
 use super::{State, VmSpec};
@@ -23,22 +23,27 @@ pub struct VmEdit {
     pub dhcp_servers: Option<Vec<std::net::IpAddr>>,
     pub serves_dhcp: Option<bool>,
     pub advertises_routers: Option<bool>,
+    pub additional_nics: Option<Vec<(Id, NicIdentity)>>,
 }
 
 impl VmEdit {
     fn apply_to(self, old: VmSpec) -> VmSpec {
+        let VmIdentity { primary_nic: old_nic, additional_nics } = old.identity;
         VmSpec {
             tenant: self.tenant.unwrap_or(old.tenant),
             operator_policies: self.operator_policies.unwrap_or(old.operator_policies),
             policies: self.policies.unwrap_or(old.policies),
             identity: VmIdentity {
-                mac: self.mac.unwrap_or(old.identity.mac),
-                addresses: self.addresses.unwrap_or(old.identity.addresses),
-                source_check: self.source_check.unwrap_or(old.identity.source_check),
-                additional_macs: self.additional_macs.unwrap_or(old.identity.additional_macs),
-                dhcp_servers: self.dhcp_servers.unwrap_or(old.identity.dhcp_servers),
-                serves_dhcp: self.serves_dhcp.unwrap_or(old.identity.serves_dhcp),
-                advertises_routers: self.advertises_routers.unwrap_or(old.identity.advertises_routers),
+                primary_nic: NicIdentity {
+                    mac: self.mac.unwrap_or(old_nic.mac),
+                    addresses: self.addresses.unwrap_or(old_nic.addresses),
+                    source_check: self.source_check.unwrap_or(old_nic.source_check),
+                    additional_macs: self.additional_macs.unwrap_or(old_nic.additional_macs),
+                    dhcp_servers: self.dhcp_servers.unwrap_or(old_nic.dhcp_servers),
+                    serves_dhcp: self.serves_dhcp.unwrap_or(old_nic.serves_dhcp),
+                    advertises_routers: self.advertises_routers.unwrap_or(old_nic.advertises_routers),
+                },
+                additional_nics: self.additional_nics.unwrap_or(additional_nics),
             },
         }
     }
@@ -105,18 +110,21 @@ impl State {
 fn find_changed_operator_field(old: &VmSpec, new: &VmSpec) -> Option<&'static str> {
     // The patterns are exhaustive, so that a new field cannot be left out.
     let VmSpec { tenant, operator_policies, policies: _, identity } = old;
-    let VmIdentity { mac, addresses, source_check, additional_macs, dhcp_servers, serves_dhcp, advertises_routers } =
-        identity;
+    let VmIdentity { primary_nic, additional_nics } = identity;
+    let new_nic = &new.identity.primary_nic;
+    let NicIdentity { mac, addresses, source_check, additional_macs, dhcp_servers, serves_dhcp, advertises_routers } =
+        primary_nic;
     let differences = [
         ("tenant", *tenant != new.tenant),
         ("operator_policies", *operator_policies != new.operator_policies),
-        ("mac", *mac != new.identity.mac),
-        ("addresses", *addresses != new.identity.addresses),
-        ("source_check", *source_check != new.identity.source_check),
-        ("additional_macs", *additional_macs != new.identity.additional_macs),
-        ("dhcp_servers", *dhcp_servers != new.identity.dhcp_servers),
-        ("serves_dhcp", *serves_dhcp != new.identity.serves_dhcp),
-        ("advertises_routers", *advertises_routers != new.identity.advertises_routers),
+        ("mac", *mac != new_nic.mac),
+        ("addresses", *addresses != new_nic.addresses),
+        ("source_check", *source_check != new_nic.source_check),
+        ("additional_macs", *additional_macs != new_nic.additional_macs),
+        ("dhcp_servers", *dhcp_servers != new_nic.dhcp_servers),
+        ("serves_dhcp", *serves_dhcp != new_nic.serves_dhcp),
+        ("advertises_routers", *advertises_routers != new_nic.advertises_routers),
+        ("additional_nics", *additional_nics != new.identity.additional_nics),
     ];
     differences.into_iter().find_map(|(field, is_changed)| is_changed.then_some(field))
 }

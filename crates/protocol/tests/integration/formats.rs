@@ -1,6 +1,6 @@
 //! The disk formats: log entries and snapshots. Commit 6bbaf7d wrote the golden files, which never change.
 
-use epochwall_policy::{Action, Direction, PortRange, Rule, RulePatch, RuleSet, VmIdentity};
+use epochwall_policy::{Action, Direction, NicIdentity, PortRange, Rule, RulePatch, RuleSet};
 use epochwall_protocol::command::{
     Author, BulkVm, Command, DecodeError, FEATURE_LEVEL, HandoffResult, Idempotency, Request,
 };
@@ -36,7 +36,8 @@ fn list_requests() -> Vec<Request> {
         token: Token { id: parse_id(id), role, created_unix_time_ms: 1_700_000_000_000 },
     };
     let (mac, addresses) = (Some("52:54:00:12:34:56".parse().unwrap()), vec!["10.0.0.2/32".parse().unwrap()]);
-    let spec = VmSpec { identity: VmIdentity { mac, addresses, ..VmIdentity::default() }, ..build_spec(&["mixed"]) };
+    let spec =
+        VmSpec { identity: NicIdentity { mac, addresses, ..NicIdentity::default() }.into(), ..build_spec(&["mixed"]) };
     let witness = Member { id: parse_id("relay"), address: "relay:7300".into(), failure_domain: "rack-2".into() };
     let commands = [
         prepare_migration("vm", 1),

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwall_policy::VmIdentity;
+use epochwall_policy::NicIdentity;
 use epochwall_protocol::Location;
 use epochwall_protocol::agent::SavedAgent;
 use epochwall_protocol::command::{HandoffResult, SessionRequest};
@@ -70,7 +70,7 @@ fn list_effect_kinds() -> [EffectKind; 4] {
         modified: 26,
         spec_version: 16,
         policies: vec![parse_id(POLICY)],
-        identity: VmIdentity { mac, addresses, ..VmIdentity::default() },
+        identity: NicIdentity { mac, addresses, ..NicIdentity::default() }.into(),
         grants: (20..).zip(GRANT_STATES).map(build_grant).collect(),
     };
     let policies = list_policy_sources().map(|source| PolicyAnnouncement { body: create_key(POLICY, 18), source });

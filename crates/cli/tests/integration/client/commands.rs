@@ -145,3 +145,44 @@ fn cluster_is_found_from_flags_and_offline_commands_need_none() {
         assert_contains(&run_without_environment(&format!("completions {shell}")).stdout, "evacuate");
     }
 }
+
+#[test]
+fn operator_adds_changes_and_removes_additional_nics() {
+    SHARED.create_vm("nics", "host-2");
+    let (operator, tenant) = (SHARED.get_operator(), SHARED.create_tenant("nics"));
+    let update_vm = |flags: &str| operator.run(&format!("vm update nics-vm {flags}"));
+    update_vm("--mac 52:54:00:00:00:01 --addresses 10.0.0.5").expect(0, "enforced");
+    update_vm("--nic storage --mac 52:54:00:00:00:02").expect(0, "enforced");
+    update_vm("--nic storage --addresses 10.1.0.5").expect(0, "enforced");
+    update_vm("--nic transit --source-check false").expect(0, "enforced");
+    let vm = tenant.get("/v1/vms/nics-vm");
+    let nics = &vm["additional_nics"];
+    assert_eq!(
+        json!([
+            vm["addresses"],
+            nics[0]["mac"],
+            nics[0]["addresses"],
+            nics[0]["source_check"],
+            nics[1]["source_check"]
+        ]),
+        json!([["10.0.0.5/32"], "52:54:00:00:00:02", ["10.1.0.5/32"], true, false])
+    );
+
+    let explain = "vm explain nics-vm --source 203.0.113.9 --destination 10.1.0.5 --destination-port 80 --json";
+    tenant.run(explain).expect(0, "spoofed_address");
+    tenant.run(&format!("{explain} --nic storage")).expect(0, "forward");
+
+    let create_spec = |nics: serde_json::Value| json!({"tenant": "nics", "policies": [], "additional_nics": nics});
+    tenant.send("PUT /v1/vms/nics-vm", create_spec(json!([]))).expect_problem(403, "additional_nics");
+    let too_many: Vec<_> = (0..16).map(|index| json!({"id": format!("nic-{index}")})).collect();
+    for (nics, message) in [
+        (json!([{"id": "a"}, {"id": "a"}]), "twice"),
+        (json!([{"id": "a", "adresses": []}]), "adresses"),
+        (json!(too_many), "15"),
+    ] {
+        operator.send("PUT /v1/vms/nics-vm", create_spec(nics)).expect_problem(400, message);
+    }
+    update_vm("--remove-nics transit").expect(0, "enforced");
+    update_vm("--remove-nics transit").expect(1, "no such additional NIC");
+    assert_eq!(operator.get("/v1/vms/nics-vm")["additional_nics"], json!([nics[0]]));
+}
