@@ -6,6 +6,7 @@
 //! Long computations run as [`jobs`], large policy writes become uploads in [`policy_writes`], and large [`responses`] stream.
 
 mod access;
+mod audit;
 mod call;
 mod dispatch;
 mod error;

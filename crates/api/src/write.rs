@@ -66,6 +66,7 @@ impl Attempt<'_> {
             author: Some(Author { name, is_tenant, unix_time_ms: read_unix_time_ms() }),
             idempotency: self.idempotency,
             predecessor: self.predecessor,
+            audit: Some(Box::new(self.call.build_audit_note(&self.call.body))),
             expected_version: parameters.expected_version.as_ref().map(|version| version.0),
             ..command.into()
         }

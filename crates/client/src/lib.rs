@@ -3,6 +3,7 @@
 mod connector;
 mod endpoints;
 mod error;
+mod inspection;
 mod leases;
 pub mod local;
 mod nodes;

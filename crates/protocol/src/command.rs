@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::lease::{LeaseCommand, Member};
 use crate::lineage::{Era, Proof};
-use crate::state::{BulkEdit, Decision, Quota, Token, UploadChunk, UploadId, VmEdit, VmSpec};
+use crate::state::{AuditNote, BulkEdit, Decision, Quota, Token, UploadChunk, UploadId, VmEdit, VmSpec};
 use crate::{Epoch, HostIndex, Revision, SessionId, Term, released};
 
 /// Selects the rules by which entries are applied, so that replicas of different releases compute the same state.
@@ -42,6 +42,8 @@ pub struct Request {
     pub expected_version: Option<Revision>,
     /// The request is refused unless a recent request with this [`Idempotency::key`] was accepted.
     pub predecessor: Option<u128>,
+    /// Recorded if the request has an author and an idempotency key, and changes anything.
+    pub audit: Option<Box<AuditNote>>,
 }
 
 impl Request {
@@ -67,6 +69,7 @@ impl From<Command> for Request {
             idempotency: None,
             expected_version: None,
             predecessor: None,
+            audit: None,
         }
     }
 }

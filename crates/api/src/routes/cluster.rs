@@ -136,6 +136,7 @@ async fn change_membership(
     change: impl Future<Output = std::result::Result<(), MembershipError>>,
 ) -> Result<()> {
     call.read_state(|_| Ok(())).await?;
+    call.record_request().await?;
     match timeout_at(call.deadline, change).await {
         Ok(Ok(())) => Ok(()),
         Ok(Err(MembershipError::NotLeader)) => Err(ApiError::no_leader()),

@@ -116,7 +116,7 @@ pub async fn fence_host(Extension(call): CallExtension, PathId(id): PathId) -> R
             let detail = format!("host {id} is still renewing its lease, so it is not stopped");
             return Err(ApiError::new(StatusCode::CONFLICT, "host-live", detail));
         }
-        Some(_) => store.force_expiry(host, session)?,
+        Some(_) => call.record_request().await.and_then(|()| Ok(store.force_expiry(host, session)?))?,
         None => {}
     }
     let has_ended = |state: &State| state.get_session_id(host) != Some(session);

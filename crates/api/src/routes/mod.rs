@@ -1,6 +1,7 @@
 //! One handler for each operation. Its doc comment and `utoipa::path` attribute become the OpenAPI operation.
 
 mod access;
+mod audit;
 mod changes;
 mod cluster;
 mod explain;
@@ -42,6 +43,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(migrations::prepare_migration))
         .routes(routes!(migrations::cut_over_migration))
         .routes(routes!(migrations::abort_migration))
+        .routes(routes!(audit::list_audit_records))
         .routes(routes!(changes::list_changes))
         .routes(routes!(changes::get_change))
         .routes(routes!(hosts::list_hosts))

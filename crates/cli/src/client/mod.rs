@@ -1,6 +1,7 @@
 //! The commands that talk to a running cluster.
 
 mod access;
+mod audit;
 mod cluster;
 mod connection;
 mod evacuate;
@@ -37,6 +38,8 @@ pub enum ClientCommand {
     Token(Group<access::TokenCommand>),
     /// Show and set tenants' limits
     Quota(Group<access::QuotaCommand>),
+    /// List and follow the record of who changed what
+    Audit(Group<audit::AuditCommand>),
     /// Attach VMs' interfaces to this host's agent, and replay captures
     Port(local::LocalGroup<local::PortCommand>),
     /// Inspect and restart this host's agent, and release a VM at a cutover
@@ -60,6 +63,7 @@ impl ClientCommand {
             Self::Host(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Cluster(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Token(Group { command, context }) => context.run(async |context| command.run(context).await),
+            Self::Audit(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Port(group) => group.run(),
             Self::Local(group) => group.run(),
             Self::Quota(Group { command, context }) => context.run(async |context| command.run(context).await),

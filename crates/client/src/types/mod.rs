@@ -1,6 +1,7 @@
 //! The JSON bodies and query strings of the API. Requests refuse unknown fields; responses may gain fields.
 
 mod access;
+mod audit;
 mod bounded;
 mod changes;
 mod cluster;
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 pub use self::access::*;
+pub use self::audit::*;
 pub use self::changes::*;
 pub use self::cluster::*;
 pub use self::policies::*;

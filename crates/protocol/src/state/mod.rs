@@ -1,6 +1,7 @@
 //! The replicated state. Store nodes and relays apply the same entries to it, with the same results.
 
 mod access;
+mod audit;
 mod changes;
 mod continuity;
 mod history;
@@ -25,6 +26,7 @@ use epochwall_policy::Id;
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
+pub use self::audit::{AuditLog, AuditNote, AuditRecord, AuditScope, AuditSequence};
 pub use self::preparations::Preparation;
 pub use self::records::*;
 pub(crate) use self::requests::AcceptedRequest;
@@ -62,6 +64,7 @@ pub struct Tables {
     pub tokens: OrdMap<[u8; 32], Token>,
     pub revoked_serials: OrdSet<String>,
     pub quotas: OrdMap<Id, Quota>,
+    pub audit: AuditLog,
     /// Large policy writes that have not taken effect.
     #[serde(skip)]
     pub uploads: OrdMap<UploadId, Arc<Upload>>,
@@ -88,6 +91,7 @@ impl Tables {
             tokens: OrdMap::new(),
             revoked_serials: OrdSet::new(),
             quotas: OrdMap::new(),
+            audit: AuditLog::default(),
             uploads: OrdMap::new(),
             recent_requests: Vector::new(),
             retained_requests: Default::default(),
@@ -142,6 +146,8 @@ pub struct Effects {
     /// The revision that prepared the rules which this entry put in force.
     pub prepared_at: Option<Revision>,
     detached_policies: Vec<Id>,
+    /// Each written VM, after each tenant that it had before or after the entry.
+    tenant_vms: Vec<(Id, Id)>,
     /// Earlier changes that the entry repeats.
     dependencies: Vec<Revision>,
 }

@@ -135,7 +135,7 @@ impl State {
         recent.or_else(|| find_retained().map(|request| (request.idempotency.fingerprint, request.outcome)))
     }
 
-    pub(super) fn apply_once(&mut self, term: Term, request: Request) -> Result<Outcome, Refusal> {
+    pub(super) fn apply_once(&mut self, term: Term, mut request: Request) -> Result<Outcome, Refusal> {
         if let Some(idempotency) = request.idempotency
             && let Some(&accepted) = self.indexes.requests.outcomes.get(idempotency.key)
         {
@@ -146,7 +146,11 @@ impl State {
         }
         let Some(idempotency) = request.idempotency else { return self.execute(term, request) };
         let author = request.author.clone();
+        let note = request.audit.take();
         let outcome = self.execute(term, request)?;
+        if let Some((note, author)) = note.zip(author.as_ref()).filter(|_| outcome.revision == self.revision) {
+            self.record_audit_note(*note, author);
+        }
         let accepted = AcceptedRequest::new(idempotency, outcome, author.as_ref());
         self.indexes.requests.add_recent(&accepted);
         self.tables.recent_requests.push_back(accepted);

@@ -146,6 +146,7 @@ impl State {
         self.tables.unacknowledged.clear();
         self.tables.lineage = Lineage::new(Continuity::Restored);
         self.tables.uploads.clear();
+        self.tables.audit.start_history(history);
         self.tables.leases = self.leases.start_history(history);
         self.tables.released_witness_sets.clear();
         // The old history may have issued later epochs and versions, which must not outrank the restored ones.

@@ -8,11 +8,12 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::thread::{self, ScopedJoinHandle};
 
+use bytes::Bytes;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use super::requests::AcceptedRequest;
-use super::{Policy, Tables, Upload, UploadId, Vm};
+use super::{AuditSequence, Policy, Tables, Upload, UploadId, Vm};
 use crate::command::{FEATURE_LEVEL, FeatureLevel};
 use crate::released;
 
@@ -35,6 +36,7 @@ pub(crate) enum Record {
     End,
     RetainedRequest(AcceptedRequest),
     Upload(UploadId, Arc<Upload>),
+    Audit(AuditSequence, Bytes),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -62,6 +64,7 @@ impl Tables {
             .chain(self.recent_requests.iter().copied().map(Record::RecentRequest))
             .chain(self.retained_requests.values().copied().map(Record::RetainedRequest))
             .chain(self.uploads.iter().map(|(&id, upload)| Record::Upload(id, upload.clone())))
+            .chain(self.audit.list_encoded_records().map(|(sequence, bytes)| Record::Audit(sequence, bytes)))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -124,6 +127,7 @@ impl Tables {
                 Record::RecentRequest(request) => self.recent_requests.push_back(request),
                 Record::RetainedRequest(request) => _ = self.retained_requests.insert(request.get_timed_key(), request),
                 Record::Upload(id, upload) => drop(self.uploads.insert(id, upload)),
+                Record::Audit(sequence, bytes) => self.audit.insert_encoded_record(sequence, &bytes),
                 Record::Header(_) | Record::End => {}
             }
         }

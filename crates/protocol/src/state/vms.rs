@@ -130,11 +130,15 @@ impl State {
         self.indexes.add_attachments(&vm);
         if let Some(old) = old {
             self.indexes.remove_vm(&id, old);
+            if old.spec.tenant != vm.spec.tenant {
+                self.effects.tenant_vms.push((old.spec.tenant.clone(), id.clone()));
+            }
             hosts.extend(old.grants.iter().map(|grant| grant.host));
             let is_detached = |policy: &&Id| !vm.spec.list_policies().any(|other| other == *policy);
             self.effects.detached_policies.extend(old.spec.list_policies().filter(is_detached).cloned());
         }
         self.effects.vm_write_count += 1;
+        self.effects.tenant_vms.push((vm.spec.tenant.clone(), id.clone()));
         self.effects.vms.extend(hosts.into_iter().map(|host| (host, id.clone())));
         if vm.is_deleted && vm.grants.is_empty() {
             self.tables.vms.remove(&id);

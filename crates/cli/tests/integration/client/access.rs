@@ -62,6 +62,7 @@ fn each_operation_refuses_the_roles_that_it_is_not_for() {
     assert_eq!(
         list_permitted(&tenant),
         [
+            "GET /v1/audit 200",
             "GET /v1/changes/1 200",
             "GET /v1/identity 200",
             "GET /v1/policies 200",

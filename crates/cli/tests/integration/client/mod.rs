@@ -1,6 +1,7 @@
 //! The HTTP API and the client commands, on running clusters.
 
 mod access;
+mod audit;
 mod commands;
 mod faults;
 pub mod fixture;
