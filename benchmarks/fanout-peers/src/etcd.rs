@@ -4,7 +4,6 @@
 use std::io::Write;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -97,14 +96,13 @@ pub fn start_backend(options: &Options, tracker: &Arc<Tracker>, processes: &mut 
         let name = format!("member-{member_index}");
         let client_url = format!("http://{}", member_addresses[member_index]);
         let peer_url = format!("http://{}", peer_addresses[member_index]);
-        let mut command = Command::new(&options.server_binary);
+        let mut command = processes.create_server_command(&options.server_binary)?;
         command
             .args(["--name", &name, "--initial-cluster", &peers.join(",")])
             .args(["--listen-client-urls", &client_url, "--advertise-client-urls", &client_url])
             .args(["--listen-peer-urls", &peer_url, "--initial-advertise-peer-urls", &peer_url])
             .args(["--logger=zap", "--log-level=error", "--quota-backend-bytes=8589934592", "--data-dir"])
-            .arg(processes.get_path(&name))
-            .stdout(Stdio::null());
+            .arg(processes.get_path(&name));
         processes.spawn_child("store", &mut command)?;
     }
     processes.retry_operation(|| find_leader(member_addresses))?;

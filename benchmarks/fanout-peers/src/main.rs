@@ -11,7 +11,10 @@ mod protocol;
 mod replay;
 mod workload;
 
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,6 +48,12 @@ enum Role {
     NatsHost(HostArguments),
     #[command(hide = true)]
     EtcdHost(HostArguments),
+    #[command(hide = true)]
+    Server {
+        binary: PathBuf,
+        #[arg(allow_hyphen_values = true)]
+        arguments: Vec<OsString>,
+    },
 }
 
 #[derive(Args)]
@@ -79,6 +88,7 @@ fn run_benchmark<Options: Args>(
 }
 
 fn main() -> Result<()> {
+    processes::bind_to_parent()?;
     match Role::parse() {
         Role::Floor(arguments) => run_benchmark(arguments, floor::start_backend),
         Role::Nats(arguments) => run_benchmark(arguments, nats::start_backend),
@@ -90,5 +100,6 @@ fn main() -> Result<()> {
         Role::FloorHost(arguments) => floor::run_host(&arguments),
         Role::NatsHost(arguments) => nats::run_host(&arguments),
         Role::EtcdHost(arguments) => etcd::run_host(&arguments),
+        Role::Server { binary, arguments } => Err(Command::new(binary).args(arguments).exec().into()),
     }
 }

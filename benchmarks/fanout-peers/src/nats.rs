@@ -6,7 +6,6 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -132,8 +131,8 @@ pub fn start_backend(options: &Options, tracker: &Arc<Tracker>, processes: &mut 
         });
         let path = processes.get_path(&format!("{name}.conf"));
         std::fs::write(&path, serde_json::to_string_pretty(&configuration)?)?;
-        let mut command = Command::new(&options.server_binary);
-        processes.spawn_child("store", command.arg("--config").arg(path).stdout(Stdio::null()))?;
+        let mut command = processes.create_server_command(&options.server_binary)?;
+        processes.spawn_child("store", command.arg("--config").arg(path))?;
     }
     let stream = json!({
         "name": "changes",

@@ -4,17 +4,13 @@ use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use rustix::io::Errno;
-use rustix::process::{
-    Resource, Rlimit, Signal, getpid, getppid, getrlimit, set_parent_process_death_signal, setrlimit,
-};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, set_parent_process_death_signal, setrlimit};
 use tempfile::TempDir;
 
 use crate::epoll::Epoll;
@@ -22,6 +18,7 @@ use crate::epoll::Epoll;
 pub const STORE_COUNT: usize = 3;
 pub const START_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_STARTING_HOST_COUNT: usize = 64;
+const PARENT_ID_VARIABLE: &str = "FANOUT_PEERS_PARENT_ID";
 const LOG_FILE_NAME: &str = "children.log";
 const MAX_LOG_LINE_COUNT: usize = 20;
 
@@ -61,21 +58,20 @@ impl Processes {
     /// Returns a command that runs this binary's `subcommand`.
     pub fn create_command(&self, subcommand: &str) -> Result<Command> {
         let mut command = Command::new(std::env::current_exe()?);
+        command.env(PARENT_ID_VARIABLE, std::process::id().to_string());
         command.arg(subcommand).stdin(Stdio::null()).stdout(self.readiness_pipe.1.try_clone()?);
         Ok(command)
     }
 
+    /// Returns a command that runs a peer's server.
+    pub fn create_server_command(&self, binary: &Path) -> Result<Command> {
+        let mut command = self.create_command("server")?;
+        command.arg(binary).stdout(Stdio::null());
+        Ok(command)
+    }
+
     /// Call it from the main thread only: the kernel kills the child when the spawning thread exits.
-    #[allow(unsafe_code)]
     pub fn spawn_child(&mut self, role: &'static str, command: &mut Command) -> Result<()> {
-        let parent_id = getpid();
-        // SAFETY: the closure makes only async-signal-safe system calls, and does not allocate.
-        unsafe {
-            command.pre_exec(move || {
-                set_parent_process_death_signal(Some(Signal::KILL))?;
-                if getppid() == Some(parent_id) { Ok(()) } else { Err(Errno::SRCH.into()) }
-            });
-        }
         let child = command.stderr(self.log_file.try_clone()?).spawn();
         self.children.push((role, child.with_context(|| format!("cannot run {}", command.get_program().display()))?));
         Ok(())
@@ -168,6 +164,16 @@ impl Drop for Processes {
             let _ = child.wait();
         }
     }
+}
+
+/// Makes a child of [`Processes`] exit with its parent. The child does this itself, because a hook before `exec` would make
+/// each spawn copy the page tables of a parent that has read the whole workload.
+pub fn bind_to_parent() -> Result<()> {
+    if let Ok(parent_id) = std::env::var(PARENT_ID_VARIABLE) {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(std::os::unix::process::parent_id().to_string() == parent_id, "process {parent_id} has exited");
+    }
+    Ok(())
 }
 
 pub fn raise_open_file_limit() -> Result<()> {
