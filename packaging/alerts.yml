@@ -67,11 +67,12 @@ groups:
         annotations:
           summary: "Host {{ $labels.host }} keeps delaying changes. It gets short leases, so its VMs lose traffic in each stall."
       - alert: EpochwallSilentHosts
-        expr: epochwall_leader_silent_hosts > 0
-        for: 2m
+        # The range bridges a leader change, after which a silence is counted anew.
+        expr: max(max_over_time(epochwall_leader_silent_hosts[1m])) > 0
+        for: 3m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} hosts do not renew their leases."
+          summary: "{{ $value }} hosts do not renew their leases; `epochwall cluster status` names them. Repair or remove them."
       - alert: EpochwallHostWithoutLease
         expr: epochwall_agent_lease_valid == 0 and epochwall_agent_vms > 0
         for: 15s

@@ -1,6 +1,6 @@
 //! Bearer tokens, and what each role may reach.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, StatusCode};
@@ -12,16 +12,22 @@ use epochwall_protocol::state::{Tables, Token, TokenRole, Vm, get_policy_owner};
 use crate::error::{ApiError, Result};
 
 /// Returns a new token's secret, and the command that stores its digest.
-pub fn generate_token(id: Id, role: TokenRole) -> (String, Command) {
+pub fn generate_token(id: Id, role: TokenRole, is_read_only: bool, validity: Option<Duration>) -> (String, Command) {
     let [high, low] = rand::random::<[u128; 2]>();
     let secret = format!("ew_{high:032x}{low:032x}");
-    let token = Token { id, role, created_unix_time_ms: read_unix_time_ms() };
+    let created_unix_time_ms = read_unix_time_ms();
+    let expires_unix_time_ms = validity.map(|validity| created_unix_time_ms + validity.as_millis() as u64);
+    let token = Token { id, role, created_unix_time_ms, expires_unix_time_ms, is_read_only };
     let digest = compute_digest(secret.as_bytes());
     (secret, Command::CreateToken { digest, token })
 }
 
 pub fn read_unix_time_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
+}
+
+pub fn has_expired(token: &Token) -> bool {
+    token.expires_unix_time_ms.is_some_and(|expiry| expiry <= read_unix_time_ms())
 }
 
 /// Returns the digest of the request's bearer token.
@@ -55,6 +61,9 @@ pub struct Caller {
 impl Caller {
     pub fn find(tables: &Tables, digest: [u8; 32]) -> Result<Self> {
         match tables.tokens.get(&digest) {
+            Some(token) if has_expired(token) => {
+                Err(ApiError::new(StatusCode::UNAUTHORIZED, "token-expired", format!("token {} has expired", token.id)))
+            }
             Some(token) => Ok(Self { digest, token: token.clone() }),
             None => Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", "the token is unknown or revoked")),
         }
@@ -69,6 +78,14 @@ impl Caller {
 
     pub fn is_operator(&self) -> bool {
         self.token.role == TokenRole::Operator
+    }
+
+    /// The gateway calls this for every method but `GET`, so the other checks treat a read-only token like its role.
+    pub fn require_write_access(&self) -> Result<()> {
+        match self.token.is_read_only {
+            true => Err(ApiError::forbidden(format!("token {} is read-only", self.token.id))),
+            false => Ok(()),
+        }
     }
 
     pub fn require_operator(&self) -> Result<()> {

@@ -162,6 +162,7 @@ impl From<Refusal> for ApiError {
             QuotaExceeded { .. } => (CONFLICT, "quota-exceeded"),
             HostHasSession(_) => (CONFLICT, "host-live"),
             HostHasVms { .. } | HostInMigration { .. } => (CONFLICT, "host-in-use"),
+            HostCordoned(_) => (CONFLICT, "host-cordoned"),
             TokenExists(_) => (CONFLICT, "token-exists"),
             LastOperatorToken(_) => (CONFLICT, "last-operator-token"),
             SessionLive(_) | BaseMoved(_) | UploadIncomplete | Void => (CONFLICT, "conflict"),

@@ -64,6 +64,9 @@ async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, bod
         .extensions
         .get::<Arc<Connection>>()
         .inspect(|connection| connection.protect_from_eviction(caller.get_tenant()));
+    if !request.method.is_safe() {
+        caller.require_write_access()?;
+    }
     let admit = |tenant| api.limits.admit(tenant, quota, !request.method.is_safe());
     let mut admission = caller.get_tenant().map(admit).transpose()?;
     let body = timeout(BODY_TIMEOUT, read_body(body, admission.as_mut()))

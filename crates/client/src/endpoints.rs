@@ -145,6 +145,12 @@ impl Client {
         self.read_all_pages("/v1/hosts", filter).await
     }
 
+    /// A cordoned host gets no further VM.
+    pub async fn set_cordon(&self, id: impl Display, is_cordoned: bool) -> Result<Change> {
+        let method = if is_cordoned { Method::PUT } else { Method::DELETE };
+        self.write(method, &(format_path("hosts", id)? + "/cordon"), NO_BODY, &WriteOptions::default()).await
+    }
+
     /// Refused while the host is live or holds a VM.
     pub async fn remove_host(&self, id: impl Display) -> Result<Change> {
         self.write(Method::DELETE, &format_path("hosts", id)?, NO_BODY, &WriteOptions::default()).await

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::lease::{LeaseCommand, Member};
 use crate::lineage::{Era, Proof};
-use crate::state::{AuditNote, BulkEdit, Decision, Quota, Token, UploadChunk, UploadId, VmEdit, VmSpec};
+use crate::state::{AuditNote, BulkEdit, Decision, NodeCertificate, Quota, Token, UploadChunk, UploadId, VmEdit, VmSpec};
 use crate::{Epoch, HostIndex, Revision, SessionId, Term, released};
 
 /// Selects the rules by which entries are applied, so that replicas of different releases compute the same state.
@@ -246,6 +246,16 @@ pub enum Command {
         id: Id,
         silent_session: Option<SessionId>,
     },
+    /// A cordoned host gets no further VM, by placement or by migration.
+    SetCordon {
+        host: Id,
+        is_cordoned: bool,
+    },
+    /// Notes the certificate that a node uses. Void if a later one has superseded it. `node` is `ROLE/ID`.
+    RecordCertificate {
+        node: String,
+        certificate: NodeCertificate,
+    },
 }
 
 impl Command {
@@ -368,7 +378,7 @@ pub enum Refusal {
     PredecessorMissing,
     #[error("token {0} already exists")]
     TokenExists(Id),
-    #[error("token {0} is the last operator token; create another one first")]
+    #[error("token {0} is the last operator token that never expires; create another one first")]
     LastOperatorToken(Id),
     #[error("host {0} already has a live session")]
     SessionLive(Id),
@@ -384,6 +394,8 @@ pub enum Refusal {
     HostHasVms { host: Id, vm: Id, vm_count: usize },
     #[error("the migration of VM {vm} could still move it to host {host}; cut it over or abort it")]
     HostInMigration { host: Id, vm: Id },
+    #[error("host {0} is cordoned; choose another host, or run `epochwall host uncordon {0}`")]
+    HostCordoned(Id),
     #[error("the entry is stale or repeated")]
     Void,
 }

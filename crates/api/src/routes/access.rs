@@ -1,5 +1,7 @@
 //! Tokens, revoked certificates and quotas.
 
+use std::time::Duration;
+
 use axum::Extension;
 use axum::http::StatusCode;
 use axum::response::Response;
@@ -12,10 +14,13 @@ use epochwall_protocol::compute_digest;
 use epochwall_protocol::state::{self, State, TokenRole};
 use epochwall_transport::normalize_serial;
 
-use crate::access::{check_tenant_id, generate_token};
+use crate::access::{check_tenant_id, generate_token, has_expired};
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::parameters::{Paging, PathId};
+
+/// 100 years.
+const MAX_TOKEN_VALIDITY_SECONDS: u64 = 3_153_600_000;
 
 /// Describes the token that the request carries.
 #[utoipa::path(get, path = "/v1/identity", tag = "access", responses((status = 200, description = "The token.", body = Token)))]
@@ -29,17 +34,25 @@ pub async fn get_identity(Extension(call): CallExtension) -> Result<Response> {
     responses((status = 200, description = "The token's secret.", body = CreatedToken)))]
 pub async fn create_token(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
-    let NewToken { id, role, tenant } = call.parse_body().await?;
+    let NewToken { id, role, tenant, expires_in_seconds } = call.parse_body().await?;
+    if let Some(seconds) = expires_in_seconds.filter(|seconds| !(1..=MAX_TOKEN_VALIDITY_SECONDS).contains(seconds)) {
+        return Err(ApiError::invalid(format!("expires_in_seconds {seconds}: use 1 to {MAX_TOKEN_VALIDITY_SECONDS}")));
+    }
+    let is_read_only = role == Role::ReadOnly;
     let role = match (role, tenant) {
-        (Role::Tenant, Some(tenant)) => check_tenant_id(&tenant).map(|()| TokenRole::Tenant(tenant))?,
+        (Role::Tenant | Role::ReadOnly, Some(tenant)) => {
+            check_tenant_id(&tenant).map(|()| TokenRole::Tenant(tenant))?
+        }
         (Role::Tenant, None) => return Err(ApiError::invalid("a token with the role tenant needs a tenant")),
-        (Role::Operator, None) => TokenRole::Operator,
+        (Role::Operator | Role::ReadOnly, None) => TokenRole::Operator,
         (Role::Orchestrator, None) => TokenRole::Orchestrator,
         (_, Some(tenant)) => {
-            return Err(ApiError::invalid(format!("tenant \"{tenant}\": only the role tenant takes a tenant")));
+            return Err(ApiError::invalid(format!(
+                "tenant \"{tenant}\": only the roles tenant and read_only take a tenant"
+            )));
         }
     };
-    let (secret, command) = generate_token(id.clone(), role);
+    let (secret, command) = generate_token(id.clone(), role, is_read_only, expires_in_seconds.map(Duration::from_secs));
     let revision = call.commit(command).await?.revision;
     // A repeat returns the first attempt's outcome, but only that attempt knew the secret.
     if !call.read_local_state(|state| Ok(state.tokens.contains_key(&compute_digest(secret.as_bytes()))))? {
@@ -57,12 +70,10 @@ pub async fn create_token(Extension(call): CallExtension) -> Result<Response> {
 pub async fn list_tokens(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
     let paging = Paging::parse(call.get_query())?;
-    let tables = call.read_tables().await?;
+    let (tokens, digests) = call.read_state(|state| Ok((state.tokens.clone(), state.get_token_digests()))).await?;
     call.run_blocking(move || {
-        let mut tokens: Vec<_> =
-            tables.tokens.values().filter(|token| token.id.as_str() > paging.after.as_str()).collect();
-        tokens.sort_unstable_by_key(|token| &token.id);
-        Ok(encode_json(&paging.collect_page(tokens.into_iter().map(describe_token), |token| token.id.to_string())))
+        let rows = digests.range::<_, str>(paging.get_range()).map(|(_, digest)| describe_token(&tokens[digest]));
+        Ok(encode_json(&paging.collect_page(rows, |token| token.id.to_string())))
     })
     .await
 }
@@ -173,7 +184,14 @@ fn describe_token(token: &state::Token) -> Token {
         TokenRole::Orchestrator => (Role::Orchestrator, None),
         TokenRole::Tenant(tenant) => (Role::Tenant, Some(tenant.clone())),
     };
-    Token { id: token.id.clone(), role, tenant, created_unix_time_ms: token.created_unix_time_ms }
+    Token {
+        id: token.id.clone(),
+        role: if token.is_read_only { Role::ReadOnly } else { role },
+        tenant,
+        created_unix_time_ms: token.created_unix_time_ms,
+        expires_unix_time_ms: token.expires_unix_time_ms,
+        is_expired: has_expired(token),
+    }
 }
 
 fn describe_quota(state: &State, tenant: &Id) -> TenantQuota {

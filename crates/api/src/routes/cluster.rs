@@ -96,6 +96,7 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         host_count: state.get_hosts_by_id().len(),
         live_host_count: 0,
         silent_host_count: 0,
+        cordoned_host_count: state.cordoned_hosts.len(),
         vm_count: state.vms.len() - deleted_vms.len(),
         policy_count: state.policies.len(),
         waiting_change_count: state.unacknowledged.len(),
@@ -162,6 +163,8 @@ struct Backup(Vec<u8>);
     responses((status = 200, description = "The backup.", body = inline(Backup), content_type = "application/octet-stream")))]
 pub async fn download_backup(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
+    // A backup holds the secret with which leases can be forged.
+    call.caller.require_write_access()?;
     let tables = call.read_tables().await?;
     let (sender, mut receiver) = mpsc::channel(BACKUP_QUEUE_LENGTH);
     // The thread mostly waits for the reader, so it takes no job permit.

@@ -47,6 +47,22 @@ pub async fn remove_host(Extension(call): CallExtension, PathId(id): PathId) -> 
     commit_setting(&call, Command::RemoveHost { id, silent_session }).await
 }
 
+/// Stops placements and migrations onto a host. Its VMs stay, and a migration that is already staged can finish.
+#[utoipa::path(put, path = "/v1/hosts/{id}/cordon", tag = "hosts", params(PathId),
+    responses((status = 200, description = "The host is cordoned.", body = Change)))]
+pub async fn cordon_host(Extension(call): CallExtension, PathId(host): PathId) -> Result<Response> {
+    call.caller.require_operator_or_orchestrator()?;
+    commit_setting(&call, Command::SetCordon { host, is_cordoned: true }).await
+}
+
+/// Lets a host receive VMs again.
+#[utoipa::path(delete, path = "/v1/hosts/{id}/cordon", tag = "hosts", params(PathId),
+    responses((status = 200, description = "The host is not cordoned.", body = Change)))]
+pub async fn uncordon_host(Extension(call): CallExtension, PathId(host): PathId) -> Result<Response> {
+    call.caller.require_operator_or_orchestrator()?;
+    commit_setting(&call, Command::SetCordon { host, is_cordoned: false }).await
+}
+
 /// Lists hosts in id order.
 #[utoipa::path(get, path = "/v1/hosts", tag = "hosts", params(HostFilter, PageQuery),
     responses((status = 200, description = "One page.", body = Page<Host>)))]
@@ -60,6 +76,7 @@ pub async fn list_hosts(Extension(call): CallExtension) -> Result<Response> {
         let mut indexes = Vec::new();
         scan_hosts(&store, paging.clone(), |state, index, host_state| {
             if filter.state.is_none_or(|expected| expected == host_state)
+                && filter.cordoned.is_none_or(|expected| expected == state.cordoned_hosts.contains(&index))
                 && filter.failure_domain.as_ref().is_none_or(|domain| *domain == state.get_host(index).failure_domain)
             {
                 indexes.push(index);
@@ -170,5 +187,6 @@ fn describe_host(leader: &Leader, state: &Replica, index: HostIndex, now: Time) 
         dropped_vm_seconds: status.dropped_vm_ms as f64 / 1000.0,
         last_renewal_ms: status.silence.map(|silence| silence.as_millis() as u64),
         is_on_probation: state.leases.is_on_probation(index),
+        is_cordoned: state.cordoned_hosts.contains(&index),
     }
 }

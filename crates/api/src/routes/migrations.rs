@@ -18,7 +18,7 @@ use crate::write::Completion;
 #[utoipa::path(post, path = "/v1/vms/{id}/place", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
     request_body = Placement, responses(ChangeResponses))]
 pub async fn place_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    call.caller.require_operator()?;
+    call.caller.require_operator_or_orchestrator()?;
     let Placement { host, expected_epoch } = call.parse_body().await?;
     let command = Command::PlaceVm { id: id.clone(), host, expected_epoch: expected_epoch.unwrap_or(0) };
     call.write(command, Completion::Open(id)).await

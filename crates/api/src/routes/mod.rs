@@ -49,6 +49,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(hosts::list_hosts))
         .routes(routes!(hosts::get_host, hosts::remove_host))
         .routes(routes!(hosts::fence_host))
+        .routes(routes!(hosts::cordon_host, hosts::uncordon_host))
         .routes(routes!(cluster::get_cluster))
         .routes(routes!(cluster::add_voter, cluster::remove_voter))
         .routes(routes!(cluster::transfer_leadership))

@@ -7,7 +7,7 @@ use epochwall_client::types::{
     BulkLoad, Cutover, ItemVersion, Migration, MigrationState, Nic, Page, PageQuery, Vm, VmFilter, VmPatch, VmSpec,
 };
 use epochwall_policy::{Id, NicIdentity};
-use epochwall_protocol::command::Command;
+use epochwall_protocol::command::{Command, Refusal};
 use epochwall_protocol::state::{self, BulkEdit, Decision, GrantState, Tables, VmEdit};
 use imbl::OrdSet;
 
@@ -23,22 +23,23 @@ use crate::write::Completion;
 #[utoipa::path(put, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
     request_body = VmSpec, responses(ChangeResponses))]
 pub async fn put_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    call.caller.require_operator_or_tenant()?;
     let edit = convert_patch(call.parse_body::<VmSpec>().await?.into())?;
-    edit_vm(&call, id, if call.caller.is_operator() { add_defaults(edit) } else { edit }).await
+    edit_vm(&call, id, if call.caller.get_tenant().is_none() { add_defaults(edit) } else { edit }).await
 }
 
 /// Changes only the given fields of an existing VM.
 #[utoipa::path(patch, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
     request_body = VmPatch, responses(ChangeResponses))]
 pub async fn patch_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    call.caller.require_operator_or_tenant()?;
     edit_vm(&call, id, convert_patch(call.parse_body().await?)?).await
 }
 
 /// Only the log may refuse the edit for the VM's state, because only the log knows whether it is a repeat.
 async fn edit_vm(call: &Call, id: Id, edit: VmEdit) -> Result<Response> {
     edit.tenant.iter().try_for_each(|tenant| call.caller.require_tenant_access(tenant))?;
+    if call.caller.get_tenant().is_none() {
+        check_operator_policies(call, &edit)?;
+    }
     let work = call.read_local_state(|state| {
         let policies = edit
             .policies
@@ -53,6 +54,14 @@ async fn edit_vm(call: &Call, id: Id, edit: VmEdit) -> Result<Response> {
     call.await_completion(call.commit_with_work(command, work).await?, Completion::Acknowledged).await
 }
 
+/// An orchestrator must not lift an operator's restriction.
+fn check_operator_policies(call: &Call, edit: &VmEdit) -> Result<()> {
+    match edit.operator_policies.is_some() && !call.caller.is_operator() {
+        true => Err(Refusal::OperatorField("operator_policies").into()),
+        false => Ok(()),
+    }
+}
+
 /// Deletes a VM, and waits until no host forwards for it.
 #[utoipa::path(
     delete,
@@ -62,7 +71,7 @@ async fn edit_vm(call: &Call, id: Id, edit: VmEdit) -> Result<Response> {
     responses(ChangeResponses)
 )]
 pub async fn delete_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    call.caller.require_operator()?;
+    call.caller.require_operator_or_orchestrator()?;
     let find_deletion = |state: &state::State| state.vms.get(&id).filter(|vm| vm.is_deleted).map(|vm| vm.spec_version);
     call.write_deletion(Command::DeleteVm { id: id.clone() }, find_deletion).await
 }
@@ -70,7 +79,7 @@ pub async fn delete_vm(Extension(call): CallExtension, PathId(id): PathId) -> Re
 /// Puts all policies, then puts and patches all VMs, or changes nothing.
 #[utoipa::path(post, path = "/v1/bulk", tag = "vms", params(WaitQuery), request_body = BulkLoad, responses(ChangeResponses))]
 pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
-    call.caller.require_operator()?;
+    call.caller.require_operator_or_orchestrator()?;
     let bulk: BulkLoad = call.parse_body().await?;
     let vm_count = bulk.vms.len() + bulk.vm_patches.len();
     if vm_count > MAX_BULK_VM_COUNT {
@@ -90,6 +99,10 @@ pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
         expected_policy_versions: convert_versions(bulk.expected_policies),
         expected_vm_versions: convert_versions(bulk.expected_vms),
     };
+    edit.vms.iter().try_for_each(|(_, edit, _)| check_operator_policies(&call, edit))?;
+    if !edit.policies.is_empty() {
+        call.caller.require_operator()?;
+    }
     call.write(Command::EditBulk(edit), Completion::Acknowledged).await
 }
 

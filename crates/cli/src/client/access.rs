@@ -1,5 +1,7 @@
 //! `epochwall token` and `epochwall quota`.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use clap::{ArgGroup, Subcommand};
 use epochwall_client::types::{NewToken, Quota, Role, TenantQuota, Token};
@@ -8,8 +10,12 @@ use epochwall_policy::Id;
 use super::Context;
 use super::output::{format_optional, format_table, format_time};
 
-const ROLES: [(&str, Role); 3] =
-    [("tenant", Role::Tenant), ("orchestrator", Role::Orchestrator), ("operator", Role::Operator)];
+const ROLES: [(&str, Role); 4] = [
+    ("tenant", Role::Tenant),
+    ("orchestrator", Role::Orchestrator),
+    ("operator", Role::Operator),
+    ("read-only", Role::ReadOnly),
+];
 
 #[derive(Subcommand)]
 pub enum TokenCommand {
@@ -17,12 +23,15 @@ pub enum TokenCommand {
     Create {
         /// The token's name, which is recorded as the author of its changes
         id: Id,
-        /// tenant, orchestrator or operator
+        /// tenant, orchestrator, operator or read-only
         #[arg(long, default_value = "tenant", value_parser = parse_role)]
         role: Role,
-        /// The tenant that a tenant token acts for
+        /// The tenant that a tenant token acts for, or that a read-only token is limited to
         #[arg(long)]
         tenant: Option<Id>,
+        /// How long the token is valid, such as 12h or 90d [default: forever]
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        expires_in: Option<Duration>,
     },
     /// List tokens, without their secrets
     List,
@@ -33,15 +42,18 @@ pub enum TokenCommand {
 }
 
 fn parse_role(text: &str) -> Result<Role, &'static str> {
-    ROLES.iter().find(|(name, _)| *name == text).map(|&(_, role)| role).ok_or("use tenant, orchestrator or operator")
+    let role = ROLES.iter().find(|(name, _)| *name == text.replace('_', "-")).map(|&(_, role)| role);
+    role.ok_or("use tenant, orchestrator, operator or read-only")
 }
 
 impl TokenCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = &context.client;
         match self {
-            Self::Create { id, role, tenant } => {
-                context.print(&client.create_token(&NewToken { id, role, tenant }).await?, |token| token.secret.clone())
+            Self::Create { id, role, tenant, expires_in } => {
+                let token =
+                    NewToken { id, role, tenant, expires_in_seconds: expires_in.map(|validity| validity.as_secs()) };
+                context.print(&client.create_token(&token).await?, |token| token.secret.clone())
             }
             Self::List => context.print(&client.list_all_tokens().await?, |tokens| format_tokens(tokens)),
             Self::Revoke { id } => context.print(&client.revoke_token(&id).await?, |_| format!("token {id}: revoked")),
@@ -55,9 +67,17 @@ impl TokenCommand {
 fn format_tokens(tokens: &[Token]) -> String {
     let rows = tokens.iter().map(|token| {
         let role = format_optional(ROLES.iter().find(|(_, role)| *role == token.role).map(|(name, _)| name));
-        [token.id.to_string(), role, format_optional(token.tenant.as_ref()), format_time(token.created_unix_time_ms)]
+        let expiry = format_optional(token.expires_unix_time_ms.map(format_time))
+            + if token.is_expired { " (expired)" } else { "" };
+        [
+            token.id.to_string(),
+            role,
+            format_optional(token.tenant.as_ref()),
+            format_time(token.created_unix_time_ms),
+            expiry,
+        ]
     });
-    format_table(["ID", "ROLE", "TENANT", "CREATED"], rows)
+    format_table(["ID", "ROLE", "TENANT", "CREATED", "EXPIRES"], rows)
 }
 
 #[derive(Subcommand)]

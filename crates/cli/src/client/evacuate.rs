@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, bail, ensure};
-use clap::{ArgGroup, Args};
+use clap::Args;
 use epochwall_client::types::{Host, HostFilter, HostState, Placement, VmFilter};
 use epochwall_client::{Client, WriteOptions};
 use epochwall_policy::Id;
@@ -14,21 +14,16 @@ use futures_util::{StreamExt, stream};
 use serde::Serialize;
 
 use super::Context;
-use super::host::format_host_state;
+use super::host::{HostSelection, format_host_state, set_cordons};
 use super::migrate::migrate_vm;
 use super::output::{format_count, format_optional, format_quantity, format_table};
 use super::progress::Progress;
 
 #[derive(Args)]
-#[command(group = ArgGroup::new("sources").required(true))]
 pub struct EvacuateArgs {
-    /// The hosts to empty
-    #[arg(group = "sources", value_name = "HOST")]
-    hosts: Vec<Id>,
-    /// Empty every host in this failure domain
-    #[arg(long, group = "sources")]
-    rack: Option<String>,
-    /// The hosts that may receive VMs; defaults to all other live hosts. Each VM goes to the one with the fewest VMs
+    #[command(flatten)]
+    sources: HostSelection,
+    /// The hosts that may receive VMs; defaults to all other live hosts that are not cordoned. Each VM goes to the one with the fewest VMs
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     to: Vec<Id>,
     /// The greatest number of migrations in progress
@@ -68,8 +63,11 @@ struct Report {
 
 impl EvacuateArgs {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let mut moves = self.plan_moves(&context.client).await?;
+        let sources = self.sources.fetch_hosts(&context.client).await?;
+        let mut moves = self.plan_moves(&context.client, &sources).await?;
         if !self.dry_run {
+            set_cordons(&context.client, &sources, true).await?;
+            eprintln!("cordoned {}; `epochwall host uncordon` reverses that", format_quantity(sources.len(), "host"));
             let total_count = moves.len();
             let mut progress = Progress::new();
             let executions = moves.iter_mut().map(|planned| self.execute_move(&context.client, planned));
@@ -93,33 +91,23 @@ impl EvacuateArgs {
             "{failed_count} of {} VMs did not move; run the command again to retry",
             moves.len()
         );
-        if !self.dry_run {
-            let hosts = context.client.list_all_hosts(&HostFilter::default()).await?;
-            for host in hosts.iter().filter(|host| self.is_source(host) && host.vm_count > 0) {
-                let filter = VmFilter { host: Some(host.id.clone()), ..VmFilter::default() };
-                if let Some(vm) = context.client.list_all_vms(&filter).await?.first() {
-                    bail!("VM {} was placed on {} meanwhile; run the command again to move it", vm.id, host.id);
-                }
-            }
-        }
-        Ok(())
+        if self.dry_run { Ok(()) } else { check_sources_empty(&context.client, &sources).await }
     }
 
-    fn is_source(&self, host: &Host) -> bool {
-        self.hosts.contains(&host.id) || self.rack.as_ref() == Some(&host.failure_domain)
-    }
-
-    async fn plan_moves(&self, client: &Client) -> Result<Vec<Move>> {
+    async fn plan_moves(&self, client: &Client, sources: &[Host]) -> Result<Vec<Move>> {
         let hosts = client.list_all_hosts(&HostFilter::default()).await?;
-        if let Some(id) = self.hosts.iter().chain(&self.to).find(|&id| !hosts.iter().any(|host| host.id == *id)) {
-            bail!("host {id} does not exist");
+        for id in &self.to {
+            let host = hosts.iter().find(|host| host.id == *id).with_context(|| format!("host {id} does not exist"))?;
+            ensure!(!host.is_cordoned, "--to names host {id}, which is cordoned");
         }
-        let (sources, others): (Vec<_>, Vec<_>) = hosts.iter().partition(|host| self.is_source(host));
-        ensure!(!sources.is_empty(), "no host is in rack {:?}", self.rack.as_deref().unwrap_or_default());
-        let is_target =
-            |host: &&Host| host.state == HostState::Live && (self.to.is_empty() || self.to.contains(&host.id));
+        let is_target = |host: &&Host| {
+            host.state == HostState::Live
+                && !host.is_cordoned
+                && (self.to.is_empty() || self.to.contains(&host.id))
+                && sources.binary_search_by_key(&&host.id, |source| &source.id).is_err()
+        };
         let mut targets: BinaryHeap<_> =
-            others.into_iter().filter(is_target).map(|host| Reverse((host.vm_count, &host.id))).collect();
+            hosts.iter().filter(is_target).map(|host| Reverse((host.vm_count, &host.id))).collect();
 
         let mut ranked_moves = Vec::new();
         for source in sources {
@@ -138,8 +126,9 @@ impl EvacuateArgs {
                 source.id
             );
             for (rank, vm) in vms.into_iter().enumerate() {
-                let mut least_loaded =
-                    targets.peek_mut().context("there is no live target host outside the sources")?;
+                let mut least_loaded = targets.peek_mut().context(
+                    "nothing was changed: every live host outside the sources is cordoned, or there is none",
+                )?;
                 let Reverse((vm_count, target)) = &mut *least_loaded;
                 *vm_count += 1;
                 let (source, target, latest_epoch) = (source.id.clone(), (*target).clone(), vm.latest_epoch);
@@ -163,4 +152,21 @@ impl EvacuateArgs {
             Err(error) => planned.error = Some(format!("{error:#}")),
         }
     }
+}
+
+/// A VM can have arrived before the cordon, and a migration that was staged before it can still arrive.
+async fn check_sources_empty(client: &Client, sources: &[Host]) -> Result<()> {
+    for vm in client.list_all_vms(&VmFilter { migrating: Some(true), ..VmFilter::default() }).await? {
+        if let Some(migration) = vm.migration.filter(|migration| sources.iter().any(|host| host.id == migration.target))
+        {
+            bail!("VM {} is migrating to {}; finish or abort that, and run the command again", vm.id, migration.target);
+        }
+    }
+    for host in sources {
+        let filter = VmFilter { host: Some(host.id.clone()), ..VmFilter::default() };
+        if let Some(vm) = client.list_all_vms(&filter).await?.first() {
+            bail!("VM {} was placed on {} meanwhile; run the command again to move it", vm.id, host.id);
+        }
+    }
+    Ok(())
 }

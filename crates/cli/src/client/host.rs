@@ -1,17 +1,21 @@
 //! `epochwall host`.
 
-use anyhow::Result;
-use clap::Subcommand;
-use epochwall_client::WriteOptions;
+use anyhow::{Result, ensure};
+use clap::{ArgGroup, Args, Subcommand};
 use epochwall_client::types::{Fence, Host, HostFilter, HostState};
+use epochwall_client::{Client, WriteOptions};
 use epochwall_policy::Id;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
 
 use super::evacuate::EvacuateArgs;
-use super::output::{format_fields, format_optional};
+use super::output::{format_fields, format_list, format_optional};
 use super::{Context, PageArgs};
 
 const HOST_STATES: [(&str, HostState); 3] =
     [("live", HostState::Live), ("silent", HostState::Silent), ("down", HostState::Down)];
+
+const CONCURRENT_REQUEST_COUNT: usize = 16;
 
 #[derive(Subcommand)]
 pub enum HostCommand {
@@ -23,12 +27,19 @@ pub enum HostCommand {
         /// Only the hosts that are live, silent or down
         #[arg(long, value_parser = parse_host_state)]
         state: Option<HostState>,
+        /// Only the cordoned hosts
+        #[arg(long)]
+        cordoned: bool,
         #[command(flatten)]
         page: PageArgs,
     },
     /// Show a host
     Get { host: Id },
-    /// Migrate every VM away from hosts or a rack
+    /// Stop placements and migrations onto hosts or a rack; their VMs stay
+    Cordon(HostSelection),
+    /// Let hosts or a rack receive VMs again
+    Uncordon(HostSelection),
+    /// Cordon hosts or a rack, and migrate every VM away
     Evacuate(EvacuateArgs),
     /// Remove a host that holds no VM and whose agent is stopped. It joins again if its agent connects
     Remove { host: Id },
@@ -41,6 +52,45 @@ pub enum HostCommand {
     },
 }
 
+#[derive(Args)]
+#[command(group = ArgGroup::new("selection").required(true))]
+pub struct HostSelection {
+    /// The hosts' ids
+    #[arg(group = "selection", value_name = "HOST")]
+    hosts: Vec<Id>,
+    /// Every host in this failure domain
+    #[arg(long, group = "selection")]
+    rack: Option<String>,
+}
+
+impl HostSelection {
+    /// Returns at least one host, in id order and without repeats.
+    pub async fn fetch_hosts(&self, client: &Client) -> Result<Vec<Host>> {
+        if let Some(rack) = &self.rack {
+            let filter = HostFilter { failure_domain: Some(rack.clone()), ..HostFilter::default() };
+            let hosts = client.list_all_hosts(&filter).await?;
+            ensure!(!hosts.is_empty(), "no host is in rack {rack:?}");
+            return Ok(hosts);
+        }
+        let ids = std::collections::BTreeSet::from_iter(&self.hosts);
+        Ok(stream::iter(ids).map(|id| client.get_host(id)).buffered(CONCURRENT_REQUEST_COUNT).try_collect().await?)
+    }
+
+    async fn run_cordon(&self, context: &Context, is_cordoned: bool) -> Result<()> {
+        let hosts = self.fetch_hosts(&context.client).await?;
+        set_cordons(&context.client, &hosts, is_cordoned).await?;
+        let ids = Vec::from_iter(hosts.iter().map(|host| &host.id));
+        let result = if is_cordoned { "cordoned" } else { "uncordoned" };
+        context
+            .print(&json!({"hosts": ids, "is_cordoned": is_cordoned}), |_| format!("{}: {result}", format_list(&ids)))
+    }
+}
+
+pub async fn set_cordons(client: &Client, hosts: &[Host], is_cordoned: bool) -> Result<()> {
+    let requests = stream::iter(hosts).map(|host| client.set_cordon(&host.id, is_cordoned));
+    Ok(requests.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_for_each(async |_| Ok(())).await?)
+}
+
 fn parse_host_state(text: &str) -> Result<HostState, &'static str> {
     HOST_STATES.iter().find(|(name, _)| *name == text).map(|&(_, state)| state).ok_or("use live, silent or down")
 }
@@ -50,15 +100,17 @@ pub fn format_host_state(state: HostState) -> String {
 }
 
 fn describe_state(host: &Host) -> String {
-    format_host_state(host.state) + if host.is_on_probation { ", on probation" } else { "" }
+    format_host_state(host.state)
+        + if host.is_on_probation { ", on probation" } else { "" }
+        + if host.is_cordoned { ", cordoned" } else { "" }
 }
 
 impl HostCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = &context.client;
         match self {
-            Self::List { rack, state, page } => {
-                let filter = HostFilter { failure_domain: rack, state };
+            Self::List { rack, state, cordoned, page } => {
+                let filter = HostFilter { failure_domain: rack, state, cordoned: cordoned.then_some(true) };
                 let page = page.fetch(async |query| client.list_hosts(&filter, query).await).await?;
                 context.print_page(&page, ["ID", "RACK", "STATE", "RELAY", "APPLIED", "VMS", "CLOSED GATES"], |host| {
                     [
@@ -73,6 +125,8 @@ impl HostCommand {
                 })
             }
             Self::Get { host } => context.print(&client.get_host(&host).await?, format_host),
+            Self::Cordon(selection) => selection.run_cordon(context, true).await,
+            Self::Uncordon(selection) => selection.run_cordon(context, false).await,
             Self::Evacuate(arguments) => arguments.run(context).await,
             Self::Remove { host } => {
                 let change = client.remove_host(&host).await?;

@@ -26,6 +26,7 @@ struct Status {
     #[serde(flatten)]
     cluster: Cluster,
     silent_hosts: Page<Host>,
+    down_hosts: Page<Host>,
     migrating_vms: Page<Vm>,
     waiting_changes: Page<Change>,
 }
@@ -33,18 +34,20 @@ struct Status {
 async fn fetch_status(client: &Client) -> Result<Status, ClientError> {
     let cluster = client.get_cluster().await?;
     if cluster.leader.is_none() || cluster.suspension.is_some() {
-        let (silent_hosts, migrating_vms, waiting_changes) = Default::default();
-        return Ok(Status { cluster, silent_hosts, migrating_vms, waiting_changes });
+        let (silent_hosts, down_hosts, migrating_vms, waiting_changes) = Default::default();
+        return Ok(Status { cluster, silent_hosts, down_hosts, migrating_vms, waiting_changes });
     }
     let page = PageQuery { after: None, limit: Some(SECTION_ROW_LIMIT) };
-    let silent = HostFilter { state: Some(HostState::Silent), ..HostFilter::default() };
+    let [silent, down] =
+        [HostState::Silent, HostState::Down].map(|state| HostFilter { state: Some(state), ..HostFilter::default() });
     let migrating = VmFilter { migrating: Some(true), ..VmFilter::default() };
-    let (silent_hosts, migrating_vms, waiting_changes) = tokio::try_join!(
+    let (silent_hosts, down_hosts, migrating_vms, waiting_changes) = tokio::try_join!(
         client.list_hosts(&silent, &page),
+        client.list_hosts(&down, &page),
         client.list_vms(&migrating, &page),
         client.list_changes(&page)
     )?;
-    Ok(Status { cluster, silent_hosts, migrating_vms, waiting_changes })
+    Ok(Status { cluster, silent_hosts, down_hosts, migrating_vms, waiting_changes })
 }
 
 pub async fn print_status(context: &Context) -> Result<()> {
@@ -96,6 +99,7 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
         ("Leader", format!("{} (term {})", format_optional(cluster.leader.as_ref()), cluster.term)),
         ("Revision", format!("{}{rate}", cluster.revision)),
         ("Hosts", hosts),
+        ("Cordoned hosts", format_count(cluster.cordoned_host_count)),
         ("VMs", format_count(cluster.vm_count)),
         ("Policies", format_count(cluster.policy_count)),
         (
@@ -118,6 +122,7 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
     let has_more_relays = relays.len() > SECTION_ROW_LIMIT;
     relays.truncate(SECTION_ROW_LIMIT);
     let relays = Page { items: relays, next: has_more_relays.then(String::new) };
+    let format_host = |host: &Host| [host.id.to_string(), host.failure_domain.clone(), host.vm_count.to_string()];
     let sections = [
         Some(summary),
         cluster.suspension.as_ref().map(|suspension| format!("Suspended: {suspension}")),
@@ -127,9 +132,8 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
             [relay.id.to_string(), format_count(relay.host_count), state.to_owned(), relay.address.clone()]
         }),
         Some(format_witness_sets(cluster)),
-        format_section(&status.silent_hosts, ["SILENT HOST", "RACK", "VMS"], |host| {
-            [host.id.to_string(), host.failure_domain.clone(), host.vm_count.to_string()]
-        }),
+        format_section(&status.silent_hosts, ["SILENT HOST", "RACK", "VMS"], format_host),
+        format_section(&status.down_hosts, ["DOWN HOST", "RACK", "VMS"], format_host),
         format_section(&status.migrating_vms, ["MIGRATING VM", "MIGRATION"], |vm| {
             [vm.id.to_string(), format_migration(vm)]
         }),

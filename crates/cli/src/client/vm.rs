@@ -203,7 +203,7 @@ impl VmCommand {
                 let change = result.map_err(|error| {
                     // The API hides from a tenant whether a VM that is not its own exists.
                     let hint = match error.get_status() {
-                        Some(404) => "only an operator token can create a VM".to_owned(),
+                        Some(404) => "only an operator token or an orchestrator token can create a VM".to_owned(),
                         Some(412) => format!("VM {vm} already exists; `vm update` changes it"),
                         _ => return anyhow::Error::from(error),
                     };

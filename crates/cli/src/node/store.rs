@@ -11,6 +11,7 @@ use epochwall_consensus::ConsensusConfig;
 use epochwall_protocol::HostIndex;
 use epochwall_protocol::lease::{FencerConfig, SetKind};
 use epochwall_protocol::relay::EMBEDDED_CAPACITY;
+use epochwall_protocol::state::Tables;
 use epochwall_store::{Store, StoreConfig};
 use epochwall_transport::Role;
 
@@ -22,6 +23,7 @@ use super::{CommonArgs, Node, ServerArgs, require_reachable, watch_stop_signals}
 
 /// How long a stopping leader tries to hand over to another voter.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+const HOSTS_PER_LOCK: usize = 256;
 
 /// Derived arguments cannot be optional as a whole when they flatten others, so the subcommand is added by hand.
 pub enum StoreCommand {
@@ -135,6 +137,34 @@ async fn run_store(arguments: StoreArgs) -> Result<()> {
     }
 }
 
+/// Writes nothing on a follower. A host without a session counts as silent, so that its alert outlasts the session.
+fn write_silent_hosts(store: &Store, tables: &Tables, writer: &mut MetricWriter) -> fmt::Result {
+    let hosts = Vec::from_iter((0 as HostIndex..).zip(&tables.hosts).filter(|(_, host)| !host.is_removed));
+    let mut silent_ids = Vec::new();
+    for chunk in hosts.chunks(HOSTS_PER_LOCK) {
+        let result = store.read_leader(|leader, state, now| {
+            let is_silent =
+                |index| leader.get_silence(state, index, now).is_none_or(|silence| silence > state.leases.get_lease());
+            silent_ids.extend(chunk.iter().filter(|(index, _)| is_silent(*index)).map(|(_, host)| &host.id));
+        });
+        if result.is_err() {
+            return Ok(());
+        }
+    }
+    if store.read_leader(|_, _, _| ()).is_err() {
+        return Ok(());
+    }
+    let session_count = hosts.iter().filter(|(_, host)| host.session.is_some()).count();
+    writer.write_gauge("leader_sessions", "Hosts with a session", session_count as f64)?;
+    let help = "Hosts that have no session, or that no witness has renewed for a lease";
+    writer.write_gauge("leader_silent_hosts", help, silent_ids.len() as f64)?;
+    writer.write_flags(
+        ("leader_host_silent", "1 for each such host"),
+        "host",
+        silent_ids.iter().map(ToString::to_string),
+    )
+}
+
 fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result {
     write_relay_metrics(store.get_relay(), writer)?;
     write_witness_metrics(store.get_witness(), writer)?;
@@ -144,11 +174,15 @@ fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result 
         writer.write_gauge("store_vms", "VMs", tables.vms.len() as f64)?;
         let host_count = tables.hosts.iter().filter(|host| !host.is_removed).count();
         writer.write_gauge("store_hosts", "Hosts that have connected and are not removed", host_count as f64)?;
+        writer.write_gauge(
+            "store_cordoned_hosts",
+            "Hosts that get no further VM",
+            tables.cordoned_hosts.len() as f64,
+        )?;
         write_lease_metrics(&tables, writer)?;
+        write_silent_hosts(store, &tables, writer)?;
     }
     let gauges = store.read_leader(|leader, state, now| {
-        let silences = (0..state.hosts.len() as HostIndex).filter_map(|host| leader.get_silence(state, host, now));
-        let silent_count = silences.clone().filter(|&silence| silence > state.leases.get_lease()).count();
         let relays = leader.list_relays(now);
         let healthy_relays = relays.iter().filter(|relay| relay.is_healthy && !relay.is_store);
         let witnesses = leader.list_witnesses(state, now).into_iter();
@@ -157,8 +191,6 @@ fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result 
             .count();
         let deliveries = leader.get_delivery_statistics();
         [
-            ("leader_sessions", "Hosts with a session", silences.count() as f64),
-            ("leader_silent_hosts", "Hosts that no witness has renewed for a lease", silent_count as f64),
             ("leader_healthy_relays", "Dedicated relays that are responsive", healthy_relays.count() as f64),
             ("leader_healthy_witnesses", "Dedicated witnesses that are responsive and current", witness_count as f64),
             (

@@ -113,7 +113,7 @@ fn load_tables(arguments: &InitArgs) -> Result<Tables> {
 
 fn add_operator_token(tables: Tables, path: &Path) -> Result<Tables> {
     let id = if tables.tokens.is_empty() { "operator".to_owned() } else { format!("operator-{}", tables.history) };
-    let (secret, command) = epochwall_api::generate_token(id.parse()?, TokenRole::Operator);
+    let (secret, command) = epochwall_api::generate_token(id.parse()?, TokenRole::Operator, false, None);
     let mut state = State::from(tables);
     state.apply(0, Some(command.into())).0?;
     let write_token = || {

@@ -9,10 +9,13 @@ use utoipa::ToSchema;
 pub enum Role {
     /// May do everything.
     Operator,
-    /// Reads VMs, hosts and the cluster, and migrates VMs. Cannot read or change rules.
+    /// Creates, changes, places, migrates and deletes VMs, cordons hosts, and reads the cluster. Cannot read or change
+    /// rules, or set `operator_policies`.
     Orchestrator,
     /// Reaches its own VMs and the policies named `<tenant>.*`.
     Tenant,
+    /// Reads what an operator reads, apart from backups; with a tenant, what that tenant reads. Changes nothing.
+    ReadOnly,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -21,9 +24,13 @@ pub struct NewToken {
     /// Recorded as the author of the token's changes.
     pub id: Id,
     pub role: Role,
-    /// Required for the role `tenant`, and refused for the others.
+    /// Required for the role `tenant`, optional for `read_only`, and refused for the others.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<Id>,
+    /// Counted from the creation, on the leader's wall clock. Without it, the token never expires.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1, maximum = 3_153_600_000u64)]
+    pub expires_in_seconds: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -40,6 +47,11 @@ pub struct Token {
     pub role: Role,
     pub tenant: Option<Id>,
     pub created_unix_time_ms: u64,
+    /// Null for a token that never expires.
+    pub expires_unix_time_ms: Option<u64>,
+    /// An expired token keeps its id until it is revoked.
+    #[serde(default)]
+    pub is_expired: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

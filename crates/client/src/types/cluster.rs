@@ -33,6 +33,9 @@ pub struct Host {
     pub last_renewal_ms: Option<u64>,
     /// The host has delayed changes repeatedly, and gets short leases until it has been prompt for a minute.
     pub is_on_probation: bool,
+    /// The host gets no further VM.
+    #[serde(default)]
+    pub is_cordoned: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -40,6 +43,7 @@ pub struct Host {
 pub struct HostFilter {
     pub failure_domain: Option<String>,
     pub state: Option<HostState>,
+    pub cordoned: Option<bool>,
 }
 
 /// Asserts that the host is stopped, or that a majority of its witnesses has been stopped for a lease. Otherwise the
@@ -68,6 +72,8 @@ pub struct Cluster {
     pub host_count: usize,
     pub live_host_count: usize,
     pub silent_host_count: usize,
+    #[serde(default)]
+    pub cordoned_host_count: usize,
     pub vm_count: usize,
     pub policy_count: usize,
     pub waiting_change_count: usize,

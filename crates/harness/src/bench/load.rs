@@ -234,7 +234,7 @@ async fn prepare_tenants(client: &Client, workload: &Workload, config: &BenchCon
                 retry_overload(|| client.set_quota(&tenant, &quota)).await?;
             }
             let id = format_id(format_args!("benchmark-{:016x}", rand::random::<u64>()));
-            let token = NewToken { id, role: Role::Tenant, tenant: Some(tenant.clone()) };
+            let token = NewToken { id, role: Role::Tenant, tenant: Some(tenant.clone()), expires_in_seconds: None };
             Ok((tenant, retry_overload(|| client.create_token(&token)).await?))
         }
     };

@@ -149,7 +149,7 @@ impl From<Token> for state::Token {
             TokenRole::Orchestrator => state::TokenRole::Orchestrator,
             TokenRole::Tenant(tenant) => state::TokenRole::Tenant(tenant),
         };
-        Self { id, role, created_unix_time_ms }
+        Self { id, role, created_unix_time_ms, expires_unix_time_ms: None, is_read_only: false }
     }
 }
 

@@ -1,27 +1,74 @@
-//! Tokens, revoked certificates and quotas.
+//! Tokens, node certificates and quotas.
 
 use epochwall_policy::Id;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
 
 use super::{Quota, State, Token, TokenRole};
 use crate::command::{Outcome, Refusal};
 
+/// The certificate that a node uses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCertificate {
+    /// A renewal keeps this field and the next.
+    pub serial: String,
+    pub issued_unix_time_ms: u64,
+    pub expires_unix_time_ms: u64,
+    /// From this time on, the node should have renewed the certificate.
+    pub overdue_unix_time_ms: u64,
+    pub authority_expires_unix_time_ms: u64,
+}
+
+impl NodeCertificate {
+    /// Returns whether the authority issued `self` after `other`, to replace it.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        self.issued_unix_time_ms > other.issued_unix_time_ms
+    }
+}
+
+impl Token {
+    /// The cluster keeps at least one such token, so that its operator cannot be locked out.
+    fn is_permanent_operator(&self) -> bool {
+        self.role == TokenRole::Operator && !self.is_read_only && self.expires_unix_time_ms.is_none()
+    }
+}
+
 impl State {
+    /// Returns the key in [`Tables::tokens`](super::Tables::tokens) of each token id, in constant time.
+    pub fn get_token_digests(&self) -> OrdMap<Id, [u8; 32]> {
+        self.token_digests.clone()
+    }
+
     pub(super) fn create_token(&mut self, digest: [u8; 32], token: Token) -> Result<Outcome, Refusal> {
-        if self.tokens.contains_key(&digest) || self.tokens.values().any(|other| other.id == token.id) {
+        if self.tokens.contains_key(&digest) || self.token_digests.contains_key(&token.id) {
             return Err(Refusal::TokenExists(token.id));
         }
+        self.token_digests.insert(token.id.clone(), digest);
         self.tables.tokens.insert(digest, token);
         self.accept()
     }
 
     pub(super) fn revoke_token(&mut self, id: Id) -> Result<Outcome, Refusal> {
-        let Some((&digest, _)) = self.tokens.iter().find(|(_, token)| token.id == id) else {
-            return Err(Refusal::TokenNotFound(id));
-        };
-        if !self.tokens.values().any(|token| token.role == TokenRole::Operator && token.id != id) {
+        let Some(&digest) = self.token_digests.get(&id) else { return Err(Refusal::TokenNotFound(id)) };
+        if self.tokens[&digest].is_permanent_operator()
+            && !self.tokens.values().any(|token| token.is_permanent_operator() && token.id != id)
+        {
             return Err(Refusal::LastOperatorToken(id));
         }
+        self.token_digests.remove(&id);
         self.tables.tokens.remove(&digest);
+        self.accept()
+    }
+
+    pub(super) fn record_certificate(
+        &mut self,
+        node: String,
+        certificate: NodeCertificate,
+    ) -> Result<Outcome, Refusal> {
+        if self.certificates.get(&node).is_some_and(|recorded| recorded.supersedes(&certificate)) {
+            return Err(Refusal::Void);
+        }
+        self.tables.certificates.insert(node, certificate);
         self.accept()
     }
 

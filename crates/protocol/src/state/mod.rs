@@ -26,6 +26,7 @@ use epochwall_policy::Id;
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
+pub use self::access::NodeCertificate;
 pub use self::audit::{AuditLog, AuditNote, AuditRecord, AuditScope, AuditSequence};
 pub use self::preparations::Preparation;
 pub use self::records::*;
@@ -57,12 +58,15 @@ pub struct Tables {
     #[serde(skip)]
     pub vms: OrdMap<Id, Arc<Vm>>,
     pub hosts: Vector<Arc<Host>>,
+    pub cordoned_hosts: OrdSet<HostIndex>,
     pub unacknowledged: OrdMap<Revision, Arc<Change>>,
     /// The witness sets of log format 1, each with the revision that installed it. [`Self::leases`] inherits them.
     released_witness_sets: Vec<(Revision, Vec<Member>)>,
     /// Keyed by the SHA-256 digest of the token's secret.
     pub tokens: OrdMap<[u8; 32], Token>,
     pub revoked_serials: OrdSet<String>,
+    /// The certificate that each node last reported, keyed by `ROLE/ID`.
+    pub certificates: OrdMap<String, NodeCertificate>,
     pub quotas: OrdMap<Id, Quota>,
     pub audit: AuditLog,
     /// Large policy writes that have not taken effect.
@@ -86,10 +90,12 @@ impl Tables {
             policies: OrdMap::new(),
             vms: OrdMap::new(),
             hosts: Vector::new(),
+            cordoned_hosts: OrdSet::new(),
             unacknowledged: OrdMap::new(),
             released_witness_sets: Vec::new(),
             tokens: OrdMap::new(),
             revoked_serials: OrdSet::new(),
+            certificates: OrdMap::new(),
             quotas: OrdMap::new(),
             audit: AuditLog::default(),
             uploads: OrdMap::new(),
@@ -165,6 +171,8 @@ impl Effects {
 pub struct State {
     tables: Tables,
     indexes: indexes::Indexes,
+    /// The key in [`Tables::tokens`] of each token id.
+    token_digests: OrdMap<Id, [u8; 32]>,
     /// Accumulates while an entry is applied.
     effects: Effects,
 }
@@ -179,7 +187,8 @@ impl std::ops::Deref for State {
 
 impl From<Tables> for State {
     fn from(tables: Tables) -> Self {
-        Self { indexes: indexes::Indexes::build(&tables), tables, effects: Effects::default() }
+        let token_digests = tables.tokens.iter().map(|(&digest, token)| (token.id.clone(), digest)).collect();
+        Self { indexes: indexes::Indexes::build(&tables), token_digests, tables, effects: Effects::default() }
     }
 }
 
@@ -250,7 +259,8 @@ impl State {
             Command::RetireReleasedWitnesses { generation } => return self.retire_released_witnesses(generation),
             Command::CreateToken { digest, token } => return self.create_token(digest, token),
             Command::RevokeToken { id } => return self.revoke_token(id),
-
+            Command::RecordCertificate { node, certificate } => return self.record_certificate(node, certificate),
+            Command::SetCordon { host, is_cordoned } => return self.set_cordon(host, is_cordoned),
             Command::SetQuota { tenant, quota } => return self.set_quota(tenant, quota),
         }?;
         self.record_change();

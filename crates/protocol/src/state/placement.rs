@@ -22,6 +22,7 @@ impl State {
         if expected_epoch != vm.latest_epoch {
             return Err(Refusal::EpochMismatch { vm: id, expected: expected_epoch, actual: vm.latest_epoch });
         }
+        self.check_cordon(Some(&vm), host)?;
         Ok(self.move_vm(id, vm, host))
     }
 
@@ -39,6 +40,7 @@ impl State {
         if source == host {
             return Err(Refusal::AlreadyPlaced { vm: id, host: target.clone() });
         }
+        self.check_cordon(None, host)?;
         let epoch = self.revision;
         vm.latest_epoch = epoch;
         vm.grants.push(Grant { host, epoch, state: Staged, since: epoch });
@@ -137,6 +139,28 @@ impl State {
         vm.grants.retain(|grant| grant.state != Revoked || self.get_session_id(grant.host).is_some());
         if let [grant @ Grant { state: Pending, .. }] = &mut vm.grants[..] {
             (grant.state, grant.since) = (Active, self.revision);
+        }
+    }
+
+    pub(super) fn set_cordon(&mut self, id: Id, is_cordoned: bool) -> Result<Outcome, Refusal> {
+        let Some(host) = self.find_host(id.as_str()) else { return Err(Refusal::HostNotFound(id)) };
+        match is_cordoned {
+            true => self.tables.cordoned_hosts.insert(host),
+            false => self.tables.cordoned_hosts.remove(&host),
+        };
+        self.accept()
+    }
+
+    /// Refuses a cordoned `host`, unless `vm` may already run there: a cordon must not block its recovery.
+    pub(super) fn check_cordon(&self, vm: Option<&Vm>, host: HostIndex) -> Result<(), Refusal> {
+        let may_run_on_host = |vm: &Vm| {
+            let undecided = vm.migration.as_deref().filter(|migration| migration.result.is_none());
+            vm.get_placement().is_some_and(|grant| grant.host == host)
+                || undecided.is_some_and(|migration| [migration.source, migration.target].contains(&host))
+        };
+        match self.cordoned_hosts.contains(&host) && !vm.is_some_and(may_run_on_host) {
+            true => Err(Refusal::HostCordoned(self.get_host(host).id.clone())),
+            false => Ok(()),
         }
     }
 

@@ -270,6 +270,10 @@ pub struct Token {
     pub id: Id,
     pub role: TokenRole,
     pub created_unix_time_ms: u64,
+    /// The API compares this with its wall clock. No entry's result depends on that comparison.
+    pub expires_unix_time_ms: Option<u64>,
+    /// The token reads what `role` reads, and changes nothing.
+    pub is_read_only: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

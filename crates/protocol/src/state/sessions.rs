@@ -91,6 +91,8 @@ impl State {
         }
         self.apply_lease_command(&LeaseCommand::SetProbation { host, lease: None })?;
         self.indexes.remove_host(&id);
+        self.tables.cordoned_hosts.remove(&host);
+        self.tables.certificates.remove(&format!("agent/{id}"));
         Arc::make_mut(&mut self.tables.hosts[host as usize]).is_removed = true;
         self.accept()
     }

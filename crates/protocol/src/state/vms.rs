@@ -65,6 +65,7 @@ impl State {
             {
                 return Err(Refusal::AlreadyPlaced { vm: vm.id.clone(), host: self.get_host(grant.host).id.clone() });
             }
+            self.check_cordon(self.vms.get(&vm.id).map(Arc::as_ref), host)?;
             if let Some(old) = self.vms.get(&vm.id).filter(|_| checks_placements) {
                 match (old.get_placement(), old.get_open_migration()) {
                     (Some(grant), _) => dependencies.extend([grant.epoch, grant.since]),

@@ -33,7 +33,13 @@ fn list_requests() -> Vec<Request> {
     let (web, vm) = (parse_id("acme.web"), parse_id("vm"));
     let create_token = |id, byte, role| Command::CreateToken {
         digest: [byte; 32],
-        token: Token { id: parse_id(id), role, created_unix_time_ms: 1_700_000_000_000 },
+        token: Token {
+            id: parse_id(id),
+            role,
+            created_unix_time_ms: 1_700_000_000_000,
+            expires_unix_time_ms: None,
+            is_read_only: false,
+        },
     };
     let (mac, addresses) = (Some("52:54:00:12:34:56".parse().unwrap()), vec!["10.0.0.2/32".parse().unwrap()]);
     let spec =

@@ -239,7 +239,13 @@ fn last_operator_token_cannot_be_revoked() {
     let mut fixture = Fixture::new();
     let create = |id, byte| Command::CreateToken {
         digest: [byte; 32],
-        token: Token { id: parse_id(id), role: TokenRole::Operator, created_unix_time_ms: 0 },
+        token: Token {
+            id: parse_id(id),
+            role: TokenRole::Operator,
+            created_unix_time_ms: 0,
+            expires_unix_time_ms: None,
+            is_read_only: false,
+        },
     };
     let revoke = |id| Command::RevokeToken { id: parse_id(id) };
     fixture.accept(create("first", 1));

@@ -6,13 +6,14 @@ use serde_json::json;
 use super::fixture::{SHARED, User, create_rule, list_fields};
 
 /// Returns every documented operation that needs a token, on resources of the tenant `owner`.
-fn list_requests(user: &User) -> Vec<String> {
+pub fn list_requests(user: &User) -> Vec<String> {
     let document = user.get("/openapi.json");
     let paths = document["paths"].as_object().unwrap().iter().filter(|(path, _)| path.starts_with("/v1/"));
     let requests = paths.flat_map(|(path, item)| {
         let id = match path.split('/').nth(2).unwrap() {
             "policies" => "owner.web",
             "vms" => "owner-vm",
+            "hosts" if path.ends_with("/cordon") => "host-9",
             "hosts" => "host-0",
             _ => "owner",
         };
@@ -53,8 +54,13 @@ fn each_operation_refuses_the_roles_that_it_is_not_for() {
     // Only the requests that pass the role check parse this body.
     let body = json!({"tenant": "owne", "policies": []});
     let list_permitted = |user: &User| -> Vec<_> {
-        let replies =
-            list_requests(user).into_iter().map(|request| (user.send(&request, body.clone()).status, request));
+        // The orchestrator may write VMs, so its writes name one that does not exist, with a body that is refused.
+        let is_orchestrator = user.token == orchestrator.token;
+        let send_request = |request: String| match is_orchestrator && !request.starts_with("GET") {
+            true => (user.send(&request.replace("owner-vm", "absent"), json!({"unknown": 0})).status, request),
+            false => (user.send(&request, body.clone()).status, request),
+        };
+        let replies = list_requests(user).into_iter().map(send_request);
         let permitted = replies.filter(|(status, _)| ![401, 403].contains(status));
         permitted.map(|(status, request)| format!("{} {status}", request.split('?').next().unwrap())).collect()
     };
@@ -76,17 +82,24 @@ fn each_operation_refuses_the_roles_that_it_is_not_for() {
     assert_eq!(
         list_permitted(&orchestrator),
         [
+            "POST /v1/bulk 400",
             "GET /v1/changes 200",
             "GET /v1/changes/1 200",
             "GET /v1/cluster 200",
             "GET /v1/hosts 200",
             "GET /v1/hosts/host-0 200",
+            "DELETE /v1/hosts/host-9/cordon 404",
+            "PUT /v1/hosts/host-9/cordon 404",
             "GET /v1/identity 200",
             "GET /v1/vms 200",
+            "DELETE /v1/vms/owner-vm 404",
             "GET /v1/vms/owner-vm 200",
+            "PATCH /v1/vms/owner-vm 400",
+            "PUT /v1/vms/owner-vm 400",
             "POST /v1/vms/owner-vm/migration 400",
             "POST /v1/vms/owner-vm/migration/abort 400",
             "POST /v1/vms/owner-vm/migration/cutover 400",
+            "POST /v1/vms/owner-vm/place 400",
         ]
     );
     for path in ["/v1/policies", "/v1/vms", "/v1/vms?host=host-0", "/v1/vms?policy=owner.web"] {

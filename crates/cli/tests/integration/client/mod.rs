@@ -3,6 +3,7 @@
 mod access;
 mod audit;
 mod commands;
+mod cordons;
 mod faults;
 pub mod fixture;
 mod large_policies;
@@ -12,3 +13,4 @@ mod released_data;
 mod repeats;
 mod requests;
 mod restrictions;
+mod tokens;

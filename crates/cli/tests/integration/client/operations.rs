@@ -42,6 +42,7 @@ fn evacuation_empties_a_rack_a_host_and_a_dead_host() {
     // A cutover returns before the source's grant is retired, and the next plan counts that grant.
     wait_until("host-2 holds no grant", || operator.get("/v1/hosts/host-2")["vm_count"] == 0);
 
+    operator.run("host uncordon host-0 host-1 host-2").expect(0, "uncordoned");
     cluster.kill_node("host-3").unwrap();
     wait_until("host-3 is silent", || operator.get("/v1/hosts/host-3")["state"] == "silent");
     operator.run("host evacuate host-3").expect(1, "--cold");
