@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::lease::{LeaseCommand, Member};
 use crate::lineage::{Era, Proof};
-use crate::state::{AuditNote, BulkEdit, Decision, NodeCertificate, Quota, Token, UploadChunk, UploadId, VmEdit, VmSpec};
+use crate::state::{
+    AuditNote, BulkEdit, Decision, NodeCertificate, Quota, Token, UploadChunk, UploadId, VmEdit, VmSpec,
+};
 use crate::{Epoch, HostIndex, Revision, SessionId, Term, released};
 
 /// Selects the rules by which entries are applied, so that replicas of different releases compute the same state.

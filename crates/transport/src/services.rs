@@ -40,3 +40,11 @@ pub const STORE: Service = Service {
     max_client_message_bytes: LARGE_MESSAGE_BYTES,
     max_server_message_bytes: LARGE_MESSAGE_BYTES,
 };
+
+/// From a store node to an agent: questions about its VMs.
+pub const HOST_QUERY: Service = Service {
+    name: "epochwall/host-query/1",
+    client_roles: &[Role::Store],
+    max_client_message_bytes: 1 << 10,
+    max_server_message_bytes: 16 << 20,
+};

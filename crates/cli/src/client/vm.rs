@@ -116,7 +116,8 @@ pub struct SpecArgs {
 impl SpecArgs {
     fn apply_to(mut self, mut spec: VmSpec) -> Result<VmSpec> {
         spec.policies = self.policies.take().unwrap_or(spec.policies);
-        spec.operator_policies = self.operator_policies.take().or(spec.operator_policies);
+        // An omitted list keeps its value, and an orchestrator token may not send one.
+        spec.operator_policies = self.operator_policies.take();
         for id in &self.remove_nics {
             let nics = spec.additional_nics.get_or_insert_default();
             ensure!(nics.iter().any(|nic| nic.id == *id), "--remove-nics {id}: the VM has no such additional NIC");
