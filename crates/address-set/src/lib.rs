@@ -4,9 +4,12 @@ mod encoding;
 mod lineage;
 mod node;
 mod range;
+mod search;
 mod set;
 mod tree;
 
 pub use encoding::DecodeError;
 pub use lineage::Lineage;
+pub use range::Address;
+pub use search::{MAX_QUERIES, find_members};
 pub use set::{AddressDelta, AddressSet};

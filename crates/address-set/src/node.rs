@@ -117,6 +117,16 @@ impl<A: Address> Branch<A> {
 }
 
 impl<A: Address> Node<A> {
+    #[inline(always)]
+    pub fn as_leaf(&self) -> Option<&Leaf<A>> {
+        if let Self::Leaf(leaf) = self { Some(leaf) } else { None }
+    }
+
+    #[inline(always)]
+    pub fn as_branch(&self) -> Option<&Branch<A>> {
+        if let Self::Branch(branch) = self { Some(branch) } else { None }
+    }
+
     pub fn get_first_range(&self) -> Range<A> {
         match self {
             Self::Leaf(leaf) => leaf.get_range(0),
@@ -137,17 +147,6 @@ impl<A: Address> Node<A> {
             Self::Branch(branch) => {
                 let index = branch.find_last_child(address);
                 branch.is_covered_before(index, address) || branch.children[index].node.contains_address(address)
-            }
-        }
-    }
-
-    pub fn get_size_bytes(&self) -> usize {
-        // The reference counts take one unit of alignment.
-        match self {
-            Self::Leaf(_) => align_of::<Leaf<A>>() + size_of::<Leaf<A>>(),
-            Self::Branch(branch) => {
-                let children = branch.children.iter().map(|child| child.node.get_size_bytes());
-                align_of::<Branch<A>>() + size_of::<Branch<A>>() + children.sum::<usize>()
             }
         }
     }

@@ -5,12 +5,18 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::IpNet;
 
+use crate::AddressSet;
+use crate::tree::Tree;
+
 /// An IPv4 (`u32`) or IPv6 (`u128`) address in host order.
 pub trait Address: Copy + Ord + Into<u128> + TryFrom<u128> + 'static {
     const BITS: u8;
     const MAX: Self;
 
     fn to_ip_address(self) -> IpAddr;
+
+    #[doc(hidden)]
+    fn get_tree(set: &AddressSet) -> &Tree<Self>;
 }
 
 impl Address for u32 {
@@ -20,6 +26,11 @@ impl Address for u32 {
     fn to_ip_address(self) -> IpAddr {
         Ipv4Addr::from_bits(self).into()
     }
+
+    #[inline(always)]
+    fn get_tree(set: &AddressSet) -> &Tree<Self> {
+        &set.ipv4
+    }
 }
 
 impl Address for u128 {
@@ -28,6 +39,11 @@ impl Address for u128 {
 
     fn to_ip_address(self) -> IpAddr {
         Ipv6Addr::from_bits(self).into()
+    }
+
+    #[inline(always)]
+    fn get_tree(set: &AddressSet) -> &Tree<Self> {
+        &set.ipv6
     }
 }
 

@@ -10,6 +10,8 @@ use crate::Lineage;
 use crate::range::{Address, Range};
 use crate::tree::Tree;
 
+const MAX_DEBUG_PREFIXES: usize = 32;
+
 /// An immutable set of IPv4 and IPv6 prefixes, which may be nested. Clones and versions share their memory.
 ///
 /// Every method ignores the host bits of a prefix.
@@ -129,9 +131,9 @@ impl AddressSet {
         self.lineage.iter_deltas_since(id)
     }
 
-    /// Includes the memory that is shared with other versions. It visits every branch of the set.
+    /// Estimates the memory, with what other versions share, in O(1). Equal sets have equal estimates.
     pub fn get_size_bytes(&self) -> usize {
-        size_of::<Self>() + self.ipv4.get_size_bytes() + self.ipv6.get_size_bytes()
+        size_of::<Self>() + self.ipv4.estimate_size_bytes() + self.ipv6.estimate_size_bytes()
     }
 }
 
@@ -158,6 +160,8 @@ impl Eq for AddressSet {}
 
 impl fmt::Debug for AddressSet {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_set().entries(self.iter()).finish()
+        let mut list = formatter.debug_set();
+        list.entries(self.iter().take(MAX_DEBUG_PREFIXES));
+        if self.len() > MAX_DEBUG_PREFIXES { list.finish_non_exhaustive() } else { list.finish() }
     }
 }

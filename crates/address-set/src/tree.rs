@@ -7,9 +7,9 @@ use crate::range::{Address, Range};
 const MIN_FILL_DIVISOR: usize = 2;
 
 #[derive(Clone)]
-pub(crate) struct Tree<A> {
-    pub root: Option<Node<A>>,
-    pub range_count: usize,
+pub struct Tree<A> {
+    pub(crate) root: Option<Node<A>>,
+    pub(crate) range_count: usize,
 }
 
 impl<A> Default for Tree<A> {
@@ -20,19 +20,19 @@ impl<A> Default for Tree<A> {
 
 impl<A: Address> Tree<A> {
     /// `ranges` are sorted and have no duplicates.
-    pub fn new(ranges: &[Range<A>]) -> Self {
+    pub(crate) fn new(ranges: &[Range<A>]) -> Self {
         Self { root: create_root(create_leaves(ranges)), range_count: ranges.len() }
     }
 
-    pub fn contains_range(&self, range: Range<A>) -> bool {
+    pub(crate) fn contains_range(&self, range: Range<A>) -> bool {
         self.root.as_ref().is_some_and(|root| root.contains_range(range))
     }
 
-    pub fn contains_address(&self, address: A) -> bool {
+    pub(crate) fn contains_address(&self, address: A) -> bool {
         self.root.as_ref().is_some_and(|root| root.contains_address(address))
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Range<A>> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = Range<A>> {
         let mut stack: Vec<_> = self.root.iter().collect();
         let leaves = std::iter::from_fn(move || {
             loop {
@@ -46,7 +46,7 @@ impl<A: Address> Tree<A> {
     }
 
     /// `removed` are members and `added` are not. Both are sorted and have no duplicates.
-    pub fn apply_changes(&self, removed: &[Range<A>], added: &[Range<A>]) -> Self {
+    pub(crate) fn apply_changes(&self, removed: &[Range<A>], added: &[Range<A>]) -> Self {
         match &self.root {
             _ if removed.is_empty() && added.is_empty() => self.clone(),
             None => Self::new(added),
@@ -57,8 +57,12 @@ impl<A: Address> Tree<A> {
         }
     }
 
-    pub fn get_size_bytes(&self) -> usize {
-        self.root.as_ref().map_or(0, Node::get_size_bytes)
+    /// Assumes nodes that are three quarters full. A node's reference counts take one unit of its alignment.
+    pub(crate) fn estimate_size_bytes(&self) -> usize {
+        let leaf_count = self.range_count.div_ceil(LEAF_CAPACITY * 3 / 4);
+        let branch_count = leaf_count / (BRANCH_CAPACITY * 3 / 4 - 1);
+        leaf_count * (align_of::<Leaf<A>>() + size_of::<Leaf<A>>())
+            + branch_count * (align_of::<Branch<A>>() + size_of::<Branch<A>>())
     }
 }
 

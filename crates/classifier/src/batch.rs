@@ -7,13 +7,14 @@ use fearless_simd::{prelude::*, u64x8};
 use crate::entry::{ACTION_SHIFT, CONTESTED_MASK, IS_CONTESTED};
 use crate::key::PacketKey;
 use crate::lanes::LANE_COUNT;
-use crate::outcome::{OUTCOME_MASK, Outcome};
+use crate::outcome::Outcome;
 
 pub(crate) const BATCH_SIZE: usize = 64;
 pub(crate) const BATCH_VECTORS: usize = BATCH_SIZE / LANE_COUNT;
 
 /// Until a lookup finishes, a miss may have a block number in its token, so this and every higher outcome is one.
-const FIRST_MISS: u64 = OUTCOME_MASK;
+/// A match has zeros in bits 32-39.
+const FIRST_MISS: u64 = 0xffff_ff01 << 32;
 
 /// Those past the batch's packet count have arbitrary values.
 pub(crate) type Keys<const W: usize> = [PacketKey<W>; BATCH_SIZE];

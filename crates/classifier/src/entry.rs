@@ -8,7 +8,7 @@
 //! | 22-23 | the action |
 //! | 24-31, 40-63 | the low byte and the high bytes of the priority |
 
-use epochwall_policy::{Direction, PrefixBits, RuleFields};
+use epochwall_policy::{Direction, PrefixBits, Reference, RuleFields};
 use fearless_simd::{mask32x16, prelude::*, u16x32, u32x16};
 
 use crate::key::{Field, PacketKey, count_bits_after, pack_ports, split_addresses};
@@ -162,15 +162,24 @@ impl<const W: usize> Entry<W> {
         ])
     }
 
+    /// `references` are those of the rule's source and destination.
     #[inline]
-    pub fn compute_fingerprint(&self, direction: Direction) -> u64 {
+    pub fn compute_fingerprint(&self, direction: Direction, references: [Option<&Reference>; 2]) -> u64 {
+        let mix_word = |hash: u64, word: u64| {
+            let product = u128::from(hash ^ word) * 0x9e37_79b9_7f4a_7c15;
+            product as u64 ^ (product >> 64) as u64
+        };
         let ports = [self.first_ports, self.last_ports];
         let pairs = self.addresses.as_chunks().0.iter().chain([&ports]);
         let words = pairs.map(|&[low, high]| u64::from(low) | u64::from(high) << 32).chain([self.attributes]);
-        words.fold(0x243f_6a88_85a3_08d3 << direction as u32, |hash, word| {
-            let product = u128::from(hash ^ word) * 0x9e37_79b9_7f4a_7c15;
-            product as u64 ^ (product >> 64) as u64
-        })
+        let mut hash = words.fold(0x243f_6a88_85a3_08d3 << direction as u32, mix_word);
+        for (address_index, reference) in (0..).zip(references) {
+            if let Some(reference) = reference {
+                let kind = 2 * address_index + u64::from(matches!(reference, Reference::Group(_)));
+                hash = reference.get_id().as_str().bytes().map(u64::from).fold(mix_word(hash, kind), mix_word);
+            }
+        }
+        hash
     }
 
     /// Returns the bits of address word number `word` that the rule fixes.

@@ -3,15 +3,18 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use epochwall_policy::{Direction, PacketHeader, Rule, RuleDelta, RuleFields, RuleSet};
+use epochwall_address_set::Lineage;
+use epochwall_policy::{
+    Action, Direction, PacketHeader, Reference, ReferenceTable, Rule, RuleDelta, RuleFields, RuleSet,
+};
 use fearless_simd::{Level, dispatch};
 
 use crate::build::build_part;
 use crate::entry::Entry;
 use crate::key::{Ipv4Key, Ipv6Key, Key};
-use crate::lineage::Lineage;
-use crate::outcome::{Outcome, TOKEN_EGRESS, TOKEN_IPV6};
+use crate::outcome::{Outcome, TOKEN_EGRESS, TOKEN_IPV6, TOKEN_SET_RULE, decode_position};
 use crate::part::Part;
+use crate::set_rules::{ReferenceUse, SetRules, get_rule_fields};
 
 /// The parts of one address family, indexed by [`Direction`]. A part without rules is absent.
 pub(crate) type PartPair<const W: usize> = [Option<Arc<Part<W>>>; 2];
@@ -21,7 +24,9 @@ pub(crate) type PartPair<const W: usize> = [Option<Arc<Part<W>>>; 2];
 pub struct PolicyIndex {
     pub(crate) ipv4: PartPair<2>,
     pub(crate) ipv6: PartPair<8>,
-    lineage: Lineage,
+    pub(crate) set_rules: SetRules,
+    pass_count: usize,
+    lineage: Lineage<RuleDelta>,
 }
 
 /// The entries of a rule set, indexed by [`Direction`]. A rule without addresses is in both families.
@@ -29,6 +34,8 @@ pub struct PolicyIndex {
 struct SplitRules {
     ipv4: [Vec<Entry<2>>; 2],
     ipv6: [Vec<Entry<8>>; 2],
+    set_rules: [Vec<RuleFields>; 2],
+    pass_count: usize,
 }
 
 impl SplitRules {
@@ -36,6 +43,11 @@ impl SplitRules {
         let mut split = Self::default();
         // The selected instruction set has single instructions for variable shifts and bit counts.
         dispatch!(Level::new(), _ => rules.visit_fields(#[inline(always)] |rule| {
+            split.pass_count += usize::from(rule.action == Action::Pass);
+            if rule.has_reference() {
+                std::hint::cold_path();
+                return split.set_rules[rule.direction as usize].push(*rule);
+            }
             if let Some(entry) = Entry::from_rule(rule) {
                 split.ipv4[rule.direction as usize].push(entry);
             }
@@ -53,6 +65,8 @@ impl PolicyIndex {
         Self {
             ipv4: split.ipv4.map(|entries| build_part(entries).map(Arc::new)),
             ipv6: split.ipv6.map(|entries| build_part(entries).map(Arc::new)),
+            set_rules: SetRules::build(rules.get_references().clone(), split.set_rules),
+            pass_count: split.pass_count,
             lineage: Lineage::start(),
         }
     }
@@ -71,19 +85,36 @@ impl PolicyIndex {
         Some(Self {
             ipv4: patch_parts(&self.ipv4, &removed.ipv4, &added.ipv4)?,
             ipv6: patch_parts(&self.ipv6, &removed.ipv6, &added.ipv6)?,
-            lineage: self.lineage.append(delta),
+            set_rules: self.set_rules.apply_delta(delta)?,
+            pass_count: (self.pass_count + added.pass_count).checked_sub(removed.pass_count)?,
+            lineage: self.lineage.append(delta, delta.removed.len() + delta.added.len()),
         })
     }
 
     /// Returns a number that only this index and its clones have in this process.
     #[inline]
     pub fn get_id(&self) -> u64 {
-        self.lineage.id
+        self.lineage.get_id()
     }
 
     /// Returns the deltas from the index with `id` to `self`, oldest first, if they are few and small.
     pub fn iter_deltas_since(&self, id: u64) -> Option<impl Iterator<Item = &RuleDelta>> {
         self.lineage.iter_deltas_since(id)
+    }
+
+    /// Returns the references that [`Self::classify_keys_with_sets`] needs sets for.
+    pub fn get_references(&self) -> &ReferenceTable {
+        &self.set_rules.references
+    }
+
+    /// Returns the distinct uses of `reference`; none if no rule has it.
+    pub fn iter_reference_uses(&self, reference: &Reference) -> impl Iterator<Item = ReferenceUse> {
+        self.set_rules.iter_uses(reference)
+    }
+
+    /// Whether a rule has the action `pass`.
+    pub fn has_pass(&self) -> bool {
+        self.pass_count > 0
     }
 
     /// Whether a full build would be notably faster or smaller. The index is correct either way.
@@ -95,6 +126,7 @@ impl PolicyIndex {
     /// Includes the memory that is shared with other versions.
     pub fn get_size_bytes(&self) -> usize {
         size_of::<Self>()
+            + self.set_rules.get_size_bytes()
             + self.ipv4.iter().flatten().map(|part| part.get_size_bytes()).sum::<usize>()
             + self.ipv6.iter().flatten().map(|part| part.get_size_bytes()).sum::<usize>()
     }
@@ -107,11 +139,11 @@ impl PolicyIndex {
         } else {
             self.ipv4[direction as usize].as_ref().map(|part| part.lookup_cost)
         };
-        cost.unwrap_or(0)
+        cost.unwrap_or(0) + self.set_rules.get_lookup_cost(direction, is_ipv6)
     }
 
     /// Classifies one packet; [`Self::classify_keys`] is several times faster per packet. A header whose addresses are of
-    /// different families matches nothing.
+    /// different families matches nothing, and every reference is empty.
     pub fn classify(&self, direction: Direction, header: &PacketHeader) -> Outcome {
         let PacketHeader { protocol, source_port, destination_port, .. } = *header;
         match (header.source, header.destination) {
@@ -138,10 +170,15 @@ impl PolicyIndex {
     /// When several matching rules have the best priority and action, a token may name any of them.
     pub fn get_fingerprint(&self, token: u32) -> Option<u64> {
         let direction = if token & TOKEN_EGRESS == 0 { Direction::Ingress } else { Direction::Egress };
-        Some(if token & TOKEN_IPV6 == 0 {
-            self.ipv4[direction as usize].as_ref()?.get_entry(token)?.compute_fingerprint(direction)
+        let is_ipv6 = token & TOKEN_IPV6 != 0;
+        if token & TOKEN_SET_RULE != 0 {
+            let (rule, references) = self.set_rules.get_rule(direction, decode_position(token).0)?;
+            return compute_fingerprints(rule, references)[usize::from(is_ipv6)];
+        }
+        Some(if is_ipv6 {
+            self.ipv6[direction as usize].as_ref()?.get_entry(token)?.compute_fingerprint(direction, [None; 2])
         } else {
-            self.ipv6[direction as usize].as_ref()?.get_entry(token)?.compute_fingerprint(direction)
+            self.ipv4[direction as usize].as_ref()?.get_entry(token)?.compute_fingerprint(direction, [None; 2])
         })
     }
 
@@ -154,12 +191,18 @@ impl PolicyIndex {
 
 /// Returns one fingerprint for each address family that `rule` can match.
 ///
-/// A fingerprint is a hash of everything in the rule but its id, so it is the same in every index that has the rule.
+/// A fingerprint is a hash of everything in the rule but its id and description, so it is the same in every index that has the rule.
 pub fn iter_fingerprints(rule: &Rule) -> impl Iterator<Item = u64> + use<> {
-    let rule = &RuleFields::from_rule(rule, &Default::default());
-    let ipv4 = Entry::<2>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction));
-    let ipv6 = Entry::<8>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction));
-    ipv4.into_iter().chain(ipv6)
+    let references = [rule.source_reference.as_ref(), rule.destination_reference.as_ref()];
+    compute_fingerprints(&get_rule_fields(rule), references).into_iter().flatten()
+}
+
+/// Returns the IPv4 and the IPv6 fingerprint.
+fn compute_fingerprints(rule: &RuleFields, references: [Option<&Reference>; 2]) -> [Option<u64>; 2] {
+    [
+        Entry::<2>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction, references)),
+        Entry::<8>::from_rule(rule).map(|entry| entry.compute_fingerprint(rule.direction, references)),
+    ]
 }
 
 fn patch_parts<const W: usize>(

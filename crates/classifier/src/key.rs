@@ -1,5 +1,7 @@
 //! The packet fields in the form that lookups read.
 
+use epochwall_address_set::Address;
+
 use crate::entry::{PROTOCOL_MASK, PROTOCOL_SHIFT, encode_protocol};
 use crate::lookup::Family;
 
@@ -46,6 +48,13 @@ impl<const W: usize> PacketKey<W> {
     #[inline]
     pub(crate) fn from_words(addresses: [u32; W], protocol: u8, ports: u32) -> Self {
         Self { addresses, ports, protocol: encode_protocol(protocol) ^ PROTOCOL_MASK }
+    }
+
+    /// `address_index` is 0 for the source and 1 for the destination. `A` is the address type of this family.
+    #[inline(always)]
+    pub(crate) fn get_address<A: Address>(&self, address_index: u8) -> A {
+        let words = self.addresses.as_chunks::<2>().0.iter().map(|pair| pair[usize::from(address_index % 2)]);
+        words.fold(0, |address, word| address << 32 | u128::from(word)).try_into().unwrap_or(A::MAX)
     }
 
     /// Words are numbered: the addresses, the ports, the protocol.

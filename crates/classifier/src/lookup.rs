@@ -6,6 +6,7 @@ use epochwall_policy::Direction;
 use fearless_simd::{Level, dispatch, prelude::*};
 
 use crate::batch::{BATCH_SIZE, Batch, Keys};
+use crate::bindings::BoundSets;
 use crate::entry::IS_CONTESTED_BY_TABLE;
 use crate::index::{PartPair, PolicyIndex};
 use crate::instruction_set::{InstructionSet, call_separately};
@@ -15,6 +16,7 @@ use crate::part::Part;
 use crate::probes::ProbeScratch;
 use crate::remainder::RemainderScratch;
 use crate::selection::Selection;
+use crate::set_rules::Row;
 
 /// At least this many consecutive lookups with one index and direction form a batch of their own.
 const MIN_RUN_LENGTH: usize = 8;
@@ -28,7 +30,7 @@ pub struct Lookup<'a, K> {
 }
 
 /// Writes the outcome of each lookup. Lookups may name different indexes, but consecutive lookups with the same index
-/// and direction are about twice as fast. Batches of 64 or more are fastest.
+/// and direction are about twice as fast. Batches of 64 or more are fastest. Every reference is empty.
 ///
 /// # Panics
 /// If `lookups` and `outcomes` differ in length.
@@ -45,6 +47,18 @@ impl PolicyIndex {
     #[inline]
     pub fn classify_keys<K: Key>(&self, direction: Direction, keys: &[K], outcomes: &mut [Outcome]) {
         K::classify(Level::new(), Request::Keys(self, direction, keys), outcomes);
+    }
+
+    /// [`Self::classify_keys`] in which references resolve to `sets`, which must be selected for [`Self::get_references`].
+    #[inline]
+    pub fn classify_keys_with_sets<K: Key>(
+        &self,
+        direction: Direction,
+        sets: BoundSets<'_>,
+        keys: &[K],
+        outcomes: &mut [Outcome],
+    ) {
+        classify_with_sets(Level::new(), self, direction, sets, keys, outcomes);
     }
 }
 
@@ -64,6 +78,33 @@ impl InstructionSet {
     ) {
         K::classify(self.level, Request::Keys(index, direction, keys), outcomes);
     }
+
+    /// [`PolicyIndex::classify_keys_with_sets`] with this instruction set instead of the fastest.
+    pub fn classify_keys_with_sets<K: Key>(
+        self,
+        index: &PolicyIndex,
+        direction: Direction,
+        sets: BoundSets<'_>,
+        keys: &[K],
+        outcomes: &mut [Outcome],
+    ) {
+        classify_with_sets(self.level, index, direction, sets, keys, outcomes);
+    }
+}
+
+#[inline(always)]
+fn classify_with_sets<K: Key>(
+    level: Level,
+    index: &PolicyIndex,
+    direction: Direction,
+    sets: BoundSets<'_>,
+    keys: &[K],
+    outcomes: &mut [Outcome],
+) {
+    K::classify(level, Request::Keys(index, direction, keys), outcomes);
+    if index.set_rules.has_rules(direction) {
+        K::search_set_rules(level, index, direction, sets, keys, outcomes);
+    }
 }
 
 /// The packets of one call.
@@ -77,6 +118,16 @@ pub enum Request<'a, K> {
 pub trait Family: Sized {
     #[doc(hidden)]
     fn classify(level: Level, request: Request<'_, Self>, outcomes: &mut [Outcome]);
+
+    #[doc(hidden)]
+    fn search_set_rules(
+        level: Level,
+        index: &PolicyIndex,
+        direction: Direction,
+        sets: BoundSets<'_>,
+        keys: &[Self],
+        outcomes: &mut [Outcome],
+    );
 }
 
 impl Family for Ipv4Key {
@@ -86,6 +137,19 @@ impl Family for Ipv4Key {
             dispatch!(level, simd => stages.classify(simd, ipv4_batch, request, outcomes, |index| &index.ipv4, 0));
         });
     }
+
+    fn search_set_rules(
+        level: Level,
+        index: &PolicyIndex,
+        direction: Direction,
+        sets: BoundSets<'_>,
+        keys: &[Self],
+        outcomes: &mut [Outcome],
+    ) {
+        SCRATCH.with_borrow_mut(|scratch| {
+            dispatch!(level, simd => index.set_rules.search::<_, u32, _>(simd, direction, keys, outcomes, &mut scratch.rows, sets));
+        });
+    }
 }
 
 impl Family for Ipv6Key {
@@ -93,6 +157,19 @@ impl Family for Ipv6Key {
         SCRATCH.with_borrow_mut(|scratch| {
             let Scratch { ipv6_batch, stages, .. } = &mut **scratch;
             dispatch!(level, simd => stages.classify(simd, ipv6_batch, request, outcomes, |index| &index.ipv6, TOKEN_IPV6));
+        });
+    }
+
+    fn search_set_rules(
+        level: Level,
+        index: &PolicyIndex,
+        direction: Direction,
+        sets: BoundSets<'_>,
+        keys: &[Self],
+        outcomes: &mut [Outcome],
+    ) {
+        SCRATCH.with_borrow_mut(|scratch| {
+            dispatch!(level, simd => index.set_rules.search::<_, u128, _>(simd, direction, keys, outcomes, &mut scratch.rows, sets));
         });
     }
 }
@@ -143,6 +220,7 @@ struct Scratch {
     ipv4_batch: (Keys<2>, [Selection<2>; 2]),
     ipv6_batch: (Keys<8>, [Selection<8>; 2]),
     stages: Stages,
+    rows: [Row; BATCH_SIZE],
 }
 
 struct Stages {
@@ -155,6 +233,7 @@ thread_local! {
         ipv4_batch: ([PacketKey::ZERO; _], [Selection::EMPTY; _]),
         ipv6_batch: ([PacketKey::ZERO; _], [Selection::EMPTY; _]),
         stages: Stages { probes: ProbeScratch::new(), remainder: RemainderScratch::new() },
+        rows: [Row::EMPTY; _],
     }));
 }
 

@@ -15,6 +15,10 @@ pub(crate) const TOKEN_REMAINDER: u32 = 1 << 19;
 pub(crate) const TOKEN_EGRESS: u32 = IS_CONTESTED_BY_TABLE as u32;
 /// Token bit 21: the part is for IPv6. Until a lookup finishes, this bit holds [`IS_CONTESTED`].
 pub(crate) const TOKEN_IPV6: u32 = IS_CONTESTED as u32;
+/// Token bit 22: the rule has a reference, and bits 0-15 are its position among such rules.
+pub(crate) const TOKEN_SET_RULE: u32 = 1 << ACTION_SHIFT;
+/// Where an outcome keeps [`TOKEN_SET_RULE`].
+const IS_SET_RULE: u64 = 1 << 32;
 
 /// Returns token bits 0-15, the number of the rule's block, and bits 16-18, its lane.
 #[inline(always)]
@@ -30,8 +34,8 @@ pub(crate) fn decode_position(token: u32) -> (usize, usize) {
 
 /// The best matching rule of one policy, or no match (the default).
 ///
-/// The priority is above the action and the token, so the lowest value wins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// The priority is above the action and the token, so the lowest value wins until the rules with references are searched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outcome(pub(crate) u64);
 
 impl Outcome {
@@ -42,10 +46,21 @@ impl Outcome {
         Self(attributes & OUTCOME_MASK | u64::from(token))
     }
 
+    #[inline(always)]
+    pub(crate) fn from_set_rule(precedence: u64, token: u32) -> Self {
+        Self(precedence | IS_SET_RULE | u64::from(token))
+    }
+
+    /// Whether there is no match, or a rule with `precedence` precedes it.
+    #[inline(always)]
+    pub(crate) fn is_overridden_by(self, precedence: u64) -> bool {
+        self.0 & !IS_SET_RULE > precedence | u64::from(TOKEN_SET_RULE - 1)
+    }
+
     /// Returns `None` if no rule matched.
     #[inline]
     pub fn get_action(self) -> Option<Action> {
-        Action::TERMINAL.get((self.0 >> ACTION_SHIFT) as usize & 0b11).copied()
+        (self != Self::NO_MATCH).then_some(Action::ALL[(self.0 >> ACTION_SHIFT) as usize & 0b11])
     }
 
     #[inline]
@@ -56,7 +71,8 @@ impl Outcome {
     /// Returns the argument for [`crate::PolicyIndex::get_fingerprint`] on the index that was searched.
     #[inline]
     pub fn get_token(self) -> Option<u32> {
-        (self != Self::NO_MATCH).then_some(self.0 as u32 & ((1 << ACTION_SHIFT) - 1))
+        let set_rule_bit = u32::from(self.0 & IS_SET_RULE != 0) * TOKEN_SET_RULE;
+        (self != Self::NO_MATCH).then_some(self.0 as u32 & (TOKEN_SET_RULE - 1) | set_rule_bit)
     }
 }
 

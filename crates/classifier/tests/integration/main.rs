@@ -5,3 +5,4 @@ mod bursts;
 mod deltas;
 mod hostile;
 mod reference;
+mod sets;
