@@ -86,6 +86,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         version: 1,
         identity: Arc::default(),
         policies,
+        tiers: Default::default(),
+        sets: Default::default(),
         connections: datapath.create_connection_table(),
     };
     let gates = [create_gate("a", vec![(Id::new("p").unwrap(), allow_all.clone())]), create_gate("d", Vec::new())];

@@ -107,6 +107,15 @@ impl Core {
         let Gate { epoch, version, identity, policies } = gate;
         let policies = policies.into_iter().map(|(id, index)| (id, index.0)).collect();
         self.saved_tables.wait_for_restore(&vm);
-        epochwall_datapath::Gate { connections: self.tables[&vm].clone(), vm, epoch, version, identity, policies }
+        epochwall_datapath::Gate {
+            connections: self.tables[&vm].clone(),
+            vm,
+            epoch,
+            version,
+            identity,
+            policies,
+            tiers: Default::default(),
+            sets: Default::default(),
+        }
     }
 }

@@ -176,7 +176,16 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         for (boot_id, epoch, expected_count) in [("boot", 7, 2), ("boot", 8, 0), ("other", 7, 0)] {
             let (vm, identity, connections) = ("vm".parse().unwrap(), Arc::default(), create_table());
-            let gates = [Gate { vm, epoch: 7, version: 1, identity, policies: Default::default(), connections }];
+            let gates = [Gate {
+                vm,
+                epoch: 7,
+                version: 1,
+                identity,
+                policies: Default::default(),
+                tiers: Default::default(),
+                sets: Default::default(),
+                connections,
+            }];
             gates[0].connections.import(&create_chunk(1)).unwrap();
             let writer = TableWriter::start(directory.path(), "boot", &gates).unwrap();
             gates[0].connections.import(&create_chunk(2)).unwrap();

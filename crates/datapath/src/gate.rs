@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use epochwall_classifier::PolicyIndex;
-use epochwall_policy::{Id, VmIdentity};
+use epochwall_classifier::{PolicyIndex, SetBindings};
+use epochwall_policy::{Id, Tier, VmIdentity};
 
 use crate::ConnectionTable;
 
@@ -16,7 +16,30 @@ pub struct Gate {
     pub identity: Arc<VmIdentity>,
     /// In evaluation order. Connections are searched again only in indexes that have changed.
     pub policies: Vec<(Id, Arc<PolicyIndex>)>,
+    pub tiers: Tiers,
+    /// A set for each reference of `policies`. If one is missing, the gate drops every frame as if it were closed.
+    /// Connections are searched again only for the members that [`epochwall_address_set::AddressSet::apply_delta`] has
+    /// changed, or for all if a set is replaced in another way.
+    pub sets: SetBindings,
     pub connections: Arc<ConnectionTable>,
+}
+
+/// Divides [`Gate::policies`] into the fleet's, the operator's and the tenant's, in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tiers {
+    pub fleet_count: usize,
+    pub operator_count: usize,
+}
+
+impl Tiers {
+    /// `position` is an index of [`Gate::policies`].
+    pub fn get_tier(self, position: usize) -> Tier {
+        match position.checked_sub(self.fleet_count) {
+            None => Tier::Fleet,
+            Some(position) if position < self.operator_count => Tier::Operator,
+            Some(_) => Tier::Tenant,
+        }
+    }
 }
 
 /// A change of one policy in an open gate.

@@ -64,6 +64,13 @@ impl RuleHits {
         }
     }
 
+    /// Adds the counts of the same policy in another tier.
+    pub fn merge(mut self, mut other: Self) -> Self {
+        other.flush_counts();
+        other.totals.into_iter().for_each(|(fingerprint, count)| *self.totals.entry(fingerprint).or_default() += count);
+        self
+    }
+
     /// Returns the rules that have hits. Rules that differ only in their ids each get the count of all of them.
     pub fn resolve_rules(mut self, rules: &RuleSet) -> Vec<(Id, u64)> {
         self.flush_counts();

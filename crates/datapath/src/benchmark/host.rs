@@ -58,6 +58,8 @@ impl<'a> Host<'a> {
                 version: 1,
                 identity: vm.identity.clone(),
                 policies: policies.map(|policy| (policy.id.clone(), policy.index.clone())).collect(),
+                tiers: Default::default(),
+                sets: Default::default(),
                 connections: datapath.create_connection_table(),
             }
         };

@@ -7,6 +7,7 @@ mod first_packets;
 mod fragments;
 mod link_history;
 mod policies;
+mod set_versions;
 mod tracking;
 
 use std::collections::BTreeMap;
@@ -111,7 +112,10 @@ impl VmState {
             return;
         };
         let context = Context { gate, direction, port_kind, nic, addresses: AddressCheck::new(identity), now };
-        *frame_limit = self.policies.adopt_gate(gate, &mut self.connections);
+        let Some(batch_limit) = self.policies.adopt_gate(gate, &mut self.connections) else {
+            return verdicts.fill(Verdict::Drop(DropReason::GateClosed));
+        };
+        *frame_limit = batch_limit;
         self.revocation_budget = self.policies.get_search_limit();
         verdicts.truncate(*frame_limit);
         let frames = &batch.frames[..verdicts.len()];

@@ -1,9 +1,13 @@
 //! Searches a VM's policies in order, and knows which changes can have revoked a connection since it was judged.
 //!
 //! An allowed entry records a generation and a policy position. In that generation the policy at that position allowed
-//! its first packet, and no `deny` or `allow-stateless` rule of an earlier policy matched it. An earlier `allow` rule
-//! may have matched, which gives the same verdict. Only two kinds of change can end that: adding a matching `deny` or
-//! `allow-stateless` rule at or before the position, and removing a matching `allow` rule at it.
+//! its first packet, and a search without the `allow` rules of earlier policies reached that position. An earlier
+//! `allow` rule may have matched, which gives the same verdict. Only these changes can end that:
+//!
+//! - adding a matching rule other than `allow`, or removing a matching `pass`, at or before the position;
+//! - removing a matching `allow` rule at it.
+//!
+//! Adding or removing a member of a set counts as adding or removing each rule that names the set, for that member.
 //!
 //! A small change marks the entries that it matches. Any other change makes every entry of its positions stale. The
 //! next packet of a marked or stale entry has the policies searched again.
@@ -11,16 +15,17 @@
 use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
-use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Outcome};
-use epochwall_policy::{Action, Direction, Id, Rule};
+use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Outcome, PolicyIndex, SetPositions};
+use epochwall_policy::{Action, Direction, Id, Rule, Tier};
 
 use super::BATCH_SIZE;
 use super::first_packets::{FirstPackets, MAX_SCANNED_LINES};
-use crate::Gate;
+use super::set_versions::{ChangedSet, SetVersions};
 use crate::connections::{ConnectionStore, Entry};
 use crate::flow::FlowKey;
 use crate::mask::{iter_bits, select_bits};
 use crate::rule_hits::RuleHits;
+use crate::{Gate, Tiers};
 
 /// The policy position of a packet that no rule matches, and of an entry that is not allowed or is marked.
 const NO_POLICY: u8 = u8::MAX;
@@ -74,10 +79,18 @@ impl<'a> Query<'a> {
     }
 }
 
+/// The position of a policy and the token of its `pass` rule that a packet matched.
+pub(super) type PassHit = (u8, u32);
+
 struct PolicyState {
     id: Id,
     index_id: u64,
-    /// The last generation that may have added a `deny` or `allow-stateless` rule here without marking its entries.
+    tier: Tier,
+    has_pass: bool,
+    /// Of the index's references in the gate's sets.
+    set_positions: SetPositions,
+    /// The last generation in which this policy may have started to deny or to divert packets that it or a later one
+    /// allowed, without marking their entries.
     denied_at: u32,
     /// The last generation that may have removed an `allow` rule here without marking its entries.
     removed_at: u32,
@@ -86,12 +99,16 @@ struct PolicyState {
     hits: RuleHits,
 }
 
-/// The policy list under which a VM's last batch was judged. A generation is a local number for one such list, so
-/// every rule version has its own.
+/// The policies and sets under which a VM's last batch was judged. A generation is a local number for one such list, so
+/// every version has its own.
 #[derive(Default)]
 pub(crate) struct PolicyTracker {
     generation: u32,
     policies: Vec<PolicyState>,
+    tiers: Tiers,
+    sets: SetVersions,
+    /// Whether the gate has a set for every reference.
+    has_all_sets: bool,
     /// Has a row for every judged entry.
     first_packets: FirstPackets,
     /// The most packets that the policies classify within [`MAX_BATCH_NANOSECONDS`], whatever the packets are.
@@ -99,15 +116,18 @@ pub(crate) struct PolicyTracker {
 }
 
 impl PolicyTracker {
-    /// Starts a new generation if `gate` has other indexes than the last batch had. Returns the longest batch to
-    /// filter.
+    /// Starts a new generation if `gate` has other indexes or sets than the last batch had. Returns the longest batch to
+    /// filter, or `None` if the gate lacks a set.
     #[inline]
-    pub(super) fn adopt_gate(&mut self, gate: &Gate, connections: &mut ConnectionStore) -> usize {
+    pub(super) fn adopt_gate(&mut self, gate: &Gate, connections: &mut ConnectionStore) -> Option<usize> {
         let adopted = self.policies.iter().map(|state| (state.index_id, &state.id));
-        if self.generation == 0 || !adopted.eq(gate.policies.iter().map(|(id, index)| (index.get_id(), id))) {
+        if self.generation == 0
+            || (self.tiers, self.sets.bindings_id) != (gate.tiers, gate.sets.get_id())
+            || !adopted.eq(gate.policies.iter().map(|(id, index)| (index.get_id(), id)))
+        {
             self.start_generation(gate, connections);
         }
-        self.search_limit.min(BATCH_SIZE)
+        self.has_all_sets.then_some(self.search_limit.min(BATCH_SIZE))
     }
 
     /// Returns how many entries one batch may check for revocation.
@@ -126,33 +146,43 @@ impl PolicyTracker {
         self.generation += 1;
         connections.restart_revocation_search();
         let (generation, mut previous) = (self.generation, std::mem::take(&mut self.policies));
-        let (mut line_budget, mut prefix_denied_at) = (MAX_SCANNED_LINES, 0);
+        let changed_sets = self.sets.adopt_bindings(&gate.sets);
+        let had_all_sets = std::mem::replace(&mut self.has_all_sets, true);
+        let mut marker =
+            EntryMarker { first_packets: &self.first_packets, connections, line_budget: MAX_SCANNED_LINES };
+        let (mut prefix_denied_at, mut is_pass_changed) = (0, false);
         for (position, (id, index)) in (0..).zip(&gate.policies) {
+            let (state, tier) = (previous.get(usize::from(position)), gate.tiers.get_tier(position.into()));
             let (mut denied_at, mut removed_at) = (generation, generation);
-            if let Some(state) = previous.get(usize::from(position))
-                && let Some(deltas) = index.iter_deltas_since(state.index_id)
-            {
-                (denied_at, removed_at) = (state.denied_at, state.removed_at);
-                let mut mark_entries =
-                    |rule, positions| self.mark_entries(connections, &rule, positions, &mut line_budget);
-                for delta in deltas {
-                    let mut denials = delta.added.iter().filter(|rule| rule.action != Action::Allow);
-                    if !denials.all(|rule| mark_entries(rule, position..=NO_POLICY)) {
-                        denied_at = generation;
-                    }
-                    let mut removals = delta.removed.iter().filter(|rule| rule.action == Action::Allow);
-                    if !removals.all(|rule| mark_entries(rule, position..=position)) {
-                        removed_at = generation;
-                    }
-                }
+            if let Some(state) = state.filter(|state| had_all_sets && state.tier == tier) {
+                let unmarked = marker.mark_changes(position, index, state.index_id, &changed_sets);
+                denied_at = if unmarked.has_denial || is_pass_changed { generation } else { state.denied_at };
+                removed_at = if unmarked.has_removal { generation } else { state.removed_at };
             }
+            // A packet that no longer passes reaches policies that were not searched for it.
+            is_pass_changed |= denied_at == generation && state.is_some_and(|state| state.has_pass);
             prefix_denied_at = denied_at.max(prefix_denied_at);
-            let valid_since = prefix_denied_at.max(removed_at);
-            let hits = previous.iter_mut().find(|state| state.id == *id).map(|state| std::mem::take(&mut state.hits));
-            let (id, index_id, mut hits) = (id.clone(), index.get_id(), hits.unwrap_or_default());
-            hits.adopt_index(index);
-            self.policies.push(PolicyState { id, index_id, denied_at, removed_at, valid_since, hits });
+            let set_positions = gate.sets.find_positions(index.get_references());
+            self.has_all_sets &= set_positions.is_some();
+            self.policies.push(PolicyState {
+                id: id.clone(),
+                index_id: index.get_id(),
+                tier,
+                has_pass: index.has_pass(),
+                set_positions: set_positions.unwrap_or_default(),
+                denied_at,
+                removed_at,
+                valid_since: prefix_denied_at.max(removed_at),
+                hits: RuleHits::default(),
+            });
         }
+        for (state, (_, index)) in self.policies.iter_mut().zip(&gate.policies) {
+            if let Some(position) = previous.iter().position(|other| other.id == state.id) {
+                state.hits = previous.remove(position).hits;
+            }
+            state.hits.adopt_index(index);
+        }
+        self.tiers = gate.tiers;
         let get_cost = |(direction, is_ipv6)| {
             gate.policies.iter().map(|(_, index)| index.get_lookup_cost(direction, is_ipv6)).sum()
         };
@@ -162,28 +192,6 @@ impl PolicyTracker {
             .map(get_cost)
             .fold(1, u32::max);
         self.search_limit = ((MAX_BATCH_NANOSECONDS / cost) as usize).clamp(1, MAX_SEARCH_LIMIT);
-    }
-
-    /// Marks the entries whose first packet matches `rule` and whose policy has one of `positions`. Returns false if
-    /// that would exceed `line_budget`.
-    fn mark_entries(
-        &self,
-        connections: &mut ConnectionStore,
-        rule: &Rule,
-        positions: RangeInclusive<u8>,
-        line_budget: &mut usize,
-    ) -> bool {
-        let Some(mut candidates) = self.first_packets.find_candidates(rule, line_budget) else { return false };
-        candidates.retain(|&mut index| index < connections.get_used_count());
-        candidates.iter().for_each(|&index| connections.prefetch_entry(index));
-        for index in candidates {
-            let entry = connections.get_mut(index);
-            let origin = entry.get_origin();
-            if positions.contains(&entry.policy_position) && rule.matches(origin, &entry.key.to_header(origin)) {
-                entry.policy_position = NO_POLICY;
-            }
-        }
-        true
     }
 
     #[inline(always)]
@@ -210,14 +218,16 @@ impl PolicyTracker {
         entry.policy_position = if action == Action::Allow { query.policy_position } else { NO_POLICY };
     }
 
-    /// Resolves at most [`BATCH_SIZE`] queries.
-    pub(super) fn classify(&self, gate: &Gate, queries: &mut [Query<'_>]) {
-        self.classify_family(gate, queries, false, |[source, destination], protocol, ports| {
+    /// Resolves at most [`BATCH_SIZE`] queries under the adopted gate. No result is `pass`.
+    pub(super) fn classify(&self, gate: &Gate, queries: &mut [Query<'_>]) -> Vec<PassHit> {
+        let mut passes = Vec::new();
+        self.classify_family(gate, queries, &mut passes, false, |[source, destination], protocol, ports| {
             Ipv4Key::new(source as u32, destination as u32, protocol, ports[0], ports[1])
         });
-        self.classify_family(gate, queries, true, |[source, destination], protocol, ports| {
+        self.classify_family(gate, queries, &mut passes, true, |[source, destination], protocol, ports| {
             Ipv6Key::new(source, destination, protocol, ports[0], ports[1])
         });
+        passes
     }
 
     #[inline(always)]
@@ -225,6 +235,7 @@ impl PolicyTracker {
         &self,
         gate: &Gate,
         queries: &mut [Query<'_>],
+        passes: &mut Vec<PassHit>,
         is_ipv6: bool,
         create_key: impl Fn([u128; 2], u8, [u16; 2]) -> K,
     ) {
@@ -238,12 +249,18 @@ impl PolicyTracker {
         }
         let egress = select_bits(queries, |query| query.direction == Direction::Egress);
         let has_previous_results = queries.iter().any(|query| query.generation != 0);
+        // These queries skip the rest of `passed_tier`.
+        let (mut passed, mut passed_tier) = (0, Tier::Fleet);
         for (position, (state, (_, index))) in (0..).zip(self.policies.iter().zip(&gate.policies)) {
-            if unresolved == 0 {
+            if state.tier != passed_tier {
+                unresolved |= std::mem::take(&mut passed);
+            }
+            if unresolved | passed == 0 {
                 return;
             }
             // The previous result tells that an earlier policy does not deny, and that the deciding policy allows.
-            let mut searched = if has_previous_results { 0 } else { unresolved };
+            // It does not tell whether a policy passes.
+            let mut searched = if has_previous_results && !state.has_pass { 0 } else { unresolved };
             for query_index in iter_bits(unresolved & !searched) {
                 let query = &queries[query_index];
                 let is_deciding = position == query.policy_position;
@@ -262,8 +279,20 @@ impl PolicyTracker {
                 let mut selected_keys = ArrayVec::<_, BATCH_SIZE>::new();
                 selected_keys.extend(iter_bits(selected).map(|query_index| keys[query_index]));
                 let mut outcomes = [Outcome::default(); BATCH_SIZE];
-                index.classify_keys(direction, &selected_keys, &mut outcomes[..selected_keys.len()]);
-                for (query_index, &outcome) in iter_bits(selected).zip(&outcomes) {
+                let (sets, outcomes) =
+                    (gate.sets.select_sets(&state.set_positions), &mut outcomes[..selected_keys.len()]);
+                index.classify_keys_with_sets(direction, sets, &selected_keys, outcomes);
+                if state.has_pass {
+                    for (query_index, outcome) in iter_bits(selected).zip(&mut *outcomes) {
+                        if outcome.get_action() == Some(Action::Pass) {
+                            passes.extend(std::mem::take(outcome).get_token().map(|token| (position, token)));
+                            passed |= 1 << query_index;
+                        }
+                    }
+                    unresolved &= !passed;
+                    passed_tier = state.tier;
+                }
+                for (query_index, &outcome) in iter_bits(selected).zip(&*outcomes) {
                     let (query, is_match) = (&mut queries[query_index], outcome != Outcome::default());
                     query.outcome = outcome;
                     query.policy_position = std::hint::select_unpredictable(is_match, position, query.policy_position);
@@ -271,17 +300,22 @@ impl PolicyTracker {
                 }
             }
         }
-        iter_bits(unresolved).for_each(|query_index| queries[query_index].policy_position = NO_POLICY);
+        iter_bits(unresolved | passed).for_each(|query_index| queries[query_index].policy_position = NO_POLICY);
     }
 
     #[inline(always)]
-    pub(super) fn count_hits(&mut self, gate: &Gate, queries: &[Query<'_>]) {
+    pub(super) fn count_hits(&mut self, gate: &Gate, queries: &[Query<'_>], passes: &[PassHit]) {
         for query in queries {
             if let Some(token) = query.outcome.get_token() {
-                let position = usize::from(query.policy_position);
-                self.policies[position].hits.add_hit(&gate.policies[position].1, token);
+                self.add_hit(gate, query.policy_position.into(), token);
             }
         }
+        passes.iter().for_each(|&(position, token)| self.add_hit(gate, position.into(), token));
+    }
+
+    #[inline(always)]
+    fn add_hit(&mut self, gate: &Gate, position: usize, token: u32) {
+        self.policies[position].hits.add_hit(&gate.policies[position].1, token);
     }
 
     /// Allocates what judging the entries of `connections` needs, so that the first packets after a migration do not.
@@ -290,6 +324,85 @@ impl PolicyTracker {
     }
 
     pub fn copy_hits(&self, policy: &Id) -> Option<RuleHits> {
-        self.policies.iter().find(|state| state.id == *policy).map(|state| state.hits.clone())
+        self.policies.iter().filter(|state| state.id == *policy).map(|state| state.hits.clone()).reduce(RuleHits::merge)
+    }
+}
+
+/// The kinds of change to one policy whose entries are not all marked.
+#[derive(Default)]
+struct UnmarkedChanges {
+    has_denial: bool,
+    has_removal: bool,
+}
+
+/// Marks the entries that one generation's changes may have revoked.
+struct EntryMarker<'a> {
+    first_packets: &'a FirstPackets,
+    connections: &'a mut ConnectionStore,
+    line_budget: usize,
+}
+
+impl EntryMarker<'_> {
+    /// Handles the changes to the policy at `position`: from the index with `previous_id` to `index`, and in its sets.
+    fn mark_changes(
+        &mut self,
+        position: u8,
+        index: &PolicyIndex,
+        previous_id: u64,
+        changed_sets: &[ChangedSet<'_>],
+    ) -> UnmarkedChanges {
+        let Some(deltas) = index.iter_deltas_since(previous_id) else {
+            return UnmarkedChanges { has_denial: true, has_removal: true };
+        };
+        let mut unmarked = UnmarkedChanges::default();
+        for delta in deltas {
+            delta.added.iter().for_each(|rule| self.mark_change(position, &rule, true, &mut unmarked));
+            delta.removed.iter().for_each(|rule| self.mark_change(position, &rule, false, &mut unmarked));
+        }
+        for changed in changed_sets {
+            for reference_use in index.iter_reference_uses(changed.reference) {
+                let Some(deltas) = changed.set.iter_deltas_since(changed.previous_id) else {
+                    unmarked.has_denial |= reference_use.action != Action::Allow;
+                    unmarked.has_removal |= reference_use.action == Action::Allow;
+                    continue;
+                };
+                for (members, is_added) in deltas.flat_map(|delta| [(&delta.added, true), (&delta.removed, false)]) {
+                    for &member in members {
+                        let rule = changed.create_member_rule(reference_use, member);
+                        self.mark_change(position, &rule, is_added, &mut unmarked);
+                    }
+                }
+            }
+        }
+        unmarked
+    }
+
+    fn mark_change(&mut self, position: u8, rule: &Rule, is_added: bool, unmarked: &mut UnmarkedChanges) {
+        let (is_unmarked, last_position) = match (rule.action, is_added) {
+            (Action::Allow, true) | (Action::Deny | Action::AllowStateless, false) => return,
+            (Action::Allow, false) => (&mut unmarked.has_removal, position),
+            (Action::Deny | Action::AllowStateless, true) | (Action::Pass, _) => (&mut unmarked.has_denial, NO_POLICY),
+        };
+        *is_unmarked = *is_unmarked || !self.mark_entries(rule, position..=last_position);
+    }
+
+    /// Marks the entries whose policy has one of `positions`, and whose first packet matches `rule` apart from its
+    /// references. Returns false if that would exceed the budget.
+    fn mark_entries(&mut self, rule: &Rule, positions: RangeInclusive<u8>) -> bool {
+        let Some(mut candidates) = self.first_packets.find_candidates(rule, &mut self.line_budget) else {
+            return false;
+        };
+        candidates.retain(|&mut index| index < self.connections.get_used_count());
+        candidates.iter().for_each(|&index| self.connections.prefetch_entry(index));
+        for index in candidates {
+            let entry = self.connections.get_mut(index);
+            let origin = entry.get_origin();
+            if positions.contains(&entry.policy_position)
+                && rule.matches_with(origin, &entry.key.to_header(origin), |_, _| true)
+            {
+                entry.policy_position = NO_POLICY;
+            }
+        }
+        true
     }
 }

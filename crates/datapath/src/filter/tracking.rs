@@ -98,8 +98,8 @@ impl VmState {
         let Context { gate, direction, now, .. } = *context;
         let mut queries = ArrayVec::<_, BATCH_SIZE>::new();
         queries.extend(iter_bits(selected).map(|index| Query::new(&packets[index].flow.key, direction)));
-        self.policies.classify(gate, &mut queries);
-        self.policies.count_hits(gate, &queries);
+        let passes = self.policies.classify(gate, &mut queries);
+        self.policies.count_hits(gate, &queries, &passes);
         for (index, query) in iter_bits(selected).zip(&queries) {
             let Packet { flow, hash, frame_index } = &packets[index];
             verdicts[usize::from(*frame_index)] = match query.get_action() {

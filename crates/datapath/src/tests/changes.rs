@@ -1,21 +1,10 @@
-use std::collections::HashMap;
-use std::sync::Arc;
-
-use epochwall_classifier::PolicyIndex;
 use epochwall_policy::Direction::{Egress, Ingress};
-use epochwall_policy::testing::RuleGenerator;
-use epochwall_policy::{
-    Action, Direction, Id, NicIdentity, PacketHeader, PortRange, Rule, RuleDelta, RuleSet, find_policy_match, protocol,
-};
-use rand::rngs::SmallRng;
-use rand::seq::{IndexedRandom, SliceRandom};
-use rand::{Rng, SeedableRng};
+use epochwall_policy::{Action, PortRange, Rule};
 
 use super::fixture::{TestVm, allow_port, create_id, create_rule};
-use super::frames::{FAMILIES, Packet, VM_MAC};
+use super::frames::{FAMILIES, Packet};
 use crate::DropReason::*;
 use crate::flow::tcp_flag::SYN;
-use crate::ports::synthetic::{SyntheticFlow, write_frame};
 use crate::verdict::Verdict;
 
 #[test]
@@ -99,106 +88,6 @@ fn a_broad_deny_of_higher_priority_beats_a_narrow_allow_in_every_order() {
             assert_eq!(verdict == Verdict::Forward, !order[..=position].contains(&1), "order {order:?}");
         }
     }
-}
-
-/// A connection table that classifies with the linear matcher on every packet. It has no timeouts and no limit.
-#[derive(Default)]
-struct ReferenceFilter {
-    policies: Vec<(Id, RuleSet)>,
-    /// The first packet of each connection, under both of its directions and headers.
-    connections: HashMap<(Direction, PacketHeader), SyntheticFlow>,
-}
-
-impl ReferenceFilter {
-    fn find_action(&self, direction: Direction, header: &PacketHeader) -> Option<Action> {
-        find_policy_match(self.policies.iter().map(|(id, rules)| (id, rules)), direction, header)
-            .map(|found| found.rule.action)
-    }
-
-    fn is_forwarded(&mut self, direction: Direction, header: PacketHeader) -> bool {
-        let own_action = self.find_action(direction, &header).filter(|&action| action != Action::Deny);
-        if let Some(flow) = self.connections.get(&(direction, header)) {
-            return match self.find_action(flow.origin, &flow.header) {
-                Some(Action::AllowStateless) => own_action.is_some(),
-                action => action == Some(Action::Allow),
-            };
-        }
-        if own_action == Some(Action::Allow) && !protocol::is_icmp(header.protocol) {
-            let flow = SyntheticFlow { origin: direction, header };
-            self.connections.extend(Direction::ALL.map(|direction| ((direction, flow.get_header(direction)), flow)));
-        }
-        own_action.is_some()
-    }
-}
-
-/// Covers the shortcuts that skip unchanged policies and unaffected connections: edits, reordering, attaching and detaching.
-#[test]
-fn after_each_random_change_batches_agree_with_a_reference_filter() {
-    let mut outcome_counts = HashMap::<_, u32>::new();
-    for seed in 0..60 {
-        let (mut generator, mut random) = (RuleGenerator::new(seed), SmallRng::seed_from_u64(seed));
-        let (mut vm, mut reference) = (TestVm::new(&[]), ReferenceFilter::default());
-        vm.set_identity(NicIdentity::default());
-        let pool = generator.generate_rules(60);
-        let flows: Vec<_> = std::iter::repeat_with(|| generator.generate_packet(&pool))
-            .map(|(origin, header)| SyntheticFlow { origin, header })
-            .filter(|flow| matches!(flow.header.protocol, protocol::TCP | protocol::UDP | protocol::SCTP))
-            .filter(|flow| {
-                [flow.header.source_port, flow.header.destination_port]
-                    .iter()
-                    .all(|port| ![67, 68, 546, 547].contains(port))
-            })
-            .take(150)
-            .collect();
-        let mut policies: Vec<(Id, RuleSet, Arc<PolicyIndex>)> = Vec::new();
-        for step in 0..100 {
-            let rules = RuleSet::from_rules(pool.choose_multiple(&mut random, 8).cloned().collect()).unwrap();
-            let policy = (create_id(&format!("policy-{step}")), rules.clone(), Arc::new(PolicyIndex::build(&rules)));
-            match (
-                random.random_range(0..if seed % 2 == 0 { 12 } else { 200 }),
-                random.random_range(0..=policies.len()),
-            ) {
-                (0, _) => policies.shuffle(&mut random),
-                (1 | 2, position) if position < policies.len() => drop(policies.remove(position)),
-                (3, position) if position < policies.len() => policies[position] = policy,
-                (6.., position) if position < policies.len() => {
-                    // Several deltas between two batches, sometimes more than the filter remembers.
-                    for _ in 0..[1, 1, 1, 2, 12][random.random_range(0..5)] {
-                        let (_, old_rules, index) = &mut policies[position];
-                        let rule = pool.choose(&mut random).unwrap();
-                        let (mut delta, changed) =
-                            (RuleDelta::default(), RuleSet::from_rules(vec![rule.clone()]).unwrap());
-                        *(if old_rules.get(rule.id.as_str()).is_some() {
-                            &mut delta.removed
-                        } else {
-                            &mut delta.added
-                        }) = changed;
-                        *old_rules = old_rules.apply_delta(&delta).unwrap();
-                        *index = Arc::new(index.apply_delta(&delta).unwrap_or_else(|| PolicyIndex::build(old_rules)));
-                    }
-                }
-                (_, position) => policies.insert(position, policy),
-            }
-            policies.truncate(5);
-            reference.policies = policies.iter().map(|(id, rules, _)| (id.clone(), rules.clone())).collect();
-            vm.gate.policies = policies.iter().map(|(id, _, index)| (id.clone(), index.clone())).collect();
-            vm.publish_gate();
-
-            let direction = Direction::ALL[random.random_range(0..2)];
-            let headers: Vec<_> = (0..random.random_range(0..=64))
-                .map(|_| flows.choose(&mut random).unwrap().get_header(direction))
-                .collect();
-            let mut frames = vec![Vec::new(); headers.len()];
-            frames.iter_mut().zip(&headers).for_each(|(frame, header)| write_frame(frame, VM_MAC, header, SYN));
-            let verdicts = vm.send_batch(direction, &frames.iter().map(Vec::as_slice).collect::<Vec<_>>());
-            for (header, verdict) in headers.into_iter().zip(verdicts) {
-                let expected = reference.is_forwarded(direction, header);
-                assert_eq!(verdict == Verdict::Forward, expected, "seed {seed}, step {step}, {header:?}");
-                *outcome_counts.entry(format!("{verdict:?}")).or_default() += 1;
-            }
-        }
-    }
-    assert!(outcome_counts.len() == 4 && outcome_counts.values().all(|&count| count > 1000), "{outcome_counts:?}");
 }
 
 #[test]

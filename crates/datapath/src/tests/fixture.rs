@@ -56,7 +56,16 @@ impl TestVm {
     pub fn with_config(rules: &[Rule], config: ConnectionConfig) -> Self {
         let ((publisher, mut readers), connections) = (Publisher::new(1), Arc::new(ConnectionTable::new(config)));
         let identity = Arc::new(create_identity().into());
-        let gate = Gate { vm: create_id("vm"), epoch: 1, version: 0, identity, policies: vec![], connections };
+        let gate = Gate {
+            vm: create_id("vm"),
+            epoch: 1,
+            version: 0,
+            identity,
+            policies: vec![],
+            tiers: Default::default(),
+            sets: Default::default(),
+            connections,
+        };
         let mut vm =
             Self { gate, port_kind: PortKind::Test, nic: None, pipeline: Pipeline::new(readers.remove(0)), publisher };
         vm.set_rules(rules);

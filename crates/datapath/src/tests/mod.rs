@@ -10,6 +10,8 @@ mod fixture;
 mod fragments;
 mod frames;
 mod parsing;
+mod reference;
+mod sets;
 mod statistics;
 mod tracking;
 mod transfer;

@@ -27,6 +27,8 @@ pub fn create_gate(datapath: &Datapath, vm: &str, version: u64, port: u16) -> Ga
         version,
         identity: Arc::new(NicIdentity { mac: Some(MacAddress(VM_MAC)), addresses, ..NicIdentity::default() }.into()),
         policies: vec![(create_id("policy"), Arc::new(PolicyIndex::build(&rules)))],
+        tiers: Default::default(),
+        sets: Default::default(),
         connections: datapath.create_connection_table(),
     }
 }
