@@ -55,9 +55,13 @@ impl AgentNode {
                 if let Some(status) = core.agent.list_vm_statuses(Time::ZERO).find(|status| status.vm == vm) {
                     core.saved_tables.start_restore(&vm, status.epoch, &table);
                 }
+                core.traffic.start_history(vm.clone());
                 core.tables.insert(vm, table);
             }
-            AgentAction::DropTable(vm) => drop(core.tables.remove(&vm)),
+            AgentAction::DropTable(vm) => {
+                core.traffic.remove_history(&vm);
+                core.tables.remove(&vm);
+            }
             AgentAction::SetGates { lease_deadline, gates } => {
                 let convert_change =
                     |(vm, gate): (Id, Option<_>)| (vm.clone(), gate.map(|gate| core.convert_gate(vm, gate)));
@@ -86,6 +90,8 @@ impl AgentNode {
                 };
                 let vm = handoff.vm.clone();
                 transfer.finish(self, handoff);
+                transfer.set_traffic(self.sample_traffic(core, &vm, false));
+                core.traffic.mark_handed_off(vm.clone());
                 core.transfers.insert(vm, transfer);
             }
             AgentAction::ConfirmHandoff(link) => {

@@ -9,9 +9,11 @@ mod lease_socket;
 mod local;
 mod lock;
 mod logging;
+mod queries;
 mod relay_links;
 mod saved_tables;
 mod takeover;
+mod traffic;
 mod transfer_source;
 mod transfer_target;
 
@@ -29,7 +31,7 @@ use epochwall_datapath::{ConnectionTable, Datapath, DatapathConfig};
 use epochwall_policy::Id;
 use epochwall_protocol::agent::{Agent, AgentConfig};
 use epochwall_protocol::{LinkId, Time};
-use epochwall_transport::{Endpoint, Listener, Sender, Timer};
+use epochwall_transport::{Endpoint, Listener, Sender, Service, Timer, services};
 use epochwall_witness::LeaseSocket;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -39,6 +41,8 @@ pub use self::lock::DirectoryLock;
 use self::saved_tables::{SavedTables, TableWriter};
 pub use self::takeover::{TAKE_OVER_VARIABLE, Takeover};
 
+/// What an agent listens for.
+pub const SERVICES: &[Service] = &[services::HANDOFF, services::HOST_QUERY];
 /// How long a stopping agent waits for its session to end. Otherwise the session has to expire.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -98,12 +102,13 @@ struct Core {
     /// The migrations that are staged on other hosts, or were recently handed off.
     transfers: BTreeMap<Id, transfer_source::Transfer>,
     saved_tables: SavedTables,
+    traffic: traffic::TrafficHistories,
     /// The deadline that the timer is armed with.
     deadline: Option<Time>,
 }
 
 impl AgentNode {
-    /// Starts without a session. `listener` accepts the [handoff](epochwall_transport::services::HANDOFF) service.
+    /// Starts without a session. `listener` accepts [`SERVICES`].
     pub async fn start(
         config: &AgentNodeConfig,
         lock: DirectoryLock,
@@ -156,6 +161,7 @@ impl AgentNode {
                 source_links,
                 transfers,
                 saved_tables,
+                traffic: Default::default(),
                 deadline: None,
             }),
             timer: Timer::new().context("cannot create a timer")?,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use bytes::Bytes;
+use epochwall_client::types::VmTraffic;
 use epochwall_datapath::ConnectionTable;
 use epochwall_policy::Id;
 use epochwall_protocol::agent::TABLE_DELIVERY_TIMEOUT;
@@ -19,6 +20,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::AgentNode;
+use crate::traffic::TrafficSample;
 
 /// While the VM is staged, a change to the table is sent after at most this long, and earlier if there are many.
 const MAX_COPY_INTERVAL: Duration = Duration::from_millis(100);
@@ -51,6 +53,8 @@ pub(crate) enum SourceMessage {
         last_chunk: Option<Bytes>,
         handoff: Handoff,
     },
+    /// Follows the confirmation of the handoff, so that it adds nothing to the gap.
+    Traffic(Box<VmTraffic>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -73,11 +77,14 @@ struct Channel {
     table: Arc<ConnectionTable>,
     /// The open link, and the handoff once the VM is released.
     state: Mutex<(Option<Sender>, Option<Handoff>)>,
+    /// The VM's statistics at its release.
+    traffic: Mutex<Option<TrafficSample>>,
 }
 
 impl Transfer {
     pub fn start(node: &Arc<AgentNode>, peer: Peer, destination: Destination, table: Arc<ConnectionTable>) -> Self {
-        let channel = Arc::new(Channel { peer, destination, table, state: Mutex::default() });
+        let channel =
+            Arc::new(Channel { peer, destination, table, state: Mutex::default(), traffic: Mutex::default() });
         Self { task: tokio::spawn(channel.clone().run(node.clone())).abort_handle(), channel }
     }
 
@@ -87,6 +94,10 @@ impl Transfer {
 
     pub fn resend_table(&self) {
         self.channel.send_table(ConnectionTable::export_all);
+    }
+
+    pub fn set_traffic(&self, sample: Option<TrafficSample>) {
+        *self.channel.traffic.lock() = sample;
     }
 
     pub fn cancel(self) {
@@ -154,6 +165,14 @@ impl Channel {
             never = self.copy_changes(&sender) => match never {},
         }
         node.update(|agent, now| agent.handle_handoff_confirmed(vm, *epoch, now));
+        let sample = self.traffic.lock().take();
+        if let Some(sample) = sample
+            && let Ok(traffic) = tokio::task::spawn_blocking(|| sample.describe_traffic()).await
+        {
+            sender.send(&SourceMessage::Traffic(Box::new(traffic)));
+            // The handoff is complete, so a failure must not repeat it.
+            let _ = sender.wait_until_drained().await;
+        }
         Ok(())
     }
 

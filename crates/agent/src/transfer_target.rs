@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use epochwall_policy::Id;
-use epochwall_protocol::LinkId;
 use epochwall_protocol::agent::Admission;
-use epochwall_transport::{Link, Listener, Receiver, Sender};
+use epochwall_protocol::{LinkId, Time};
+use epochwall_transport::{Link, Listener, Receiver, Sender, services};
 use tokio::time::timeout;
 
 use crate::AgentNode;
@@ -17,10 +17,15 @@ use crate::transfer_source::{Destination, SourceMessage, TargetMessage};
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl AgentNode {
-    /// `listener` accepts the [handoff](epochwall_transport::services::HANDOFF) service.
+    /// `listener` accepts [`crate::SERVICES`].
     pub async fn accept_sources(self: Arc<Self>, mut listener: Listener) {
         for id in 0.. {
-            let Link { peer, sender, receiver, .. } = listener.accept().await;
+            let link = listener.accept().await;
+            if link.service == services::HOST_QUERY.name {
+                tokio::spawn(self.clone().serve_queries(link));
+                continue;
+            }
+            let Link { peer, sender, receiver, .. } = link;
             self.core.lock().source_links.insert(id, sender.clone());
             let node = self.clone();
             tokio::spawn(async move {
@@ -41,8 +46,19 @@ impl AgentNode {
         let destination: Destination = timeout(ADMISSION_TIMEOUT, receiver.receive()).await??;
         let Destination { history, vm, epoch } = &destination;
         let mut is_copy_whole = true;
+        let mut has_handoff = false;
         loop {
-            let message = receiver.receive().await?;
+            let message = match receiver.receive().await? {
+                // The source's grant may be removed by now, so its handoff admits this.
+                SourceMessage::Traffic(traffic) if has_handoff => {
+                    let mut core = self.core.lock();
+                    if core.agent.find_vm_status(vm, Time::ZERO).is_some_and(|status| status.epoch == *epoch) {
+                        core.traffic.inherit_traffic(vm.clone(), *traffic);
+                    }
+                    continue;
+                }
+                message => message,
+            };
             let wait_for_view = self.wait_until(|agent, now| {
                 Some(agent.admit_sender(source, *history, vm, *epoch, now)).filter(|result| *result != Admission::Early)
             });
@@ -60,7 +76,9 @@ impl AgentNode {
                     }
                     let admission = self.update(|agent, now| agent.handle_handoff(link, source, &handoff, now));
                     ensure!(admission == Admission::Accepted, "epoch {epoch} of VM {vm} is revoked or released");
+                    has_handoff = true;
                 }
+                SourceMessage::Traffic(_) => bail!("the traffic of VM {vm} precedes its handoff"),
             }
         }
     }

@@ -11,6 +11,7 @@ mod call;
 mod dispatch;
 mod error;
 mod gateway;
+mod host_queries;
 mod index_work;
 mod jobs;
 mod limits;
@@ -43,6 +44,7 @@ struct Api {
     store: Store,
     /// Connections to the other store nodes.
     peers: HttpClient,
+    host_queries: host_queries::HostQueries,
     limits: limits::Limits,
     /// The jobs of operators and orchestrators.
     operator_jobs: Arc<jobs::JobQueue>,
@@ -57,6 +59,7 @@ pub async fn serve(listener: TcpListener, store: Store, endpoint: &Endpoint, ca_
     let metrics = metrics::Metrics::register(&mut store.get_registry().lock());
     let api = Arc::new(Api {
         peers: create_http_client(load_tls_config(ca_file)?),
+        host_queries: host_queries::HostQueries::new(endpoint.clone()),
         limits: limits::Limits::default(),
         operator_jobs: Arc::new(jobs::JobQueue::new(jobs::count_job_threads())),
         sequencer: sequencing::Sequencer::default(),

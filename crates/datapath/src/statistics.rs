@@ -112,6 +112,12 @@ impl DropLog {
         self.interval_record_count < Self::RECORDS_PER_SECOND
     }
 
+    /// For the benchmark's reference measurement.
+    pub fn set_enabled(&mut self, is_enabled: bool) {
+        self.interval_start = if is_enabled { 0 } else { u64::MAX / 2 };
+        self.interval_record_count = Self::RECORDS_PER_SECOND;
+    }
+
     /// Sets the record's `sequence` and `unix_time_ms`.
     pub fn append(&mut self, record: DropRecord) {
         let sequence = self.records.back().map_or(1, |last| last.sequence + 1);

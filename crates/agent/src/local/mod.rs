@@ -25,6 +25,7 @@ use socket2::{Domain, SockAddr, Socket, Type};
 
 pub(crate) use self::ports::{PortRegistry, close_ports};
 use self::problem::LocalError;
+pub(crate) use self::statistics::{convert_counters, describe_drops};
 use crate::AgentNode;
 
 const LISTEN_BACKLOG: i32 = 128;

@@ -51,7 +51,7 @@ pub(super) async fn get_counters(State(node): NodeState, Path(vm): Path<Id>) -> 
     Ok(Json(spawn_blocking(read_counters).await?))
 }
 
-fn convert_counters(PacketCounters { forwarded, dropped }: PacketCounters) -> PacketCounts {
+pub(crate) fn convert_counters(PacketCounters { forwarded, dropped }: PacketCounters) -> PacketCounts {
     PacketCounts {
         forwarded,
         dropped: dropped.into_iter().map(|(reason, count)| (reason.to_string(), count)).collect(),
@@ -63,7 +63,7 @@ pub(super) async fn list_drops(State(node): NodeState, Path(vm): Path<Id>) -> Re
     Ok(Json(spawn_blocking(move || describe_drops(table.get_drop_log(), &policies)).await?))
 }
 
-fn describe_drops(records: Vec<DropRecord>, policies: &Policies) -> Vec<DroppedPacket> {
+pub(crate) fn describe_drops(records: Vec<DropRecord>, policies: &Policies) -> Vec<DroppedPacket> {
     let get_key = |record: &DropRecord| record.policy.clone().zip(record.rule_fingerprint);
     let mut rule_ids: HashMap<_, Option<Id>> = records.iter().filter_map(get_key).map(|key| (key, None)).collect();
     let is_named = |id: &Id| records.iter().any(|record| record.policy.as_ref() == Some(id));

@@ -11,6 +11,7 @@ mod leases;
 mod migrations;
 mod policies;
 mod suspension;
+mod traffic;
 mod vms;
 
 use std::sync::Arc;
@@ -39,6 +40,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(vms::get_vm, vms::put_vm, vms::patch_vm, vms::delete_vm))
         .routes(routes!(vms::load_bulk))
         .routes(routes!(explain::explain_packet))
+        .routes(routes!(traffic::get_vm_drops))
         .routes(routes!(migrations::place_vm))
         .routes(routes!(migrations::prepare_migration))
         .routes(routes!(migrations::cut_over_migration))

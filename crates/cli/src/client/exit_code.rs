@@ -17,7 +17,7 @@ Exit codes:
   4  Refused: invalid, conflicting or over a quota; nothing changed
   5  The token is invalid or lacks permission
   6  Not confirmed in time; the change is committed or may yet be
-  7  The cluster is unreachable, has no quorum, or limits this tenant's rate";
+  7  The cluster or a queried host is unreachable, there is no quorum, or the cluster limits this tenant's rate";
 
 /// A command line that is well-formed but incomplete.
 #[derive(Debug, thiserror::Error)]
@@ -61,7 +61,7 @@ fn get_problem_exit_code(problem: &Problem) -> u8 {
         500.. | 401 | 429 if problem.state.is_some() => 6,
         404 => 3,
         401 | 403 => 5,
-        429 | 503 | 504 => 7,
+        429 | 502 | 503 | 504 => 7,
         400..500 => 4,
         _ => 1,
     }

@@ -2,21 +2,20 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
 use epochwall_client::local::{
-    AGENT_SOCKET_NAME, AgentClient, AgentStatus, DroppedPacket, FrameVerdict, GateStatus, PacketCounts, Port, PortSpec,
-    ReplayQuery, VmCounters,
+    AGENT_SOCKET_NAME, AgentClient, AgentStatus, FrameVerdict, GateStatus, Port, PortSpec, ReplayQuery, VmCounters,
 };
 use epochwall_client::{DEFAULT_TIMEOUT_MS, MAX_BODY_BYTES, MAX_TIMEOUT_MS};
-use epochwall_policy::{Direction, Id, PacketHeader};
+use epochwall_policy::{Direction, Id};
 use serde::Serialize;
 
-use super::output::{format_fields, format_list, format_optional, format_table, format_time, print_line};
+use super::output::{format_fields, format_optional, format_table, print_line};
+use super::traffic::{format_counts, format_drops};
 
 #[derive(Subcommand)]
 pub enum PortCommand {
@@ -204,10 +203,6 @@ fn format_gates(gates: &[GateStatus]) -> String {
 }
 
 fn format_counters(counters: &VmCounters) -> String {
-    let format_counts = |PacketCounts { forwarded, dropped }: &PacketCounts| {
-        let drops = format_list(dropped.iter().map(|(reason, count)| format!("{reason}={count}")));
-        format!("{forwarded} forwarded; dropped: {drops}")
-    };
     let VmCounters { connections, created_connections, evicted_connections, .. } = counters;
     let fields = format_fields([
         ("ingress", format_counts(&counters.ingress)),
@@ -217,30 +212,4 @@ fn format_counters(counters: &VmCounters) -> String {
     let rows =
         counters.rules.iter().map(|rule| [rule.policy.to_string(), rule.rule.to_string(), rule.hits.to_string()]);
     format!("{fields}\n\n{}", format_table(["POLICY", "RULE", "HITS"], rows))
-}
-
-fn format_drops(drops: &[DroppedPacket]) -> String {
-    let rows = drops.iter().map(|drop| {
-        [
-            format_time(drop.unix_time_ms),
-            drop.direction.to_string(),
-            format_optional(drop.header.as_ref().map(format_header)),
-            drop.reason.clone(),
-            format_optional(drop.policy.as_ref()),
-            format_optional(drop.rule.as_ref()),
-        ]
-    });
-    format_table(["TIME", "DIRECTION", "PACKET", "REASON", "POLICY", "RULE"], rows)
-}
-
-fn format_header(header: &PacketHeader) -> String {
-    let PacketHeader { source, destination, protocol, source_port, destination_port } = *header;
-    let (from, to) = (SocketAddr::new(source, source_port), SocketAddr::new(destination, destination_port));
-    match protocol {
-        6 => format!("tcp {from} > {to}"),
-        17 => format!("udp {from} > {to}"),
-        132 => format!("sctp {from} > {to}"),
-        1 | 58 => format!("icmp {source} > {destination} type {source_port} code {destination_port}"),
-        _ => format!("protocol {protocol} {source} > {destination}"),
-    }
 }

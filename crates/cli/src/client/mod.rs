@@ -15,6 +15,7 @@ mod policy;
 mod policy_apply;
 mod progress;
 mod status;
+mod traffic;
 mod vm;
 
 use clap::{Args, Subcommand};

@@ -108,7 +108,8 @@ pub fn format_quantity(count: usize, noun: &str) -> String {
 }
 
 pub fn format_time(unix_time_ms: u64) -> String {
-    let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(unix_time_ms);
+    // A host may report any time, and formatting one after the year 9999 would fail.
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(unix_time_ms.min(253_402_300_799_000));
     humantime::format_rfc3339_seconds(time).to_string()
 }
 

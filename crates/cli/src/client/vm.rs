@@ -75,6 +75,8 @@ pub enum VmCommand {
     #[command(after_help = "Example:\n  epochwall vm explain web-1 --source 203.0.113.9 --destination 10.0.0.5 \
         --destination-port 22")]
     Explain(ExplainArgs),
+    /// Show a VM's packet counters, and why its recent packets were dropped
+    Drops { vm: Id },
 }
 
 #[derive(Args, Clone)]
@@ -252,6 +254,7 @@ impl VmCommand {
                 let change = wait.submit(context, None, async |options| client.delete_vm(&vm, options).await).await?;
                 context.print(&change, |change| format!("{vm}: deleted; {}", format_change(change)))
             }
+            Self::Drops { vm } => context.print(&client.get_vm_drops(&vm).await?, super::traffic::format_traffic),
             Self::Explain(arguments) => {
                 let packet = PacketQuery {
                     direction: arguments.direction,

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Args;
-use epochwall_agent::{AgentNode, AgentNodeConfig, DirectoryLock, TAKE_OVER_VARIABLE, Takeover};
+use epochwall_agent::{AgentNode, AgentNodeConfig, DirectoryLock, SERVICES, TAKE_OVER_VARIABLE, Takeover};
 use epochwall_datapath::{DatapathConfig, DropReason};
-use epochwall_transport::{Endpoint, Role, services};
+use epochwall_transport::{Endpoint, Role};
 
 use super::monitoring::{MetricWriter, create_renderer, serve_monitoring};
 use super::{CommonArgs, Node, parse_address, watch_stop_signals};
@@ -72,12 +72,12 @@ impl AgentArgs {
         if self.take_over
             && let Takeover::Complete { node, listen_address } = AgentNode::take_over(&config, &endpoint)?
         {
-            let listen = async || Ok(endpoint.listen(listen_address, &[services::HANDOFF]).await?);
+            let listen = async || Ok(endpoint.listen(listen_address, SERVICES).await?);
             tokio::spawn(node.clone().accept_sources(self.retry_while_predecessor_exits(listen).await?));
             return Ok(node);
         }
         let lock = self.retry_while_predecessor_exits(async || DirectoryLock::acquire(&self.data_directory)).await?;
-        let listen = async || self.common.start_listening(endpoint.clone(), &[services::HANDOFF]).await;
+        let listen = async || self.common.start_listening(endpoint.clone(), SERVICES).await;
         let Node { endpoint, listener, location } = self.retry_while_predecessor_exits(listen).await?;
         AgentNode::start(&config, lock, endpoint, listener, location.address).await
     }

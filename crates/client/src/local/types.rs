@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use epochwall_policy::{Direction, Id, PacketHeader};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AgentStatus {
@@ -88,7 +89,7 @@ pub struct VmCounters {
     pub rules: Vec<RuleHits>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PacketCounts {
     pub forwarded: u64,
     /// By drop reason.
@@ -103,7 +104,7 @@ pub struct RuleHits {
     pub hits: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct DroppedPacket {
     /// Counts the VM's logged drops from 1.
     pub sequence: u64,
@@ -111,7 +112,9 @@ pub struct DroppedPacket {
     pub version: u64,
     pub direction: Direction,
     pub reason: String,
+    /// `source`, `destination`, `protocol`, `source_port` and `destination_port`; for ICMP, the ports are its type and code.
     /// Null if the frame has no readable transport header.
+    #[schema(value_type = Option<Object>)]
     pub header: Option<PacketHeader>,
     /// The policy whose `deny` rule matched.
     pub policy: Option<Id>,

@@ -6,6 +6,7 @@ mod bounded;
 mod changes;
 mod cluster;
 mod policies;
+mod traffic;
 mod vms;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ pub use self::audit::*;
 pub use self::changes::*;
 pub use self::cluster::*;
 pub use self::policies::*;
+pub use self::traffic::*;
 pub use self::vms::*;
 
 /// One page of a list.

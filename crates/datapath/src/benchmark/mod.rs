@@ -2,6 +2,7 @@
 
 mod changes;
 mod comparison;
+mod denied_flood;
 mod host;
 mod workload;
 
@@ -44,6 +45,8 @@ pub enum Scenario {
     HostileNeighbor,
     /// Steady, except that one VM receives a connection flood
     FloodedNeighbor,
+    /// Every packet is a denied SYN, with and without the drop log
+    DeniedFlood,
     /// Export and import of 1,000 and 100,000 connections
     Transfer,
 }
@@ -116,6 +119,7 @@ impl PipelineBenchmark {
         let flow_count = self.flows as usize / VM_COUNT;
         match scenario {
             Scenario::Transfer => return self.measure_transfers(&config, &workload),
+            Scenario::DeniedFlood => return self.measure_drop_logging(&config, &workload),
             Scenario::HostileNeighbor => workload.make_first_vm_hostile(self.seed),
             Scenario::NewConnections => config.connections.max_connections = flow_count as u32,
             _ => {}

@@ -166,6 +166,19 @@ impl Workload {
         trace
     }
 
+    pub fn generate_denied_trace(&self, vm: &Vm, random: &mut SmallRng) -> Trace {
+        let mut trace = Trace::new(&vm.identity);
+        for _ in 0..200 * BATCH_SIZE {
+            let header = self.generate_header(vm, Direction::Ingress, None, random);
+            let policies = vm.policies.iter().map(|&position| &self.policies[position].index);
+            let mut actions = policies.filter_map(|index| index.classify(Direction::Ingress, &header).get_action());
+            if actions.next().is_none_or(|action| action == Action::Deny) {
+                trace.add_frame(Direction::Ingress, &header, SYN, false);
+            }
+        }
+        trace
+    }
+
     fn generate_header(
         &self,
         vm: &Vm,

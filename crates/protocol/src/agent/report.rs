@@ -73,6 +73,10 @@ impl<I: RuleIndex> Agent<I> {
         self.vms.iter().map(move |(id, vm)| vm.describe(id, has_lease))
     }
 
+    pub fn find_vm_status(&self, vm: &Id, now: Time) -> Option<VmStatus> {
+        Some(self.vms.get(vm)?.describe(vm, self.has_lease(now)))
+    }
+
     /// Returns the state of this host's newest grant on `vm`.
     pub fn get_grant_state(&self, vm: &Id) -> Option<GrantState> {
         self.vms.get(vm)?.view.get_newest_own_grant().map(|grant| grant.state)

@@ -2,8 +2,10 @@
 
 mod agent;
 mod effects;
+mod queries;
 mod store;
 
 pub use self::agent::*;
 pub use self::effects::*;
+pub use self::queries::*;
 pub use self::store::*;

@@ -4,6 +4,7 @@ mod access;
 mod audit;
 mod commands;
 mod cordons;
+mod drops;
 mod faults;
 pub mod fixture;
 mod large_policies;

@@ -1,0 +1,48 @@
+//! Answers the store nodes' queries. Only a copy is made on the thread that applies effects.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwall_clock::read_lease_clock;
+use epochwall_protocol::messages::HostQuery;
+use epochwall_transport::{Link, encode};
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::AgentNode;
+use crate::traffic::TrafficSample;
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Queries use at most one thread.
+static ANSWER_PERMIT: Semaphore = Semaphore::const_new(1);
+
+impl AgentNode {
+    pub(crate) async fn serve_queries(self: Arc<Self>, mut link: Link) {
+        let Err(error) = self.answer_queries(&mut link).await;
+        tracing::debug!(store = %link.peer.id, "query link closed: {error:#}");
+    }
+
+    async fn answer_queries(&self, link: &mut Link) -> anyhow::Result<Infallible> {
+        loop {
+            let query = timeout(IDLE_TIMEOUT, link.receiver.receive()).await??;
+            let _permit = ANSWER_PERMIT.acquire().await?;
+            link.sender.send_bulk_encoded(spawn_blocking(self.prepare_answer(query)).await?);
+        }
+    }
+
+    /// Returns the job that encodes the answer.
+    fn prepare_answer(&self, query: HostQuery) -> Box<dyn FnOnce() -> Bytes + Send> {
+        let core = self.core.lock();
+        match query {
+            HostQuery::Traffic { vm, epoch } => {
+                let status = core.agent.find_vm_status(&vm, read_lease_clock()).filter(|status| status.epoch == epoch);
+                let sample = status.and_then(|status| self.sample_traffic(&core, &vm, status.is_open));
+                Box::new(move || encode(&sample.map(TrafficSample::describe_traffic)))
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Asks agents directly, so that no query shares a link or a lock with effects and reports.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use epochwall_policy::Id;
+use epochwall_protocol::messages::HostQuery;
+use epochwall_protocol::state::Host;
+use epochwall_transport::{Endpoint, ExpectedPeer, Link, Role, services};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use crate::error::{ApiError, Result};
+use crate::rate_limiter::RateLimiter;
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A link is kept so that repeated queries cost the host no handshake.
+const IDLE_LINK_LIMIT: usize = 256;
+const TENANT_QUERIES_PER_SECOND: u32 = 20;
+const TENANT_BURST: Duration = Duration::from_secs(1);
+
+pub struct HostQueries {
+    endpoint: Endpoint,
+    /// Oldest first.
+    idle_links: Mutex<VecDeque<Link>>,
+    tenant_limiters: Mutex<HashMap<Id, RateLimiter>>,
+}
+
+impl HostQueries {
+    pub fn new(endpoint: Endpoint) -> Self {
+        Self { endpoint, idle_links: Mutex::default(), tenant_limiters: Mutex::default() }
+    }
+
+    pub fn admit_tenant(&self, tenant: &Id) -> Result<()> {
+        let (cost, now) = (Duration::from_secs(1) / TENANT_QUERIES_PER_SECOND, Instant::now());
+        let mut limiters = self.tenant_limiters.lock();
+        let limiter = limiters.entry(tenant.clone()).or_insert_with(|| RateLimiter::new(now));
+        limiter.acquire(cost, TENANT_BURST, now).map_err(|delay| {
+            let detail =
+                format!("tenant {tenant} is limited to {TENANT_QUERIES_PER_SECOND} queries of hosts per second");
+            ApiError::too_many_requests("rate-limited", delay, detail)
+        })
+    }
+
+    /// Fails within [`QUERY_TIMEOUT`] if the host does not answer. `T` is the type that `query` names.
+    pub async fn query_host<T: DeserializeOwned>(&self, host: &Host, query: &HostQuery) -> anyhow::Result<Option<T>> {
+        let exchange = async {
+            // The agent may have closed an idle link.
+            if let Some(link) = self.take_idle_link(&host.id)
+                && let Ok(answer) = self.exchange_messages(link, query).await
+            {
+                return Ok(answer);
+            }
+            let expected = ExpectedPeer::with_id(Role::Agent, host.id.clone());
+            let link = self.endpoint.connect(&host.handoff_address, services::HOST_QUERY, expected).await?;
+            self.exchange_messages(link, query).await
+        };
+        let result = timeout(QUERY_TIMEOUT, exchange).await;
+        result.ok().with_context(|| format!("no answer within {QUERY_TIMEOUT:?}"))?
+    }
+
+    fn take_idle_link(&self, host: &Id) -> Option<Link> {
+        let mut links = self.idle_links.lock();
+        let index = links.iter().rposition(|link| link.peer.id == *host)?;
+        links.remove(index)
+    }
+
+    async fn exchange_messages<T: DeserializeOwned>(&self, mut link: Link, query: &HostQuery) -> anyhow::Result<T> {
+        link.sender.send(query);
+        let answer = link.receiver.receive().await?;
+        let mut links = self.idle_links.lock();
+        links.push_back(link);
+        if links.len() > IDLE_LINK_LIMIT {
+            links.pop_front();
+        }
+        Ok(answer)
+    }
+}

@@ -1,0 +1,66 @@
+//! A VM's counters and recent drops, from its host.
+
+use std::time::Duration;
+
+use axum::Extension;
+use axum::http::StatusCode;
+use axum::response::Response;
+use epochwall_client::types::VmTraffic;
+use epochwall_protocol::command::Refusal;
+use epochwall_protocol::messages::HostQuery;
+use epochwall_protocol::state::{GrantState, State};
+use tokio::time::{sleep, timeout_at};
+
+use crate::call::{CallExtension, encode_json};
+use crate::error::{ApiError, Result};
+use crate::parameters::PathId;
+
+/// A host may not have applied the VM's newest grant yet, or may have applied a later one.
+const RETRY_DELAYS: [Duration; 3] = [Duration::from_millis(10), Duration::from_millis(50), Duration::from_millis(250)];
+
+/// Returns a VM's packet counters and a sample of its recent drops. 502 `host-unreachable` if its host does not answer.
+#[utoipa::path(get, path = "/v1/vms/{id}/drops", tag = "vms", params(PathId),
+    responses((status = 200, description = "The counters and drops.", body = VmTraffic),
+        (status = 502, description = "The VM's host does not answer.", body = epochwall_client::types::Problem,
+            content_type = "application/problem+json")))]
+pub async fn get_vm_drops(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
+    call.caller.require_operator_or_tenant()?;
+    let queries = &call.api.host_queries;
+    call.caller.get_tenant().into_iter().try_for_each(|tenant| queries.admit_tenant(tenant))?;
+    let find_host = |state: &State| {
+        let vm = call.caller.find_vm(state, &id)?;
+        let grant = vm.get_placement().or(vm.find_grant(GrantState::Staged));
+        let grant = grant.ok_or_else(|| Refusal::NotPlaced(id.clone()))?;
+        Ok((state.hosts[grant.host as usize].clone(), grant.epoch))
+    };
+    let mut retry_delays = RETRY_DELAYS.into_iter();
+    loop {
+        let (host, epoch) = call.read_state(find_host).await?;
+        let query = HostQuery::Traffic { vm: id.clone(), epoch };
+        let result = timeout_at(call.deadline, queries.query_host::<VmTraffic>(&host, &query)).await;
+        let cause = match result.unwrap_or_else(|_| Err(anyhow::anyhow!("no answer within timeout_ms"))) {
+            Ok(Some(mut traffic)) => {
+                // As in an explanation, a tenant learns which of the operator's policies decides, but not its rules.
+                let drops = traffic.drops.iter_mut();
+                drops
+                    .filter(|drop| !drop.policy.as_ref().is_some_and(|policy| call.caller.can_access_policy(policy)))
+                    .for_each(|drop| drop.rule = None);
+                return call
+                    .run_blocking(move || Ok(encode_json(&VmTraffic { host: host.id.clone(), ..traffic })))
+                    .await;
+            }
+            Ok(None) => match retry_delays.next() {
+                Some(delay) => {
+                    sleep(delay).await;
+                    continue;
+                }
+                None => format!("has not received epoch {epoch}, and forwards nothing under it"),
+            },
+            // A tenant must not learn the host's address.
+            Err(_) if call.caller.get_tenant().is_some() => "does not answer".to_owned(),
+            Err(error) => format!("does not answer at {}: {error:#}", host.handoff_address),
+        };
+        let detail = format!("the drops of VM {id} are kept on host {}, which {cause}", host.id);
+        return Err(ApiError::new(StatusCode::BAD_GATEWAY, "host-unreachable", detail));
+    }
+}
