@@ -5,25 +5,30 @@
 
 use std::os::fd::{AsFd, FromRawFd, OwnedFd};
 
-use epochwall_datapath::{DeviceKind, PortDevices};
-use epochwall_policy::Id;
+use epochwall_datapath::{DeviceKind, KernelDevice, PortDevice, PortDevices, PortId};
 use sd_notify::NotifyState;
 
-/// Replaces the stored sockets of `vm`. A TAP is not stored, because the next process could not open it then.
-pub(crate) fn store_sockets(vm: &Id, PortDevices { guest, uplink }: &PortDevices) {
-    remove_sockets(vm.as_str());
-    let sockets = [guest, uplink].into_iter().filter(|device| device.kind == DeviceKind::PacketSocket);
-    let descriptors: Vec<_> = sockets.map(|device| device.descriptor.as_fd()).collect();
+/// Replaces the stored sockets of `port`. A TAP is not stored, because the next process could not open it then.
+pub(crate) fn store_sockets(port: &PortId, PortDevices { guest, uplink }: &PortDevices) {
+    let name = port.to_string();
+    remove_sockets(&name);
+    let sockets = [guest, uplink].into_iter().filter_map(|device| match device {
+        PortDevice::Kernel(KernelDevice { kind: DeviceKind::PacketSocket, descriptor }) => Some(descriptor.as_fd()),
+        _ => None,
+    });
     // Otherwise systemd would drop a socket whose interface goes down.
-    let message = [NotifyState::FdStore, NotifyState::FdName(vm.as_str()), NotifyState::Custom("FDPOLL=0")];
-    if let Err(error) = sd_notify::notify_with_fds(&message, &descriptors) {
-        tracing::warn!(%vm, %error, "cannot pass the port's sockets to systemd");
+    let message = [NotifyState::FdStore, NotifyState::FdName(&name), NotifyState::Custom("FDPOLL=0")];
+    let sockets: Vec<_> = sockets.collect();
+    if !sockets.is_empty()
+        && let Err(error) = sd_notify::notify_with_fds(&message, &sockets)
+    {
+        tracing::warn!(%port, %error, "cannot pass the port's sockets to systemd");
     }
 }
 
-pub(crate) fn remove_sockets(vm: &str) {
-    if let Err(error) = sd_notify::notify(&[NotifyState::FdStoreRemove, NotifyState::FdName(vm)]) {
-        tracing::warn!(vm, %error, "cannot remove the port's sockets from systemd");
+pub(crate) fn remove_sockets(port: &str) {
+    if let Err(error) = sd_notify::notify(&[NotifyState::FdStoreRemove, NotifyState::FdName(port)]) {
+        tracing::warn!(port, %error, "cannot remove the port's sockets from systemd");
     }
 }
 
@@ -33,8 +38,8 @@ pub(crate) fn discard_inherited_sockets() {
     static DISCARD: std::sync::Once = std::sync::Once::new();
     DISCARD.call_once(|| match sd_notify::listen_fds_with_names() {
         Ok(inherited) => {
-            let adopt_socket = |(descriptor, vm): (_, String)| {
-                remove_sockets(&vm);
+            let adopt_socket = |(descriptor, port): (_, String)| {
+                remove_sockets(&port);
                 // SAFETY: systemd passed the descriptor to this process, and nothing else takes ownership of it.
                 unsafe { OwnedFd::from_raw_fd(descriptor) }
             };

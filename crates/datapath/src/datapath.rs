@@ -22,8 +22,8 @@ use crate::publication::Publisher;
 use crate::statistics::VerdictCounters;
 use crate::worker::{Registration, Worker};
 use crate::{
-    ConnectionTable, DatapathConfig, DropReason, Gate, IndexReplacement, PacketCounters, PortCounters, PortDevices,
-    read_clock,
+    ConnectionTable, DatapathConfig, DropReason, Gate, IndexReplacement, PacketCounters, PortDevices, PortId,
+    PortStatus, read_clock,
 };
 
 const PROBE_BUFFER_SIZE: usize = 4 << 20;
@@ -32,14 +32,14 @@ const PROBE_BUFFER_SIZE: usize = 4 << 20;
 #[derive(Debug, Default)]
 pub struct Descriptors {
     pub probe_socket: Option<OwnedFd>,
-    pub ports: Vec<(Id, PortDevices)>,
+    pub ports: Vec<(PortId, PortDevices)>,
 }
 
 #[derive(Default)]
 struct Ports {
     /// With one registration per worker.
     probe: Option<(Arc<Mutex<ProbePort>>, Vec<Registration>)>,
-    real: BTreeMap<Id, (Arc<Mutex<VmPort>>, Registration)>,
+    real: BTreeMap<PortId, (Arc<Mutex<VmPort>>, Registration)>,
     synthetic: BTreeMap<Id, Registration>,
 }
 
@@ -148,34 +148,34 @@ impl Datapath {
         VerdictCounters::sum(self.counters.iter().map(Arc::as_ref))
     }
 
-    /// Connects `devices` through the gate of `vm`, which need not be open yet.
-    pub fn attach_port(&self, vm: Id, devices: PortDevices) -> io::Result<()> {
+    /// Connects `devices` through the gate of the port's VM, which need not be open yet.
+    pub fn attach_port(&self, id: PortId, devices: PortDevices) -> io::Result<()> {
         let mut ports = self.ports.lock();
-        if ports.real.contains_key(&vm) {
-            return Err(io::Error::new(io::ErrorKind::AlreadyExists, format!("VM {vm} already has a port")));
+        if ports.real.contains_key(&id) {
+            return Err(io::Error::new(io::ErrorKind::AlreadyExists, format!("VM {id} already has a port")));
         }
-        let port = Arc::new(Mutex::new(VmPort::new(vm.clone(), devices)));
+        let port = Arc::new(Mutex::new(VmPort::new(id.clone(), devices)));
+        let mut locked_port = port.lock();
         let registration = self.select_worker().add_port(port.clone());
-        port.lock()
-            .devices
-            .iter()
-            .flat_map(PortDevices::get_descriptors)
-            .try_for_each(|descriptor| registration.watch(descriptor))?;
-        ports.real.insert(vm, (port, registration));
+        let mut devices = locked_port.devices.iter_mut().flat_map(PortDevices::iter_mut);
+        let result = devices.try_for_each(|device| device.start_watching(&registration.watcher));
+        drop(devices);
+        drop(locked_port);
+        result.inspect_err(|_| drop(take_devices(&port, &registration)))?;
+        ports.real.insert(id, (port, registration));
         Ok(())
     }
 
-    /// Closes the port of `vm`, which forwards nothing after the call. Returns false if there is none.
-    pub fn detach_port(&self, vm: &str) -> bool {
-        let removed = self.ports.lock().real.remove(vm);
+    /// Closes a port, which forwards nothing after the call. Returns false if there is none.
+    pub fn detach_port(&self, id: &PortId) -> bool {
+        let removed = self.ports.lock().real.remove(id);
         // Closing a packet socket takes milliseconds, so the lock is released first.
         removed.and_then(|(port, registration)| take_devices(&port, &registration)).is_some()
     }
 
-    /// Returns the VMs that have a port, in order of id.
-    pub fn list_ports(&self) -> Vec<(Id, PortCounters)> {
-        let ports: Vec<_> = self.ports.lock().real.iter().map(|(vm, (port, _))| (vm.clone(), port.clone())).collect();
-        ports.into_iter().map(|(vm, port)| (vm, port.lock().read_counters())).collect()
+    pub fn get_port_status(&self, id: &PortId) -> Option<PortStatus> {
+        let port = self.ports.lock().real.get(id)?.0.clone();
+        Some(port.lock().read_status())
     }
 
     /// Takes the probe socket and every port from the workers. No frame of theirs is processed after the call.
@@ -183,18 +183,19 @@ impl Datapath {
         let mut ports = self.ports.lock();
         let probe_socket = ports.probe.take().and_then(|(port, registrations)| {
             let socket = port.lock().socket.take()?;
-            registrations.iter().for_each(|registration| registration.unwatch(socket.as_fd()));
+            registrations.iter().for_each(|registration| registration.watcher.unwatch(socket.as_fd()));
             Some(socket.into())
         });
-        let take_port = |(vm, (port, registration)): (Id, (Arc<_>, _))| Some((vm, take_devices(&port, &registration)?));
+        let take_port =
+            |(id, (port, registration)): (PortId, (Arc<_>, _))| Some((id, take_devices(&port, &registration)?));
         Descriptors { probe_socket, ports: std::mem::take(&mut ports.real).into_iter().filter_map(take_port).collect() }
     }
 
     /// Gives the result of [`Self::suspend`], possibly another process's, to the workers. Publish the gates first:
     /// the frames that queued meanwhile are then filtered, not dropped.
     pub fn resume(&self, descriptors: Descriptors) -> io::Result<()> {
-        for (vm, devices) in descriptors.ports {
-            self.attach_port(vm, devices)?;
+        for (id, devices) in descriptors.ports {
+            self.attach_port(id, devices)?;
         }
         let Some(address) = self.config.probe_address else { return Ok(()) };
         let is_configured = |bound: SocketAddr| bound == address || (address.port() == 0 && bound.ip() == address.ip());
@@ -210,7 +211,7 @@ impl Datapath {
         let port = Arc::new(Mutex::new(ProbePort::new(socket)));
         let registrations: Vec<_> = self.workers.iter().map(|worker| worker.add_port(port.clone())).collect();
         for registration in &registrations {
-            port.lock().socket.iter().try_for_each(|socket| registration.watch(socket.as_fd()))?;
+            port.lock().socket.iter().try_for_each(|socket| registration.watcher.watch(socket.as_fd()))?;
         }
         self.ports.lock().probe = Some((port, registrations));
         Ok(())
@@ -255,7 +256,7 @@ impl Ports {
         let now = LazyCell::new(read_clock);
         let is_open =
             |(deadline, gates): (Duration, &Gates), vm: &Id| *now < deadline && gates.find(vm.as_str()).is_some();
-        let opening_ports = self.real.iter().filter(|(vm, _)| !is_open(current, vm) && is_open(next, vm));
+        let opening_ports = self.real.iter().filter(|(id, _)| !is_open(current, &id.vm) && is_open(next, &id.vm));
         let mut opening_ports: Vec<_> = opening_ports.map(|(_, (port, _))| port.lock()).collect();
         opening_ports.iter_mut().for_each(|port| port.discard_frames());
         opening_ports
@@ -264,7 +265,7 @@ impl Ports {
 
 /// Waits for the end of the port's turn.
 fn take_devices(port: &Mutex<VmPort>, registration: &Registration) -> Option<PortDevices> {
-    let devices = port.lock().devices.take()?;
-    devices.get_descriptors().into_iter().for_each(|descriptor| registration.unwatch(descriptor));
+    let mut devices = port.lock().devices.take()?;
+    devices.iter_mut().for_each(|device| device.stop_watching(&registration.watcher));
     Some(devices)
 }

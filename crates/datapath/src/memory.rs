@@ -64,12 +64,22 @@ impl<T: Pod> DerefMut for MappedArray<T> {
 /// Starts loading the cache line of `value`.
 #[inline(always)]
 pub(crate) fn prefetch<T>(value: &T) {
+    prefetch_address(std::ptr::from_ref(value).cast(), false);
+}
+
+/// Starts loading the cache line at `address`, which need not be valid, in the state that a read or a write needs.
+#[inline(always)]
+pub(crate) fn prefetch_address(address: *const u8, is_write: bool) {
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 CPU has SSE, and a prefetch has no observable effect.
+    // SAFETY: every x86-64 CPU accepts both instructions, and a prefetch has no observable effect.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast());
+        match is_write {
+            // The intrinsic gives this instruction only with a target feature that the baseline lacks.
+            true => std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags)),
+            false => _mm_prefetch::<_MM_HINT_T0>(address.cast()),
+        }
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = value;
+    let _ = (address, is_write);
 }

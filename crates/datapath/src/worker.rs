@@ -75,7 +75,7 @@ impl Worker {
         let port_id = self.mailbox.next_port_id.fetch_add(1, Ordering::Relaxed);
         self.mailbox.port_count.fetch_add(1, Ordering::Relaxed);
         self.mailbox.send_command(Command::Add { port_id, port });
-        Registration { mailbox: self.mailbox.clone(), port_id }
+        Registration { watcher: Watcher { mailbox: self.mailbox.clone(), port_id } }
     }
 
     pub fn get_port_count(&self) -> u64 {
@@ -92,11 +92,17 @@ impl Mailbox {
 
 /// A port's membership in one worker's schedule.
 pub(crate) struct Registration {
+    pub watcher: Watcher,
+}
+
+/// Selects the descriptors that wake one port.
+#[derive(Clone)]
+pub(crate) struct Watcher {
     mailbox: Arc<Mailbox>,
     port_id: u64,
 }
 
-impl Registration {
+impl Watcher {
     /// Gives the port a turn whenever `descriptor` becomes readable.
     pub fn watch(&self, descriptor: BorrowedFd<'_>) -> io::Result<()> {
         let flags = EventFlags::IN | EventFlags::ET | EventFlags::EXCLUSIVE;
@@ -111,8 +117,9 @@ impl Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.mailbox.port_count.fetch_sub(1, Ordering::Relaxed);
-        self.mailbox.send_command(Command::Remove { port_id: self.port_id });
+        let Watcher { mailbox, port_id } = &self.watcher;
+        mailbox.port_count.fetch_sub(1, Ordering::Relaxed);
+        mailbox.send_command(Command::Remove { port_id: *port_id });
     }
 }
 
@@ -138,6 +145,8 @@ struct ScheduledPort {
     id: u64,
     port: SharedPort,
     next_turn: NextTurn,
+    /// Whether a descriptor has become readable since the last turn.
+    has_event: bool,
     /// The worker time that the port has used, raised to the scheduler's virtual time when it was idle.
     used_time: Duration,
 }
@@ -167,7 +176,12 @@ impl Scheduler {
         let Some(port) = runnable.min_by_key(|port| port.used_time) else { return false };
         self.virtual_time = self.virtual_time.max(port.used_time);
         let start = self.pipeline.now;
-        port.next_turn = port.port.lock().run_turn(&mut self.pipeline, &mut self.buffers);
+        let mut locked_port = port.port.lock();
+        if std::mem::take(&mut port.has_event) {
+            locked_port.note_event();
+        }
+        port.next_turn = locked_port.run_turn(&mut self.pipeline, &mut self.buffers);
+        drop(locked_port);
         self.pipeline.update_time();
         port.used_time = self.virtual_time + (self.pipeline.now - start);
         true
@@ -190,7 +204,8 @@ impl Scheduler {
         self.pipeline.update_time();
         for port in &mut self.ports {
             let is_due = matches!(port.next_turn, NextTurn::At(time) if time <= self.pipeline.now);
-            if is_due || events.iter().any(|event| event.data.u64() == port.id) {
+            port.has_event |= events.iter().any(|event| event.data.u64() == port.id);
+            if is_due || port.has_event {
                 port.next_turn = NextTurn::Immediately;
             }
         }
@@ -206,6 +221,7 @@ impl Scheduler {
                     id: port_id,
                     port,
                     next_turn: NextTurn::Immediately,
+                    has_event: true,
                     used_time: self.virtual_time,
                 }),
                 Command::Remove { port_id } => self.ports.retain(|port| port.id != port_id),

@@ -65,12 +65,14 @@ impl Firewall for ClusterFirewall {
         self.source_agent.get_gate(vm).await.context("the source agent does not confirm the VM")?;
         let host = self.target_agent.get_status().await?.host;
         ensure!(host == *expected_host, "the target agent is that of {host}, not of {expected_host}");
-        let has_port =
-            async |agent: &AgentClient| anyhow::Ok(agent.list_ports().await?.iter().any(|port| port.vm == *vm));
-        ensure!(
-            has_port(&self.target_agent).await? || !has_port(&self.source_agent).await?,
-            "VM {vm} has no port on {host}; run `epochwall port attach` there first"
-        );
+        let target_ports = self.target_agent.list_ports().await?;
+        for port in self.source_agent.list_ports().await?.iter().filter(|port| port.vm == *vm) {
+            let option = port.nic.as_ref().map(|nic| format!(" --nic {nic}")).unwrap_or_default();
+            ensure!(
+                target_ports.iter().any(|other| other.vm == *vm && other.nic == port.nic),
+                "VM {vm} has no port on {host}; run `epochwall port attach {vm}{option}` there first"
+            );
+        }
         Ok(())
     }
 

@@ -6,7 +6,7 @@
 use std::io;
 
 use anyhow::{Context, Result, ensure};
-use epochwall_datapath::PortDevice;
+use epochwall_datapath::KernelDevice;
 use serde::Deserialize;
 use socket2::SockRef;
 use tokio::process::Command;
@@ -77,14 +77,14 @@ impl Interface {
         }
     }
 
-    pub fn open_as_guest(&self) -> Result<PortDevice> {
-        let device = PortDevice::open_interface(&self.ifname).map_err(describe_error)?;
+    pub fn open_as_guest(&self) -> Result<KernelDevice> {
+        let device = KernelDevice::open_interface(&self.ifname).map_err(describe_error)?;
         SockRef::from(&device.descriptor).set_mark(AGENT_MARK).map_err(describe_error)?;
         Ok(device)
     }
 
-    pub fn open_as_uplink(&self) -> Result<PortDevice> {
-        let open_device = if self.is_tap() { PortDevice::open_tap } else { PortDevice::open_interface };
+    pub fn open_as_uplink(&self) -> Result<KernelDevice> {
+        let open_device = if self.is_tap() { KernelDevice::open_tap } else { KernelDevice::open_interface };
         open_device(&self.ifname).map_err(describe_error)
     }
 

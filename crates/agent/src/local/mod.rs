@@ -2,6 +2,7 @@
 
 mod gates;
 mod interfaces;
+mod port_sides;
 mod ports;
 mod problem;
 mod statistics;
@@ -65,7 +66,7 @@ fn create_router() -> Router<Arc<AgentNode>> {
         .route("/v1/vms/{vm}/drops", get(statistics::list_drops))
         .route("/v1/vms/{vm}/replay", post(statistics::replay_capture))
         .route("/v1/ports", get(ports::list_ports))
-        .route("/v1/ports/{vm}", put(ports::attach_port).delete(ports::detach_port))
+        .route("/v1/ports/{*port}", put(ports::attach_port).delete(ports::detach_port))
         .fallback(async |uri: Uri| LocalError::new(StatusCode::NOT_FOUND, format!("{} does not exist", uri.path())))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(axum::middleware::map_response(problem::convert_rejection))

@@ -9,13 +9,16 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use epochwall_client::local::{Port, PortSpec};
-use epochwall_datapath::{Datapath, DropReason, PortCounters, PortDevices, is_identity_declared};
+use epochwall_datapath::{
+    Datapath, DropReason, PortCounters, PortDevice, PortDevices, PortId, PortStatus, is_identity_declared,
+};
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use super::NodeState;
 use super::interfaces::Interface;
+use super::port_sides::PortSides;
 use super::problem::{LocalError, Result};
 use crate::AgentNode;
 use crate::descriptor_store::{close_on_thread, remove_sockets, store_sockets};
@@ -27,14 +30,34 @@ const FORMAT_VERSION: u32 = 1;
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct PortRecord {
     spec: PortSpec,
-    interface_indexes: [u32; 2],
+    interface_indexes: [Option<u32>; 2],
+}
+
+impl PortRecord {
+    fn new(spec: PortSpec, sides: &PortSides) -> Self {
+        Self { spec, interface_indexes: sides.get_interface_indexes() }
+    }
+
+    fn iter_sockets(&self) -> impl Iterator<Item = &PathBuf> {
+        self.spec.vhost_user.iter().chain(&self.spec.uplink_vhost_user)
+    }
+
+    fn shares_side_with(&self, other: &Self) -> bool {
+        self.interface_indexes.iter().any(|index| index.is_some() && other.interface_indexes.contains(index))
+            || self.iter_sockets().any(|path| other.iter_sockets().any(|other_path| other_path == path))
+    }
+
+    fn format_sides(&self) -> String {
+        let interfaces = self.spec.tap.iter().chain(&self.spec.uplink).cloned();
+        interfaces.chain(self.iter_sockets().map(|path| path.display().to_string())).collect::<Vec<_>>().join(" and ")
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 struct PortFile {
     format_version: u32,
     boot_id: String,
-    ports: BTreeMap<Id, PortRecord>,
+    ports: BTreeMap<PortId, PortRecord>,
 }
 
 pub(crate) struct PortRegistry {
@@ -68,70 +91,65 @@ impl PortRegistry {
             return;
         }
         let (known, mut results) = (Interface::list_interfaces().await.unwrap_or_default(), Vec::new());
-        for (vm, record) in records {
+        for (id, record) in records {
             let reattach_port = async {
-                let (current_record, interfaces) = inspect_interfaces(record.spec.clone(), &known).await?;
-                ensure!(current_record == record, "its interfaces have been replaced");
-                attach_devices(datapath, &vm, open_devices(&interfaces)?)?;
-                Ok(interfaces)
+                let sides = PortSides::inspect(&record.spec, &known).await?;
+                ensure!(sides.get_interface_indexes() == record.interface_indexes, "its interfaces have been replaced");
+                attach_devices(datapath, &id, sides.open_devices()?)?;
+                Ok(sides)
             };
             let result = reattach_port.await;
-            results.push((vm, record, result));
+            results.push((id, record, result));
         }
-        for (vm, record, result) in results {
-            match async { install_filters(&result?).await }.await {
-                Ok(()) => drop(file.ports.insert(vm, record)),
+        for (id, record, result) in results {
+            match async { result?.install_filters().await }.await {
+                Ok(()) => drop(file.ports.insert(id, record)),
                 Err(error) => {
-                    detach_devices(datapath, &vm);
-                    tracing::warn!(%vm, "the port was not attached again: {error:#}");
+                    detach_devices(datapath, &id);
+                    tracing::warn!(port = %id, "the port was not attached again: {error:#}");
                 }
             }
         }
     }
 
-    async fn attach_port(&self, datapath: &Datapath, vm: &Id, spec: PortSpec) -> anyhow::Result<()> {
+    async fn attach_port(&self, datapath: &Datapath, id: &PortId, spec: PortSpec) -> anyhow::Result<()> {
+        let (vm, option) = (&id.vm, id.nic.as_ref().map(|nic| format!(" --nic {nic}")).unwrap_or_default());
         ensure!(
-            find_drop_reason(datapath, vm) != Some(DropReason::IdentityUndeclared),
-            "VM {vm} lacks mac or addresses, so its port would drop every frame; run `epochwall vm update {vm} --mac MAC \
-             --addresses ADDRESS`, or `--source-check false` to accept any"
+            find_drop_reason(datapath, id) != Some(DropReason::IdentityUndeclared),
+            "VM {id} lacks mac or addresses, so its port would drop every frame; run `epochwall vm update {vm}{option} \
+             --mac MAC --addresses ADDRESS`, or `--source-check false` to accept any"
         );
         let mut file = self.file.lock().await;
-        let (record, interfaces) = inspect_interfaces(spec, &[]).await?;
-        let is_shared =
-            |other: &PortRecord| other.interface_indexes.iter().any(|index| record.interface_indexes.contains(index));
-        if let Some((other_vm, PortRecord { spec, .. })) =
-            file.ports.iter().find(|(id, other)| *id != vm && is_shared(other))
-        {
-            bail!("VM {other_vm} has the interfaces {} and {}; ports cannot share one", spec.tap, spec.uplink);
+        let sides = PortSides::inspect(&spec, &[]).await?;
+        let record = PortRecord::new(spec, &sides);
+        let mut other_ports = file.ports.iter().filter(|(other_id, _)| *other_id != id);
+        if let Some((other_id, other)) = other_ports.find(|(_, other)| other.shares_side_with(&record)) {
+            bail!("VM {other_id} has {}; ports cannot share one", other.format_sides());
         }
-        match file.ports.get(vm) {
+        match file.ports.get(id) {
             Some(existing) if *existing == record => return Ok(()),
             // QEMU creates its TAP anew each time that it starts.
-            Some(existing) if existing.spec == record.spec => self.detach_port(datapath, &mut file, vm)?,
-            Some(PortRecord { spec, .. }) => {
-                bail!("VM {vm} is attached to {} and {}; detach it first", spec.tap, spec.uplink)
-            }
+            Some(existing) if existing.spec == record.spec => self.detach_port(datapath, &mut file, id)?,
+            Some(existing) => bail!("VM {id} is attached to {}; detach it first", existing.format_sides()),
             None => {}
         }
-        let devices = open_devices(&interfaces)?;
-        install_filters(&interfaces).await?;
-        attach_devices(datapath, vm, devices)?;
-        self.write_record(&mut file, vm, Some(record)).inspect_err(|_| {
-            detach_devices(datapath, vm);
-        })
+        let devices = sides.open_devices()?;
+        sides.install_filters().await?;
+        attach_devices(datapath, id, devices)?;
+        self.write_record(&mut file, id, Some(record)).inspect_err(|_| detach_devices(datapath, id))
     }
 
-    fn detach_port(&self, datapath: &Datapath, file: &mut PortFile, vm: &Id) -> anyhow::Result<()> {
-        self.write_record(file, vm, None)?;
-        detach_devices(datapath, vm);
+    fn detach_port(&self, datapath: &Datapath, file: &mut PortFile, id: &PortId) -> anyhow::Result<()> {
+        self.write_record(file, id, None)?;
+        detach_devices(datapath, id);
         Ok(())
     }
 
     /// Changes `file` only if the change was written.
-    fn write_record(&self, file: &mut PortFile, vm: &Id, record: Option<PortRecord>) -> anyhow::Result<()> {
+    fn write_record(&self, file: &mut PortFile, id: &PortId, record: Option<PortRecord>) -> anyhow::Result<()> {
         let mut changed = file.clone();
-        changed.ports.remove(vm);
-        changed.ports.extend(record.map(|record| (vm.clone(), record)));
+        changed.ports.remove(id);
+        changed.ports.extend(record.map(|record| (id.clone(), record)));
         let temporary_path = self.path.with_extension("new");
         let result = fs::write(&temporary_path, serde_json::to_vec(&changed)?);
         let result = result.and_then(|()| fs::rename(&temporary_path, &self.path));
@@ -141,57 +159,50 @@ impl PortRegistry {
     }
 }
 
-async fn inspect_interfaces(spec: PortSpec, known: &[Interface]) -> anyhow::Result<(PortRecord, [Interface; 2])> {
-    let (tap, uplink) = (Interface::inspect(&spec.tap, known).await?, Interface::inspect(&spec.uplink, known).await?);
-    ensure!(tap.ifindex != uplink.ifindex, "tap and uplink are both {}", spec.tap);
-    tap.require_unused().context("the agent must be the only path to the VM")?;
-    if !uplink.is_tap() {
-        uplink.require_unused().context("an uplink serves one VM alone")?;
-    }
-    Ok((PortRecord { spec, interface_indexes: [tap.ifindex, uplink.ifindex] }, [tap, uplink]))
+fn attach_devices(datapath: &Datapath, id: &PortId, devices: PortDevices) -> io::Result<()> {
+    store_sockets(id, &devices);
+    datapath.attach_port(id.clone(), devices).inspect_err(|_| remove_sockets(&id.to_string()))
 }
 
-fn open_devices([tap, uplink]: &[Interface; 2]) -> anyhow::Result<PortDevices> {
-    Ok(PortDevices { guest: tap.open_as_guest()?, uplink: uplink.open_as_uplink()? })
-}
-
-fn attach_devices(datapath: &Datapath, vm: &Id, devices: PortDevices) -> io::Result<()> {
-    store_sockets(vm, &devices);
-    datapath.attach_port(vm.clone(), devices).inspect_err(|_| remove_sockets(vm.as_str()))
-}
-
-fn detach_devices(datapath: &Datapath, vm: &Id) {
-    datapath.detach_port(vm.as_str());
-    remove_sockets(vm.as_str());
-}
-
-async fn install_filters([tap, uplink]: &[Interface; 2]) -> anyhow::Result<()> {
-    tap.isolate_as_guest().await?;
-    uplink.isolate_as_uplink().await
+fn detach_devices(datapath: &Datapath, id: &PortId) {
+    datapath.detach_port(id);
+    remove_sockets(&id.to_string());
 }
 
 /// Closes every port's devices at once, and keeps their records. Closing a packet socket waits for an RCU grace period,
 /// and an exiting process would wait for one after the other.
 pub(crate) fn close_ports(datapath: &Datapath) {
     for device in datapath.suspend().ports.into_iter().flat_map(|(_, devices)| [devices.guest, devices.uplink]) {
-        close_on_thread(vec![device.descriptor]);
+        if let PortDevice::Kernel(device) = device {
+            close_on_thread(vec![device.descriptor]);
+        }
     }
 }
 
-/// Returns the reason for which a port of `vm` drops every frame, even under a valid lease.
-fn find_drop_reason(datapath: &Datapath, vm: &Id) -> Option<DropReason> {
-    match datapath.get_gate(vm.as_str()) {
-        Some(gate) => (!is_identity_declared(&gate.identity.primary_nic)).then_some(DropReason::IdentityUndeclared),
-        None => Some(DropReason::GateClosed),
-    }
+/// Returns the reason for which a port drops every frame, even under a valid lease.
+fn find_drop_reason(datapath: &Datapath, id: &PortId) -> Option<DropReason> {
+    let Some(gate) = datapath.get_gate(id.vm.as_str()) else { return Some(DropReason::GateClosed) };
+    let identity = gate.identity.find_nic(id.nic.as_ref().map(Id::as_str));
+    (!identity.is_some_and(is_identity_declared)).then_some(DropReason::IdentityUndeclared)
 }
 
-fn describe_port(datapath: &Datapath, vm: Id, PortSpec { tap, uplink }: PortSpec) -> Port {
-    let counters = datapath.list_ports().into_iter().find_map(|(id, counters)| (id == vm).then_some(counters));
-    let PortCounters { received, transmitted, receive_errors, transmit_errors, discarded } =
-        counters.unwrap_or_default();
-    let drop_reason = find_drop_reason(datapath, &vm).map(|reason| reason.to_string());
-    Port { vm, tap, uplink, received, transmitted, transmit_errors, receive_errors, discarded, drop_reason }
+fn describe_port(datapath: &Datapath, id: &PortId, spec: PortSpec) -> Port {
+    let PortStatus { counters, disconnections } = datapath.get_port_status(id).unwrap_or_default();
+    let PortCounters { received, transmitted, receive_errors, transmit_errors, discarded } = counters;
+    let drop_reason = find_drop_reason(datapath, id).map(|reason| reason.to_string());
+    let PortId { vm, nic } = id.clone();
+    Port {
+        vm,
+        nic,
+        spec,
+        disconnections,
+        received,
+        transmitted,
+        transmit_errors,
+        receive_errors,
+        discarded,
+        drop_reason,
+    }
 }
 
 fn describe_refusal(error: anyhow::Error) -> LocalError {
@@ -200,26 +211,26 @@ fn describe_refusal(error: anyhow::Error) -> LocalError {
 
 pub(super) async fn list_ports(State(node): NodeState) -> Json<Vec<Port>> {
     let file = node.ports.file.lock().await;
-    Json(file.ports.iter().map(|(vm, record)| describe_port(&node.datapath, vm.clone(), record.spec.clone())).collect())
+    Json(file.ports.iter().map(|(id, record)| describe_port(&node.datapath, id, record.spec.clone())).collect())
 }
 
 pub(super) async fn attach_port(
     State(node): NodeState,
-    Path(vm): Path<Id>,
+    Path(id): Path<PortId>,
     Json(spec): Json<PortSpec>,
 ) -> Result<Json<Port>> {
     let AgentNode { ports, datapath, .. } = &*node;
-    ports.attach_port(datapath, &vm, spec.clone()).await.map_err(describe_refusal)?;
-    tracing::info!(%vm, spec.tap, spec.uplink, "port attached");
-    Ok(Json(describe_port(datapath, vm, spec)))
+    ports.attach_port(datapath, &id, spec.clone()).await.map_err(describe_refusal)?;
+    tracing::info!(port = %id, ?spec, "port attached");
+    Ok(Json(describe_port(datapath, &id, spec)))
 }
 
-pub(super) async fn detach_port(State(node): NodeState, Path(vm): Path<Id>) -> Result<Json<Port>> {
+pub(super) async fn detach_port(State(node): NodeState, Path(id): Path<PortId>) -> Result<Json<Port>> {
     let mut file = node.ports.file.lock().await;
-    let record = file.ports.get(&vm).cloned();
-    let record = record.ok_or_else(|| LocalError::new(StatusCode::NOT_FOUND, format!("VM {vm} has no port")))?;
-    let port = describe_port(&node.datapath, vm.clone(), record.spec);
-    node.ports.detach_port(&node.datapath, &mut file, &vm).map_err(describe_refusal)?;
-    tracing::info!(%vm, "port detached");
+    let record = file.ports.get(&id).cloned();
+    let record = record.ok_or_else(|| LocalError::new(StatusCode::NOT_FOUND, format!("VM {id} has no port")))?;
+    let port = describe_port(&node.datapath, &id, record.spec);
+    node.ports.detach_port(&node.datapath, &mut file, &id).map_err(describe_refusal)?;
+    tracing::info!(port = %id, "port detached");
     Ok(Json(port))
 }

@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use epochwall_datapath::DeviceKind;
+use epochwall_datapath::{PortId, SavedDevice};
 use epochwall_policy::Id;
 use epochwall_protocol::agent::SavedAgent;
 use serde::{Deserialize, Serialize};
@@ -77,5 +77,5 @@ struct Snapshot<A = SavedAgent> {
 struct Remainder {
     table_changes: TableChunks,
     has_probe_socket: bool,
-    ports: Vec<(Id, [DeviceKind; 2])>,
+    ports: Vec<(PortId, [SavedDevice; 2])>,
 }

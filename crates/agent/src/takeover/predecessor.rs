@@ -135,12 +135,17 @@ fn send_remainder(
     Descriptors { probe_socket, ports }: &Descriptors,
     channel: &mut Channel,
 ) -> io::Result<()> {
+    let (mut saved_ports, mut port_descriptors) = (Vec::new(), Vec::new());
+    for (id, devices) in ports {
+        let ((guest, guest_descriptors), (uplink, uplink_descriptors)) =
+            (devices.guest.save()?, devices.uplink.save()?);
+        saved_ports.push((id.clone(), [guest, uplink]));
+        port_descriptors.extend(guest_descriptors.into_iter().chain(uplink_descriptors));
+    }
     channel.send_message(&Remainder {
         table_changes: export_tables(core, ConnectionTable::export_changes),
         has_probe_socket: probe_socket.is_some(),
-        ports: ports.iter().map(|(vm, devices)| (vm.clone(), [devices.guest.kind, devices.uplink.kind])).collect(),
+        ports: saved_ports,
     })?;
-    let port_descriptors =
-        ports.iter().flat_map(|(_, devices)| [&devices.guest.descriptor, &devices.uplink.descriptor]);
-    probe_socket.iter().chain(port_descriptors).try_for_each(|descriptor| channel.send_descriptor(descriptor))
+    probe_socket.iter().chain(&port_descriptors).try_for_each(|descriptor| channel.send_descriptor(descriptor))
 }

@@ -105,9 +105,9 @@ impl AgentNode {
         let Remainder { table_changes, has_probe_socket, ports } = channel.receive_message()?;
         self.import_tables(table_changes)?;
         let probe_socket = has_probe_socket.then(|| channel.receive_descriptor()).transpose()?;
-        let mut receive_device = |kind| channel.receive_descriptor().map(|descriptor| PortDevice { kind, descriptor });
-        let ports = ports.into_iter().map(|(vm, [guest_kind, uplink_kind])| {
-            Ok((vm, PortDevices { guest: receive_device(guest_kind)?, uplink: receive_device(uplink_kind)? }))
+        let mut receive_device = |saved| PortDevice::restore(saved, || channel.receive_descriptor());
+        let ports = ports.into_iter().map(|(id, [guest, uplink])| {
+            Ok((id, PortDevices { guest: receive_device(guest)?, uplink: receive_device(uplink)? }))
         });
         Ok(Descriptors { probe_socket, ports: ports.collect::<io::Result<_>>()? })
     }

@@ -41,7 +41,7 @@ fn takeover_messages_match_their_version() {
     let tables = TableChunks::from([(parse_id("vm"), vec!["chunk".into()])]);
     let (listen_address, handoff_address) = (([127, 0, 0, 1], 80).into(), "host".into());
     assert_eq!(encode(&Snapshot { agent, tables: tables.clone(), listen_address, handoff_address }), expected);
-    let ports = vec![(parse_id("vm"), [DeviceKind::Tap, DeviceKind::PacketSocket])];
+    let ports = vec![(parse_id("vm").into(), [SavedDevice::Tap, SavedDevice::PacketSocket])];
     let remainder = Remainder { table_changes: tables, has_probe_socket: false, ports };
     assert_eq!(encode(&remainder), &b"\x01\x02vm\x01\x05chunk\x00\x01\x02vm\x01\x00"[..]);
 }

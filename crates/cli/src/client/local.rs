@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use clap::{Args, Subcommand};
+use clap::{ArgGroup, Args, Subcommand};
 use epochwall_client::local::{
     AGENT_SOCKET_NAME, AgentClient, AgentStatus, FrameVerdict, GateStatus, Port, PortSpec, ReplayQuery, VmCounters,
 };
@@ -19,18 +19,33 @@ use super::traffic::{format_counts, format_drops};
 
 #[derive(Subcommand)]
 pub enum PortCommand {
-    /// Filter a VM's traffic between two interfaces, and disconnect both from the host's own network stack
+    /// Filter the traffic of a VM's NIC, and disconnect the port's interfaces from the host's own network stack
+    #[command(group = ArgGroup::new("guest").required(true), group = ArgGroup::new("network").required(true))]
     Attach {
         vm: Id,
+        /// One of the VM's additional NICs [default: the primary NIC]
+        #[arg(long, value_name = "ID")]
+        nic: Option<Id>,
         /// The VM's TAP, which must not be in a bridge
-        #[arg(long, value_name = "INTERFACE")]
-        tap: String,
-        /// This VM's own way to the network: one end of a veth pair, or a TAP in a bridge
-        #[arg(long, value_name = "INTERFACE")]
-        uplink: String,
+        #[arg(long, group = "guest", value_name = "INTERFACE")]
+        tap: Option<String>,
+        /// The vhost-user socket on which the VM's hypervisor listens, or will listen
+        #[arg(long, group = "guest", value_name = "SOCKET")]
+        vhost_user: Option<PathBuf>,
+        /// This NIC's own way to the network: one end of a veth pair, or a TAP in a bridge
+        #[arg(long, group = "network", value_name = "INTERFACE")]
+        uplink: Option<String>,
+        /// The vhost-user socket on which a user-space switch listens for this NIC, as a virtio-user front end
+        #[arg(long, group = "network", value_name = "SOCKET")]
+        uplink_vhost_user: Option<PathBuf>,
     },
-    /// Stop forwarding between a VM's interfaces
-    Detach { vm: Id },
+    /// Stop forwarding for a VM's NIC
+    Detach {
+        vm: Id,
+        /// One of the VM's additional NICs [default: the primary NIC]
+        #[arg(long, value_name = "ID")]
+        nic: Option<Id>,
+    },
     /// List the attached ports
     List,
     /// Judge the frames of a pcap or pcapng file by a VM's current rules; nothing is transmitted
@@ -103,12 +118,20 @@ impl<C: Subcommand> LocalGroup<C> {
 impl LocalGroup<PortCommand> {
     pub fn run(&self) -> Result<()> {
         match &self.command {
-            PortCommand::Attach { vm, tap, uplink } => {
-                let spec = PortSpec { tap: tap.clone(), uplink: uplink.clone() };
-                self.call_agent(async |agent| agent.attach_port(vm, &spec).await, |_| format!("{vm}: attached"))
+            PortCommand::Attach { vm, nic, tap, vhost_user, uplink, uplink_vhost_user } => {
+                let resolve_path = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
+                let spec = PortSpec {
+                    tap: tap.clone(),
+                    vhost_user: resolve_path(vhost_user)?,
+                    uplink: uplink.clone(),
+                    uplink_vhost_user: resolve_path(uplink_vhost_user)?,
+                };
+                let attach = async |agent: AgentClient| agent.attach_port(vm, nic.as_ref(), &spec).await;
+                self.call_agent(attach, |port| format!("{}: attached", format_port_id(port)))
             }
-            PortCommand::Detach { vm } => {
-                self.call_agent(async |agent| agent.detach_port(vm).await, |_| format!("{vm}: detached"))
+            PortCommand::Detach { vm, nic } => {
+                let detach = async |agent: AgentClient| agent.detach_port(vm, nic.as_ref()).await;
+                self.call_agent(detach, |port| format!("{}: detached", format_port_id(port)))
             }
             PortCommand::List => self.call_agent(async |agent| agent.list_ports().await, |ports| format_ports(ports)),
             PortCommand::Replay { vm, file, direction, nic } => {
@@ -151,15 +174,24 @@ fn read_capture_file(path: &Path) -> Result<Vec<u8>> {
     Ok(capture)
 }
 
+fn format_port_id(port: &Port) -> String {
+    port.nic.as_ref().map_or_else(|| port.vm.to_string(), |nic| format!("{}/{nic}", port.vm))
+}
+
+fn format_port_side(interface: &Option<String>, socket: &Option<PathBuf>) -> String {
+    format_optional(interface.clone().or(socket.as_ref().map(|path| path.display().to_string())))
+}
+
 fn format_ports(ports: &[Port]) -> String {
     let rows = ports.iter().map(|port| {
-        let state = port.drop_reason.as_ref().map_or("open".to_owned(), |reason| format!("drops all: {reason}"));
+        let reason = port.drop_reason.as_ref().or(port.disconnections.first());
+        let state = reason.map_or("open".to_owned(), |reason| format!("drops all: {reason}"));
         let [received, transmitted, receive_errors, transmit_errors] =
             [port.received, port.transmitted, port.receive_errors, port.transmit_errors].map(|count| count.to_string());
         [
-            port.vm.to_string(),
-            port.tap.clone(),
-            port.uplink.clone(),
+            format_port_id(port),
+            format_port_side(&port.spec.tap, &port.spec.vhost_user),
+            format_port_side(&port.spec.uplink, &port.spec.uplink_vhost_user),
             received,
             transmitted,
             transmit_errors,
@@ -167,7 +199,10 @@ fn format_ports(ports: &[Port]) -> String {
             state,
         ]
     });
-    format_table(["VM", "TAP", "UPLINK", "RECEIVED", "TRANSMITTED", "TRANSMIT ERRORS", "RECEIVE ERRORS", "STATE"], rows)
+    format_table(
+        ["VM", "GUEST", "UPLINK", "RECEIVED", "TRANSMITTED", "TRANSMIT ERRORS", "RECEIVE ERRORS", "STATE"],
+        rows,
+    )
 }
 
 /// Frames are numbered from 1, as in Wireshark.

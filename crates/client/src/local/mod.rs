@@ -65,12 +65,13 @@ impl AgentClient {
         self.send_json(Method::GET, "/v1/ports", &()).await
     }
 
-    pub async fn attach_port(&self, vm: &Id, spec: &PortSpec) -> Result<Port> {
-        self.send_json(Method::PUT, &format!("/v1/ports/{vm}"), spec).await
+    /// A `nic` of `None` is the VM's primary NIC.
+    pub async fn attach_port(&self, vm: &Id, nic: Option<&Id>, spec: &PortSpec) -> Result<Port> {
+        self.send_json(Method::PUT, &format_port_path(vm, nic), spec).await
     }
 
-    pub async fn detach_port(&self, vm: &Id) -> Result<Port> {
-        self.send_json(Method::DELETE, &format!("/v1/ports/{vm}"), &()).await
+    pub async fn detach_port(&self, vm: &Id, nic: Option<&Id>) -> Result<Port> {
+        self.send_json(Method::DELETE, &format_port_path(vm, nic), &()).await
     }
 
     pub async fn get_counters(&self, vm: &Id) -> Result<VmCounters> {
@@ -148,4 +149,8 @@ impl AgentClient {
         let response = sender.send_request(request).await?;
         Ok((response.status(), response.into_body().collect().await?.to_bytes()))
     }
+}
+
+fn format_port_path(vm: &Id, nic: Option<&Id>) -> String {
+    nic.map_or_else(|| format!("/v1/ports/{vm}"), |nic| format!("/v1/ports/{vm}/{nic}"))
 }

@@ -1,6 +1,7 @@
 //! The JSON types of an agent's local API.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 
 use epochwall_policy::{Direction, Id, PacketHeader};
 use serde::{Deserialize, Serialize};
@@ -49,20 +50,32 @@ pub struct OpenQuery {
     pub timeout_ms: Option<u64>,
 }
 
+/// Each side of a port has either an interface or a vhost-user socket.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PortSpec {
     /// The interface that leads to the VM.
-    pub tap: String,
+    pub tap: Option<String>,
+    /// The absolute path of the socket on which the VM's hypervisor listens.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vhost_user: Option<PathBuf>,
     /// The interface that leads to the network.
-    pub uplink: String,
+    pub uplink: Option<String>,
+    /// The absolute path of the socket on which a user-space switch listens.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uplink_vhost_user: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Port {
     pub vm: Id,
-    pub tap: String,
-    pub uplink: String,
+    /// Null for the VM's primary NIC.
+    pub nic: Option<Id>,
+    #[serde(flatten)]
+    pub spec: PortSpec,
+    /// The path of each vhost-user socket without a front end, with the reason.
+    #[serde(default)]
+    pub disconnections: Vec<String>,
     /// Frames in both directions, counted by this agent process.
     pub received: u64,
     pub transmitted: u64,

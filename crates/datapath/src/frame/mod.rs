@@ -2,8 +2,8 @@
 
 pub(crate) mod control;
 mod network;
+pub(crate) mod segmentation;
 mod transport;
-pub(crate) mod tunnel;
 pub(crate) mod virtio;
 
 use epochwall_policy::Direction;

@@ -2,10 +2,14 @@
 
 pub(crate) mod device;
 mod held;
+pub(crate) mod kernel_device;
+mod offloads;
+pub(crate) mod port_id;
 pub(crate) mod probe;
 pub(crate) mod replay;
 pub(crate) mod stream;
 pub(crate) mod synthetic;
+pub(crate) mod vhost_user;
 pub(crate) mod vm_port;
 
 use std::time::Duration;
@@ -25,8 +29,8 @@ pub(crate) fn create_frame_buffers() -> FrameBuffers {
     MappedArray::new(BATCH_SIZE * FRAME_CAPACITY)
 }
 
-/// When a port needs its next turn, besides when one of its descriptors becomes readable.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// When a port needs its next turn, besides when one of its descriptors becomes readable. Earlier is less.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum NextTurn {
     Immediately,
     At(Duration),
@@ -37,4 +41,7 @@ pub(crate) enum NextTurn {
 pub(crate) trait Port: Send {
     /// Receives, filters and transmits at most one batch in each direction. It never blocks.
     fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn;
+
+    /// Precedes the first turn after one of the port's descriptors has become readable.
+    fn note_event(&mut self) {}
 }

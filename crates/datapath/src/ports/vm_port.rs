@@ -1,13 +1,12 @@
 //! A real port: the only path between a VM's interface and its uplink.
 
-use std::os::fd::{AsFd, BorrowedFd};
-
 use arrayvec::ArrayVec;
 use epochwall_policy::{Direction, Id};
 use serde::Serialize;
 
 use super::device::PortDevice;
 use super::held::HeldFrames;
+use super::port_id::PortId;
 use super::{FrameBuffers, NextTurn, Port};
 use crate::filter::{BATCH_SIZE, Batch, PortKind};
 use crate::mask::iter_bits;
@@ -22,17 +21,24 @@ pub struct PortDevices {
 }
 
 impl PortDevices {
-    pub(crate) fn get_descriptors(&self) -> [BorrowedFd<'_>; 2] {
-        [self.guest.descriptor.as_fd(), self.uplink.descriptor.as_fd()]
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut PortDevice> {
+        [&mut self.guest, &mut self.uplink].into_iter()
     }
 
     /// Returns the receiving and the transmitting device.
-    fn get_path(&self, direction: Direction) -> (&PortDevice, &PortDevice) {
+    fn get_path(&mut self, direction: Direction) -> (&mut PortDevice, &PortDevice) {
         match direction {
-            Direction::Ingress => (&self.uplink, &self.guest),
-            Direction::Egress => (&self.guest, &self.uplink),
+            Direction::Ingress => (&mut self.uplink, &self.guest),
+            Direction::Egress => (&mut self.guest, &self.uplink),
         }
     }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct PortStatus {
+    pub counters: PortCounters,
+    /// The path of each vhost-user socket without a front end, with the reason.
+    pub disconnections: Vec<String>,
 }
 
 /// The frames of one port since it was attached, in both directions.
@@ -40,41 +46,46 @@ impl PortDevices {
 pub struct PortCounters {
     pub received: u64,
     pub transmitted: u64,
-    /// Lost before the filter: the socket's queue was full, or a virtio header cannot describe the frame's offloads.
+    /// Lost before the filter: the socket's queue was full, a virtio header cannot describe the frame's offloads, or
+    /// its descriptors were invalid.
     pub receive_errors: u64,
-    /// Forwarded by the filter and refused by the device: it was down or full, the frame exceeded its MTU, or it could
-    /// not be segmented.
+    /// Forwarded by the filter and refused by the device: it was down, disconnected or full, the frame exceeded
+    /// its MTU, or it could not be segmented.
     pub transmit_errors: u64,
     /// Still queued or held when the gate opened.
     pub discarded: u64,
 }
 
 pub(crate) struct VmPort {
-    vm: Id,
+    id: PortId,
     /// Taken when the port is detached.
     pub devices: Option<PortDevices>,
     counters: PortCounters,
     held: HeldFrames<Direction>,
     /// From the last batch.
     frame_limit: usize,
+    has_event: bool,
 }
 
 impl VmPort {
-    pub fn new(vm: Id, devices: PortDevices) -> Self {
+    pub fn new(id: PortId, devices: PortDevices) -> Self {
         Self {
-            vm,
+            id,
             devices: Some(devices),
             counters: PortCounters::default(),
             held: HeldFrames::new(),
             frame_limit: BATCH_SIZE,
+            has_event: false,
         }
     }
 
-    pub fn read_counters(&mut self) -> PortCounters {
-        if let Some(PortDevices { guest, uplink }) = &self.devices {
-            self.counters.receive_errors += guest.take_overflow_count() + uplink.take_overflow_count();
+    pub fn read_status(&mut self) -> PortStatus {
+        let mut disconnections = Vec::new();
+        for device in self.devices.iter_mut().flat_map(PortDevices::iter_mut) {
+            self.counters.receive_errors += device.take_overflow_count();
+            disconnections.extend(device.get_vhost_user().and_then(|device| device.describe_disconnection()));
         }
-        self.counters
+        PortStatus { counters: self.counters, disconnections }
     }
 
     /// Discards every frame that has arrived and not been transmitted.
@@ -88,28 +99,36 @@ impl VmPort {
 
 impl Port for VmPort {
     fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn {
-        let Self { vm, devices: Some(devices), counters, held, frame_limit } = self else { return NextTurn::Never };
-        let mut forward_frames = |pipeline: &mut Pipeline, direction, frames: &[&[u8]], can_hold| -> BatchResult {
-            let result = pipeline.process_batch(
-                vm.as_str(),
-                &Batch { direction, frames, port_kind: PortKind::Real, nic: None, can_hold },
-            );
-            let forwarded: ArrayVec<_, BATCH_SIZE> = iter_bits(result.forwarded).map(|index| frames[index]).collect();
-            let refused_count = devices.get_path(direction).1.transmit_frames(&forwarded);
-            counters.transmitted += (forwarded.len() - refused_count) as u64;
-            counters.transmit_errors += refused_count as u64;
-            result
+        let Self { id, devices: Some(devices), counters, held, frame_limit, has_event } = self else {
+            return NextTurn::Never;
         };
+        let has_event = std::mem::take(has_event);
+        for device in devices.iter_mut().filter_map(PortDevice::get_vhost_user) {
+            device.serve_front_end(pipeline.now, has_event);
+        }
+        let (vm, nic) = (id.vm.as_str(), id.nic.as_ref().map(Id::as_str));
+        let mut forward_frames =
+            |pipeline: &mut Pipeline, output: &PortDevice, direction, frames: &[&[u8]], can_hold| {
+                let batch = Batch { direction, frames, port_kind: PortKind::Real, nic, can_hold };
+                let result: BatchResult = pipeline.process_batch(vm, &batch);
+                let forwarded: ArrayVec<_, BATCH_SIZE> =
+                    iter_bits(result.forwarded).map(|index| frames[index]).collect();
+                let refused_count = output.transmit_frames(&forwarded);
+                counters.transmitted += (forwarded.len() - refused_count) as u64;
+                counters.transmit_errors += refused_count as u64;
+                result
+            };
         let (mut may_have_frames, mut has_first_fragment, mut received_count) = (false, false, 0);
         for direction in Direction::ALL {
-            let (device, _) = devices.get_path(direction);
-            let Some(frames) = device.receive_frames(buffers, *frame_limit, &mut counters.receive_errors) else {
+            let (input, output) = devices.get_path(direction);
+            let Some(frames) = input.receive_frames(buffers, *frame_limit, pipeline.now, &mut counters.receive_errors)
+            else {
                 continue;
             };
             pipeline.update_time();
             may_have_frames = true;
             received_count += frames.len() as u64;
-            let result = forward_frames(pipeline, direction, &frames, held.has_capacity());
+            let result = forward_frames(pipeline, output, direction, &frames, held.has_capacity());
             *frame_limit = result.frame_limit;
             has_first_fragment |= result.has_first_fragment;
             for (frame, _) in frames.iter().zip(result.verdicts).filter(|(_, verdict)| *verdict == Verdict::Hold) {
@@ -117,9 +136,16 @@ impl Port for VmPort {
             }
         }
         held.resubmit_frames(has_first_fragment, pipeline.now, |&direction, frame, can_hold| {
-            forward_frames(pipeline, direction, &[frame], can_hold).verdicts[0]
+            forward_frames(pipeline, devices.get_path(direction).1, direction, &[frame], can_hold).verdicts[0]
         });
         counters.received += received_count;
-        if may_have_frames { NextTurn::Immediately } else { held.get_next_turn() }
+        if may_have_frames {
+            return NextTurn::Immediately;
+        }
+        devices.iter_mut().map(|device| device.prepare_to_sleep(pipeline.now)).fold(held.get_next_turn(), NextTurn::min)
+    }
+
+    fn note_event(&mut self) {
+        self.has_event = true;
     }
 }

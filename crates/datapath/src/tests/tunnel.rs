@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 
 use super::frames::{FAMILIES, Packet, build_ethernet, get_octets};
 use crate::flow::tcp_flag::{ACK, FIN};
-use crate::frame::tunnel::TunnelFrame;
+use crate::frame::segmentation::OffloadedFrame;
 
 const SEGMENT_SIZE: usize = 1001;
 const PUSH: u8 = 0x08;
@@ -128,7 +128,7 @@ fn the_segments_of_a_tunneled_frame_equal_those_of_a_sender_without_offloads() {
     let data: Vec<u8> = SmallRng::seed_from_u64(0).random_iter().take(2 * SEGMENT_SIZE + 77).collect();
     for tunnel in Tunnel::iter_all() {
         let message = tunnel.build_message(&data, SEGMENT_SIZE);
-        let (bytes, segment_length) = TunnelFrame::parse(&message).unwrap().create_segments().unwrap();
+        let (bytes, segment_length) = OffloadedFrame::parse(&message).unwrap().create_segments().unwrap();
         let flags = [ACK | CONGESTION_WINDOW_REDUCED, ACK, ACK | FIN | PUSH];
         let expected = data
             .chunks(SEGMENT_SIZE)
@@ -143,7 +143,7 @@ fn a_segment_size_that_makes_more_than_256_packets_is_refused() {
     let tunnel = Tunnel::iter_all().next().unwrap();
     for (segment_size, is_accepted) in [(0, false), (9, false), (10, true)] {
         let message = tunnel.build_message(&[7; 2560], segment_size);
-        assert_eq!(TunnelFrame::parse(&message).unwrap().create_segments().is_some(), is_accepted);
+        assert_eq!(OffloadedFrame::parse(&message).unwrap().create_segments().is_some(), is_accepted);
     }
 }
 
@@ -158,7 +158,7 @@ fn damaged_headers_never_panic_or_change_the_outer_addresses() {
                 message[random.random_range(0..original.len())] = random.random();
             }
             if let Some((bytes, segment_length)) =
-                TunnelFrame::parse(&message).and_then(|frame| frame.create_segments())
+                OffloadedFrame::parse(&message).and_then(|frame| frame.create_segments())
             {
                 let addresses = if message[22] == 0x86 { 32..64 } else { 36..44 };
                 assert!(

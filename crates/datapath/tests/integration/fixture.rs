@@ -2,15 +2,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwall_classifier::PolicyIndex;
-use epochwall_datapath::{Datapath, Gate};
+use epochwall_datapath::{Datapath, DatapathConfig, Gate, PortCounters};
 use epochwall_policy::{Action, Direction, Id, MacAddress, NicIdentity, PortRange, Rule, RuleSet};
 use etherparse::{IpNumber, Ipv4Header, PacketBuilder};
 
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 pub const VALID_LEASE: Duration = Duration::MAX;
-const VM_MAC: [u8; 6] = [0x52, 0x54, 0, 0, 0, 1];
-const VM_ADDRESS: [u8; 4] = [10, 0, 0, 5];
-const REMOTE_ADDRESS: [u8; 4] = [203, 0, 113, 9];
+pub const VM_MAC: [u8; 6] = [0x52, 0x54, 0, 0, 0, 1];
+pub const VM_ADDRESS: [u8; 4] = [10, 0, 0, 5];
+pub const REMOTE_ADDRESS: [u8; 4] = [203, 0, 113, 9];
 
 pub fn create_id(text: &str) -> Id {
     Id::new(text).unwrap()
@@ -31,6 +31,17 @@ pub fn create_gate(datapath: &Datapath, vm: &str, version: u64, port: u16) -> Ga
         sets: Default::default(),
         connections: datapath.create_connection_table(),
     }
+}
+
+pub fn start_with_open_gate() -> Datapath {
+    let datapath = Datapath::start(&DatapathConfig::default()).unwrap();
+    datapath.publish(VALID_LEASE, vec![create_gate(&datapath, "a", 1, 53)]);
+    datapath
+}
+
+/// Of the primary NIC of VM `a`.
+pub fn read_port_counters(datapath: &Datapath) -> PortCounters {
+    datapath.get_port_status(&create_id("a").into()).unwrap().counters
 }
 
 /// A UDP datagram between the remote port 9 and the VM's `port`.

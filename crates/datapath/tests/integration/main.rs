@@ -10,3 +10,4 @@ mod publication_model;
 mod replay;
 mod synchronization;
 mod synthetic;
+mod vhost_user;

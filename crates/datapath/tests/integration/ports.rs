@@ -5,12 +5,15 @@ use std::os::unix::net::UnixDatagram;
 use std::sync::Arc;
 
 use epochwall_classifier::PolicyIndex;
-use epochwall_datapath::{Datapath, DatapathConfig, DeviceKind, DropReason, PortDevice, PortDevices};
+use epochwall_datapath::{Datapath, DatapathConfig, DeviceKind, DropReason, KernelDevice, PortDevice, PortDevices};
 use epochwall_policy::Direction::{Egress, Ingress};
 use epochwall_policy::{Action, PortRange, Rule, RuleSet};
 use etherparse::PacketBuilder;
 
-use crate::fixture::{TIMEOUT, VALID_LEASE, build_fragments, build_frame, create_gate, create_id, wait_until};
+use crate::fixture::{
+    TIMEOUT, VALID_LEASE, build_fragments, build_frame, create_gate, create_id, read_port_counters,
+    start_with_open_gate, wait_until,
+};
 
 /// The far end of a device.
 struct Peer(UnixDatagram);
@@ -20,7 +23,7 @@ impl Peer {
         let (peer, device) = UnixDatagram::pair().unwrap();
         peer.set_read_timeout(Some(TIMEOUT)).unwrap();
         device.set_nonblocking(true).unwrap();
-        (Self(peer), PortDevice { kind, descriptor: device.into() })
+        (Self(peer), KernelDevice { kind, descriptor: device.into() }.into())
     }
 
     fn send_frame(&self, frame: &[u8]) {
@@ -42,14 +45,8 @@ impl Peer {
 /// Returns the guest's and the uplink's far ends.
 fn attach_port(datapath: &Datapath, kind: DeviceKind) -> (Peer, Peer) {
     let [(guest_peer, guest), (uplink_peer, uplink)] = [DeviceKind::PacketSocket, kind].map(Peer::create_device);
-    datapath.attach_port(create_id("a"), PortDevices { guest, uplink }).unwrap();
+    datapath.attach_port(create_id("a").into(), PortDevices { guest, uplink }).unwrap();
     (guest_peer, uplink_peer)
-}
-
-fn start_with_open_gate() -> Datapath {
-    let datapath = Datapath::start(&DatapathConfig::default()).unwrap();
-    datapath.publish(VALID_LEASE, vec![create_gate(&datapath, "a", 1, 53)]);
-    datapath
 }
 
 #[test]
@@ -94,7 +91,7 @@ fn permitted_frames_cross_in_order_with_their_virtio_headers() {
         guest.send_frame(&build_frame(Egress, 54, &[]));
         guest.0.send(&offloaded).unwrap();
         assert_eq!(uplink.receive_message(), offloaded);
-        let counters = datapath.list_ports()[0].1;
+        let counters = read_port_counters(&datapath);
         assert_eq!((counters.received, counters.transmitted, counters.transmit_errors), (5, 3, 0));
     }
 }
@@ -119,7 +116,7 @@ fn an_offloaded_tunnel_frame_crosses_as_segments_in_order_or_is_counted() {
         assert_eq!((message.len(), message[1], &message[98..102]), (614, 0, &(index * 500).to_be_bytes()[..]));
     }
     guest.assert_next_frame(&plain);
-    let counters = datapath.list_ports()[0].1;
+    let counters = read_port_counters(&datapath);
     assert_eq!((counters.received, counters.transmitted, counters.transmit_errors), (5, 4, 1));
 }
 
@@ -128,10 +125,10 @@ fn a_fragment_that_is_held_when_the_gate_reopens_is_counted() {
     let datapath = start_with_open_gate();
     let (_guest, uplink) = attach_port(&datapath, DeviceKind::PacketSocket);
     uplink.send_frame(&build_fragments(53, 1)[1]);
-    wait_until(|| datapath.list_ports()[0].1.received == 1);
+    wait_until(|| read_port_counters(&datapath).received == 1);
     datapath.publish(VALID_LEASE, vec![]);
     datapath.publish(VALID_LEASE, vec![create_gate(&datapath, "a", 1, 53)]);
-    assert_eq!(datapath.list_ports()[0].1.discarded + datapath.get_counters().get_total(), 1);
+    assert_eq!(read_port_counters(&datapath).discarded + datapath.get_counters().get_total(), 1);
 }
 
 #[test]
@@ -157,7 +154,7 @@ fn frames_from_before_the_gate_opened_are_never_delivered() {
     let counters = datapath.get_counters();
     let dropped_count =
         counters.get_drop_count(DropReason::GateClosed) + counters.get_drop_count(DropReason::LeaseExpired);
-    assert_eq!(dropped_count + datapath.list_ports()[0].1.discarded, 1500);
+    assert_eq!(dropped_count + read_port_counters(&datapath).discarded, 1500);
 }
 
 #[test]
@@ -165,8 +162,8 @@ fn a_guest_that_stops_reading_costs_only_its_own_frames() {
     let datapath = start_with_open_gate();
     let (guest, uplink) = attach_port(&datapath, DeviceKind::PacketSocket);
     (0..3000).for_each(|_| uplink.send_frame(&build_frame(Ingress, 53, &[0; 1000])));
-    wait_until(|| datapath.list_ports()[0].1.received == 3000);
-    assert!(datapath.list_ports()[0].1.transmit_errors > 0);
+    wait_until(|| read_port_counters(&datapath).received == 3000);
+    assert!(read_port_counters(&datapath).transmit_errors > 0);
     guest.send_frame(&build_frame(Egress, 53, &[]));
     uplink.assert_next_frame(&build_frame(Egress, 53, &[]));
 }
@@ -176,12 +173,13 @@ fn a_port_is_attached_once_and_closed_by_detaching() {
     let datapath = start_with_open_gate();
     let (_guest, uplink) = attach_port(&datapath, DeviceKind::PacketSocket);
     let [guest_device, uplink_device] = [DeviceKind::Tap; 2].map(|kind| Peer::create_device(kind).1);
-    let error =
-        datapath.attach_port(create_id("a"), PortDevices { guest: guest_device, uplink: uplink_device }).unwrap_err();
+    let error = datapath
+        .attach_port(create_id("a").into(), PortDevices { guest: guest_device, uplink: uplink_device })
+        .unwrap_err();
     assert_eq!(error.kind(), ErrorKind::AlreadyExists);
-    assert!(datapath.detach_port("a") && !datapath.detach_port("a"));
+    assert!(datapath.detach_port(&create_id("a").into()) && !datapath.detach_port(&create_id("a").into()));
     assert_eq!(uplink.0.send(&[0]).unwrap_err().kind(), ErrorKind::ConnectionRefused);
-    assert!(PortDevice::open_interface("no-such-link").unwrap_err().to_string().contains("no-such-link"));
+    assert!(KernelDevice::open_interface("no-such-link").unwrap_err().to_string().contains("no-such-link"));
 }
 
 #[test]

@@ -1,7 +1,7 @@
-//! Segments offloaded frames whose TCP or UDP is inside a tunnel, such as VXLAN, Geneve, GRE or IP in IP.
+//! Segments offloaded TCP and UDP frames, also inside a tunnel such as VXLAN, Geneve, GRE or IP in IP.
 //!
 //! A virtio header cannot describe a tunnel. A packet socket reports such a frame as plain TCP or UDP, and the kernel
-//! then refuses to transmit it, because the outer protocol is another. The inner checksum stays deferred.
+//! then refuses to transmit it, because the outer protocol is another. The innermost checksum stays deferred.
 
 use epochwall_policy::{Direction, protocol};
 use etherparse::checksum::Sum16BitWords;
@@ -23,22 +23,37 @@ const MAX_SEGMENTS: usize = 256;
 /// Bounds the search for the inner IP header. A Geneve header with every option has 260 bytes.
 const MAX_CHECKSUM_START: usize = 512;
 
-pub(crate) struct TunnelFrame<'a> {
+pub(crate) struct OffloadedFrame<'a> {
     /// Without the virtio header.
     bytes: &'a [u8],
     outer: Datagram<'a>,
     segmentation: Segmentation,
 }
 
-impl<'a> TunnelFrame<'a> {
-    /// `message` starts with a virtio header. Returns `None` for a frame that a device takes as it is.
+impl<'a> OffloadedFrame<'a> {
+    /// `message` starts with a virtio header. Returns `None` unless that asks for segmentation.
     #[inline]
     pub fn parse(message: &'a [u8]) -> Option<Self> {
         let (header, bytes) = message.split_first_chunk()?;
         let segmentation = virtio::parse_segmentation(header)?;
         let Content::Ip(outer) = parse_frame(bytes, Direction::Ingress, None).ok()?.content else { return None };
-        let is_inner_checksum = segmentation.checksum_start > ETHERNET_HEADER_LENGTH + outer.payload_offset;
-        is_inner_checksum.then_some(Self { bytes, outer, segmentation })
+        Some(Self { bytes, outer, segmentation })
+    }
+
+    pub fn is_tunnel(&self) -> bool {
+        self.segmentation.checksum_start > ETHERNET_HEADER_LENGTH + self.outer.payload_offset
+    }
+
+    /// Whether the virtio header describes the outer packet.
+    fn is_plain(&self) -> bool {
+        let Segmentation { protocol, checksum_start, segment_size } = self.segmentation;
+        checksum_start == ETHERNET_HEADER_LENGTH + self.outer.payload_offset
+            && protocol == self.outer.protocol
+            && segment_size > 0
+    }
+
+    pub fn is_plain_tcp(&self, is_ipv6: bool) -> bool {
+        self.is_plain() && self.outer.protocol == protocol::TCP && self.outer.is_ipv6 == is_ipv6
     }
 
     /// Returns the packets back to back, each with a virtio header, and the length of each but the last. Returns
@@ -47,7 +62,8 @@ impl<'a> TunnelFrame<'a> {
     /// Every packet has the addresses, protocol and ports that the filter read in the frame.
     pub fn create_segments(&self) -> Option<(Vec<u8>, usize)> {
         let Segmentation { protocol, segment_size, checksum_start } = self.segmentation;
-        let (inner_offset, inner) = self.find_inner_datagram()?;
+        let (inner_offset, inner) =
+            if self.is_plain() { (ETHERNET_HEADER_LENGTH, self.outer) } else { self.find_inner_datagram()? };
         let (transport_length, checksum_offset) = match protocol {
             protocol::TCP => (Some(usize::from(inner.payload.get(12)? >> 4) * 4).filter(|&length| length >= 20)?, 16),
             _ => (UDP_HEADER_LENGTH, 6),
@@ -80,8 +96,10 @@ impl<'a> TunnelFrame<'a> {
                 .add_slice(length_change.as_flattened());
             write_u16(transport, checksum_offset, !pseudo_header_sum.ones_complement().to_be());
             update_ip_header(&mut frame[inner_offset..], &inner, index);
-            self.update_tunnel_header(frame, pseudo_header_sum.ones_complement());
-            update_ip_header(&mut frame[ETHERNET_HEADER_LENGTH..], &self.outer, index);
+            if self.is_tunnel() {
+                self.update_tunnel_header(frame, pseudo_header_sum.ones_complement());
+                update_ip_header(&mut frame[ETHERNET_HEADER_LENGTH..], &self.outer, index);
+            }
         }
         Some((output, prefix_length + segment_size))
     }

@@ -1,0 +1,90 @@
+//! Resolves the two sides of a port's specification, and opens their devices.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use epochwall_client::local::PortSpec;
+use epochwall_datapath::{KernelDevice, PortDevice, PortDevices, VhostUserDevice};
+
+use super::interfaces::Interface;
+
+enum Side {
+    Interface(Interface),
+    Socket(PathBuf),
+}
+
+pub(super) struct PortSides {
+    guest: Side,
+    uplink: Side,
+}
+
+impl Side {
+    /// `fields` names `interface` and `socket` in the specification.
+    async fn inspect(
+        interface: Option<&str>,
+        socket: Option<&Path>,
+        fields: &str,
+        known: &[Interface],
+    ) -> Result<Self> {
+        match (interface, socket) {
+            (Some(name), None) => Interface::inspect(name, known).await.map(Self::Interface),
+            (None, Some(path)) => Ok(Self::Socket(path.to_owned())),
+            _ => bail!("give exactly one of {fields}"),
+        }
+    }
+
+    fn get_interface(&self) -> Option<&Interface> {
+        if let Self::Interface(interface) = self { Some(interface) } else { None }
+    }
+
+    fn open_device(&self, open_interface: fn(&Interface) -> Result<KernelDevice>) -> Result<PortDevice> {
+        Ok(match self {
+            Self::Interface(interface) => open_interface(interface)?.into(),
+            Self::Socket(path) => VhostUserDevice::new(path.clone())?.into(),
+        })
+    }
+}
+
+impl PortSides {
+    /// Runs `ip` for each interface that `known` lacks.
+    pub async fn inspect(spec: &PortSpec, known: &[Interface]) -> Result<Self> {
+        let [tap, uplink] = [&spec.tap, &spec.uplink].map(Option::as_deref);
+        let [guest_socket, uplink_socket] = [&spec.vhost_user, &spec.uplink_vhost_user].map(Option::as_deref);
+        let sides = Self {
+            guest: Side::inspect(tap, guest_socket, "tap and vhost_user", known).await?,
+            uplink: Side::inspect(uplink, uplink_socket, "uplink and uplink_vhost_user", known).await?,
+        };
+        if let [Some(tap_index), Some(uplink_index)] = sides.get_interface_indexes() {
+            ensure!(tap_index != uplink_index, "tap and uplink are both {}", tap.unwrap_or_default());
+        }
+        if let Some(path) = guest_socket.filter(|&path| uplink_socket == Some(path)) {
+            bail!("vhost_user and uplink_vhost_user are both {}", path.display());
+        }
+        if let Some(tap) = sides.guest.get_interface() {
+            tap.require_unused().context("the agent must be the only path to the VM")?;
+        }
+        if let Some(uplink) = sides.uplink.get_interface().filter(|uplink| !uplink.is_tap()) {
+            uplink.require_unused().context("an uplink serves one VM alone")?;
+        }
+        Ok(sides)
+    }
+
+    pub fn get_interface_indexes(&self) -> [Option<u32>; 2] {
+        [&self.guest, &self.uplink].map(|side| Some(side.get_interface()?.ifindex))
+    }
+
+    pub fn open_devices(&self) -> Result<PortDevices> {
+        let guest = self.guest.open_device(Interface::open_as_guest)?;
+        Ok(PortDevices { guest, uplink: self.uplink.open_device(Interface::open_as_uplink)? })
+    }
+
+    pub async fn install_filters(&self) -> Result<()> {
+        if let Some(tap) = self.guest.get_interface() {
+            tap.isolate_as_guest().await?;
+        }
+        if let Some(uplink) = self.uplink.get_interface() {
+            uplink.isolate_as_uplink().await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! Copies frames between virtio-net's queues and a worker's buffers. The filter reads only the copy, so a guest cannot
+//! change a frame after its verdict.
+
+use arrayvec::ArrayVec;
+
+use super::features::{self, Features};
+use super::ring::{MAX_FRAME_DESCRIPTORS, Ring};
+use crate::filter::BATCH_SIZE;
+use crate::frame::virtio::{HEADER_LENGTH, NEEDS_CHECKSUM};
+use crate::ports::FRAME_CAPACITY;
+
+/// The header of a TAP, and then the number of merged buffers.
+const LONG_HEADER_LENGTH: usize = HEADER_LENGTH + 2;
+const CACHE_LINE_SIZE: usize = 64;
+
+fn get_header_length(features: Features) -> usize {
+    if features.has_any(features::VERSION_1 | features::MERGED_BUFFERS) { LONG_HEADER_LENGTH } else { HEADER_LENGTH }
+}
+
+/// Takes `count` entries, at most one batch, from the driver's transmit queue. Each frame gets a 10-byte header. An
+/// invalid chain is returned to the driver too, and added to `error_count`.
+#[inline]
+pub(super) fn read_frames<'a>(
+    ring: &mut Ring<'_>,
+    features: Features,
+    count: usize,
+    mut buffers: &'a mut [u8],
+    error_count: &mut u64,
+) -> ArrayVec<&'a [u8], BATCH_SIZE> {
+    let (header_length, mut frames) = (get_header_length(features), ArrayVec::new());
+    ring.prefetch_buffers(count, false);
+    for offset in 0..count {
+        let (head, buffer, mut length) = (ring.read_head(offset), &mut buffers[..FRAME_CAPACITY], 0);
+        let result = ring.walk_chain(head, false, &mut { MAX_FRAME_DESCRIPTORS }, |address, part_length| {
+            ring.memory.read_bytes(address, buffer.get_mut(length..length + part_length)?)?;
+            length += part_length;
+            Some(())
+        });
+        ring.write_used(offset, head, 0);
+        if result.is_none() || length < header_length {
+            *error_count += 1;
+            continue;
+        }
+        let (buffer, remainder) = std::mem::take(&mut buffers).split_at_mut(length.next_multiple_of(CACHE_LINE_SIZE));
+        buffers = remainder;
+        let mut header = [0; HEADER_LENGTH];
+        // Without offloads, a driver need not initialize the header. The other flags are not a driver's to set.
+        if features.has_any(features::DEVICE_CHECKSUM) {
+            header.copy_from_slice(&buffer[..HEADER_LENGTH]);
+            header[0] &= NEEDS_CHECKSUM;
+        }
+        let frame = &mut buffer[header_length - HEADER_LENGTH..length];
+        frame[..HEADER_LENGTH].copy_from_slice(&header);
+        frames.push(&*frame);
+    }
+    ring.publish_used(count);
+    frames
+}
+
+/// Returns every entry of the driver's transmit queue unread, and their number.
+pub(super) fn discard_frames(ring: &mut Ring<'_>) -> usize {
+    let count = ring.count_available();
+    (0..count).for_each(|offset| ring.write_used(offset, ring.read_head(offset), 0));
+    ring.publish_used(count);
+    count
+}
+
+/// Writes frames with 10-byte headers to the driver's receive queue. Returns the number that found no valid buffers.
+#[inline]
+pub(super) fn write_frames(ring: &mut Ring<'_>, features: Features, frames: &[&[u8]]) -> usize {
+    ring.set_kicks_enabled(false);
+    let (available_count, mut used_count, mut refused_count) = (ring.count_available(), 0, 0);
+    ring.prefetch_buffers(available_count.min(frames.len()), true);
+    for frame in frames {
+        match write_frame(ring, features, frame, used_count..available_count) {
+            Some(entry_count) => used_count += entry_count,
+            None => refused_count += 1,
+        }
+    }
+    ring.publish_used(used_count);
+    refused_count
+}
+
+/// Uses the first of the available entries at `offsets`, or several with merged buffers. Returns their number.
+#[inline(always)]
+fn write_frame(ring: &Ring<'_>, features: Features, frame: &[u8], offsets: std::ops::Range<usize>) -> Option<usize> {
+    let (short_header, mut payload) = frame.split_first_chunk::<HEADER_LENGTH>()?;
+    let mut header = [0; LONG_HEADER_LENGTH];
+    if features.has_any(features::DRIVER_CHECKSUM) {
+        header[..HEADER_LENGTH].copy_from_slice(short_header);
+    }
+    header[HEADER_LENGTH] = 1;
+    let mut header = &header[..get_header_length(features)];
+    let (mut descriptor_budget, mut count_address) = (MAX_FRAME_DESCRIPTORS, None);
+    for (entry_count, offset) in (1..).zip(offsets) {
+        let (head, mut written_length) = (ring.read_head(offset), 0);
+        ring.walk_chain(head, true, &mut descriptor_budget, |mut address, mut length| {
+            if header.len() > 1 && length >= header.len() {
+                count_address = address.checked_add(header.len() as u64 - 2);
+            }
+            for source in [&mut header, &mut payload] {
+                let part = source.split_off(..length.min(source.len()))?;
+                ring.memory.write_bytes(address, part)?;
+                address = address.wrapping_add(part.len() as u64);
+                length -= part.len();
+                written_length += part.len();
+            }
+            Some(())
+        })?;
+        ring.write_used(offset, head, written_length);
+        if header.is_empty() && payload.is_empty() {
+            if entry_count > 1 {
+                ring.memory.write_bytes(count_address?, &(entry_count as u16).to_le_bytes())?;
+            }
+            return Some(entry_count);
+        }
+        if !features.has_any(features::MERGED_BUFFERS) {
+            break;
+        }
+    }
+    None
+}

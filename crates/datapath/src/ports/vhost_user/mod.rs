@@ -1,0 +1,242 @@
+//! A vhost-user back end for virtio-net: frames pass through rings in the memory of a front end, such as QEMU or DPDK's
+//! virtio-user. The front end listens, and the port connects to it, again after any loss of the connection.
+//!
+//! The worker that has the port also handles the front end's requests, between batches.
+
+mod backend;
+mod bus_error;
+mod connection;
+mod features;
+mod frames;
+mod memory;
+mod ring;
+
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{fmt, io};
+
+use arrayvec::ArrayVec;
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use serde::{Deserialize, Serialize};
+
+use self::backend::{Backend, RECEIVE_QUEUE, SavedBackend, TRANSMIT_QUEUE};
+use self::connection::Connection;
+use super::offloads::Offloads;
+use super::{FrameBuffers, NextTurn};
+use crate::filter::BATCH_SIZE;
+use crate::worker::Watcher;
+
+const CONNECT_INTERVAL: Duration = Duration::from_millis(100);
+/// A ring whose last two batches were at most this far apart is polled for as long again, before the port sleeps.
+const POLL_DURATION: Duration = Duration::from_micros(100);
+const MAX_REQUESTS_PER_TURN: usize = 8;
+
+pub struct VhostUserDevice {
+    path: PathBuf,
+    connection: Option<Connection>,
+    /// Present while a worker has the device.
+    watcher: Option<Watcher>,
+    may_have_requests: bool,
+    next_connect_time: Duration,
+    /// Why the device is not connected, unless the front end is simply absent.
+    last_error: Option<String>,
+    last_batch_time: Duration,
+    poll_deadline: Duration,
+}
+
+/// A [`VhostUserDevice`] without its descriptors.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SavedVhostUserDevice {
+    path: PathBuf,
+    backend: Option<SavedBackend>,
+}
+
+impl VhostUserDevice {
+    /// The socket at `path` need not exist yet.
+    pub fn new(path: PathBuf) -> io::Result<Self> {
+        if !path.is_absolute() || SocketAddrUnix::new(&path).is_err() {
+            let message = format!("socket path {path:.200?} must be absolute, and have at most 108 bytes");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        Ok(Self {
+            path,
+            connection: None,
+            watcher: None,
+            may_have_requests: true,
+            next_connect_time: Duration::ZERO,
+            last_error: None,
+            last_batch_time: Duration::ZERO,
+            poll_deadline: Duration::ZERO,
+        })
+    }
+
+    pub(super) fn save(&self) -> io::Result<(SavedVhostUserDevice, Vec<OwnedFd>)> {
+        let (mut saved, mut descriptors) =
+            (SavedVhostUserDevice { path: self.path.clone(), backend: None }, Vec::new());
+        if let Some(connection) = &self.connection {
+            let backend = connection.lock_backend();
+            if !backend.has_faulted {
+                let (saved_backend, backend_descriptors) = backend.save();
+                saved.backend = Some(saved_backend);
+                for descriptor in backend_descriptors.chain([connection.get_socket()]) {
+                    descriptors.push(descriptor.try_clone_to_owned()?);
+                }
+            }
+        }
+        Ok((saved, descriptors))
+    }
+
+    pub(super) fn restore(
+        SavedVhostUserDevice { path, backend }: SavedVhostUserDevice,
+        mut take_descriptor: impl FnMut() -> io::Result<OwnedFd>,
+    ) -> io::Result<Self> {
+        let backend = backend.map(|saved| Backend::restore(saved, &mut take_descriptor)).transpose()?;
+        let connection = backend.map(|backend| Connection::new(take_descriptor()?, backend)).transpose()?;
+        Ok(Self { connection, ..Self::new(path)? })
+    }
+
+    /// Returns why the device has no front end, or `None` if it has one.
+    pub(super) fn describe_disconnection(&self) -> Option<String> {
+        let reason = self.last_error.as_deref().unwrap_or("no front end listens");
+        self.connection.is_none().then(|| format!("{}: {reason}", self.path.display()))
+    }
+
+    pub(super) fn set_watcher(&mut self, watcher: Option<Watcher>) -> io::Result<()> {
+        self.unwatch_descriptors();
+        self.watcher = watcher;
+        self.watch_descriptors()
+    }
+
+    /// The kick is edge-triggered, so its counter is never read.
+    fn watch_descriptors(&self) -> io::Result<()> {
+        let (Some(watcher), Some(connection)) = (&self.watcher, &self.connection) else { return Ok(()) };
+        watcher.watch(connection.get_socket())?;
+        connection.lock_backend().get_transmit_kick().into_iter().try_for_each(|kick| watcher.watch(kick))
+    }
+
+    /// The front end keeps the kick open, so closing it here would not end its registration.
+    fn unwatch_descriptors(&self) {
+        let (Some(watcher), Some(connection)) = (&self.watcher, &self.connection) else { return };
+        watcher.unwatch(connection.get_socket());
+        connection.lock_backend().get_transmit_kick().into_iter().for_each(|kick| watcher.unwatch(kick));
+    }
+
+    /// Connects, and handles queued requests. `has_event` says that a descriptor of the port has become readable.
+    #[inline]
+    pub(super) fn serve_front_end(&mut self, now: Duration, has_event: bool) {
+        self.may_have_requests |= has_event;
+        let result = match &self.connection {
+            None if now >= self.next_connect_time => self.connect(),
+            Some(connection) if connection.lock_backend().has_faulted => {
+                Err(io::Error::other("a page of the shared memory has been truncated or cannot be allocated"))
+            }
+            Some(_) if self.may_have_requests => self.handle_requests(),
+            _ => Ok(()),
+        };
+        if let Err(error) = result {
+            self.disconnect(now, &error);
+        }
+    }
+
+    #[cold]
+    fn connect(&mut self) -> io::Result<()> {
+        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+        let socket = rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+        rustix::net::connect(&socket, &SocketAddrUnix::new(&self.path)?)?;
+        self.connection = Some(Connection::new(socket, Backend::default())?);
+        self.watch_descriptors()
+    }
+
+    #[inline(never)]
+    fn handle_requests(&mut self) -> io::Result<()> {
+        for _ in 0..MAX_REQUESTS_PER_TURN {
+            self.may_have_requests = self.connection.as_ref().map_or(Ok(false), Connection::has_request)?;
+            if !self.may_have_requests {
+                break;
+            }
+            self.unwatch_descriptors();
+            self.connection.iter_mut().try_for_each(Connection::handle_request)?;
+            self.watch_descriptors()?;
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn disconnect(&mut self, now: Duration, error: &io::Error) {
+        use io::ErrorKind::{ConnectionRefused, NotFound, UnexpectedEof};
+        self.unwatch_descriptors();
+        self.connection = None;
+        self.next_connect_time = now + CONNECT_INTERVAL;
+        let error = (!matches!(error.kind(), NotFound | ConnectionRefused | UnexpectedEof)).then(|| error.to_string());
+        if let Some(error) = error.as_ref().filter(|_| error != self.last_error) {
+            tracing::warn!(socket = %self.path.display(), error, "the vhost-user front end is disconnected");
+        }
+        self.last_error = error;
+    }
+
+    /// As for a kernel device. Returns `None` if the driver has queued nothing.
+    #[inline]
+    pub(super) fn receive_frames<'a>(
+        &mut self,
+        buffers: &'a mut FrameBuffers,
+        frame_limit: usize,
+        now: Duration,
+        error_count: &mut u64,
+    ) -> Option<ArrayVec<&'a [u8], BATCH_SIZE>> {
+        let frames = self.connection.as_ref()?.lock_backend().access_ring(TRANSMIT_QUEUE, |ring, features| {
+            let count = Some(ring.count_available().min(frame_limit)).filter(|&count| count > 0)?;
+            ring.set_kicks_enabled(false);
+            Some(frames::read_frames(ring, features, count, buffers, error_count))
+        })??;
+        if now <= std::mem::replace(&mut self.last_batch_time, now) + POLL_DURATION {
+            self.poll_deadline = now + POLL_DURATION;
+        }
+        Some(frames)
+    }
+
+    #[inline]
+    pub(super) fn get_offloads(&self) -> Offloads {
+        let features = self.connection.as_ref().map(|connection| connection.lock_backend().features);
+        features.unwrap_or_default().get_driver_offloads()
+    }
+
+    /// Returns the number of frames that the driver had no buffers for.
+    #[inline]
+    pub(super) fn write_frames(&self, frames: &[&[u8]]) -> usize {
+        let write_to_ring = |connection: &Connection| {
+            let mut backend = connection.lock_backend();
+            backend.access_ring(RECEIVE_QUEUE, |ring, features| frames::write_frames(ring, features, frames))
+        };
+        self.connection.as_ref().and_then(write_to_ring).unwrap_or(frames.len())
+    }
+
+    /// Empties the driver's transmit queue. Returns the number of frames in it.
+    pub(super) fn discard_frames(&self) -> usize {
+        let discard_from_ring = |connection: &Connection| {
+            connection.lock_backend().access_started_ring(TRANSMIT_QUEUE, |ring, _| frames::discard_frames(ring))
+        };
+        self.connection.as_ref().and_then(discard_from_ring).unwrap_or(0)
+    }
+
+    /// Call this when the port has found no frames. Unless the ring is polled, it asks the driver for a kick.
+    #[inline]
+    pub(super) fn prepare_to_sleep(&self, now: Duration) -> NextTurn {
+        let Some(connection) = &self.connection else { return NextTurn::At(self.next_connect_time) };
+        if self.may_have_requests || now < self.poll_deadline {
+            return NextTurn::Immediately;
+        }
+        let mut backend = connection.lock_backend();
+        let has_frames = backend.access_ring(TRANSMIT_QUEUE, |ring, _| {
+            ring.set_kicks_enabled(true);
+            ring.count_available() > 0
+        });
+        if has_frames.unwrap_or(backend.has_faulted) { NextTurn::Immediately } else { NextTurn::Never }
+    }
+}
+
+impl fmt::Debug for VhostUserDevice {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("VhostUserDevice").field("path", &self.path).finish_non_exhaustive()
+    }
+}
