@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Live-migrates a QEMU guest between two agents in network namespaces. Needs root.
 
-Throughout, inbound (IPv4, IPv6) and outbound TCP connections must survive, no probe to a denied port may reach the
-guest, and revoking a rule must cut its connection by the acknowledgement. Then the migration is interrupted in several
-ways, and the agent is restarted.
+The guest has two NICs on networks of their own, one with a TAP and one with vhost-user. Throughout, inbound and
+outbound TCP connections must survive on both, no probe to a denied port may reach the guest, and revoking a rule must
+cut its connection by the acknowledgement. Then the migration is interrupted in several ways, and the agent restarted.
 """
 
 import argparse
@@ -14,6 +14,7 @@ import socket
 import statistics
 import subprocess
 import time
+from pathlib import Path
 
 from testbed.cluster import Cluster, Host, add_binary_option, create_rule
 from testbed.frames import TCP, UDP, build_frame
@@ -24,41 +25,67 @@ from testbed.traffic import EchoStream, RepeatingTask, receive_exactly
 
 VM, GUEST_MAC = "guest", "52:54:00:00:00:05"
 GUEST_IPV4, GUEST_IPV6, CLIENT_IPV4, CLIENT_IPV6 = "10.0.0.5", "fd00::5", "10.0.0.1", "fd00::1"
-ECHO_PORT, REVOKED_PORT, DENIED_PORT, OUTBOUND_PORT = 7, 8, 23, 9000
+SECOND_NIC, SECOND_MAC, SECOND_GUEST_IPV4, SECOND_CLIENT_IPV4 = "second", "52:54:00:00:01:05", "10.1.0.5", "10.1.0.1"
+ECHO_PORT, REVOKED_PORT, STATISTICS_PORT, DENIED_PORT, OUTBOUND_PORT = 7, 8, 9, 23, 9000
+# Larger than the MTU, so that both directions use segmentation offload.
+OFFLOADED_MESSAGE_SIZE = 32 << 10
 PROBE_MARKER = b"probe to a denied port"
 REVOCABLE_RULE = create_rule("revocable", "ingress", "tcp", destination_ports=str(REVOKED_PORT))
 # Each direction is allowed alone, so the other direction of each connection depends on the connection table.
 RULES = [
     create_rule("inbound", "ingress", "tcp", destination_ports=str(ECHO_PORT)),
     create_rule("outbound", "egress", "tcp", destination_ports=str(OUTBOUND_PORT)),
+    create_rule("statistics", "ingress", "tcp", destination_ports=str(STATISTICS_PORT)),
     REVOCABLE_RULE,
 ]
 SLOW_COPY_BYTES_PER_S, FAST_COPY_BYTES_PER_S = 1 << 20, 1 << 30
 DOWNTIME_LIMIT_MS = 30
 
 
+def get_socket_path(host: Host) -> Path:
+    return host.namespace.directory / f"{host.id}.vhost"
+
+
+def attach_second_nic(host: Host, socket_path: Path) -> None:
+    sides: list[Argument] = ["--vhost-user", socket_path, "--uplink", "uplink2"]
+    host.run_local_command("port", "attach", VM, "--nic", SECOND_NIC, *sides)
+
+
 class Scenario:
-    def __init__(self, testbed: Testbed, cluster: Cluster, image: GuestImage) -> None:
+    def __init__(self, testbed: Testbed, cluster: Cluster, image: GuestImage, accelerator: str) -> None:
         self.testbed, self.cluster = testbed, cluster
         self.switch, self.client = testbed.create_namespace("switch"), testbed.create_namespace("client")
-        self.switch.run_ip("link add bridge up type bridge mcast_snooping 0")
-        self.client.connect_namespace("eth0", self.switch, "client", bridge="bridge")
+        for bridge, interface in (("bridge", "eth0"), ("second", "eth1")):
+            self.switch.run_ip(f"link add {bridge} up type bridge mcast_snooping 0")
+            self.client.connect_namespace(interface, self.switch, f"client-{interface}", bridge=bridge)
+        self.client.run_ip(f"address add {SECOND_CLIENT_IPV4}/24 dev eth1")
         self.client.run_ip(f"address add {CLIENT_IPV4}/24 dev eth0", f"address add {CLIENT_IPV6}/64 dev eth0")
         self.source, self.target = self.add_host(), self.add_host()
         self.probes = self.start_probes()
         cluster.create_vm(VM, self.source, RULES, GUEST_MAC, [GUEST_IPV4, GUEST_IPV6])
+        second_nic = {"id": SECOND_NIC, "mac": SECOND_MAC, "addresses": [SECOND_GUEST_IPV4]}
+        cluster.call_api("PATCH", f"vms/{VM}", {"additional_nics": [second_nic]})
         variables: dict[str, str | int] = {
             "ipv4": f"{GUEST_IPV4}/24",
             "ipv6": f"{GUEST_IPV6}/64",
             "echo_ports": f"{ECHO_PORT},{REVOKED_PORT},{DENIED_PORT}",
-            "peer": CLIENT_IPV4,
+            "second_ipv4": f"{SECOND_GUEST_IPV4}/24",
+            "statistics_port": STATISTICS_PORT,
+            "peers": f"{CLIENT_IPV4},{SECOND_CLIENT_IPV4}",
             "peer_port": OUTBOUND_PORT,
         }
-        self.guest, self.copies = Guest(image, GUEST_MAC, variables), list[Qemu]()
+        self.guest, self.copies = Guest(image, (GUEST_MAC, SECOND_MAC), variables, accelerator), list[Qemu]()
         self.running_copy = self.start_copy(self.source)
         self.running_copy.wait_for_boot()
         self.streams = [
-            EchoStream("outbound", self.accept_guest(), testbed.cleanup),
+            EchoStream("outbound", self.accept_guest(CLIENT_IPV4), testbed.cleanup),
+            EchoStream("outbound vhost-user", self.accept_guest(SECOND_CLIENT_IPV4), testbed.cleanup),
+            EchoStream(
+                "inbound vhost-user",
+                self.connect_to_guest(SECOND_GUEST_IPV4, ECHO_PORT),
+                testbed.cleanup,
+                OFFLOADED_MESSAGE_SIZE,
+            ),
             EchoStream("inbound IPv4", self.connect_to_guest(GUEST_IPV4, ECHO_PORT), testbed.cleanup),
             EchoStream("inbound IPv6", self.connect_to_guest(GUEST_IPV6, ECHO_PORT), testbed.cleanup),
         ]
@@ -70,29 +97,36 @@ class Scenario:
         host.namespace.connect_namespace("uplink", self.switch, host.id, bridge="bridge")
         host.namespace.run_ip("tuntap add tap0 mode tap vnet_hdr", "link set tap0 up")
         host.run_local_command("port", "attach", VM, "--tap", "tap0", "--uplink", "uplink")
+        host.namespace.connect_namespace("uplink2", self.switch, f"{host.id}-second", bridge="second")
+        attach_second_nic(host, get_socket_path(host))
         return host
 
     def start_copy(self, host: Host) -> Qemu:
-        name = f"qemu-{len(self.copies)}"
-        self.copies.append(self.guest.start_copy(host.namespace, "tap0", name, is_incoming=bool(self.copies)))
+        name, path = f"qemu-{len(self.copies)}", get_socket_path(host)
+        self.copies.append(self.guest.start_copy(host.namespace, "tap0", path, name, is_incoming=bool(self.copies)))
         return self.copies[-1]
 
     def start_probes(self) -> RepeatingTask:
         """Sends probes to both hosts directly, whichever of them the switch has learned."""
-        addresses = (int(ipaddress.ip_address(CLIENT_IPV4)), int(ipaddress.ip_address(GUEST_IPV4)))
-        frames = [build_frame(GUEST_MAC, addresses, (4000, DENIED_PORT), kind, PROBE_MARKER) for kind in (TCP, UDP)]
+        probes = []
+        for suffix, mac, client, guest in (
+            ("", GUEST_MAC, CLIENT_IPV4, GUEST_IPV4),
+            ("-second", SECOND_MAC, SECOND_CLIENT_IPV4, SECOND_GUEST_IPV4),
+        ):
+            addresses = (int(ipaddress.ip_address(client)), int(ipaddress.ip_address(guest)))
+            frames = [build_frame(mac, addresses, (4000, DENIED_PORT), kind, PROBE_MARKER) for kind in (TCP, UDP)]
+            probes += [(frame, host.id + suffix) for frame in frames for host in self.cluster.hosts]
         sender = self.switch.create_socket(socket.AF_PACKET, socket.SOCK_RAW)
 
         def send_probes() -> None:
-            for host in self.cluster.hosts:
-                for frame in frames:
-                    sender.sendto(frame, (host.id, 0))
+            for frame, interface in probes:
+                sender.sendto(frame, (interface, 0))
 
         return RepeatingTask(send_probes, 0.001, self.testbed.cleanup)
 
-    def accept_guest(self) -> socket.socket:
+    def accept_guest(self, address: str) -> socket.socket:
         with self.client.create_socket(socket.AF_INET, socket.SOCK_STREAM) as listener:
-            listener.bind((CLIENT_IPV4, OUTBOUND_PORT))
+            listener.bind((address, OUTBOUND_PORT))
             listener.listen()
             listener.settimeout(30)
             return listener.accept()[0]
@@ -108,6 +142,12 @@ class Scenario:
     def has_guest_received(self, marker: bytes) -> bool:
         return any(marker in copy.capture_file.read_bytes() for copy in self.copies)
 
+    def count_received_udp_probes(self) -> int:
+        """Asks the guest's kernel, because QEMU cannot capture the frames of a vhost-user NIC."""
+        with self.connect_to_guest(GUEST_IPV4, STATISTICS_PORT) as connection, connection.makefile() as lines:
+            names, values = (line.split() for line in lines if line.startswith("Udp:"))
+        return int(values[names.index("NoPorts")])
+
     def check_guest(self) -> float:
         """Checks that the guest runs and forwards on `source` alone. Returns the longest round trip in ms."""
         running_copies = [copy for copy in self.copies if copy.get_run_state() == "running"]
@@ -118,6 +158,7 @@ class Scenario:
         check_condition(self.cluster.call_api("GET", f"vms/{VM}")["migration"] is None, "a migration is still open")
         self.probes.wait_for_progress("probes are sent")
         check_condition(not self.has_guest_received(PROBE_MARKER), "a probe to the denied port reached the guest")
+        check_condition(self.count_received_udp_probes() == 0, "the guest has counted a probe to the denied port")
         return max(stream.take_longest_round_trip_ms() for stream in self.streams)
 
     def check_revocation(self) -> None:
@@ -132,7 +173,9 @@ class Scenario:
 
     def check_probes_are_detectable(self) -> None:
         rule = create_rule("probes", "ingress", "udp", destination_ports=str(DENIED_PORT))
-        self.cluster.call_api("PATCH", f"policies/{VM}", {"add": [rule]})
+        self.cluster.call_api("PATCH", f"policies/{VM}", {"add": [{**rule, "destination": SECOND_GUEST_IPV4}]})
+        wait_until(lambda: self.count_received_udp_probes() > 0, "an allowed probe reaches the second NIC")
+        self.cluster.call_api("PATCH", f"policies/{VM}", {"remove": [rule["id"]], "add": [rule]})
         wait_until(lambda: self.has_guest_received(PROBE_MARKER), "an allowed probe reaches the guest")
 
     def get_migration_arguments(self, copy: Qemu) -> list[Argument]:
@@ -180,11 +223,11 @@ class Scenario:
         check_condition(driver.wait(60) != 0, "a migration without a target succeeded")
 
     def migrate_to_host_without_port(self) -> None:
-        self.target.run_local_command("port", "detach", VM)
         copy = self.start_copy(self.target)
+        self.target.run_local_command("port", "detach", VM, "--nic", SECOND_NIC)
         result = self.cluster.control.try_command(*self.cluster.get_client_command(*self.get_migration_arguments(copy)))
         check_condition("nothing was changed: VM guest has no port" in result.stderr, f"expected a refusal: {result}")
-        self.target.run_local_command("port", "attach", VM, "--tap", "tap0", "--uplink", "uplink")
+        attach_second_nic(self.target, get_socket_path(self.target))
         self.migrate_guest(copy)
 
     def kill_driver_until_copy_ends(self) -> Qemu:
@@ -231,6 +274,12 @@ class Scenario:
     def restart_agent(self) -> None:
         self.source.run_local_command("local", "restart")
 
+    def restart_source_agent_during_copy(self) -> None:
+        copy, driver = self.start_slow_migration()
+        self.restart_agent()
+        self.set_copy_rate(FAST_COPY_BYTES_PER_S)
+        self.finish_slow_migration(copy, driver)
+
     def check_agent_crash(self) -> None:
         """A dead agent forwards nothing, and its successor reattaches the port."""
         self.source.kill_agent()
@@ -251,10 +300,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_binary_option(parser)
     parser.add_argument("--migrations", type=int, default=20, help="the number of migrations without a fault")
+    parser.add_argument("--accelerator", choices=("tcg", "kvm"), default="tcg")
     arguments = parser.parse_args()
     image = build_guest_image()
     with open_testbed() as testbed:
-        scenario = Scenario(testbed, Cluster(testbed, arguments.binary), image)
+        scenario = Scenario(testbed, Cluster(testbed, arguments.binary), image, arguments.accelerator)
         switchovers_ms, gaps_ms = [], []
         for number in range(1, arguments.migrations + 1):
             switchovers_ms.append(scenario.migrate_guest(scenario.start_copy(scenario.target)) / 1000)
@@ -271,13 +321,14 @@ def main() -> None:
             scenario.kill_source_agent_during_copy,
             scenario.pause_store_during_copy,
             scenario.restart_agent,
+            scenario.restart_source_agent_during_copy,
         ):
             inject_fault()
             print(f"{inject_fault.__name__}: TCP gap {scenario.check_guest():.0f} ms")
         scenario.check_agent_crash()
         scenario.check_probes_are_detectable()
         print(f"passed: switchover {format_range(switchovers_ms)}; TCP gap {format_range(gaps_ms)}")
-        print(f"{4 * scenario.probes.call_count} probes to the denied port; none reached the guest while it was denied")
+        print(f"{8 * scenario.probes.call_count} probes to the denied port; none reached the guest while it was denied")
 
 
 if __name__ == "__main__":

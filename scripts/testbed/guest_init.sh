@@ -1,5 +1,5 @@
 #!/bin/busybox sh
-# The guest's only program. The kernel passes ipv4, ipv6, peer and the port numbers from its command line.
+# The guest's only program. The kernel passes the addresses, the peers and the port numbers from its command line.
 /bin/busybox --install -s /bin
 mount -t proc proc /proc
 mount -t sysfs sysfs /sys
@@ -10,10 +10,16 @@ ip link set lo up
 ip link set eth0 up
 ip address add "$ipv4" dev eth0
 ip address add "$ipv6" dev eth0
+ip link set eth1 up
+ip address add "$second_ipv4" dev eth1
+nc -ll -p "$statistics_port" -e cat /proc/net/snmp &
 for port in $(echo "$echo_ports" | tr , ' '); do nc -ll -p "$port" -e cat & done
 echo "guest is ready"
-# An outbound connection that echoes what the peer sends.
-while true; do
-    nc "$peer" "$peer_port" -e cat
-    sleep 0.2
+# An outbound connection to each peer, which echoes what the peer sends.
+for peer in $(echo "$peers" | tr , ' '); do
+    while true; do
+        nc "$peer" "$peer_port" -e cat
+        sleep 0.2
+    done &
 done
+while true; do sleep 3600; done

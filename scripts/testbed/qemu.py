@@ -9,6 +9,8 @@ from pathlib import Path
 from .guest_image import GuestImage
 from .namespaces import JsonValue, Namespace, check_condition, wait_until
 
+MEMORY_SIZE = 128 << 20
+
 
 @dataclass(frozen=True)
 class Qemu:
@@ -27,7 +29,7 @@ class Qemu:
 
     @property
     def capture_file(self) -> Path:
-        """Every frame that the guest's NIC sent or received."""
+        """Every frame that the guest's first NIC sent or received."""
         return self.stem.with_suffix(".pcap")
 
     def execute_command(self, name: str, arguments: dict[str, JsonValue] | None = None) -> JsonValue:
@@ -55,22 +57,31 @@ class Qemu:
 
 @dataclass(frozen=True)
 class Guest:
+    """Its first NIC has a TAP, and its second a vhost-user socket."""
+
     image: GuestImage
-    mac: str
+    macs: tuple[str, str]
     # The variables of guest_init.sh.
     variables: dict[str, str | int]
+    accelerator: str = "tcg"
 
-    def start_copy(self, host: Namespace, tap: str, name: str, is_incoming: bool) -> Qemu:
+    def start_copy(self, host: Namespace, tap: str, socket_path: Path, name: str, is_incoming: bool) -> Qemu:
+        """QEMU answers only once a back end has connected to `socket_path`."""
         stem = host.directory / name
         variables = " ".join(f"{key}={value}" for key, value in self.variables.items())
         process = host.start_process(
             name,
             *self.image.get_qemu_command(),
-            *("-nodefaults", "-display", "none", "-accel", "tcg", "-m", "128", "-serial", "stdio", "-no-reboot"),
+            *("-nodefaults", "-display", "none", "-accel", self.accelerator, "-serial", "stdio", "-no-reboot"),
+            *("-object", f"memory-backend-memfd,id=memory,size={MEMORY_SIZE},share=on"),
+            *("-m", f"{MEMORY_SIZE >> 20}M", "-machine", "memory-backend=memory"),
             *("-kernel", self.image.kernel, "-initrd", self.image.initramfs),
             *("-append", f"console=ttyS0 quiet panic=-1 no_timer_check {variables}"),
             *("-netdev", f"tap,id=net,ifname={tap},script=no,downscript=no"),
-            *("-device", f"virtio-net-pci,netdev=net,mac={self.mac},romfile="),
+            *("-device", f"virtio-net-pci,netdev=net,mac={self.macs[0]},romfile="),
+            *("-chardev", f"socket,id=port,path={socket_path},server=on"),
+            *("-netdev", "vhost-user,id=second,chardev=port"),
+            *("-device", f"virtio-net-pci,netdev=second,mac={self.macs[1]},romfile="),
             *("-object", f"filter-dump,id=capture,netdev=net,maxlen=128,file={stem}.pcap"),
             *("-qmp", f"unix:{stem}.qmp,server=on,wait=off", "-qmp", f"unix:{stem}.observer,server=on,wait=off"),
             *(("-incoming", "defer") if is_incoming else ()),

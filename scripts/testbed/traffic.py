@@ -43,8 +43,8 @@ def receive_exactly(connection: socket.socket, byte_count: int) -> bytes:
 class EchoStream:
     """Sends numbered messages on one TCP connection, and checks each echo."""
 
-    def __init__(self, name: str, connection: socket.socket, cleanup: ExitStack) -> None:
-        self.name, self.connection = name, connection
+    def __init__(self, name: str, connection: socket.socket, cleanup: ExitStack, message_size: int = 8) -> None:
+        self.name, self.connection, self.message_size = name, connection, message_size
         self.message_count, self.longest_round_trip_s = 0, 0.0
         connection.settimeout(30)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -52,10 +52,10 @@ class EchoStream:
 
     def exchange_message(self) -> None:
         self.message_count += 1
-        message, sent_at = self.message_count.to_bytes(8), time.monotonic()
+        message, sent_at = self.message_count.to_bytes(8) * (self.message_size // 8), time.monotonic()
         self.connection.sendall(message)
         echo = receive_exactly(self.connection, len(message))
-        check_condition(echo == message, f"sent {message!r} and received {echo!r}")
+        check_condition(echo == message, f"sent {message[:16]!r} and received {echo[:16]!r}")
         self.longest_round_trip_s = max(self.longest_round_trip_s, time.monotonic() - sent_at)
 
     def take_longest_round_trip_ms(self) -> float:
