@@ -7,8 +7,12 @@ use std::time::Duration;
 /// The interval at which the leader evaluates relays, late hosts and its own proposals.
 pub const LEADER_TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// The interval at which a store node pings each relay.
-pub const RELAY_PING_INTERVAL: Duration = Duration::from_millis(50);
-/// After this much silence, the leader sends a host's effects through its other relay.
+pub const RELAY_PING_INTERVAL: Duration = Duration::from_millis(20);
+/// Once a relay has been silent for this much longer than another, its hosts' effects take their other relays.
+pub const RELAY_SUSPICION_TIMEOUT: Duration = Duration::from_millis(40);
+/// They keep doing so for this long after its last silence, so that a relay which stalls repeatedly delays them once.
+pub const RELAY_AVOIDANCE_DURATION: Duration = Duration::from_secs(3);
+/// After this much silence of a relay, or of the leader itself, a host's lateness is not its own.
 pub const RELAY_STALL_TIMEOUT: Duration = Duration::from_millis(100);
 /// After this much silence, a relay's capacity no longer counts, and a relay fetches from another store node.
 pub const RELAY_DISCONNECT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -64,6 +68,8 @@ const fn is_shorter(left: Duration, right: Duration) -> bool {
     left.as_nanos() < right.as_nanos()
 }
 
+// A relay that answers every ping is not suspected.
+const _: () = assert!(is_shorter(RELAY_PING_INTERVAL, RELAY_SUSPICION_TIMEOUT));
 // One lost tick or one late answer must not make a relay count as stalled.
 const _: () = assert!(is_shorter(RELAY_PING_INTERVAL.saturating_add(LEADER_TICK_INTERVAL), RELAY_STALL_TIMEOUT));
 const _: () = assert!(is_shorter(RELAY_STALL_TIMEOUT, RELAY_DISCONNECT_TIMEOUT));

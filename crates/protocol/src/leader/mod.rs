@@ -31,7 +31,7 @@ use self::preparations::Preparations;
 use self::proposals::{ProposalTimer, ProposalTimers};
 use self::recovery::Recoveries;
 use self::reports::Reports;
-use self::routes::{RelayIndex, Routes};
+use self::routes::Routes;
 pub use self::status::{AwaitedHost, ChangeStatus, DeliveryStatistics, HostStatus, RelayStatus};
 pub use self::verification::Suspension;
 use self::verification::Verification;
@@ -282,15 +282,12 @@ impl Leader {
     }
 
     fn evaluate_relays(&mut self, replica: &Replica, relays: &RelayLinks, now: Time) {
-        let indexes: Vec<(LinkId, RelayIndex)> = self.routes.list_relays().collect();
-        for &(link, relay) in &indexes {
-            for host in self.routes.set_responsive(relay, relays.is_responsive(link, now), now) {
-                self.deliveries.hedge_host(replica, &mut self.routes, host, now);
-            }
+        for host in self.routes.update_health(relays, now) {
+            self.deliveries.hedge_host(replica, &mut self.routes, host, now);
         }
         if let Some(directory) = self.directory.update_directory(&replica.state, relays, self.term, now) {
-            let create_action = |&(link, _)| StoreAction::SendToRelay(link, StoreToRelay::Directory(directory.clone()));
-            self.actions.extend(indexes.iter().map(create_action));
+            let create_action = |(link, _)| StoreAction::SendToRelay(link, StoreToRelay::Directory(directory.clone()));
+            self.actions.extend(self.routes.list_relays().map(create_action));
         }
         let better_store = relays.find_better_store(now);
         self.handover_at = better_store.map(|_| self.handover_at.unwrap_or(now + HANDOVER_DELAY));

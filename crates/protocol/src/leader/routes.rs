@@ -7,7 +7,8 @@ use smallvec::SmallVec;
 
 use crate::messages::Slot;
 use crate::state::State;
-use crate::timing::RELAY_REMOVAL_TIMEOUT;
+use crate::store::RelayLinks;
+use crate::timing::{RELAY_AVOIDANCE_DURATION, RELAY_REMOVAL_TIMEOUT};
 use crate::{HostIndex, LinkId, SessionId, Time};
 
 /// Bounds the memory that a relay's slot numbers can claim.
@@ -33,13 +34,25 @@ struct Candidate {
 #[derive(Clone, Copy, Debug)]
 struct Selection {
     route: Route,
-    /// No other route would be better, even if every relay were responsive.
+    /// No other route would be better, even if every relay were steady.
     is_best: bool,
+}
+
+/// Worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum RelayHealth {
+    Silent,
+    /// It answers again, but was silent within [`RELAY_AVOIDANCE_DURATION`].
+    Recovering,
+    Steady,
 }
 
 #[derive(Clone, Debug)]
 struct RelayRoutes {
     link: LinkId,
+    health: RelayHealth,
+    /// When `health` can become steady again.
+    avoided_until: Time,
     /// Set while the relay is responsive.
     responsive_since: Option<Time>,
     /// The host of each slot.
@@ -68,6 +81,8 @@ impl Routes {
         self.relays.resize_with(self.relays.len().max(index + 1), || None);
         let relay = RelayRoutes {
             link,
+            health: RelayHealth::Steady,
+            avoided_until: now,
             responsive_since: Some(now),
             hosts: Vec::new(),
             unknown_hosts: BTreeMap::new(),
@@ -101,11 +116,23 @@ impl Routes {
         self.get_relay(relay).primary_count
     }
 
-    /// Returns the hosts whose effects went through the relay, if it has just stopped being responsive.
-    pub fn set_responsive(&mut self, relay: RelayIndex, is_responsive: bool, now: Time) -> Vec<HostIndex> {
-        let since = &mut self.get_relay_mut(relay).responsive_since;
-        let previous = std::mem::replace(since, is_responsive.then(|| since.unwrap_or(now)));
-        if previous.is_some() && !is_responsive { self.list_routed_hosts(relay) } else { Vec::new() }
+    /// Returns the hosts whose effects went through a relay that has just become silent.
+    pub fn update_health(&mut self, links: &RelayLinks, now: Time) -> Vec<HostIndex> {
+        let suspect_links: Vec<_> = links.list_suspect_links().collect();
+        let mut silenced_relays = Vec::new();
+        for (index, relay) in (0..).zip(&mut self.relays).filter_map(|(index, relay)| Some((index, relay.as_mut()?))) {
+            let is_responsive = links.is_responsive(relay.link, now);
+            relay.responsive_since = is_responsive.then(|| relay.responsive_since.unwrap_or(now));
+            if is_responsive && !suspect_links.contains(&relay.link) {
+                relay.health = if now < relay.avoided_until { RelayHealth::Recovering } else { RelayHealth::Steady };
+                continue;
+            }
+            relay.avoided_until = now + RELAY_AVOIDANCE_DURATION;
+            if std::mem::replace(&mut relay.health, RelayHealth::Silent) != RelayHealth::Silent {
+                silenced_relays.push(index);
+            }
+        }
+        silenced_relays.into_iter().flat_map(|relay| self.list_routed_hosts(relay)).collect()
     }
 
     /// Returns whether the host's lateness since `time` is its own: one of its relays was responsive throughout. A host
@@ -209,14 +236,14 @@ impl Routes {
     pub fn choose_route(&mut self, host: HostIndex, has_effects_in_flight: bool) -> Option<Route> {
         match *self.selections.get(host as usize)? {
             Some(Selection { route, .. }) if has_effects_in_flight => Some(route),
-            Some(Selection { route, is_best: true }) if self.get_relay(route.relay).responsive_since.is_some() => {
+            Some(Selection { route, is_best: true }) if self.get_relay(route.relay).health == RelayHealth::Steady => {
                 Some(route)
             }
             _ => self.select_route(host, None),
         }
     }
 
-    /// Returns the route for a retransmission: another one than before, if one is responsive.
+    /// Returns the route for a retransmission: another one than before, if one is not silent.
     pub fn switch_route(&mut self, host: HostIndex) -> Option<Route> {
         self.select_route(host, self.get_selected_route(host))
     }
@@ -224,8 +251,9 @@ impl Routes {
     fn select_route(&mut self, host: HostIndex, avoided: Option<Route>) -> Option<Route> {
         let candidates = self.candidates.get(host as usize)?;
         let get_rank = |candidate: &&Candidate| {
-            let is_responsive = self.get_relay(candidate.route.relay).responsive_since.is_some();
-            (candidate.session, is_responsive, Some(candidate.route) != avoided, candidate.is_primary)
+            let health = self.get_relay(candidate.route.relay).health;
+            let is_avoided = Some(candidate.route) == avoided;
+            (candidate.session, health != RelayHealth::Silent, !is_avoided, health, candidate.is_primary)
         };
         let chosen = candidates.iter().max_by_key(get_rank)?;
         let is_best =

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use epochwall_policy::Id;
 
-use crate::timing::{RELAY_DISCONNECT_TIMEOUT, RELAY_STALL_TIMEOUT};
+use crate::timing::{RELAY_DISCONNECT_TIMEOUT, RELAY_STALL_TIMEOUT, RELAY_SUSPICION_TIMEOUT};
 use crate::{LinkId, Time};
 
 #[derive(Clone, Debug)]
@@ -47,7 +47,14 @@ impl RelayLinks {
         self.0.entry(link).and_modify(|relay| relay.best_store = best_store);
     }
 
-    /// Returns whether effects should go through the relay now.
+    /// Returns the links that have been silent while another has answered. A pause of this node silences them all alike.
+    pub fn list_suspect_links(&self) -> impl Iterator<Item = LinkId> {
+        let last_answer_at = self.0.values().map(|relay| relay.answered_at).max().unwrap_or_default();
+        let is_suspect = move |relay: &RelayLink| last_answer_at >= relay.answered_at + RELAY_SUSPICION_TIMEOUT;
+        self.0.iter().filter(move |(_, relay)| is_suspect(relay)).map(|(&link, _)| link)
+    }
+
+    /// Returns whether the relay's hosts can be expected to be on time.
     pub fn is_responsive(&self, link: LinkId, now: Time) -> bool {
         self.get_silence(link, now).is_some_and(|silence| silence < RELAY_STALL_TIMEOUT)
     }

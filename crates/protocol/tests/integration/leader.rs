@@ -87,11 +87,17 @@ fn failed_route_is_replaced_without_waiting_for_the_hedge_delay() {
 }
 
 #[test]
-fn stalled_relay_carries_no_effect_until_it_answers_again() {
+fn stalled_relay_carries_no_effect_until_it_has_answered_steadily() {
     let mut fixture = LeaderFixture::new();
-    for (responsive_links, expected_link) in [(vec![SECONDARY], SECONDARY), (vec![PRIMARY, SECONDARY], PRIMARY)] {
+    let periods = [
+        (vec![SECONDARY], 90, SECONDARY),
+        (vec![PRIMARY, SECONDARY], 2_000, SECONDARY),
+        (vec![PRIMARY], 90, PRIMARY),
+        (vec![PRIMARY, SECONDARY], 3_100, PRIMARY),
+    ];
+    for (responsive_links, duration_ms, expected_link) in periods {
         fixture.responsive_links = responsive_links;
-        fixture.run_for(130);
+        fixture.run_for(duration_ms);
         let (_, revision) = change_narrow_policy(&mut fixture);
         assert_eq!(list_links(&fixture.take_sent()), [expected_link]);
         fixture.confirm(expected_link, &[2], revision);
