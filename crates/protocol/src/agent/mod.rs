@@ -3,6 +3,7 @@
 //!
 //! Each `handle_*` method records an event and then calls `reconcile`, which derives every action from the resulting state.
 
+mod body_requests;
 mod builds;
 mod fetches;
 mod gates;
@@ -204,7 +205,8 @@ impl<I: RuleIndex> Agent<I> {
     /// Returns when [`Self::handle_timeout`] is next due. Any other call can change it.
     pub fn get_next_deadline(&self) -> Time {
         let renewal_at = self.get_renewer().map(Renewer::get_next_deadline);
-        let deadlines = [renewal_at, self.get_request_deadline(), self.fetches.get_next_deadline(), self.vm_deadline];
+        let deadlines =
+            [renewal_at, self.get_request_deadline(), self.fetches.requests.get_next_deadline(), self.vm_deadline];
         deadlines.into_iter().flatten().fold(self.uplinks.get_next_deadline(), Time::min)
     }
 
@@ -217,7 +219,7 @@ impl<I: RuleIndex> Agent<I> {
 
     pub fn handle_link_closed(&mut self, link: LinkId, now: Time) {
         self.uplinks.handle_link_closed(link, now);
-        self.fetches.handle_link_closed(link);
+        self.fetches.requests.handle_link_closed(link);
         self.reconcile(now);
     }
 
@@ -225,7 +227,7 @@ impl<I: RuleIndex> Agent<I> {
         self.measure_outage(now);
         if self.uplinks.record_message(link, now) {
             self.request_at = Time::ZERO;
-            self.fetches.resume_fetches();
+            self.fetches.requests.request_check();
         }
         match message {
             RelayToAgent::Directory(directory) => {
@@ -268,12 +270,12 @@ impl<I: RuleIndex> Agent<I> {
         self.update_gates(now);
         let is_behind = self.session.as_ref().and_then(session::Session::get_missing_revision).is_some();
         let is_lagging = self.session.as_ref().and_then(session::Session::get_closing_deadline).is_some();
-        self.uplinks.check_progress(is_behind, is_lagging && self.fetches.has_foreground_fetch(), now);
+        self.uplinks.check_progress(is_behind, is_lagging && self.fetches.requests.has_foreground_request(), now);
         self.uplinks.select_links(now, &mut self.actions);
         self.send_reports(now);
         self.send_session_request(now);
         self.renew_lease(now);
         self.request_rules();
-        self.fetches.send_fetches(&mut self.uplinks, now, &mut self.actions);
+        self.fetches.requests.send_requests(&mut self.uplinks, now, &mut self.actions);
     }
 }

@@ -1,4 +1,6 @@
 //! A bounded cache of rule bodies. Each miss is fetched once, from any store node, however many hosts wait for it.
+//!
+//! Every fetch gets an answer: the body, or a refusal. So an agent never repeats a fetch on a relay that is merely busy.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -8,7 +10,7 @@ use epochwall_policy::Id;
 use super::RelayAction;
 use super::stores::StoreLinks;
 use super::transfers::BodyTransfers;
-use crate::messages::{BodyKey, RelayToStore};
+use crate::messages::{Body, BodyKey, RelayToAgent, RelayToStore};
 use crate::timing::STORE_FETCH_TIMEOUT;
 use crate::{LinkId, Time};
 
@@ -16,9 +18,9 @@ use crate::{LinkId, Time};
 const FETCH_WINDOW: usize = 8;
 /// No fetch starts while bodies of this size wait for their agents.
 const WAITING_LIMIT_BYTES: usize = 32 << 20;
-/// Further misses are dropped. Their agents ask again.
+/// Further misses are refused.
 const MISS_LIMIT: usize = 1 << 16;
-/// A miss is dropped after this many store nodes have failed to answer it.
+/// A miss is refused after this many store nodes have failed to answer it.
 const ATTEMPT_LIMIT: usize = 3;
 
 #[derive(Clone, Debug, Default)]
@@ -90,7 +92,7 @@ impl BodyCache {
         }
         if !self.misses.contains_key(&key) {
             if self.misses.len() >= MISS_LIMIT {
-                return;
+                return self.transfers.add_transfer(agent, &key, &encode_refusal(&key));
             }
             self.queue.push_back(key.clone());
         }
@@ -146,9 +148,13 @@ impl BodyCache {
     }
 
     fn start_fetches(&mut self, stores: &StoreLinks, now: Time) {
+        let has_store = stores.list_connected_links(now).next().is_some();
         while let Some(key) = self.queue.front().filter(|_| self.transfers.get_waiting_bytes() < WAITING_LIMIT_BYTES) {
-            let Some(miss) = self.misses.get_mut(key).filter(|miss| miss.asked.len() < ATTEMPT_LIMIT) else {
-                self.misses.remove(key);
+            let Some(miss) = self.misses.get_mut(key).filter(|miss| has_store && miss.asked.len() < ATTEMPT_LIMIT)
+            else {
+                let agents = self.misses.remove(key).into_iter().flat_map(|miss| miss.agents);
+                let refusal = encode_refusal(key);
+                agents.for_each(|agent| self.transfers.add_transfer(agent, key, &refusal));
                 self.queue.pop_front();
                 continue;
             };
@@ -188,4 +194,9 @@ impl BodyCache {
         self.size_bytes -= message.len();
         Some(message)
     }
+}
+
+fn encode_refusal(key: &BodyKey) -> Bytes {
+    let refusal = RelayToAgent::Body(Body { key: key.clone(), rules: None });
+    postcard::to_stdvec(&refusal).expect("a body has no unserializable field").into()
 }

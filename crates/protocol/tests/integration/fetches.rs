@@ -31,11 +31,12 @@ fn refuse_fetch(fixture: &mut AgentFixture, revision: Revision) {
 }
 
 #[test]
-fn fetch_moves_to_the_other_relay_quickly_only_if_its_own_answers_no_ping() {
+fn fetch_moves_to_the_other_relay_only_if_its_own_refuses_it_or_answers_no_ping() {
     let mut fixture = start_fetch();
-    fixture.run_for(1_000);
+    fixture.run_for(4_000);
     assert_eq!(fixture.fetches, []);
-    fixture.run_for(500);
+    refuse_fetch(&mut fixture, 11);
+    fixture.run_for(50);
     assert_eq!(fixture.take_only_fetch().0, 1, "a relay may be cut off from the store nodes");
 
     let mut fixture = start_fetch();

@@ -316,6 +316,19 @@ fn fetch_that_a_follower_fails_goes_to_the_leader_whose_refusal_is_final_and_not
 }
 
 #[test]
+fn fetch_that_no_store_node_answers_is_refused() {
+    let mut fixture = RelayFixture::new(1);
+    fixture.fetch(0, 5);
+    fixture.run_for(1_400);
+    assert_eq!(fixture.bodies, []);
+    fixture.run_for(200);
+    assert_eq!((fixture.fetches.len(), fixture.bodies.len()), (3, 1));
+    [LEADER, FOLLOWER].into_iter().for_each(|link| fixture.relay.handle_store_link_closed(link, fixture.now));
+    fixture.fetch(0, 6);
+    assert_eq!((fixture.fetches.len(), fixture.bodies.len()), (3, 2));
+}
+
+#[test]
 fn cache_evicts_the_least_recently_used_body() {
     let mut fixture = RelayFixture::new(1);
     for revision in [1, 2, 1, 3, 1, 2] {
