@@ -73,6 +73,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} hosts do not renew their leases; `epochwall cluster status` names them. Repair or remove them."
+      - alert: EpochwallCertificateNotRenewed
+        expr: epochwall_certificate_renewal_overdue == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has failed to renew its certificate; its log says why."
+      - alert: EpochwallCertificatesOverdue
+        expr: max(epochwall_store_overdue_certificates) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes have not renewed their certificates; see `epochwall cluster certificates --overdue`."
+      - alert: EpochwallCertificateExpiring
+        expr: epochwall_certificate_renewal_overdue == 1 and epochwall_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within a week, and the node can then open no link."
+      - alert: EpochwallAuthorityExpiring
+        expr: min(epochwall_certificate_authority_expiry_timestamp_seconds) - time() < 365 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate authority expires within a year, and every certificate with it; replace it."
+      - alert: EpochwallNoCertificateIssuer
+        expr: epochwall_store_has_certificate_issuer == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No certificate is renewed while {{ $labels.instance }} leads; run `epochwall certificate rotate` for it."
       - alert: EpochwallHostWithoutLease
         expr: epochwall_agent_lease_valid == 0 and epochwall_agent_vms > 0
         for: 15s

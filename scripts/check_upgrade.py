@@ -130,6 +130,15 @@ def check_takeover_is_refused(cluster: UpgradingCluster, host: str, message: str
     check_condition(message in log, f"the log of {host} lacks {message!r}")
 
 
+def check_renewal(cluster: UpgradingCluster) -> None:
+    """The last call has OpenSSL verify a renewal under the old authority, which permits no intermediate."""
+    cluster.rotate_certificates("--validity=15s", "store-0", "host-0")
+    directories = {"store-0": Path(cluster.dev.ca_file).parent, "host-0": cluster.nodes["host-0"]["data_directory"]}
+    files = [Path(directory, f"{node_id}.pem.renewed") for node_id, directory in directories.items()]
+    wait_until(lambda: all(file.exists() for file in files), "the certificates are renewed")
+    check_condition(cluster.call_api("GET", "cluster")["certificates"]["can_renew"], "the leader has no issuer")
+
+
 def check_upgrade(cluster: UpgradingCluster, binary: Path) -> None:
     cleanup = cluster.cleanup
     client = ProbeClient(cluster.dev.probe_addresses)
@@ -183,6 +192,7 @@ def check_upgrade(cluster: UpgradingCluster, binary: Path) -> None:
         check_condition(status == 504 and VM_HOSTS[vm] in str(reply), f"the change returned {status}: {reply}")
 
     cluster.install_binary(binary)
+    cluster.rotate_certificates(*cluster.list_ids("store"))
     check_takeover_is_refused(cluster, "host-0", "upgrade the store nodes first")
     check_traffic("package installed, early reload refused")
 
@@ -237,6 +247,8 @@ def check_upgrade(cluster: UpgradingCluster, binary: Path) -> None:
         migrating_flows.vm_hosts[vm] = "host-2"
     migrating_flows.check_replies()
     check_traffic("migrations of the old release cut over")
+    check_renewal(cluster)
+    check_traffic("certificates of the old authority renewed")
     probe_count = sum(each.sent_count for each in (flows.client, migrating_flows.client, source_client))
     print(f"none lost of {probe_count} probes and {port.udp_task.call_count} UDP echoes through a real port")
 

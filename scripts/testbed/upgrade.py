@@ -94,6 +94,10 @@ class UpgradingCluster:
         """Replaces the file as a package manager does. The running processes keep the old one."""
         Path(shutil.copy(source, self.binary.with_suffix(".new"))).rename(self.binary)
 
+    def rotate_certificates(self, *arguments: str) -> None:
+        directory = Path(self.dev.ca_file).parent
+        self.namespace.run_command(self.binary, "certificate", "rotate", "--authority-directory", directory, *arguments)
+
     def stop_node(self, node_id: str, signal_number: int = signal.SIGTERM) -> None:
         with open(os.pidfd_open(self.nodes[node_id]["pid"])) as process:
             signal.pidfd_send_signal(process.fileno(), signal_number)

@@ -211,6 +211,10 @@ impl Client {
         self.write(Method::DELETE, &format_path("tokens", id)?, NO_BODY, &WriteOptions::default()).await
     }
 
+    pub async fn list_certificates(&self, filter: &CertificateFilter, page: &PageQuery) -> Result<Page<Certificate>> {
+        self.read_page("/v1/certificates", filter, page).await
+    }
+
     /// Revokes the node certificate with the hexadecimal `serial`.
     pub async fn revoke_certificate(&self, serial: &str) -> Result<Change> {
         let body = RevokedCertificate { serial: serial.to_owned() };

@@ -6,6 +6,7 @@ mod history;
 mod links;
 mod machine;
 mod monitoring;
+mod renewals;
 mod requests;
 mod staging;
 mod uploads;
@@ -53,12 +54,14 @@ struct Shared {
     witness: WitnessNode,
     registry: Mutex<Registry>,
     admission: requests::Admission,
+    renewals: renewals::Renewals,
 }
 
 impl Store {
     /// Lists the services whose links [`Self::accept_link`] takes.
     pub fn list_services() -> Vec<Service> {
-        [epochwall_consensus::SERVICES, &[services::STORE, services::WITNESS_FEED, services::AGENT]].concat()
+        [epochwall_consensus::SERVICES, &[services::STORE, services::WITNESS_FEED, services::AGENT, services::RENEWAL]]
+            .concat()
     }
 
     pub async fn start(config: StoreConfig, endpoint: Endpoint) -> anyhow::Result<Self> {
@@ -87,6 +90,7 @@ impl Store {
             witness,
             registry: Mutex::new(registry),
             admission: requests::Admission::default(),
+            renewals: renewals::Renewals::new(endpoint.clone()),
         }));
         tokio::spawn(store.clone().follow_raft_status());
         tokio::spawn(store.clone().watch_state(endpoint));
@@ -100,6 +104,7 @@ impl Store {
             name if name == services::WITNESS_FEED.name => {
                 drop(tokio::spawn(self.0.machine.clone().serve_witness(link)))
             }
+            name if name == services::RENEWAL.name => drop(tokio::spawn(self.clone().serve_renewals(link))),
             _ => self.0.consensus.accept_link(link),
         }
     }

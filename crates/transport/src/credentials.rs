@@ -2,25 +2,27 @@
 
 use std::fmt;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use parking_lot::Mutex;
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{Resumption, verify_server_cert_signed_by_trust_anchor};
+use rustls::client::Resumption;
+use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{cipher_suite, kx_group};
-use rustls::crypto::{CryptoProvider, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert, WantsServerCert, WebPkiClientVerifier};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert, WantsServerCert, WebPkiClientVerifier};
 use rustls::server::{NoServerSessionStorage, danger::ClientCertVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{ClientConfig, ConfigBuilder, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 
+use crate::certificates::RenewalIssuer;
+use crate::renewal::CertificateStatus;
+use crate::verifier::ChainVerifier;
 use crate::{Identity, TransportConfig, TransportError};
 
 /// AES-128-GCM and X25519 are preferred because they are the cheapest per message and per handshake; see journal/transport.md.
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let cipher_suites = vec![
         cipher_suite::TLS13_AES_128_GCM_SHA256,
         cipher_suite::TLS13_AES_256_GCM_SHA384,
@@ -33,12 +35,17 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider { cipher_suites, kx_groups, ..defaults })
 });
 
-/// One consistent version of the three files.
+/// One consistent version of the node's files.
 pub(crate) struct Credentials {
     pub(crate) identity: Identity,
     pub(crate) client_config: Arc<ClientConfig>,
     pub(crate) server_config: ServerConfig,
-    certified_key: Arc<CertifiedKey>,
+    pub(crate) certified_key: Arc<CertifiedKey>,
+    /// Lacks the original certificate of a renewed chain, which means nothing to an HTTPS client.
+    https_key: Arc<CertifiedKey>,
+    pub(crate) verifier: Arc<ChainVerifier>,
+    pub(crate) status: CertificateStatus,
+    pub(crate) issuer: Option<RenewalIssuer>,
 }
 
 impl Credentials {
@@ -46,37 +53,53 @@ impl Credentials {
         let reject_authorities = |reason: String| TransportError::for_file(&config.ca_file, reason);
         let reject_certificate = |reason: String| TransportError::for_file(&config.certificate_file, reason);
         let mut roots = RootCertStore::empty();
-        for authority in read_certificates(&config.ca_file)? {
-            roots.add(authority).map_err(|error| reject_authorities(error.to_string()))?;
+        let authorities = read_certificates(&config.ca_file)?;
+        for authority in &authorities {
+            roots.add(authority.clone()).map_err(|error| reject_authorities(error.to_string()))?;
         }
-        let roots = Arc::new(roots);
-        let client_verifier = WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), Arc::clone(&PROVIDER))
-            .build()
-            .map_err(|error| reject_authorities(error.to_string()))?;
+        let verifier = Arc::new(ChainVerifier::new(roots).map_err(|error| reject_authorities(error.to_string()))?);
 
-        let chain = read_certificates(&config.certificate_file)?;
-        let identity = Identity::from_der(&chain[0]).map_err(|error| reject_certificate(error.to_string()))?;
-        client_verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).map_err(|error| {
-            reject_certificate(format!("verification against {} failed: {error}", config.ca_file.display()))
+        let original = read_certificates(&config.certificate_file)?;
+        let identity = Identity::from_der(&original[0]).map_err(|error| reject_certificate(error.to_string()))?;
+        // A renewal of an earlier certificate is obsolete, and a damaged one must not hide a valid original.
+        let renewed = read_certificates(&config.get_renewal_file())
+            .ok()
+            .filter(|chain| chain.len() == 3 && chain[2] == original[0] && verifier.verify_chain(chain).is_ok());
+        let is_renewed = renewed.is_some();
+        let chain = renewed.unwrap_or(original);
+        verifier.verify_chain(&chain).map_err(|error| {
+            let (ca_file, renewal_file) = (config.ca_file.display(), config.get_renewal_file());
+            let renewal_file = renewal_file.display();
+            reject_certificate(format!(
+                "verification against {ca_file} failed: {error}; {renewal_file} holds no valid renewal"
+            ))
         })?;
+        let status = CertificateStatus::read(&chain, &authorities)?;
+        let issuer = RenewalIssuer::load(&config.key_file)
+            .map_err(|error| TransportError::for_file(&config.key_file, format!("cannot read a key: {error:#}")))?;
         let key = PrivateKeyDer::from_pem_file(&config.key_file)
             .map_err(|error| TransportError::for_file(&config.key_file, format!("cannot read a key: {error}")))?;
         let certified_key = Arc::new(CertifiedKey::from_der(chain, key, &PROVIDER).map_err(|error| {
             reject_certificate(format!("cannot be used with the key in {}: {error}", config.key_file.display()))
         })?);
+        let mut https_key = Arc::clone(&certified_key);
+        if is_renewed {
+            Arc::make_mut(&mut https_key).cert.pop();
+        }
         let resolver = Arc::new(SingleCertAndKey::from(Arc::clone(&certified_key)));
 
         // Without resumption, every link is verified against the current authorities and the current time.
         let mut client_config = ClientConfig::builder_with_provider(Arc::clone(&PROVIDER))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(ChainVerifier(roots)))
+            .with_custom_certificate_verifier(verifier.clone())
             .with_client_cert_resolver(resolver.clone());
         client_config.resumption = Resumption::disabled();
-        let mut server_config = create_server_builder(client_verifier).with_cert_resolver(resolver);
+        let mut server_config = create_server_builder(verifier.clone()).with_cert_resolver(resolver);
         server_config.session_storage = Arc::new(NoServerSessionStorage {});
         server_config.send_tls13_tickets = 0;
-        Ok(Self { identity, client_config: Arc::new(client_config), server_config, certified_key })
+        let client_config = Arc::new(client_config);
+        Ok(Self { identity, client_config, server_config, certified_key, https_key, verifier, status, issuer })
     }
 }
 
@@ -98,11 +121,11 @@ pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'stati
     Ok(certificates)
 }
 
-/// Inode, size and change time of each of the three files; `None` for a missing file.
-type FileStamps = [Option<(u64, u64, i64, i64)>; 3];
+/// Inode, size and change time of each of the four files; `None` for a missing file.
+type FileStamps = [Option<(u64, u64, i64, i64)>; 4];
 
 fn read_file_stamps(config: &TransportConfig) -> FileStamps {
-    [&config.ca_file, &config.certificate_file, &config.key_file].map(|path| {
+    [&config.ca_file, &config.certificate_file, &config.key_file, &config.get_renewal_file()].map(|path| {
         let metadata = path.metadata().ok()?;
         Some((metadata.ino(), metadata.len(), metadata.ctime(), metadata.ctime_nsec()))
     })
@@ -128,6 +151,10 @@ impl CredentialStore {
         let credentials = Arc::new(Credentials::load(config)?);
         let state = Mutex::new(StoreState { credentials, loaded_stamps, rejected_stamps: None });
         Ok(Self { config: config.clone(), state })
+    }
+
+    pub(crate) fn get_renewal_file(&self) -> PathBuf {
+        self.config.get_renewal_file()
     }
 
     pub(crate) fn get_loaded(&self) -> Arc<Credentials> {
@@ -171,54 +198,12 @@ impl CredentialStore {
 
 impl ResolvesServerCert for CredentialStore {
     fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        Some(Arc::clone(&self.get_current().certified_key))
+        Some(Arc::clone(&self.get_current().https_key))
     }
 }
 
 impl fmt::Debug for CredentialStore {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("CredentialStore").field("config", &self.config).finish_non_exhaustive()
-    }
-}
-
-/// Verifies a server's chain, validity and key usage but no host name. The handshake checks the role and id instead.
-#[derive(Debug)]
-struct ChainVerifier(Arc<RootCertStore>);
-
-impl ServerCertVerifier for ChainVerifier {
-    fn verify_server_cert(
-        &self,
-        end_entity: &CertificateDer<'_>,
-        intermediates: &[CertificateDer<'_>],
-        _server_name: &ServerName<'_>,
-        _ocsp_response: &[u8],
-        now: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        let certificate = ParsedCertificate::try_from(end_entity)?;
-        let algorithms = PROVIDER.signature_verification_algorithms.all;
-        verify_server_cert_signed_by_trust_anchor(&certificate, &self.0, intermediates, now, algorithms)?;
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        _message: &[u8],
-        _certificate: &CertificateDer<'_>,
-        _signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls13_signature(message, certificate, signature, &PROVIDER.signature_verification_algorithms)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        PROVIDER.signature_verification_algorithms.supported_schemes()
     }
 }

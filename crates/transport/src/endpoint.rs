@@ -30,6 +30,9 @@ pub struct TransportConfig {
     /// PEM file with this node's private key
     #[arg(long, env = "EPOCHWALL_KEY_FILE", value_name = "FILE")]
     pub key_file: PathBuf,
+    /// Directory in which the renewed certificate is kept [default: an agent's data directory, or that of --certificate-file]
+    #[arg(long, env = "EPOCHWALL_RENEWAL_DIRECTORY", value_name = "DIRECTORY")]
+    pub renewal_directory: Option<PathBuf>,
     /// Local IP address of outbound connections [default: chosen by the kernel]
     #[arg(long, env = "EPOCHWALL_SOURCE_ADDRESS", value_name = "IP")]
     pub source_address: Option<IpAddr>,
@@ -42,7 +45,18 @@ impl TransportConfig {
             ca_file: get_certificate_path(directory, AUTHORITY_NAME),
             certificate_file: get_certificate_path(directory, id),
             key_file: get_key_path(directory, id),
+            renewal_directory: None,
             source_address: None,
+        }
+    }
+
+    /// Returns the path of the renewed certificate: the name of `certificate_file`, with the suffix `.renewed`.
+    pub fn get_renewal_file(&self) -> PathBuf {
+        let mut name = self.certificate_file.file_name().unwrap_or_default().to_owned();
+        name.push(".renewed");
+        match &self.renewal_directory {
+            Some(directory) => directory.join(name),
+            None => self.certificate_file.with_file_name(name),
         }
     }
 }

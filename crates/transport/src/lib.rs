@@ -17,11 +17,13 @@ mod identity;
 mod link;
 mod listener;
 mod outbox;
+pub mod renewal;
 mod revocation;
 pub mod services;
 mod session;
 mod socket;
 mod timer;
+mod verifier;
 
 pub use backoff::Backoff;
 pub use descriptors::reserve_file_descriptors;

@@ -48,3 +48,11 @@ pub const HOST_QUERY: Service = Service {
     max_client_message_bytes: 1 << 10,
     max_server_message_bytes: 16 << 20,
 };
+
+/// From any node to the leader: its certificate, and a renewal when one is due. Relays and followers redirect.
+pub const RENEWAL: Service = Service {
+    name: "epochwall/renewal/1",
+    client_roles: &[Role::Store, Role::Relay, Role::Witness, Role::Agent],
+    max_client_message_bytes: 16 << 10,
+    max_server_message_bytes: 64 << 10,
+};

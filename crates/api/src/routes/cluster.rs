@@ -15,6 +15,7 @@ use epochwall_protocol::state::State;
 use tokio::sync::mpsc;
 use tokio::time::timeout_at;
 
+use super::certificates::summarize_certificates;
 use super::hosts::scan_hosts;
 use super::leases::describe_leases;
 use crate::call::{Call, CallExtension, encode_json};
@@ -50,6 +51,7 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
                 ..describe_cluster(status, state)
             }
         })?;
+        cluster.certificates = summarize_certificates(&store);
         cluster.relays.sort_by(|left, right| left.id.cmp(&right.id));
         scan_hosts(&store, Paging::parse("")?, |_, _, state| {
             cluster.live_host_count += usize::from(state == HostState::Live);
@@ -67,7 +69,8 @@ pub fn answer_without_leader(call: &Call) -> Option<Response> {
     if call.uri.path() != CLUSTER_PATH || call.caller.get_tenant().is_some() || !status.is_admitted {
         return None;
     }
-    call.read_local_state(|state| Ok(describe_cluster(status, state))).ok().map(|cluster| encode_json(&cluster))
+    let cluster = call.read_local_state(|state| Ok(describe_cluster(status, state))).ok()?;
+    Some(encode_json(&Cluster { certificates: summarize_certificates(&call.api.store), ..cluster }))
 }
 
 fn get_status(call: &Call) -> Status {
@@ -93,6 +96,7 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         members: members.collect(),
         relays: Vec::new(),
         lease: describe_leases(state, &[]),
+        certificates: Default::default(),
         host_count: state.get_hosts_by_id().len(),
         live_host_count: 0,
         silent_host_count: 0,

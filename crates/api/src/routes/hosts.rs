@@ -175,6 +175,7 @@ fn get_host_state(leader: &Leader, state: &State, index: HostIndex, now: Time) -
 fn describe_host(leader: &Leader, state: &Replica, index: HostIndex, now: Time) -> Host {
     let host = state.get_host(index);
     let status = leader.get_host_status(state, index, now);
+    let certificate = state.certificates.get(&format!("agent/{}", host.id));
     Host {
         id: host.id.clone(),
         failure_domain: host.failure_domain.clone(),
@@ -188,5 +189,6 @@ fn describe_host(leader: &Leader, state: &Replica, index: HostIndex, now: Time) 
         last_renewal_ms: status.silence.map(|silence| silence.as_millis() as u64),
         is_on_probation: state.leases.is_on_probation(index),
         is_cordoned: state.cordoned_hosts.contains(&index),
+        certificate_expires_unix_time_ms: certificate.map(|certificate| certificate.expires_unix_time_ms),
     }
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod audit;
+mod certificates;
 mod changes;
 mod cluster;
 mod explain;
@@ -62,6 +63,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(access::list_tokens, access::create_token))
         .routes(routes!(access::revoke_token))
         .routes(routes!(access::list_revoked_certificates, access::revoke_certificate))
+        .routes(routes!(certificates::list_certificates))
         .routes(routes!(access::list_quotas))
         .routes(routes!(access::get_quota, access::set_quota, access::reset_quota))
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use clap::Subcommand;
-use epochwall_client::types::Voters;
+use epochwall_client::types::{CertificateFilter, Voters};
 use epochwall_policy::Id;
 use serde_json::json;
 
-use super::output::{format_list, format_table};
+use super::output::{format_list, format_table, format_time};
 use super::progress::{format_change, wait_until_enforced};
 use super::{Context, status};
 
@@ -45,7 +45,15 @@ pub enum ClusterCommand {
         #[arg(long, required = true)]
         confirm_stopped: bool,
     },
-    /// Refuse a node certificate and close its connections
+    /// List the nodes' certificates, with their serial numbers and expiry
+    Certificates {
+        /// Only those whose renewal has failed
+        #[arg(long)]
+        overdue: bool,
+        #[command(flatten)]
+        page: super::PageArgs,
+    },
+    /// Refuse a node certificate and all of its renewals, and close its connections
     RevokeCertificate {
         /// The certificate's serial number in hexadecimal
         serial: String,
@@ -80,6 +88,15 @@ impl ClusterCommand {
             Self::FenceWitnesses { set, .. } => context.print(&client.fence_witness_set(set).await?, |change| {
                 format!("witness set {set}: fenced at revision {}", change.revision)
             }),
+            Self::Certificates { overdue, page } => {
+                let filter = CertificateFilter { overdue: overdue.then_some(true) };
+                let page = page.fetch(async |query| client.list_certificates(&filter, query).await).await?;
+                context.print_page(&page, ["NODE", "SERIAL", "EXPIRES"], |certificate| {
+                    let suffix = if certificate.is_overdue { " (renewal overdue)" } else { "" };
+                    let expiry = format_time(certificate.expires_unix_time_ms) + suffix;
+                    [certificate.node.clone(), certificate.serial.clone(), expiry]
+                })
+            }
             Self::RevokeCertificate { serial } => {
                 context.print(&client.revoke_certificate(&serial).await?, |_| format!("certificate {serial}: revoked"))
             }

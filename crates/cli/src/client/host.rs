@@ -9,7 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
 use super::evacuate::EvacuateArgs;
-use super::output::{format_fields, format_list, format_optional};
+use super::output::{format_fields, format_list, format_optional, format_time};
 use super::{Context, PageArgs};
 
 const HOST_STATES: [(&str, HostState); 3] =
@@ -148,6 +148,7 @@ fn format_host(host: &Host) -> String {
         ("State", describe_state(host)),
         ("Last renewal", format_optional(host.last_renewal_ms.map(|age_ms| format!("{age_ms} ms ago")))),
         ("Session", format_optional(host.session)),
+        ("Certificate expires", format_optional(host.certificate_expires_unix_time_ms.map(format_time))),
         ("Relay", format_optional(host.relay.as_ref())),
         ("Applied revision", host.applied_revision.to_string()),
         ("VMs", host.vm_count.to_string()),

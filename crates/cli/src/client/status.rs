@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use epochwall_client::types::{
-    Change, Cluster, Host, HostFilter, HostState, Page, PageQuery, Vm, VmFilter, WitnessSetKind, WitnessSetState,
+    CertificateSummary, Change, Cluster, Host, HostFilter, HostState, Page, PageQuery, Vm, VmFilter, WitnessSetKind,
+    WitnessSetState,
 };
 use epochwall_client::{Client, ClientError};
 use epochwall_policy::Id;
@@ -13,7 +14,7 @@ use serde::Serialize;
 
 use super::Context;
 use super::exit_code::{NoLeaderError, SuspensionError};
-use super::output::{format_count, format_fields, format_list, format_optional, format_table, print_line};
+use super::output::{format_count, format_fields, format_list, format_optional, format_table, format_time, print_line};
 use super::vm::format_migration;
 
 /// The greatest number of rows in each list of a status.
@@ -108,6 +109,8 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
         ),
         ("Lease", format!("{} ms", cluster.lease.duration_ms)),
         ("Hosts on probation", format_probation_hosts(&cluster.lease.probation_hosts)),
+        ("Certificates", format_certificates(&cluster.certificates)),
+        ("Authority expires", format_optional(cluster.certificates.authority_expires_unix_time_ms.map(format_time))),
     ]);
     let members = cluster.members.iter().map(|member| {
         let role = match member.is_voter {
@@ -152,6 +155,20 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
         ),
     ];
     sections.into_iter().flatten().collect::<Vec<_>>().join("\n\n")
+}
+
+fn format_certificates(summary: &CertificateSummary) -> String {
+    let mut text = format!("{} reported", format_count(summary.count));
+    if let Some(first) = &summary.first_to_expire {
+        text += &format!("; the first expires {} ({})", format_time(first.expires_unix_time_ms), first.node);
+    }
+    if summary.overdue_count > 0 {
+        text += &format!("; {} OVERDUE, see `cluster certificates --overdue`", format_count(summary.overdue_count));
+    }
+    if !summary.can_renew {
+        text += "; NOT RENEWED until `certificate rotate` gives the store nodes an issuer";
+    }
+    text
 }
 
 fn format_probation_hosts(hosts: &[Id]) -> String {

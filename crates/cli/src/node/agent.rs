@@ -10,6 +10,7 @@ use anyhow::Result;
 use clap::Args;
 use epochwall_agent::{AgentNode, AgentNodeConfig, DirectoryLock, SERVICES, TAKE_OVER_VARIABLE, Takeover};
 use epochwall_datapath::{DatapathConfig, DropReason};
+use epochwall_transport::renewal::run_renewals;
 use epochwall_transport::{Endpoint, Role};
 
 use super::monitoring::{MetricWriter, create_renderer, serve_monitoring};
@@ -42,10 +43,17 @@ pub fn run_agent(arguments: AgentArgs) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {
         let stop_signal = watch_stop_signals()?;
-        let agent = arguments.start_agent().await?;
+        let endpoint = arguments.common.create_endpoint(Role::Agent, Some(&arguments.data_directory))?;
+        let agent = arguments.start_agent(endpoint.clone()).await?;
+        let (renewed, seeds) = (agent.clone(), arguments.relays.clone());
+        tokio::spawn(run_renewals(endpoint.clone(), move || {
+            renewed.read(|agent, _| {
+                agent.get_directory().relays.iter().map(|relay| &relay.address).chain(&seeds).cloned().collect()
+            })
+        }));
         let start_monitoring = async || {
             let (measured, checked) = (agent.clone(), agent.clone());
-            let render = create_renderer(move |writer| write_agent_metrics(&measured, writer));
+            let render = create_renderer(endpoint.clone(), move |writer| write_agent_metrics(&measured, writer));
             let is_ready = move || checked.read(|agent, now| agent.has_lease(now));
             serve_monitoring(arguments.common.metrics_listen, render, is_ready).await
         };
@@ -59,8 +67,7 @@ pub fn run_agent(arguments: AgentArgs) -> Result<()> {
 }
 
 impl AgentArgs {
-    async fn start_agent(&self) -> Result<Arc<AgentNode>> {
-        let endpoint = self.common.create_endpoint(Role::Agent)?;
+    async fn start_agent(&self, endpoint: Endpoint) -> Result<Arc<AgentNode>> {
         let config = AgentNodeConfig {
             data_directory: self.data_directory.clone(),
             failure_domain: self.common.failure_domain.clone(),

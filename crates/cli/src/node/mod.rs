@@ -10,7 +10,7 @@ mod witness;
 
 use std::net::SocketAddr;
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
@@ -103,12 +103,14 @@ struct Node {
 
 impl CommonArgs {
     async fn start_node(&self, role: Role, services: &[Service]) -> Result<Node> {
-        self.start_listening(self.create_endpoint(role)?, services).await
+        self.start_listening(self.create_endpoint(role, None)?, services).await
     }
 
-    fn create_endpoint(&self, role: Role) -> Result<Endpoint> {
+    fn create_endpoint(&self, role: Role, default_renewal_directory: Option<&Path>) -> Result<Endpoint> {
         self.start_logging();
-        let endpoint = Endpoint::new(&self.transport)?;
+        let renewal_directory =
+            self.transport.renewal_directory.as_deref().or(default_renewal_directory).map(PathBuf::from);
+        let endpoint = Endpoint::new(&TransportConfig { renewal_directory, ..self.transport.clone() })?;
         let (identity, certificate) = (endpoint.get_identity(), self.transport.certificate_file.display());
         ensure!(identity.role == role, "{certificate} is the certificate of {identity}; expected the role {role}");
         Ok(endpoint)

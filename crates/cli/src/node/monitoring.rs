@@ -8,6 +8,8 @@ use anyhow::{Context, Result};
 use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
+use epochwall_transport::Endpoint;
+use epochwall_transport::renewal::read_unix_time;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
@@ -68,19 +70,38 @@ impl Collector for NodeCollector {
     }
 }
 
+/// Registers `write`, and the metrics of the certificate of `endpoint`.
 pub fn register_metrics(
     registry: &mut Registry,
+    endpoint: Endpoint,
     write: impl Fn(&mut MetricWriter) -> fmt::Result + Send + Sync + 'static,
 ) {
-    registry.register_collector(Box::new(NodeCollector(Box::new(write))));
+    let write_all =
+        move |writer: &mut MetricWriter| write(writer).and_then(|()| write_certificate_metrics(&endpoint, writer));
+    registry.register_collector(Box::new(NodeCollector(Box::new(write_all))));
+}
+
+fn write_certificate_metrics(endpoint: &Endpoint, writer: &mut MetricWriter) -> fmt::Result {
+    let status = endpoint.get_certificate_status();
+    let help = "Unix time at which this node's certificate expires";
+    writer.write_gauge("certificate_expiry_timestamp_seconds", help, status.expiry.as_secs_f64())?;
+    let help = "Unix time at which the authority of that certificate expires";
+    writer.write_gauge(
+        "certificate_authority_expiry_timestamp_seconds",
+        help,
+        status.authority_expiry.as_secs_f64(),
+    )?;
+    let help = "1 if the certificate is in the last third of its validity, so that its renewal has failed";
+    writer.write_gauge("certificate_renewal_overdue", help, (read_unix_time() >= status.get_overdue_time()).into())
 }
 
 /// Returns a function that renders the metrics of a node that has no registry of its own.
 pub fn create_renderer(
+    endpoint: Endpoint,
     write: impl Fn(&mut MetricWriter) -> fmt::Result + Send + Sync + 'static,
 ) -> impl Fn() -> String + Send + Sync {
     let mut registry = Registry::with_prefix("epochwall");
-    register_metrics(&mut registry, write);
+    register_metrics(&mut registry, endpoint, write);
     move || render_metrics(&registry)
 }
 

@@ -6,6 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use epochwall_protocol::relay::{DEDICATED_CAPACITY, Relay};
 use epochwall_relay::RelayNode;
+use epochwall_transport::renewal::{redirect_renewal, run_renewals};
 use epochwall_transport::{Role, services};
 
 use super::monitoring::{MetricWriter, create_renderer, serve_monitoring};
@@ -26,15 +27,21 @@ pub fn run_relay(RelayArgs { max_hosts, server, common }: RelayArgs) -> Result<(
     let runtime = server.create_runtime()?;
     let result = runtime.block_on(async {
         let stop_signal = watch_stop_signals()?;
-        let Node { endpoint, mut listener, location } = common.start_node(Role::Relay, &[services::AGENT]).await?;
-        let relay = RelayNode::start(endpoint, location, max_hosts)?;
+        let Node { endpoint, mut listener, location } =
+            common.start_node(Role::Relay, &[services::AGENT, services::RENEWAL]).await?;
+        let relay = RelayNode::start(endpoint.clone(), location, max_hosts)?;
         server.stores.iter().for_each(|address| relay.add_store(address));
+        let stores = server.stores.clone();
+        tokio::spawn(run_renewals(endpoint.clone(), move || stores.clone()));
         let (measured, checked) = (relay.clone(), relay.clone());
-        let render = create_renderer(move |writer| write_relay_metrics(&measured, writer));
+        let render = create_renderer(endpoint, move |writer| write_relay_metrics(&measured, writer));
         serve_monitoring(common.metrics_listen, render, move || checked.read(Relay::has_leader)).await?;
         tokio::spawn(async move {
             loop {
-                relay.accept_link(listener.accept().await);
+                match listener.accept().await {
+                    link if link.service == services::AGENT.name => relay.accept_link(link),
+                    link => drop(tokio::spawn(redirect_renewal(link, server.stores.clone()))),
+                }
             }
         });
         // The leader sends each host's effects through its other relay as soon as this one's link closes.

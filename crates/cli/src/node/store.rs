@@ -14,6 +14,7 @@ use epochwall_protocol::relay::EMBEDDED_CAPACITY;
 use epochwall_protocol::state::Tables;
 use epochwall_store::{Store, StoreConfig};
 use epochwall_transport::Role;
+use epochwall_transport::renewal::{read_unix_time, run_renewals};
 
 use super::monitoring::{MetricWriter, register_metrics, render_metrics, serve_monitoring};
 use super::relay::write_relay_metrics;
@@ -116,8 +117,18 @@ async fn run_store(arguments: StoreArgs) -> Result<()> {
         store_addresses: server.stores,
     };
     let store = Store::start(config, endpoint.clone()).await?;
+    if !store.can_renew_certificates() {
+        tracing::warn!(
+            "the key file has no renewal issuer, so no certificate is renewed while this node leads; run `epochwall certificate rotate`"
+        );
+    }
+    let statuses = store.get_consensus().watch_status();
+    let list_members = move || statuses.borrow().members.iter().map(|member| member.address.clone()).collect();
+    tokio::spawn(run_renewals(endpoint.clone(), list_members));
     let (measured, rendered, checked, accepting) = (store.clone(), store.clone(), store.clone(), store.clone());
-    register_metrics(&mut store.get_registry().lock(), move |writer| write_store_metrics(&measured, writer));
+    register_metrics(&mut store.get_registry().lock(), endpoint.clone(), move |writer| {
+        write_store_metrics(&measured, writer)
+    });
     let render = move || render_metrics(&rendered.get_registry().lock());
     serve_monitoring(common.metrics_listen, render, move || checked.is_ready()).await?;
     tokio::spawn(async move {
@@ -168,7 +179,12 @@ fn write_silent_hosts(store: &Store, tables: &Tables, writer: &mut MetricWriter)
 fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result {
     write_relay_metrics(store.get_relay(), writer)?;
     write_witness_metrics(store.get_witness(), writer)?;
+    let help = "1 if this node can renew certificates while it leads";
+    writer.write_gauge("store_has_certificate_issuer", help, store.can_renew_certificates().into())?;
     if let Some(tables) = store.get_tables() {
+        let now_ms = read_unix_time().as_millis() as u64;
+        let overdue = tables.list_certificates(..).filter(|(_, certificate)| certificate.is_overdue(now_ms));
+        writer.write_gauge("store_overdue_certificates", "Nodes whose renewal is overdue", overdue.count() as f64)?;
         writer.write_gauge("store_revision", "Last applied revision", tables.revision as f64)?;
         writer.write_gauge("store_policies", "Policies", tables.policies.len() as f64)?;
         writer.write_gauge("store_vms", "VMs", tables.vms.len() as f64)?;

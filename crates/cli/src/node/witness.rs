@@ -8,6 +8,7 @@ use clap::Args;
 use epochwall_protocol::lease::WitnessPhase;
 use epochwall_protocol::state::Tables;
 use epochwall_transport::Role;
+use epochwall_transport::renewal::run_renewals;
 use epochwall_witness::{WitnessConfig, WitnessNode};
 
 use super::monitoring::{MetricWriter, create_renderer, serve_monitoring};
@@ -26,18 +27,19 @@ pub struct WitnessArgs {
 pub fn run_witness(WitnessArgs { stores, common }: WitnessArgs) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let stop_signal = watch_stop_signals()?;
-        let endpoint = common.create_endpoint(Role::Witness)?;
+        let endpoint = common.create_endpoint(Role::Witness, None)?;
         ensure!(common.listen.port() != 0, "--listen has port 0; a witness needs the same port after each restart");
         let location = common.announce_location(&endpoint, common.listen)?;
         let config = WitnessConfig {
             listen_address: common.listen,
             advertised_address: location.address,
             failure_domain: location.failure_domain,
-            store_addresses: stores,
+            store_addresses: stores.clone(),
         };
-        let node = Arc::new(WitnessNode::start(config, endpoint)?);
+        let node = Arc::new(WitnessNode::start(config, endpoint.clone())?);
+        tokio::spawn(run_renewals(endpoint.clone(), move || stores.clone()));
         let measured = node.clone();
-        let render = create_renderer(move |writer| write_witness_metrics(&measured, writer));
+        let render = create_renderer(endpoint, move |writer| write_witness_metrics(&measured, writer));
         let checked = node.clone();
         serve_monitoring(common.metrics_listen, render, move || checked.get_statistics().phase == WitnessPhase::Active)
             .await?;

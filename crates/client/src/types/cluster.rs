@@ -36,6 +36,8 @@ pub struct Host {
     /// The host gets no further VM.
     #[serde(default)]
     pub is_cordoned: bool,
+    /// Null until the agent has reported its certificate, within 10 minutes of its start.
+    pub certificate_expires_unix_time_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -69,6 +71,8 @@ pub struct Cluster {
     /// Includes the relay in each store node.
     pub relays: Vec<Relay>,
     pub lease: LeaseSettings,
+    #[serde(default)]
+    pub certificates: super::CertificateSummary,
     pub host_count: usize,
     pub live_host_count: usize,
     pub silent_host_count: usize,

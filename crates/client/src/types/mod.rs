@@ -3,6 +3,7 @@
 mod access;
 mod audit;
 mod bounded;
+mod certificates;
 mod changes;
 mod cluster;
 mod policies;
@@ -14,6 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 
 pub use self::access::*;
 pub use self::audit::*;
+pub use self::certificates::*;
 pub use self::changes::*;
 pub use self::cluster::*;
 pub use self::policies::*;

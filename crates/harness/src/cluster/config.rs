@@ -24,6 +24,9 @@ pub struct NodeOptions {
     /// Number of dedicated witnesses, which renew leases during a store outage: 0, 3 or 5 [default: 3]
     #[arg(long, value_name = "COUNT")]
     pub witnesses: Option<usize>,
+    /// Validity of each node certificate and of its renewals [default: 365 days]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(5..))]
+    pub certificate_seconds: Option<u32>,
     /// Make each machine of a plan a zone, so that its agents use its own relays
     #[arg(long = "machine-zones")]
     pub has_machine_zones: bool,

@@ -181,6 +181,9 @@ pub(super) fn prepare_nodes(
         if node.role == Role::Store {
             request = request.with_names([&node.machine]);
         }
+        if let Some(seconds) = options.certificate_seconds {
+            request.validity = std::time::Duration::from_secs(seconds.into());
+        }
         let credentials = authority.issue_files(&request, &certificate_directory)?;
         node.data_directory = create_directory(&directory.join("data").join(node.id.as_str()))?;
         node.log_file = log_directory.join(format!("{}.log", node.id));

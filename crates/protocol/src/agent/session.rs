@@ -86,6 +86,10 @@ impl Secrets {
 }
 
 impl<I: RuleIndex> Agent<I> {
+    pub fn get_directory(&self) -> &crate::messages::Directory {
+        self.uplinks.get_directory()
+    }
+
     /// Closes every gate, without a handoff, and asks for the session to end so that nothing waits for its lease.
     pub fn shut_down(&mut self, now: Time) {
         self.measure_outage(now);

@@ -1,10 +1,12 @@
 //! Tokens, node certificates and quotas.
 
+use std::ops::RangeBounds;
+
 use epochwall_policy::Id;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Quota, State, Token, TokenRole};
+use super::{Quota, State, Tables, Token, TokenRole};
 use crate::command::{Outcome, Refusal};
 
 /// The certificate that a node uses.
@@ -20,9 +22,20 @@ pub struct NodeCertificate {
 }
 
 impl NodeCertificate {
+    pub fn is_overdue(&self, unix_time_ms: u64) -> bool {
+        unix_time_ms >= self.overdue_unix_time_ms
+    }
+
     /// Returns whether the authority issued `self` after `other`, to replace it.
     pub fn supersedes(&self, other: &Self) -> bool {
         self.issued_unix_time_ms > other.issued_unix_time_ms
+    }
+}
+
+impl Tables {
+    /// Returns the certificate of each node in `nodes`, unless it is revoked.
+    pub fn list_certificates(&self, nodes: impl RangeBounds<str>) -> impl Iterator<Item = (&String, &NodeCertificate)> {
+        self.certificates.range(nodes).filter(|(_, certificate)| !self.revoked_serials.contains(&certificate.serial))
     }
 }
 
@@ -34,7 +47,7 @@ impl Token {
 }
 
 impl State {
-    /// Returns the key in [`Tables::tokens`](super::Tables::tokens) of each token id, in constant time.
+    /// Returns the key in [`Tables::tokens`] of each token id, in constant time.
     pub fn get_token_digests(&self) -> OrdMap<Id, [u8; 32]> {
         self.token_digests.clone()
     }

@@ -2,11 +2,12 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use epochwall_policy::Id;
 
-use super::authority::{DEFAULT_AUTHORITY_VALIDITY_DAYS, DEFAULT_NODE_VALIDITY_DAYS};
+use super::authority::{DEFAULT_AUTHORITY_VALIDITY_DAYS, DEFAULT_NODE_VALIDITY_DAYS, convert_days};
 use super::{AUTHORITY_NAME, Authority, CertificateRequest, describe_certificates, get_certificate_path, get_key_path};
 use crate::Role;
 
@@ -43,6 +44,9 @@ struct SigningArguments {
     /// Days until the certificates expire, at most the authority's remaining validity
     #[arg(long, default_value_t = DEFAULT_NODE_VALIDITY_DAYS, value_parser = clap::value_parser!(u16).range(1..))]
     validity_days: u16,
+    /// Like --validity-days, in any unit, such as 12h or 60s. Each automatic renewal is valid for as long
+    #[arg(long, value_name = "DURATION", value_parser = parse_validity, conflicts_with = "validity_days")]
+    validity: Option<Duration>,
     /// Node ids; an agent's id is the id of its host
     #[arg(value_name = "ID", required = true)]
     ids: Vec<Id>,
@@ -102,13 +106,14 @@ pub fn run(command: CertificateCommand) -> Result<()> {
 impl SigningArguments {
     /// `create_request` receives each id and the output directory.
     fn issue_certificates(self, create_request: impl Fn(Id, &Path) -> Result<CertificateRequest>) -> Result<()> {
-        let Self { authority_directory, output_directory, validity_days, ids } = self;
+        let Self { authority_directory, output_directory, validity_days, validity, ids } = self;
+        let validity = validity.unwrap_or(convert_days(validity_days));
         let authority = Authority::load(&authority_directory)?;
         let output_directory = output_directory.unwrap_or(authority_directory);
         // Everything is checked first, so that a refused command writes nothing.
         let mut requests = Vec::with_capacity(ids.len());
         for id in ids {
-            let request = CertificateRequest { validity_days, ..create_request(id, &output_directory)? };
+            let request = CertificateRequest { validity, ..create_request(id, &output_directory)? };
             request.create_parameters()?;
             requests.push(request);
         }
@@ -117,6 +122,12 @@ impl SigningArguments {
         }
         Ok(())
     }
+}
+
+fn parse_validity(text: &str) -> Result<Duration> {
+    let validity = humantime::parse_duration(text)?;
+    ensure!((Duration::from_secs(5)..=convert_days(u16::MAX)).contains(&validity), "expected 5s to 65535d");
+    Ok(validity)
 }
 
 fn print_certificates(path: &Path) -> Result<()> {

@@ -35,7 +35,7 @@ pub fn describe_certificates(path: &Path) -> Result<Vec<CertificateDescription>,
     descriptions.collect::<Result<_, _>>().map_err(|error| TransportError::for_file(path, error))
 }
 
-fn describe_certificate(der: &[u8]) -> Result<CertificateDescription, TransportError> {
+pub(super) fn describe_certificate(der: &[u8]) -> Result<CertificateDescription, TransportError> {
     let certificate = parse_certificate(der)?;
     let (role, id) = Identity::from_certificate(&certificate).ok().map(|identity| (identity.role, identity.id)).unzip();
     Ok(CertificateDescription {

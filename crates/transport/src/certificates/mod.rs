@@ -14,12 +14,16 @@
 mod authority;
 mod command;
 mod description;
+mod issuer;
 
 use std::path::{Path, PathBuf};
 
 pub use authority::{Authority, CertificateRequest};
 pub use command::{CertificateCommand, run};
 pub use description::{CertificateDescription, describe_certificates};
+
+pub(crate) use self::authority::{BACKDATING, CERTIFICATE_FILE_MODE, WriteMode, write_file};
+pub(crate) use self::issuer::{RenewalIssuer, is_renewal_issuer};
 
 /// The file stem of an authority's certificate and key, which is therefore not available as a node id.
 pub(crate) const AUTHORITY_NAME: &str = "ca";

@@ -5,3 +5,4 @@ mod certificates;
 mod fixture;
 mod listener;
 mod messages;
+mod renewal;

@@ -1,0 +1,115 @@
+//! Automatic renewal of certificates, and the reports of their expiry.
+
+use std::fs;
+use std::time::Duration;
+
+use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
+use epochwall_transport::renewal::{RenewalReply, read_unix_time};
+use epochwall_transport::{Endpoint, TransportConfig, services};
+use serde_json::Value::Null;
+use serde_json::json;
+
+use super::fixture::{RUNTIME, TestCluster, assert_contains, create_rule, list_fields, wait_until};
+
+const VALIDITY_SECONDS: u32 = 15;
+
+fn start_cluster(store_count: usize, relay_count: usize) -> TestCluster {
+    let mut config = ClusterConfig::new(store_count, relay_count, 2);
+    config.options.certificate_seconds = Some(VALIDITY_SECONDS);
+    TestCluster::start(&config)
+}
+
+#[test]
+fn every_role_restarts_after_its_first_certificate_has_expired_and_a_revoked_node_is_not_renewed() {
+    let cluster = start_cluster(3, 1);
+    let first_expiry = read_unix_time().as_secs() + u64::from(VALIDITY_SECONDS);
+    cluster.create_vm("acme", "host-0");
+    let operator = cluster.get_operator();
+    let renewal_file = cluster.get_directory().join("data/host-1/host-1.pem.renewed");
+    wait_until("host-1 has renewed its certificate", || renewal_file.exists());
+    let original = operator.run("certificate show certificates/host-1.pem").expect_json();
+    operator.run(&format!("cluster revoke-certificate {}", original["serial"].as_str().unwrap())).expect(0, "revoked");
+    wait_until("host-1 is cut off", || operator.get("/v1/hosts/host-1")["state"] != "live");
+    let last_renewal = fs::read(&renewal_file).unwrap();
+
+    wait_until("the first certificates have expired", || {
+        assert!(cluster.is_forwarded("host-0", "acme-vm", 80));
+        read_unix_time().as_secs() > first_expiry + 1
+    });
+    for (port, node) in (1..).zip(["relay-0", "witness-0", "store-1", "host-0"]) {
+        assert!(cluster.is_forwarded("host-0", "acme-vm", 80));
+        cluster.kill_node(node).unwrap();
+        cluster.restart_node(node, RestartDisk::Current).unwrap();
+        let patch = json!({"add": [create_rule(port)]});
+        operator.send("PATCH /v1/policies/acme.web", patch).expect(200);
+        wait_until("the rule is in force", || cluster.is_forwarded("host-0", "acme-vm", port));
+    }
+    operator.with_store("store-1").run("cluster status").expect(0, "8 reported; the first expires");
+    wait_until("every node but host-1 has reported a certificate that outlasts its restart", || {
+        let certificates = operator.run("cluster certificates --json").expect_json();
+        let minimum_ms = (first_expiry + u64::from(VALIDITY_SECONDS) + 2) * 1000;
+        assert!(!list_fields(&certificates["items"], "node").contains(&"agent/host-1"));
+        certificates["items"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|item| item["expires_unix_time_ms"].as_u64() > Some(minimum_ms))
+    });
+    assert_eq!(fs::read(&renewal_file).unwrap(), last_renewal);
+}
+
+#[test]
+fn failed_renewal_shows_until_the_store_has_an_issuer() {
+    let cluster = start_cluster(1, 0);
+    let (operator, directory) = (cluster.get_operator(), cluster.get_directory().join("certificates"));
+    let rotate =
+        |arguments| operator.run(&format!("certificate rotate --authority-directory certificates {arguments}"));
+    // Release 0.1 wrote only the node's own key.
+    rotate("store-0").expect(0, "store-0");
+    let key_file = fs::read_to_string(directory.join("store-0.key")).unwrap();
+    fs::write(directory.join("store-0.key"), key_file.split_inclusive("-----END PRIVATE KEY-----\n").next().unwrap())
+        .unwrap();
+    rotate("--validity 24s host-0").expect(0, "host-0");
+    let list_overdue = || list_fields(&operator.get("/v1/certificates?overdue=true")["items"], "node").join(" ");
+    wait_until("host-0 is overdue", || list_overdue().contains("agent/host-0"));
+    assert_contains(&operator.run("cluster status").expect(0, "OVERDUE").stdout, "NOT RENEWED");
+    operator.run("cluster certificates --overdue").expect(0, "(renewal overdue)");
+    let metrics = operator.send("GET /metrics", Null).text;
+    assert_contains(&metrics, "epochwall_store_has_certificate_issuer 0");
+    assert_contains(&metrics, "epochwall_certificate_authority_expiry_timestamp_seconds ");
+    assert!(!metrics.contains("epochwall_store_overdue_certificates 0"));
+
+    rotate("store-0").expect(0, "store-0");
+    wait_until("host-0 has renewed its certificate", || !list_overdue().contains("agent/host-0"));
+    assert!(
+        operator.get("/v1/hosts/host-0")["certificate_expires_unix_time_ms"].as_u64().unwrap() / 1000
+            > read_unix_time().as_secs() + 8
+    );
+}
+
+#[test]
+fn certificate_that_a_rotation_has_replaced_is_not_renewed() {
+    let cluster = start_cluster(1, 0);
+    let (operator, directory) = (cluster.get_operator(), cluster.get_directory());
+    let issue = "certificate issue --authority-directory certificates --output-directory old --role agent host-0";
+    operator.run(issue).expect(0, "host-0");
+    let old = Endpoint::new(&TransportConfig::from_directory(&directory.join("old"), "host-0")).unwrap();
+    std::thread::sleep(Duration::from_millis(1100));
+    let new = operator.run("certificate rotate --authority-directory certificates --validity 15s host-0").expect_json();
+    wait_until("host-0 has reported its new certificate", || {
+        list_fields(&operator.get("/v1/certificates")["items"], "serial").contains(&new["serial"].as_str().unwrap())
+    });
+    let store = cluster.get_manifest().find_node("store-0").unwrap();
+    let send_request = async || {
+        let address = format!("{}:{}", store.machine, store.port);
+        let mut link = old.connect(&address, services::RENEWAL, services::ANY_RELAY).await?;
+        link.sender.send(&old.create_renewal_request(true));
+        link.receiver.receive::<RenewalReply>().await
+    };
+    // The leader closes a node's link that directly follows its last one.
+    wait_until("the leader answers", || {
+        let Ok(reply) = RUNTIME.block_on(send_request()) else { return false };
+        assert!(matches!(&reply, RenewalReply::Refused(reason) if reason.contains("which replaces")), "{reply:?}");
+        true
+    });
+}

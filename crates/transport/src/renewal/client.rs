@@ -1,0 +1,184 @@
+//! The task with which a node reports and renews its own certificate.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rand::seq::SliceRandom;
+use rustls::pki_types::CertificateDer;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{CertificateStatus, MESSAGE_TIMEOUT, RenewalReply, read_unix_time};
+use crate::certificates::{CERTIFICATE_FILE_MODE, WriteMode, write_file};
+use crate::{Backoff, Endpoint, Link, Role, services};
+
+/// Agents spread each contact over this time, so that 30,000 that start or become due together send 50 per second.
+const MAX_SPREAD: Duration = Duration::from_secs(600);
+const MIN_SPREAD: Duration = Duration::from_millis(200);
+/// The first spread of the other roles, which have few nodes.
+const SERVER_SPREAD: Duration = Duration::from_secs(2);
+/// A restored store has old records, so a node repeats its report.
+const REPORT_INTERVAL: Duration = Duration::from_secs(86_400);
+/// Bounds the time until a replaced file or a step of the wall clock is noticed.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// The number of addresses that one attempt tries.
+const MAX_ADDRESS_COUNT: usize = 16;
+
+/// Never returns. `list_addresses` returns relays or store nodes.
+pub async fn run_renewals(endpoint: Endpoint, list_addresses: impl Fn() -> Vec<String>) {
+    let mut leader_address = None;
+    let mut is_reported = false;
+    loop {
+        let status = endpoint.get_certificate_status();
+        let renewal_time = rand::random_range(status.get_renewal_window());
+        let format_expiry = || humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + status.expiry).to_string();
+        tracing::info!(serial = status.serial, not_after = format_expiry(), "using a certificate");
+        let is_agent = endpoint.get_identity().role == Role::Agent;
+        let get_first_spread = || {
+            let spread = compute_spread(&status, read_unix_time());
+            if is_agent { spread } else { spread.min(SERVER_SPREAD) }
+        };
+        let mut backoff = Backoff::new(get_first_spread(), MAX_SPREAD);
+        let mut attempt_time = Instant::now() + get_first_spread().mul_f64(rand::random());
+        let mut report_time = Instant::now() + if is_reported { REPORT_INTERVAL } else { Duration::ZERO };
+        is_reported = false;
+        while endpoint.get_certificate_status() == status {
+            let (now, unix_time) = (Instant::now(), read_unix_time());
+            let is_due = unix_time >= renewal_time;
+            if now < attempt_time || (!is_due && now < report_time) {
+                sleep(
+                    compute_spread(&status, unix_time)
+                        .div_f64(4.0)
+                        .min(MAX_CHECK_INTERVAL)
+                        .min(attempt_time.checked_duration_since(now).unwrap_or(Duration::MAX)),
+                )
+                .await;
+                continue;
+            }
+            match contact_leader(&endpoint, is_due, &mut leader_address, list_addresses()).await {
+                Ok(()) => {
+                    is_reported = is_due;
+                    report_time = now + REPORT_INTERVAL.mul_f64(rand::random_range(0.5..1.0));
+                    backoff.reset();
+                }
+                Err(error) if is_due => {
+                    tracing::warn!(
+                        not_after = format_expiry(),
+                        "cannot renew the certificate before its expiry: {error:#}"
+                    )
+                }
+                Err(error) => tracing::debug!("cannot report the certificate: {error:#}"),
+            }
+            attempt_time = Instant::now()
+                + backoff
+                    .get_next_delay()
+                    .min(compute_spread(&status, read_unix_time()).mul_f64(rand::random_range(0.5..1.0)));
+        }
+    }
+}
+
+/// Shrinks as the expiry approaches, which leaves room for many attempts. No attempt can succeed after it.
+fn compute_spread(status: &CertificateStatus, unix_time: Duration) -> Duration {
+    status.expiry.checked_sub(unix_time).map_or(MAX_SPREAD, |remaining| (remaining / 10).clamp(MIN_SPREAD, MAX_SPREAD))
+}
+
+/// Tries `leader_address`, which it updates, and then `addresses` in random order, following redirects.
+async fn contact_leader(
+    endpoint: &Endpoint,
+    is_due: bool,
+    leader_address: &mut Option<String>,
+    mut addresses: Vec<String>,
+) -> Result<()> {
+    addresses.shuffle(&mut rand::rng());
+    addresses.extend(leader_address.take());
+    let mut tried = HashSet::new();
+    let mut last_error = anyhow!("no store node is the leader");
+    while let Some(address) = addresses.pop().filter(|_| tried.len() < MAX_ADDRESS_COUNT) {
+        if !tried.insert(address.clone()) {
+            continue;
+        }
+        let send_first_request = async {
+            let mut link = endpoint.connect(&address, services::RENEWAL, services::ANY_RELAY).await?;
+            anyhow::Ok((send_request(endpoint, &mut link, is_due).await?, link))
+        };
+        match send_first_request.await {
+            Err(error) => last_error = error.context(address),
+            Ok((RenewalReply::Redirect(mut stores), _)) => {
+                stores.shuffle(&mut rand::rng());
+                addresses.extend(stores);
+            }
+            Ok((reply, link)) => {
+                *leader_address = Some(address);
+                return handle_reply(endpoint, link, reply).await;
+            }
+        }
+    }
+    Err(last_error)
+}
+
+async fn send_request(endpoint: &Endpoint, link: &mut Link, is_due: bool) -> Result<RenewalReply> {
+    link.sender.send(&endpoint.create_renewal_request(is_due));
+    Ok(timeout(MESSAGE_TIMEOUT, link.receiver.receive()).await.context("the request timed out")??)
+}
+
+/// A renewal is reported only once it is on disk, so that the store's record holds after a crash.
+async fn handle_reply(endpoint: &Endpoint, mut link: Link, mut reply: RenewalReply) -> Result<()> {
+    if let RenewalReply::Renewed(chain) = reply {
+        let installing = endpoint.clone();
+        tokio::task::spawn_blocking(move || installing.install_renewal(&chain)).await??;
+        reply = send_request(endpoint, &mut link, false).await?;
+    }
+    match reply {
+        RenewalReply::Recorded => Ok(()),
+        RenewalReply::Refused(reason) => bail!("{} refused: {reason}", link.peer),
+        RenewalReply::Redirect(_) | RenewalReply::Renewed(_) => bail!("{} did not record the renewal", link.peer),
+    }
+}
+
+impl Endpoint {
+    /// Saves `chain` durably and uses it from the next handshake on, if it extends this node's certificate.
+    pub fn install_renewal(&self, chain: &[Vec<u8>]) -> Result<()> {
+        let credentials = self.credentials.get_current();
+        let certificates = Vec::from_iter(chain.iter().map(|der| CertificateDer::from(&der[..])));
+        credentials.verifier.verify_chain(&certificates).context("the renewal is invalid")?;
+        ensure!(
+            certificates.len() == 3
+                && certificates.last() == credentials.certified_key.cert.last()
+                && CertificateStatus::read(&certificates, &[])?.expiry > credentials.status.expiry,
+            "the renewal does not extend this node's certificate"
+        );
+        let blocks = Vec::from_iter(chain.iter().map(|der| pem::Pem::new("CERTIFICATE", &der[..])));
+        let text = pem::encode_many_config(&blocks, pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF));
+        write_file(
+            &self.credentials.get_renewal_file(),
+            text.as_bytes(),
+            CERTIFICATE_FILE_MODE,
+            WriteMode::ReplaceDurably,
+        )
+        .context("set --renewal-directory to a writable directory")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spread_is_wide_while_there_is_time_and_leaves_room_for_retries() {
+        let (lifetime, expiry) = (Duration::from_secs(365 * 86_400), Duration::from_secs(2_000_000_000));
+        let status = CertificateStatus {
+            serial: "1".into(),
+            issuance: expiry - lifetime,
+            lifetime,
+            expiry,
+            authority_expiry: expiry,
+        };
+        let window = status.get_renewal_window();
+        assert_eq!((*window.end() - *window.start()).as_secs() / 86_400, 60);
+        assert!(*window.end() + MAX_SPREAD < status.get_overdue_time());
+        for (remaining_seconds, expected_seconds) in [(86_400, 600), (6000, 600), (60, 6)] {
+            let spread = compute_spread(&status, expiry - Duration::from_secs(remaining_seconds));
+            assert_eq!(spread.as_secs(), expected_seconds);
+        }
+    }
+}
