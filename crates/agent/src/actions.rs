@@ -110,7 +110,7 @@ fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapa
 
 impl Core {
     fn convert_gate(&self, vm: Id, gate: Gate<Index>) -> epochwall_datapath::Gate {
-        let Gate { epoch, version, identity, policies } = gate;
+        let Gate { epoch, version, identity, policies, tiers, sets } = gate;
         let policies = policies.into_iter().map(|(id, index)| (id, index.0)).collect();
         self.saved_tables.wait_for_restore(&vm);
         epochwall_datapath::Gate {
@@ -120,8 +120,8 @@ impl Core {
             version,
             identity,
             policies,
-            tiers: Default::default(),
-            sets: Default::default(),
+            tiers: epochwall_datapath::Tiers { fleet_count: tiers.fleet_count, operator_count: tiers.operator_count },
+            sets: sets.into_iter().collect(),
         }
     }
 }

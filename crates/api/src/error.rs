@@ -134,11 +134,13 @@ impl From<Refusal> for ApiError {
         const CONFLICT: StatusCode = StatusCode::CONFLICT;
         const UNPROCESSABLE: StatusCode = StatusCode::UNPROCESSABLE_ENTITY;
         let (status, code) = match refusal {
-            PolicyNotFound(_) | VmNotFound(_) | TokenNotFound(_) | HostNotFound(_) => {
+            PolicyNotFound(_) | AddressSetNotFound(_) | VmNotFound(_) | TokenNotFound(_) | HostNotFound(_) => {
                 (StatusCode::NOT_FOUND, "not-found")
             }
             UnknownVersion { .. } => (StatusCode::NOT_FOUND, "unknown-version"),
-            ForeignPolicy { .. } | OperatorPolicy(_) | OperatorField(_) => (StatusCode::FORBIDDEN, "forbidden"),
+            ForeignPolicy { .. } | OperatorPolicy(_) | OperatorSet(_) | OperatorField(_) => {
+                (StatusCode::FORBIDDEN, "forbidden")
+            }
             RepeatedPolicy { .. } | TooManyPolicies { .. } | RepeatedId(_) => {
                 (StatusCode::BAD_REQUEST, "invalid-request")
             }
@@ -148,10 +150,15 @@ impl From<Refusal> for ApiError {
             }
             UnknownHost(_) => (UNPROCESSABLE, "unknown-host"),
             UnknownPolicy { .. } => (UNPROCESSABLE, "unknown-policy"),
-            InvalidRules(_) => (UNPROCESSABLE, "invalid-patch"),
+            UnknownReference { .. } => (UNPROCESSABLE, "unknown-reference"),
+            TooManyAddresses { .. } | GroupTooLarge { .. } => (UNPROCESSABLE, "set-too-large"),
+            PassInTenantPolicy(_) => (UNPROCESSABLE, "pass-in-tenant-policy"),
+            InvalidFleetPolicies(_) => (UNPROCESSABLE, "invalid-fleet-policies"),
+            InvalidRules(_) | UnknownAddress { .. } => (UNPROCESSABLE, "invalid-patch"),
             IdempotencyKeyReused => (UNPROCESSABLE, "idempotency-key-reused"),
             PredecessorMissing => (StatusCode::FAILED_DEPENDENCY, "predecessor-missing"),
-            PolicyAttached { .. } => (CONFLICT, "policy-attached"),
+            PolicyAttached { .. } | FleetPolicy(_) => (CONFLICT, "policy-attached"),
+            Referenced { .. } => (CONFLICT, "referenced"),
             VmBeingDeleted(_) | Settling(_) => (CONFLICT, "fence-pending"),
             EpochMismatch { .. } => (CONFLICT, "epoch-mismatch"),
             NotPlaced(_) => (CONFLICT, "not-placed"),

@@ -49,7 +49,7 @@ impl IndexWork {
     pub fn of_attachment<'a>(state: &State, vm: &Vm, policies: impl Iterator<Item = &'a Id> + Clone) -> Self {
         let count_new_rules = |host| {
             let new_ids = policies.clone().filter(|id| !state.is_policy_on_host(id, host));
-            (Some(host), new_ids.filter_map(|id| state.policies.get(id)).map(|policy| policy.rules.len()).sum())
+            (Some(host), new_ids.filter_map(|id| state.policies.get(id)).map(|policy| policy.content.len()).sum())
         };
         let rule_counts = vm.grants.iter().map(|grant| count_new_rules(grant.host));
         Self { rule_counts: rule_counts.filter(|&(_, rule_count)| rule_count > EXEMPT_RULE_COUNT).collect() }

@@ -1,12 +1,12 @@
-//! Commits a change of a policy's rules: as one entry if that is quick to apply, and otherwise as an upload.
+//! Commits a change of a policy or an address set: as one entry if that is quick to apply, and otherwise as an upload.
 
 use std::sync::Arc;
 
 use axum::http::StatusCode;
 use epochwall_policy::Id;
-use epochwall_protocol::command::{Outcome, Refusal};
+use epochwall_protocol::command::{Command, Outcome, Refusal};
 use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::{Policy, PolicyWrite, UploadChunk};
+use epochwall_protocol::state::{DependencyId, Difference, UploadChunk, Uploadable, Versioned, Write};
 use epochwall_store::StoreError;
 
 use crate::call::Call;
@@ -15,14 +15,16 @@ use crate::index_work::IndexWork;
 use crate::write::{Attempt, LogResult};
 
 impl Call {
-    pub async fn commit_policy_write(&self, id: &Id, write: PolicyWrite) -> Result<Outcome> {
+    pub async fn commit_write<C: Uploadable>(&self, id: &Id, write: Write<C>) -> Result<Outcome> {
         let attempt = self.begin_attempt().await?;
         if let Some(result) = attempt.find_repeated_result()? {
             return attempt.finish(result);
         }
-        let result = attempt.run_until_deadline(self.submit_policy_write(&attempt, id, write)).await??;
+        let result = attempt.run_until_deadline(self.submit_write(&attempt, id, write)).await??;
         match &result {
-            Err(StoreError::Refused(refusal @ Refusal::InvalidRules(_))) => self.await_last_edit(id, refusal).await?,
+            Err(StoreError::Refused(refusal @ (Refusal::InvalidRules(_) | Refusal::UnknownAddress { .. }))) => {
+                self.await_last_edit(&C::qualify_id(id.clone()), refusal).await?;
+            }
             // Only a change of term frees an upload that is in use.
             Err(StoreError::Refused(Refusal::UploadIncomplete)) => return Err(ApiError::no_leader()),
             _ => {}
@@ -30,18 +32,19 @@ impl Call {
         attempt.finish(result)
     }
 
-    async fn submit_policy_write(&self, attempt: &Attempt<'_>, id: &Id, write: PolicyWrite) -> Result<LogResult> {
-        let lock = self.api.store.get_policy_lock(id);
+    async fn submit_write<C: Uploadable>(&self, attempt: &Attempt<'_>, id: &Id, write: Write<C>) -> Result<LogResult> {
+        let lock = self.api.store.get_write_lock(&C::qualify_id(id.clone()));
         let shared_guard = lock.read().await;
         let (command, work) = self.read_local_state(|state| {
-            let current = state.policies.get(id);
-            let work = match (&write, current) {
-                (PolicyWrite::Patch(patch), Some(policy)) => {
-                    IndexWork::of_edit(state, id, policy.rules.len(), patch.add.len() + patch.remove.len())
+            let current = C::get_table(state).get(id);
+            let command = write.to_small_command(id, current.map(Arc::as_ref));
+            let work = match (&command, current) {
+                (Some(Command::PatchPolicy { patch, .. }), Some(policy)) => {
+                    IndexWork::of_edit(state, id, policy.content.count_items(), patch.add.len() + patch.remove.len())
                 }
                 _ => IndexWork::default(),
             };
-            Ok((write.to_small_command(id, current.map(Arc::as_ref)), work))
+            Ok((command, work))
         })?;
         if let Some(command) = command {
             self.charge_index_work(&work)?;
@@ -60,7 +63,7 @@ impl Call {
             if let Some(result) = attempt.find_repeated_result()? {
                 return Ok(result);
             }
-            match self.upload_policy_write(attempt, id, &write, &mut is_charged).await? {
+            match self.upload_write(attempt, id, &write, &mut is_charged).await? {
                 // A bulk load, a deletion or an earlier leader's entry came first.
                 Err(StoreError::Refused(Refusal::BaseMoved(_))) => {}
                 result => return Ok(result),
@@ -68,25 +71,30 @@ impl Call {
         }
     }
 
-    async fn upload_policy_write(
+    async fn upload_write<C: Uploadable>(
         &self,
         attempt: &Attempt<'_>,
         id: &Id,
-        write: &Arc<PolicyWrite>,
+        write: &Arc<Write<C>>,
         is_charged: &mut bool,
     ) -> Result<LogResult> {
-        let current = self.read_local_state(|state| Ok(state.policies.get(id).cloned()))?;
-        let base = current.as_deref().map_or(0, Policy::get_version);
+        let current = self.read_local_state(|state| Ok(C::get_table(state).get(id).cloned()))?;
+        let base = current.as_deref().map_or(0, Versioned::get_version);
         let (store, build_request) = (&self.api.store, |command| attempt.build_request(command));
         let (job_id, job_write) = (id.clone(), write.clone());
         let plan = match self.run_blocking(move || Ok(job_write.plan_upload(&job_id, current.as_deref()))).await? {
             Ok(plan) => plan,
-            Err(refusal) => return Ok(store.confirm_refusal(id, base, refusal, build_request).await),
+            Err(refusal) => {
+                return Ok(store.confirm_refusal(&C::qualify_id(id.clone()), base, refusal, build_request).await);
+            }
         };
         if let Some(admission) = self.admission.as_ref().filter(|_| !std::mem::replace(is_charged, true)) {
-            let work =
-                self.read_local_state(|state| Ok(IndexWork::of_edit(state, id, plan.rule_count, plan.edit_count)))?;
-            admission.charge_index_work(&work)?;
+            // An address set needs no index.
+            if matches!(plan.id, DependencyId::Policy(_)) {
+                let work =
+                    self.read_local_state(|state| Ok(IndexWork::of_edit(state, id, plan.item_count, plan.edit_count)))?;
+                admission.charge_index_work(&work)?;
+            }
             admission.charge_rewrite(plan.chunks.iter().map(count_chunk_bytes).sum())?;
         }
         let tenant = self.caller.get_tenant().cloned();
@@ -97,15 +105,14 @@ impl Call {
         self.admission.as_ref().map_or(Ok(()), |admission| admission.charge_index_work(work))
     }
 
-    /// A patch that is refused for a missing or duplicate rule id tells its caller that the rule is already removed or
+    /// A patch that is refused for a missing or duplicate rule id, or a missing prefix, tells its caller that it is already removed or
     /// added, as after an earlier attempt without a key. That must not be said before it is true on the hosts.
-    async fn await_last_edit(&self, id: &Id, refusal: &Refusal) -> Result<()> {
-        let version = self.read_local_state(|state| Ok(state.get_policy_version(id)))?;
+    async fn await_last_edit(&self, id: &DependencyId, refusal: &Refusal) -> Result<()> {
+        let version = self.read_local_state(|state| Ok(state.get_version(id)))?;
         if !self.parameters.should_wait || self.wait_for(Condition::Acknowledged(version)).await?.is_some() {
             return Ok(());
         }
-        let detail =
-            format!("version {version} of policy {id} is committed but not yet enforced, and in it: {refusal}");
+        let detail = format!("version {version} of {id} is committed but not yet enforced, and in it: {refusal}");
         Err(ApiError::new(StatusCode::CONFLICT, "change-pending", detail))
     }
 }
@@ -114,5 +121,6 @@ fn count_chunk_bytes(chunk: &UploadChunk) -> usize {
     match chunk {
         UploadChunk::Remove(ids) | UploadChunk::KeepOnly(ids) => ids.iter().map(|id| id.as_str().len()).sum(),
         UploadChunk::Add(rules) => rules.get_encoded_size(),
+        UploadChunk::EditAddresses(delta) => delta.get_size_bytes(),
     }
 }

@@ -1,13 +1,16 @@
 //! Log entries and their results. Their encoding is log format 2.
 
 use bytes::Bytes;
-use epochwall_policy::{Id, RuleError, RulePatch, RuleSet};
+use epochwall_address_set::{AddressDelta, AddressSet};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Id, MAX_ADDRESSES_PER_SET, Reference, RuleError, RulePatch, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use crate::lease::{LeaseCommand, Member};
 use crate::lineage::{Era, Proof};
 use crate::state::{
-    AuditNote, BulkEdit, Decision, NodeCertificate, Quota, Token, UploadChunk, UploadId, VmEdit, VmSpec,
+    AuditNote, BulkEdit, Decision, DependencyId, Dependent, NodeCertificate, Quota, Token, UploadChunk, UploadId,
+    VmEdit, VmSpec,
 };
 use crate::{Epoch, HostIndex, Revision, SessionId, Term, released};
 
@@ -40,7 +43,7 @@ pub struct Request {
     /// `None` for the leader's own entries.
     pub author: Option<Author>,
     pub idempotency: Option<Idempotency>,
-    /// The request is refused unless the policy or VM that it names has this version.
+    /// The request is refused unless the policy, address set, VM or list that it names has this version.
     pub expected_version: Option<Revision>,
     /// The request is refused unless a recent request with this [`Idempotency::key`] was accepted.
     pub predecessor: Option<u128>,
@@ -152,28 +155,28 @@ pub enum Command {
         tenant: Option<Id>,
     },
     EditBulk(BulkEdit),
-    /// Starts an upload that will give the policy `rule_count` rules. The entry's revision identifies it.
+    /// Starts an upload that will leave `id` with `item_count` rules or prefixes. The entry's revision identifies it.
     BeginUpload {
-        id: Id,
+        id: DependencyId,
         base: Revision,
-        rule_count: u64,
+        item_count: u64,
     },
     ExtendUpload {
         upload: UploadId,
         chunk: UploadChunk,
     },
-    /// Has the policy's hosts index the upload's rules, which are complete.
+    /// Has the hosts that use the upload's policy or set index its content, which is complete.
     PrepareUpload {
         upload: UploadId,
     },
-    /// Has the hosts of `vm` index `policies`, which a later entry will attach.
+    /// Has the hosts of `dependent` index `dependencies`, which a later entry will give it.
     PrepareAttachment {
-        vm: Id,
-        policies: Vec<Id>,
+        dependent: Dependent,
+        dependencies: Vec<DependencyId>,
     },
-    /// Void unless the policy still has version `base`, and the upload exists and its chunks have `digest`.
+    /// Void unless `id` still has version `base`, and the upload exists and its chunks have `digest`.
     CommitUpload {
-        id: Id,
+        id: DependencyId,
         base: Revision,
         upload: UploadId,
         digest: [u8; 32],
@@ -258,18 +261,35 @@ pub enum Command {
         node: String,
         certificate: NodeCertificate,
     },
+    PutAddressSet {
+        id: Id,
+        addresses: AddressSet,
+    },
+    /// Removals apply first, and each must name a member.
+    PatchAddressSet {
+        id: Id,
+        patch: AddressDelta,
+    },
+    DeleteAddressSet {
+        id: Id,
+    },
+    SetFleetPolicies {
+        policies: Vec<Id>,
+    },
 }
 
 impl Command {
-    /// Returns the policy that the command writes, unless it is a bulk load.
-    pub fn get_policy_id(&self) -> Option<&Id> {
+    /// Returns the policy or address set that the command writes, unless it is a bulk load.
+    pub fn get_dependency_id(&self) -> Option<DependencyId> {
         match self {
             Self::PutPolicy { id, .. }
             | Self::PatchPolicy { id, .. }
             | Self::RollbackPolicy { id, .. }
-            | Self::DeletePolicy { id }
-            | Self::BeginUpload { id, .. }
-            | Self::CommitUpload { id, .. } => Some(id),
+            | Self::DeletePolicy { id } => Some(DependencyId::Policy(id.clone())),
+            Self::PutAddressSet { id, .. } | Self::PatchAddressSet { id, .. } | Self::DeleteAddressSet { id } => {
+                Some(DependencyId::Set(id.clone()))
+            }
+            Self::BeginUpload { id, .. } | Self::CommitUpload { id, .. } => Some(id.clone()),
             _ => None,
         }
     }
@@ -332,7 +352,7 @@ pub enum Refusal {
     TooManyPolicies { vm: Id, count: usize, limit: usize },
     #[error("tenant {tenant} cannot attach policy {policy}, which is not named {tenant}.*")]
     ForeignPolicy { tenant: Id, policy: Id },
-    #[error("policy {0} is in a VM's operator_policies, so only an operator token can change it")]
+    #[error("policy {0} is a fleet policy or in a VM's operator_policies, so only an operator token can change it")]
     OperatorPolicy(Id),
     #[error("only an operator token can change {0}")]
     OperatorField(&'static str),
@@ -340,16 +360,16 @@ pub enum Refusal {
         "{kind} {id}: expected version {expected}, but the current version is {actual} (0 means that it does not exist)"
     )]
     ItemVersionMismatch { kind: &'static str, id: Id, expected: Revision, actual: Revision },
-    #[error("policy {0} changed while its new rules were uploaded")]
-    BaseMoved(Id),
+    #[error("{0} changed while its new content was uploaded")]
+    BaseMoved(DependencyId),
     #[error("the upload lacks a chunk, or was freed")]
     UploadIncomplete,
     #[error("the request lists {0} more than once")]
     RepeatedId(Id),
     #[error(transparent)]
     InvalidRules(#[from] RuleError),
-    #[error("version {version} of policy {policy} is not in its retained history")]
-    UnknownVersion { policy: Id, version: Revision },
+    #[error("version {version} of {id} is not in its retained history")]
+    UnknownVersion { id: DependencyId, version: Revision },
     #[error("expected version {expected}, but the current version is {actual} (0 means that it does not exist)")]
     VersionMismatch { expected: Revision, actual: Revision },
     #[error("policy {policy} is attached to {vm_count} VM{}; detach it first", if *vm_count == 1 { "" } else { "s" })]
@@ -398,6 +418,31 @@ pub enum Refusal {
     HostInMigration { host: Id, vm: Id },
     #[error("host {0} is cordoned; choose another host, or run `epochwall host uncordon {0}`")]
     HostCordoned(Id),
+    #[error("address set {0} does not exist")]
+    AddressSetNotFound(Id),
+    #[error("address set {set} has no member {prefix}; a removal must name a prefix exactly as the set lists it")]
+    UnknownAddress { set: Id, prefix: IpNet },
+    #[error("address set {set} would have {count} prefixes; the limit is {MAX_ADDRESSES_PER_SET}")]
+    TooManyAddresses { set: Id, count: usize },
+    #[error("a fleet or operator policy names address set {0}, so only an operator token can change it")]
+    OperatorSet(Id),
+    #[error("policy {policy} names {reference}, which does not exist or has another owner")]
+    UnknownReference { policy: Id, reference: Reference },
+    #[error(
+        "{} names {reference}; remove those rules first",
+        policy.as_ref().map_or("an operator's policy".to_owned(), |id| format!("policy {id}"))
+    )]
+    Referenced { reference: Reference, policy: Option<Id> },
+    #[error("group {policy} of tenant {tenant} would have {count} {resource}; the limit is {limit}")]
+    GroupTooLarge { policy: Id, tenant: Id, resource: &'static str, count: usize, limit: usize },
+    #[error(
+        "policy {0} cannot both have a pass rule and be in a VM's policies; pass is for fleet and operator policies"
+    )]
+    PassInTenantPolicy(Id),
+    #[error("policy {0} is a fleet policy; remove it from the fleet policies first")]
+    FleetPolicy(Id),
+    #[error("invalid fleet policies: {0}")]
+    InvalidFleetPolicies(String),
     #[error("the entry is stale or repeated")]
     Void,
 }

@@ -1,32 +1,79 @@
-//! Has hosts index large rules before the write that needs them is committed. Only the write's author waits for that: no
+//! Has hosts index large bodies before the write that needs them is committed. Only the write's author waits for that: no
 //! VM lags behind the log, so no other change to it is delayed.
 
-use epochwall_policy::Id;
+use std::collections::BTreeSet;
+
+use epochwall_policy::{Id, MAX_POLICIES_PER_VM, Reference, RuleSet};
 use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::{State, Upload, UploadId, get_policy_owner};
+use epochwall_protocol::state::{
+    DependencyId, Dependent, Difference, State, Upload, UploadId, get_policy_owner, may_reference,
+};
 
 use crate::{Store, StoreError};
 
 /// Indexing a smaller policy after its attachment takes less time than staging it would.
 const STAGED_RULE_COUNT: usize = 2_048;
+/// The same holds for fetching a smaller address set.
+const STAGED_ADDRESS_COUNT: usize = 16_384;
+/// A host prepares no more bodies of one owner at once.
+const STAGED_BODY_LIMIT: usize = 32;
 
 impl Store {
     /// `upload` must be complete.
     pub(crate) async fn stage_upload(&self, id: UploadId, upload: &Upload) -> Result<(), StoreError> {
-        let has_hosts = self.read_state(|state| state.list_policy_hosts(upload.policy.as_str()).next().is_some());
-        if upload.delta.is_patchable() || has_hosts != Some(true) {
+        if let (DependencyId::Policy(policy), Some(rules)) = (&upload.id, upload.content.as_rules())
+            && let Some(preparation) = self.plan_reference_staging(policy, rules)
+        {
+            self.stage_bodies(preparation).await?;
+        }
+        if upload.delta.is_patchable()
+            || self.read_state(|state| state.list_hosts(&upload.id).is_empty()) != Some(false)
+        {
             return Ok(());
         }
         self.stage_bodies(Command::PrepareUpload { upload: id }).await
     }
 
-    /// Returns the entry that stages the large policies which `command` brings to a VM's hosts, if there are any.
+    /// Returns the entry that stages the large policies, sets and groups which `command` brings to hosts, if there are any.
     pub fn plan_attachment_staging(&self, command: &Command) -> Option<Command> {
-        let Command::EditVm { id, edit, tenant } = command else { return None };
-        let attached = edit.operator_policies.iter().chain(&edit.policies).flatten();
-        let policies = self.read_state(|state| list_new_large_policies(state, id, tenant.as_ref(), attached))?;
-        (!policies.is_empty()).then(|| Command::PrepareAttachment { vm: id.clone(), policies })
+        match command {
+            Command::PutPolicy { id, rules } => self.plan_reference_staging(id, rules),
+            Command::PatchPolicy { id, patch } => self.plan_reference_staging(id, &patch.add),
+            Command::SetFleetPolicies { policies } => self.read_state(|state| {
+                let added = policies.iter().take(MAX_POLICIES_PER_VM).filter(|id| !state.fleet.policies.contains(id));
+                plan_preparation(state, Dependent::Fleet, added.flat_map(|id| list_dependencies(state, id, None)))
+            })?,
+            Command::EditVm { id, edit, tenant } => self.read_state(|state| {
+                // A `tenant` can stage only its own policies, for its own VM.
+                let tenant = tenant.as_ref().map(Id::as_str);
+                let vm =
+                    state.get_vm(id.as_str()).filter(|vm| tenant.is_none_or(|id| vm.spec.tenant.as_str() == id))?;
+                let attached = edit.operator_policies.iter().chain(&edit.policies).flatten();
+                let added = attached.take(2 * MAX_POLICIES_PER_VM).filter(|id| {
+                    tenant.is_none_or(|tenant| get_policy_owner(id) == Some(tenant))
+                        && vm.grants.iter().any(|grant| !state.is_policy_on_host(id, grant.host))
+                });
+                let dependencies = added.flat_map(|id| list_dependencies(state, id, Some(&vm.spec.tenant)));
+                plan_preparation(state, Dependent::Vm(id.clone()), dependencies)
+            })?,
+            _ => None,
+        }
+    }
+
+    /// Stages what `rules` name and `policy` does not name yet.
+    fn plan_reference_staging(&self, policy: &Id, rules: &RuleSet) -> Option<Command> {
+        if rules.get_references().is_empty() {
+            return None;
+        }
+        self.read_state(|state| {
+            let current = state.policies.get(policy)?.content.get_references();
+            let references = rules.get_references().iter().map(|(_, reference)| reference);
+            let added = references.filter(|added| !current.contains(added) && may_reference(policy, added, false));
+            let owner = get_policy_owner(policy).and_then(|owner| owner.parse().ok());
+            let dependencies = added.filter_map(|reference| resolve_reference(reference, owner.as_ref()));
+            plan_preparation(state, Dependent::Policy(policy.clone()), dependencies)
+        })?
     }
 
     /// Proposes a preparation, and waits for the hosts that are not silent.
@@ -42,19 +89,38 @@ impl Store {
     }
 }
 
-/// A `tenant` can stage only its own policies, for its own VM.
-fn list_new_large_policies<'a>(
+/// Returns `None` for a group without a `tenant`, because each host would need another one.
+fn resolve_reference(reference: &Reference, tenant: Option<&Id>) -> Option<DependencyId> {
+    match reference {
+        Reference::Set(id) => Some(DependencyId::Set(id.clone())),
+        Reference::Group(_) => Some(DependencyId::resolve(reference, tenant?)),
+    }
+}
+
+/// Returns `policy` and what it names.
+fn list_dependencies<'a>(
+    state: &'a State,
+    policy: &Id,
+    tenant: Option<&'a Id>,
+) -> impl Iterator<Item = DependencyId> + use<'a> {
+    let references = state.policies.get(policy).into_iter().flat_map(|policy| policy.content.get_references().iter());
+    let named = references.filter_map(move |(_, reference)| resolve_reference(reference, tenant));
+    [DependencyId::Policy(policy.clone())].into_iter().chain(named)
+}
+
+fn plan_preparation(
     state: &State,
-    vm: &Id,
-    tenant: Option<&Id>,
-    policies: impl Iterator<Item = &'a Id>,
-) -> Vec<Id> {
-    let vm = state.get_vm(vm.as_str()).filter(|vm| tenant.is_none_or(|tenant| vm.spec.tenant == *tenant));
-    let Some(vm) = vm else { return Vec::new() };
-    let needs_staging = |id: &&Id| {
-        tenant.is_none_or(|tenant| get_policy_owner(id) == Some(tenant.as_str()))
-            && state.policies.get(*id).is_some_and(|policy| policy.rules.len() >= STAGED_RULE_COUNT)
-            && vm.grants.iter().any(|grant| !state.is_policy_on_host(id, grant.host))
+    dependent: Dependent,
+    dependencies: impl Iterator<Item = DependencyId>,
+) -> Option<Command> {
+    let is_large = |id: &DependencyId| match id {
+        DependencyId::Policy(id) => {
+            state.policies.get(id).is_some_and(|policy| policy.content.len() >= STAGED_RULE_COUNT)
+        }
+        _ => state.find_addresses(id).is_some_and(|set| set.content.len() >= STAGED_ADDRESS_COUNT),
     };
-    policies.take(2 * epochwall_policy::MAX_POLICIES_PER_VM).filter(needs_staging).cloned().collect()
+    let large: BTreeSet<_> = dependencies.filter(is_large).collect();
+    let is_needed = !large.is_empty() && !state.list_dependent_hosts(&dependent).is_empty();
+    let dependencies = large.into_iter().take(STAGED_BODY_LIMIT).collect();
+    is_needed.then_some(Command::PrepareAttachment { dependent, dependencies })
 }

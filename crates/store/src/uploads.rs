@@ -1,4 +1,4 @@
-//! Proposes a large policy write as chunks, and then commits it with one short entry.
+//! Proposes a large write as chunks, and then commits it with one short entry.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use epochwall_policy::Id;
 use epochwall_protocol::Revision;
 use epochwall_protocol::command::{Command, Outcome, Refusal, Request};
-use epochwall_protocol::state::{Upload, UploadChunk, UploadId, UploadPlan};
+use epochwall_protocol::state::{DependencyId, Upload, UploadChunk, UploadId, UploadPlan};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, Semaphore, oneshot};
 
@@ -20,20 +20,20 @@ pub(crate) struct Uploads {
     window: Arc<Semaphore>,
     /// One upload of each tenant competes for the window, whose queue is first in, first out.
     tenant_locks: KeyedLocks<Option<Id>>,
-    policy_locks: KeyedLocks<Id>,
+    write_locks: KeyedLocks<DependencyId>,
 }
 
 impl Default for Uploads {
     fn default() -> Self {
         let window = Arc::new(Semaphore::new(WINDOW_CHUNK_COUNT));
-        Self { window, tenant_locks: KeyedLocks(Mutex::default()), policy_locks: KeyedLocks(Mutex::default()) }
+        Self { window, tenant_locks: KeyedLocks(Mutex::default()), write_locks: KeyedLocks(Mutex::default()) }
     }
 }
 
 impl Store {
     /// A small write holds this lock shared, and an upload exclusively, so that small writes cannot keep moving its base.
-    pub fn get_policy_lock(&self, policy: &Id) -> Arc<RwLock<()>> {
-        self.0.admission.uploads.policy_locks.get(policy)
+    pub fn get_write_lock(&self, id: &DependencyId) -> Arc<RwLock<()>> {
+        self.0.admission.uploads.write_locks.get(id)
     }
 
     /// Like [`Self::submit`] for the write that `plan` describes. `build_request` adds the author and the conditions to a
@@ -49,7 +49,7 @@ impl Store {
         let guard = match self.upload_chunks(begin, std::mem::take(&mut plan.chunks), tenant).await {
             Ok(guard) => guard,
             Err(StoreError::Refused(refusal)) => {
-                return self.confirm_refusal(&plan.policy, plan.base, refusal, build_request).await;
+                return self.confirm_refusal(&plan.id, plan.base, refusal, build_request).await;
             }
             // The commit entry was not proposed, so this attempt has no effect.
             Err(StoreError::OutcomeUnknown) => return Err(StoreError::NotLeader),
@@ -61,17 +61,17 @@ impl Store {
         self.submit(build_request(plan.build_commit_command(guard.upload)), on_queued).await
     }
 
-    /// Returns `refusal`, which was derived from version `base` of `policy`, unless the log has another answer: an earlier
+    /// Returns `refusal`, which was derived from version `base` of `id`, unless the log has another answer: an earlier
     /// attempt's outcome, a failed condition, or [`Refusal::BaseMoved`].
     pub async fn confirm_refusal(
         &self,
-        policy: &Id,
+        id: &DependencyId,
         base: Revision,
         refusal: Refusal,
         build_request: impl Fn(Command) -> Request,
     ) -> Result<Outcome, StoreError> {
         // No upload has the id 0, so the entry changes nothing.
-        let command = Command::CommitUpload { id: policy.clone(), base, upload: 0, digest: [0; 32] };
+        let command = Command::CommitUpload { id: id.clone(), base, upload: 0, digest: [0; 32] };
         match self.submit(build_request(command), || ()).await {
             Err(StoreError::Refused(Refusal::UploadIncomplete)) => Err(refusal.into()),
             result => result,

@@ -28,7 +28,7 @@ pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) 
             identity.ok_or_else(|| ApiError::invalid(format!("`nic` is not one of the additional_nics of VM {id}")))?;
         let placement = vm.get_placement();
         let find_match = |direction, header: &PacketHeader| {
-            find_policy_match(vm.spec.list_policies().map(|id| (id, &tables.policies[id].rules)), direction, header)
+            find_policy_match(vm.spec.list_policies().map(|id| (id, &tables.policies[id].content)), direction, header)
         };
         let found = find_match(packet.direction, &header);
         let action = found.as_ref().map(|found| found.rule.action);

@@ -54,7 +54,7 @@ pub async fn delete_policy(Extension(call): CallExtension, PathId(id): PathId) -
 
 /// Returns a change that waits for every unacknowledged detachment of the deleted policy `id`, as its deletion does.
 fn find_deletion(state: &State, id: &Id) -> Option<Revision> {
-    let detachments = state.get_detachments(id);
+    let detachments = state.list_detachments(&state::DependencyId::Policy(id.clone()));
     let last_detachment = *detachments.last().filter(|_| !state.policies.contains_key(id))?;
     if detachments.len() == 1 {
         return Some(last_detachment);
@@ -76,7 +76,7 @@ pub async fn roll_back_policy(Extension(call): CallExtension, PathId(id): PathId
 }
 
 async fn write_policy(call: &Call, id: &Id, write: PolicyWrite) -> Result<Response> {
-    call.await_completion(call.commit_policy_write(id, write).await?, Completion::Acknowledged).await
+    call.await_completion(call.commit_write(id, write).await?, Completion::Acknowledged).await
 }
 
 /// Returns a policy with its rules.
@@ -96,10 +96,10 @@ pub async fn get_policy(Extension(call): CallExtension, PathId(id): PathId) -> R
         .await?;
     let version = query.version.unwrap_or(policy.get_version());
     let rules = if version == policy.get_version() {
-        policy.rules.clone()
+        policy.content.clone()
     } else {
         let id = id.clone();
-        call.run_blocking(move || Ok(policy.reconstruct_rules(&id, version)?)).await?
+        call.run_blocking(move || Ok(policy.reconstruct(&id, version)?)).await?
     };
     encode_policy(call, Policy { id, version, vm_count, host_count, rules }).await
 }
@@ -110,7 +110,7 @@ pub async fn get_policy(Extension(call): CallExtension, PathId(id): PathId) -> R
 pub async fn get_policy_history(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_policy_access(&id)?;
     let policy = call.read_state(|state| find_policy(state, &id)).await?;
-    let mut rule_count = policy.rules.len();
+    let mut rule_count = policy.content.len();
     let mut versions = Vec::new();
     for entry in policy.history.iter().rev() {
         let delta = entry.edit.as_ref().map(|edit| &edit.delta);
@@ -154,7 +154,7 @@ pub async fn list_policies(Extension(call): CallExtension) -> Result<Response> {
         let policies = list_policies_by_prefix(&tables, &prefix, &paging.after).map(|(id, policy)| PolicySummary {
             id: id.clone(),
             version: policy.get_version(),
-            rule_count: policy.rules.len(),
+            rule_count: policy.content.len(),
             vm_count: 0,
         });
         Ok(paging.collect_page(policies, |policy| policy.id.to_string()))

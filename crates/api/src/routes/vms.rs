@@ -94,6 +94,7 @@ pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
     let patches = bulk.vm_patches.into_iter().map(|vm| Ok((vm.id, convert_patch(vm.patch)?, None)));
     let convert_versions = |items: Vec<ItemVersion>| items.into_iter().map(|item| (item.id, item.version)).collect();
     let edit = BulkEdit {
+        address_sets: Vec::new(),
         policies: bulk.policies.into_iter().map(|policy| (policy.id, policy.rules)).collect(),
         vms: puts.chain(patches).collect::<Result<_>>()?,
         expected_policy_versions: convert_versions(bulk.expected_policies),

@@ -6,10 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochwall_policy::Id;
-
 use super::{Agent, AgentAction, EditResult, RuleIndex};
-use crate::state::get_policy_owner;
+use crate::state::DependencyId;
 use crate::{Revision, Time};
 
 /// The largest rule count of each size class but the last.
@@ -31,12 +29,12 @@ pub enum BuildPriority {
 /// A fetch or a build.
 #[derive(Clone, Debug)]
 pub(super) struct Task {
-    pub policy: Id,
+    pub id: DependencyId,
     /// Identifies a prepared body. `None` for the announced version.
     pub key: Option<Revision>,
     pub priority: BuildPriority,
     /// For a fetch, an estimate.
-    pub rule_count: usize,
+    pub item_count: usize,
     /// Orders the tasks of one owner: the number of the latest build of the policy, or the key of a prepared body.
     pub turn: u64,
 }
@@ -45,12 +43,12 @@ type QueueKey = (BuildPriority, usize);
 
 impl Task {
     pub fn get_size_class(&self) -> usize {
-        SIZE_CLASS_LIMITS.partition_point(|&limit| limit < self.rule_count)
+        SIZE_CLASS_LIMITS.partition_point(|&limit| limit < self.item_count)
     }
 
     /// The operator is the empty string.
     pub fn get_owner(&self) -> &str {
-        get_policy_owner(&self.policy).unwrap_or_default()
+        self.id.get_owner().unwrap_or_default()
     }
 
     fn get_queue_key(&self) -> QueueKey {
@@ -79,7 +77,7 @@ impl FairQueue {
     }
 
     fn charge_task(&mut self, task: &Task) {
-        let (start_time, cost) = (self.get_start_time(task), task.rule_count as u64 + 1);
+        let (start_time, cost) = (self.get_start_time(task), task.item_count as u64 + 1);
         self.virtual_time = self.virtual_time.max(start_time.saturating_sub(cost));
         self.finish_times.retain(|_, finish_time| *finish_time > self.virtual_time);
         self.finish_times.insert(task.get_owner().to_owned(), start_time + cost);
@@ -134,7 +132,7 @@ impl Scheduler {
                     active_owners.iter().filter(|owner| **owner == task.get_owner()).count() < limits.per_owner
                 };
                 let eligible = waiting.iter().enumerate().filter(|(_, task)| has_slot(task));
-                let next = eligible.min_by_key(|(_, task)| (queue.get_start_time(task), task.turn, task.rule_count));
+                let next = eligible.min_by_key(|(_, task)| (queue.get_start_time(task), task.turn, task.item_count));
                 let Some((index, _)) = next else { break };
                 let task = waiting.remove(index);
                 queue.charge_task(&task);
@@ -148,23 +146,23 @@ impl Scheduler {
 impl<I: RuleIndex> Agent<I> {
     /// Fetches and indexes what is missing.
     pub(super) fn request_rules(&mut self) {
-        if !self.policies.take_has_work() {
+        if !self.cache.take_has_work() {
             return;
         }
         let blocked_vms = self.vms.list_unsettled().filter(|(_, vm)| !vm.is_routine());
-        let urgent_ids: BTreeSet<_> = blocked_vms.flat_map(|(_, vm)| &vm.view.policies).collect();
+        let urgent_ids: BTreeSet<_> = blocked_vms.flat_map(|(_, vm)| &vm.dependencies.ids).collect();
         // The keys of the bodies arrive with the session's terms.
         if self.get_renewer().is_some() {
-            for Task { policy, key, .. } in self.policies.start_fetches(&urgent_ids) {
-                self.fetches.add_fetch(&policy, key);
+            for Task { id, key, .. } in self.cache.start_fetches(&urgent_ids) {
+                self.fetches.add_fetch(&id, key);
             }
         }
-        self.actions.extend(self.policies.start_builds(&urgent_ids));
-        self.actions.extend(self.policies.start_edit_jobs().into_iter().map(AgentAction::ApplyEdits));
+        self.actions.extend(self.cache.start_builds(&urgent_ids));
+        self.actions.extend(self.cache.start_edit_jobs().into_iter().map(AgentAction::ApplyEdits));
     }
 
     pub fn handle_edits_applied(&mut self, result: EditResult, now: Time) {
-        self.policies.handle_edits_applied(result);
+        self.cache.handle_edits_applied(result);
         self.reconcile(now);
     }
 }

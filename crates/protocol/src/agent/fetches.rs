@@ -1,13 +1,12 @@
-//! Knows the keys of the rule bodies that the [policy cache](super::policies) asks for, and passes it the answers.
+//! Knows the keys of the bodies that the [dependency cache](super::cache) asks for, and passes it the answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochwall_policy::Id;
-
 use super::RuleIndex;
 use super::body_requests::BodyRequests;
-use super::policies::PolicyCache;
+use super::cache::DependencyCache;
 use crate::messages::{Body, BodyKey};
+use crate::state::DependencyId;
 use crate::timing::PREPARATION_TIMEOUT;
 use crate::{HistoryId, Revision, Time};
 
@@ -21,8 +20,8 @@ struct Preparation {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Fetches {
-    /// The key of each policy's announced version.
-    keys: BTreeMap<Id, BodyKey>,
+    /// The key of each dependency's announced version.
+    keys: BTreeMap<DependencyId, BodyKey>,
     preparations: Vec<Preparation>,
     pub requests: BodyRequests,
 }
@@ -33,23 +32,23 @@ impl Fetches {
     }
 
     pub fn record_key(&mut self, key: &BodyKey) {
-        self.keys.insert(key.policy.clone(), key.clone());
+        self.keys.insert(key.id.clone(), key.clone());
     }
 
-    pub fn retain_policies(&mut self, ids: &BTreeSet<&Id>) {
+    pub fn retain_dependencies(&mut self, ids: &BTreeSet<&DependencyId>) {
         self.keys.retain(|id, _| ids.contains(id));
-        self.requests.retain_requests(|fetch| fetch.is_prepared || ids.contains(&fetch.key.policy));
+        self.requests.retain_requests(|fetch| fetch.is_prepared || ids.contains(&fetch.key.id));
     }
 
     pub fn prepare_bodies<I: RuleIndex>(
         &mut self,
-        cache: &mut PolicyCache<I>,
+        cache: &mut DependencyCache<I>,
         revision: Revision,
         keys: &[BodyKey],
         now: Time,
     ) {
         for key in keys {
-            if cache.get_current(&key.policy).0 != key.revision && cache.prepare(&key.policy, key.revision) {
+            if cache.get_current(&key.id).0 != key.revision && cache.prepare(&key.id, key.revision) {
                 self.preparations.push(Preparation {
                     revision,
                     key: key.clone(),
@@ -60,27 +59,26 @@ impl Fetches {
     }
 
     /// Returns whether the body was being prepared.
-    pub fn consume_preparation(&mut self, policy: &Id, key: Revision) -> bool {
-        let is_match = |other: &BodyKey| other.policy == *policy && other.revision == key;
+    pub fn consume_preparation(&mut self, id: &DependencyId, key: Revision) -> bool {
+        let is_match = |other: &BodyKey| other.id == *id && other.revision == key;
         self.requests.promote_requests(is_match);
         self.preparations.extract_if(.., |other| is_match(&other.key)).count() > 0
     }
 
     /// Returns the revisions of the preparations that are still being fetched or indexed.
-    pub fn list_unfinished_preparations<I: RuleIndex>(&self, cache: &PolicyCache<I>) -> Vec<Revision> {
-        let unfinished =
-            self.preparations.iter().filter(|other| cache.is_preparing(&other.key.policy, other.key.revision));
+    pub fn list_unfinished_preparations<I: RuleIndex>(&self, cache: &DependencyCache<I>) -> Vec<Revision> {
+        let unfinished = self.preparations.iter().filter(|other| cache.is_preparing(&other.key.id, other.key.revision));
         let mut revisions: Vec<_> = unfinished.map(|preparation| preparation.revision).collect();
         revisions.dedup();
         revisions
     }
 
-    /// Starts fetching the announced version of `policy`, or its prepared body with `prepared_key`.
-    pub fn add_fetch(&mut self, policy: &Id, prepared_key: Option<Revision>) {
+    /// Starts fetching the announced version of `id`, or its prepared body with `prepared_key`.
+    pub fn add_fetch(&mut self, id: &DependencyId, prepared_key: Option<Revision>) {
         let key = match prepared_key {
             Some(revision) => (self.preparations.iter().map(|preparation| &preparation.key))
-                .find(|key| key.policy == *policy && key.revision == revision),
-            None => self.keys.get(policy),
+                .find(|key| key.id == *id && key.revision == revision),
+            None => self.keys.get(id),
         };
         if let Some(key) = key {
             self.requests.add_request(key.clone(), prepared_key.is_some());
@@ -89,23 +87,23 @@ impl Fetches {
 
     pub fn handle_body<I: RuleIndex>(
         &mut self,
-        cache: &mut PolicyCache<I>,
+        cache: &mut DependencyCache<I>,
         history: HistoryId,
-        Body { key, rules }: Body,
+        Body { key, rules: content }: Body,
     ) {
-        for fetch in self.requests.take_answered(&key, rules.is_some()) {
-            match (rules.clone(), fetch.is_prepared) {
-                (Some((revision, rules)), false) => cache.handle_fetched(history, &key.policy, revision, rules),
-                (Some((revision, rules)), true) if revision == key.revision => {
-                    cache.handle_prepared_fetched(history, &key.policy, revision, rules);
+        for fetch in self.requests.take_answered(&key, content.is_some()) {
+            match (content.clone(), fetch.is_prepared) {
+                (Some((revision, content)), false) => cache.handle_fetched(history, &key.id, revision, content),
+                (Some((revision, content)), true) if revision == key.revision => {
+                    cache.handle_prepared_fetched(history, &key.id, revision, content);
                 }
                 (_, true) => {
-                    self.consume_preparation(&key.policy, key.revision);
-                    cache.discard_prepared(&key.policy, key.revision);
+                    self.consume_preparation(&key.id, key.revision);
+                    cache.discard_prepared(&key.id, key.revision);
                 }
                 // The relay reaches no store node, or the version is no longer retained and a later one is announced.
                 (None, false) => {
-                    if let Some(newest_key) = self.keys.get(&key.policy) {
+                    if let Some(newest_key) = self.keys.get(&key.id) {
                         self.requests.repeat_request(fetch, newest_key);
                     }
                 }
@@ -113,9 +111,9 @@ impl Fetches {
         }
     }
 
-    pub fn expire_preparations<I: RuleIndex>(&mut self, cache: &mut PolicyCache<I>, now: Time) {
+    pub fn expire_preparations<I: RuleIndex>(&mut self, cache: &mut DependencyCache<I>, now: Time) {
         for Preparation { key, .. } in self.preparations.extract_if(.., |preparation| now >= preparation.expires_at) {
-            cache.discard_prepared(&key.policy, key.revision);
+            cache.discard_prepared(&key.id, key.revision);
             self.requests.retain_requests(|fetch| !fetch.is_prepared || fetch.key != key);
         }
     }

@@ -37,7 +37,7 @@ impl<I: RuleIndex> Agent<I> {
             if let Some(enforced) = vm.versions.get_lag() {
                 // Holding an old version delays the VM's later changes. A closed gate does so only if it would starve otherwise.
                 let may_lag = vm.open_epoch.and(permitted_epoch).is_some()
-                    || vm.view.policies.iter().any(|policy| self.policies.is_contended(policy));
+                    || vm.dependencies.ids.iter().any(|id| self.cache.is_contended(id));
                 rule_deadline = closing_deadline.filter(|&(required, _)| enforced < required).map(|(_, time)| time);
                 if !may_lag || rule_deadline.is_some_and(|deadline| now >= deadline) {
                     rule_deadline = None;

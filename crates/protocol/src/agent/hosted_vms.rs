@@ -3,16 +3,56 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
-use epochwall_policy::Id;
+use epochwall_policy::{Id, Reference};
+use serde::{Deserialize, Serialize};
 
+use super::Tiers;
 use super::grants::GrantTracker;
 use super::rule_versions::RuleVersions;
-use crate::Epoch;
-use crate::messages::VmView;
+use crate::messages::{RuleChanges, VmView};
+use crate::state::{DependencyId, FleetPolicies};
+use crate::{Epoch, Revision};
+
+/// What a VM's dependencies follow from, besides its view.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct DependencyGraph {
+    fleet: FleetPolicies,
+    /// Lacks the policies that have none.
+    references: BTreeMap<Id, Vec<Reference>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Dependencies {
+    /// The policies in evaluation order, and then the sets and groups that they name.
+    pub ids: Vec<DependencyId>,
+    pub tiers: Tiers,
+    /// The revision of the last change to the VM's specification or to the fleet's list.
+    pub list_version: Revision,
+}
+
+impl DependencyGraph {
+    pub fn apply_changes(&mut self, changes: &RuleChanges) {
+        changes.fleet.iter().for_each(|fleet| self.fleet = fleet.clone());
+        self.references.extend(changes.references.iter().cloned());
+    }
+
+    fn resolve_dependencies(&self, view: &VmView) -> Dependencies {
+        let policies = self.fleet.policies.iter().chain(&view.policies);
+        let references = policies.clone().filter_map(|policy| self.references.get(policy)).flatten();
+        let sets: BTreeSet<_> = references.map(|reference| DependencyId::resolve(reference, &view.tenant)).collect();
+        Dependencies {
+            ids: policies.cloned().map(DependencyId::Policy).chain(sets).collect(),
+            tiers: Tiers { fleet_count: self.fleet.policies.len(), operator_count: view.operator_policy_count },
+            list_version: view.spec_version.max(self.fleet.version),
+        }
+    }
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct HostedVm<I> {
     pub view: VmView,
+    /// As of the last call of [`HostedVms::index_dependencies`].
+    pub dependencies: Dependencies,
     pub grants: GrantTracker,
     pub versions: RuleVersions<I>,
     /// The epoch of the gate that the datapath has.
@@ -25,13 +65,15 @@ pub(super) struct HostedVms<I> {
     vms: BTreeMap<Id, Box<HostedVm<I>>>,
     /// Every other VM has one active grant and an open, current gate, and waits for nothing.
     unsettled_ids: BTreeSet<Id>,
-    /// The VMs that use each policy, as of the last call of `index_policies`.
-    users: BTreeMap<Id, Vec<Id>>,
+    pub graph: DependencyGraph,
+    /// The VMs that have each dependency, as of the last call of `index_dependencies`.
+    users: BTreeMap<DependencyId, Vec<Id>>,
 }
 
 impl<I> Default for HostedVms<I> {
     fn default() -> Self {
-        Self { vms: BTreeMap::new(), unsettled_ids: BTreeSet::new(), users: BTreeMap::new() }
+        let (vms, unsettled_ids, graph, users) = Default::default();
+        Self { vms, unsettled_ids, graph, users }
     }
 }
 
@@ -60,8 +102,8 @@ impl<I> HostedVms<I> {
                 vm
             }
             vacant => {
-                let (grants, versions) = Default::default();
-                vacant.or_insert(Box::new(HostedVm { view, grants, versions, open_epoch: None }))
+                let (dependencies, grants, versions) = Default::default();
+                vacant.or_insert(Box::new(HostedVm { view, dependencies, grants, versions, open_epoch: None }))
             }
         }
     }
@@ -72,21 +114,36 @@ impl<I> HostedVms<I> {
         self.vms.remove(id)
     }
 
-    /// Call this after views have changed. Returns the policies that are in use.
-    pub fn index_policies(&mut self) -> BTreeSet<&Id> {
+    /// Call this after views or the graph have changed. Returns the dependencies that are in use.
+    pub fn index_dependencies(&mut self) -> BTreeSet<&DependencyId> {
         self.users.clear();
-        for (id, vm) in &self.vms {
-            vm.view.policies.iter().for_each(|policy| self.users.entry(policy.clone()).or_default().push(id.clone()));
+        for (id, vm) in &mut self.vms {
+            let dependencies = self.graph.resolve_dependencies(&vm.view);
+            if dependencies != vm.dependencies {
+                vm.dependencies = dependencies;
+                self.unsettled_ids.insert(id.clone());
+            }
+            for dependency in &vm.dependencies.ids {
+                let users = self.users.entry(dependency.clone()).or_default();
+                // A fleet policy may also be attached.
+                users.extend((users.last() != Some(id)).then(|| id.clone()));
+            }
         }
+        let is_needed = |policy: &Id| self.users.contains_key(&DependencyId::Policy(policy.clone()));
+        self.graph.references.retain(|policy, references| !references.is_empty() && is_needed(policy));
         self.users.keys().collect()
     }
 
-    pub fn mark_users(&mut self, policy: &Id) {
-        self.unsettled_ids.extend(self.users.get(policy).into_iter().flatten().cloned());
+    pub fn is_used(&self, dependency: &DependencyId) -> bool {
+        self.users.contains_key(dependency)
+    }
+
+    pub fn mark_users(&mut self, dependency: &DependencyId) {
+        self.unsettled_ids.extend(self.users.get(dependency).into_iter().flatten().cloned());
     }
 
     /// `visit` must leave each VM settled.
-    pub fn visit_settled_users(&mut self, policy: &Id, mut visit: impl FnMut(&Id, &mut HostedVm<I>)) {
+    pub fn visit_settled_users(&mut self, policy: &DependencyId, mut visit: impl FnMut(&Id, &mut HostedVm<I>)) {
         for id in self.users.get(policy).into_iter().flatten().filter(|id| !self.unsettled_ids.contains(*id)) {
             visit(id, self.vms.get_mut(id).expect("a user of a policy is hosted"));
         }

@@ -5,11 +5,11 @@
 
 mod body_requests;
 mod builds;
+mod cache;
 mod fetches;
 mod gates;
 mod grants;
 mod hosted_vms;
-mod policies;
 mod relay_ranking;
 mod report;
 mod restart;
@@ -21,15 +21,17 @@ mod uplinks;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use epochwall_policy::{Id, RuleDelta, RuleSet, VmIdentity};
+use epochwall_address_set::AddressSet;
+use epochwall_policy::{Id, Reference, RuleDelta, RuleSet, VmIdentity};
 
 pub use self::builds::BuildPriority;
+pub use self::cache::{EditJob, EditResult};
 pub use self::grants::{Admission, ReleaseError, TABLE_DELIVERY_TIMEOUT};
-pub use self::policies::{EditJob, EditResult};
 pub use self::restart::SavedAgent;
 use crate::command::SessionSecret;
 use crate::lease::{Datagram, Renewer, WitnessView};
 use crate::messages::{AgentToRelay, Handoff, Peer, RelayToAgent};
+use crate::state::DependencyId;
 use crate::{Epoch, LinkId, Revision, Time};
 
 /// The searchable form of one version of a policy. Cloning must be O(1).
@@ -60,6 +62,16 @@ pub struct Gate<I> {
     pub identity: Arc<VmIdentity>,
     /// In evaluation order.
     pub policies: Vec<(Id, I)>,
+    pub tiers: Tiers,
+    /// The members of each set and group that `policies` name, sorted by reference.
+    pub sets: Vec<(Reference, AddressSet)>,
+}
+
+/// The first of a gate's policies are the fleet's, the next the operator's, and the rest the tenant's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tiers {
+    pub fleet_count: usize,
+    pub operator_count: usize,
 }
 
 /// A change of one policy in an open gate.
@@ -147,7 +159,7 @@ pub struct Agent<I> {
     has_new_view: bool,
     /// Empty until the session's first update.
     vms: hosted_vms::HostedVms<I>,
-    policies: policies::PolicyCache<I>,
+    cache: cache::DependencyCache<I>,
     fetches: fetches::Fetches,
     /// The VMs that have a connection table. Tables outlive a session.
     residents: BTreeMap<Id, gates::Resident>,
@@ -185,7 +197,7 @@ impl<I: RuleIndex> Agent<I> {
             is_stopping: false,
             has_new_view: false,
             vms: hosted_vms::HostedVms::default(),
-            policies: policies::PolicyCache::default(),
+            cache: cache::DependencyCache::default(),
             fetches: fetches::Fetches::default(),
             residents: BTreeMap::new(),
             outage: report::OutageMeter::new(now),
@@ -212,8 +224,8 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Pass the datagrams that have arrived to [`Self::handle_lease_datagram`] first.
     pub fn handle_timeout(&mut self, now: Time) {
-        self.policies.apply_deferred_edits();
-        self.fetches.expire_preparations(&mut self.policies, now);
+        self.cache.apply_deferred_edits();
+        self.fetches.expire_preparations(&mut self.cache, now);
         self.reconcile(now);
     }
 
@@ -241,7 +253,11 @@ impl<I: RuleIndex> Agent<I> {
             RelayToAgent::Body(body) => {
                 self.actions.push_back(AgentAction::Send(link, AgentToRelay::BodyReceived));
                 if let Some(session) = &self.session {
-                    self.fetches.handle_body(&mut self.policies, session.key.history, body);
+                    let id = body.key.id.clone();
+                    self.fetches.handle_body(&mut self.cache, session.key.history, body);
+                    if let Some((version, index @ cache::Index::Addresses(_))) = self.cache.get_index(&id) {
+                        self.supply_index(&id, version, &index);
+                    }
                 }
             }
             RelayToAgent::Pong => {}
@@ -250,19 +266,23 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     pub fn handle_index_built(&mut self, build: u64, index: I, now: Time) {
-        for (policy, version, index) in self.policies.handle_built(build, index) {
-            self.vms.mark_users(&policy);
-            self.vms.settle(|_, vm| {
-                vm.versions.supply_index(&policy, version, &index);
-                false
-            });
+        for (policy, version, index) in self.cache.handle_built(build, index) {
+            self.supply_index(&policy, version, &index);
         }
         self.reconcile(now);
     }
 
+    fn supply_index(&mut self, id: &DependencyId, version: Revision, index: &cache::Index<I>) {
+        self.vms.mark_users(id);
+        self.vms.settle(|_, vm| {
+            vm.versions.supply_index(id, version, index);
+            false
+        });
+    }
+
     /// Returns the rules of `policy` as last received.
     pub fn get_policy_rules(&self, policy: &Id) -> Option<RuleSet> {
-        self.policies.get_rules(policy)
+        self.cache.get_content(&DependencyId::Policy(policy.clone()))?.as_rules().cloned()
     }
 
     fn reconcile(&mut self, now: Time) {

@@ -109,7 +109,7 @@ impl<I: RuleIndex> Agent<I> {
         let Some(session) = &mut self.session else { return false };
         let lagging =
             merge_ranges(self.vms.list_unsettled().flat_map(|(_, vm)| vm.versions.list_lagging_ranges()).collect());
-        let preparing = self.fetches.list_unfinished_preparations(&self.policies);
+        let preparing = self.fetches.list_unfinished_preparations(&self.cache);
         let statuses: Vec<_> = if has_lease {
             self.vms.list_unsettled().filter(|(_, vm)| !vm.is_routine()).map(|(id, vm)| vm.describe(id, true)).collect()
         } else {

@@ -3,18 +3,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use epochwall_policy::{Id, RuleSet};
+use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
+use super::cache::DependencyUpdate;
 use super::gates::Resident;
 use super::grants::{GrantTracker, Transfer};
-use super::policies::PolicyUpdate;
+use super::hosted_vms::DependencyGraph;
 use super::report::OutageMeter;
 use super::session::{Secrets, Session};
 use super::{Agent, AgentAction, AgentConfig, RuleIndex};
 use crate::command::{SessionRequest, SessionSecret};
 use crate::lineage::get_era;
 use crate::messages::{BodyKey, Directory, SessionKey, VmView};
+use crate::state::{Content, DependencyId};
 use crate::{Revision, Time, released};
 
 /// Everything but the links and the indexes. A change to the encoding needs a new takeover format version.
@@ -24,9 +26,10 @@ pub struct SavedAgent {
     session: Option<Session>,
     directory: Arc<Directory>,
     vms: Vec<(Id, VmView, GrantTracker)>,
-    announced_versions: Vec<(Id, Revision)>,
+    graph: DependencyGraph,
+    announced_versions: Vec<(DependencyId, Revision)>,
     body_keys: Vec<BodyKey>,
-    rules: Vec<(Id, Revision, RuleSet)>,
+    contents: Vec<(DependencyId, Revision, Content)>,
     residents: BTreeMap<Id, Resident>,
     outage: OutageMeter,
 }
@@ -58,6 +61,8 @@ impl SavedAgent {
             grants
         };
         let convert_resident = |released::agent::Resident { epoch, is_running }| Resident { epoch, is_running };
+        let convert_version = |(id, version)| (DependencyId::Policy(id), version);
+        let convert_rules = |(id, version, rules)| (DependencyId::Policy(id), version, Content::Rules(rules));
         let mut outage = OutageMeter::new(convert_time(saved.outage.measured_at));
         outage.total = saved.outage.total;
         outage.count_gates(saved.outage.running_count as usize, saved.outage.open_count as usize);
@@ -66,9 +71,10 @@ impl SavedAgent {
             session: saved.session.map(convert_session),
             directory: Arc::new(saved.directory.into()),
             vms: saved.vms.into_iter().map(|(id, view, grants)| (id, view.into(), convert_grants(grants))).collect(),
-            announced_versions: saved.announced_versions,
+            graph: DependencyGraph::default(),
+            announced_versions: saved.announced_versions.into_iter().map(convert_version).collect(),
             body_keys: Vec::new(),
-            rules: saved.rules,
+            contents: saved.rules.into_iter().map(convert_rules).collect(),
             residents: saved.residents.into_iter().map(|(id, resident)| (id, convert_resident(resident))).collect(),
             outage,
         }
@@ -114,9 +120,10 @@ impl<I: RuleIndex> Agent<I> {
             session: self.session.clone(),
             directory: self.uplinks.get_directory().clone(),
             vms: self.vms.iter().map(|(id, vm)| (id.clone(), vm.view.clone(), vm.grants.clone())).collect(),
-            announced_versions: self.policies.list_announced_versions(),
+            graph: self.vms.graph.clone(),
+            announced_versions: self.cache.list_announced_versions(),
             body_keys: self.fetches.list_keys().cloned().collect(),
-            rules: self.policies.list_rules(),
+            contents: self.cache.list_contents(),
             residents: self.residents.clone(),
             outage: self.outage.clone(),
         }
@@ -132,24 +139,27 @@ impl<I: RuleIndex> Agent<I> {
         agent.actions.extend(agent.get_renewer().map(|renewer| AgentAction::SetWitnesses(renewer.get_view().clone())));
         saved.body_keys.iter().for_each(|key| agent.fetches.record_key(key));
         if let Some(key) = agent.get_session_key() {
-            agent.policies.enter_history(key.history);
+            agent.cache.enter_history(key.history);
             for (id, version) in saved.announced_versions {
-                agent.policies.announce(&PolicyUpdate { id, version, edits: Vec::new() });
+                agent.cache.announce(&DependencyUpdate { id, version, edits: Vec::new() });
             }
-            for (id, version, rules) in saved.rules {
-                agent.policies.handle_fetched(key.history, &id, version, rules);
+            for (id, version, content) in saved.contents {
+                agent.cache.handle_fetched(key.history, &id, version, content);
             }
         }
         for (id, view, mut grants) in saved.vms {
             if grants.is_staging() {
                 grants.transfer = None;
             }
-            let vm = agent.vms.set_view(&id, view);
-            vm.grants = grants;
-            vm.versions.add_version(&vm.view, &agent.policies, 0);
+            agent.vms.set_view(&id, view).grants = grants;
+        }
+        agent.vms.graph = saved.graph;
+        agent.vms.index_dependencies();
+        for id in agent.vms.keys().cloned().collect::<Vec<_>>() {
+            let vm = agent.vms.get_mut(&id).expect("the VM is hosted");
+            vm.versions.add_version(&vm.view.identity, &vm.dependencies, &agent.cache, 0);
             agent.follow_grants(&id, now);
         }
-        agent.vms.index_policies();
         agent.reconcile(now);
         agent
     }
@@ -180,7 +190,15 @@ mod tests {
         let [vm, policy]: [Id; 2] = ["vm", "policy"].map(|text| text.parse().unwrap());
         let grants = vec![GrantView { epoch: 4, state: GrantState::Active, peer: None }];
         let (policies, identity) = (vec![policy.clone()], Default::default());
-        let view = VmView { modified: 4, spec_version: 3, policies, identity, grants };
+        let view = VmView {
+            modified: 4,
+            spec_version: 3,
+            tenant: vm.clone(),
+            policies,
+            operator_policy_count: 0,
+            identity,
+            grants,
+        };
         let config = AgentConfig {
             host: "host".parse().unwrap(),
             failure_domain: String::new(),
@@ -192,7 +210,7 @@ mod tests {
         let saved = SavedAgent {
             session: Some(Session::new(SessionKey { history: 1, id: 1 }, Time::MAX, 4)),
             vms: vec![(vm.clone(), view.clone(), GrantTracker::default())],
-            announced_versions: vec![(policy.clone(), 2)],
+            announced_versions: vec![(DependencyId::Policy(policy.clone()), 2)],
             ..Agent::<NoIndex>::new(config.clone(), Vec::new(), Time::ZERO).save()
         };
         let nonce = saved.get_leased_session_request(&config, Time::ZERO).unwrap().nonce;
@@ -201,9 +219,9 @@ mod tests {
         let mut leases = LeaseTable::new(1, Time::from_secs(5));
         leases.apply(5, &LeaseCommand::InstallSecret([0; 32]));
         let (terms, witnesses) = (leases.get_session_terms(0, 1).unwrap(), leases.get_witness_view());
-        let body = BodyKey { policy, revision: 2, token: [7; 16] };
-        let policies = vec![PolicyAnnouncement { body: body.clone(), source: PolicySource::Body }];
-        let rules = RuleChanges { vms: vec![(vm, view)], removed_vms: Vec::new(), policies };
+        let body = BodyKey { id: DependencyId::Policy(policy), revision: 2, token: [7; 16] };
+        let dependencies = vec![Announcement { body: body.clone(), source: ContentSource::Body }];
+        let rules = RuleChanges { vms: vec![(vm, view)], dependencies, ..RuleChanges::default() };
         let state =
             HostState { session: Some(SessionOffer { nonce, terms, witnesses }), rules, lineage: Default::default() };
         let effect = Arc::new(Effect { history: 1, era: 0, revision: 5, kind: EffectKind::Host(Box::new(state)) });

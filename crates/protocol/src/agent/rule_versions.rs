@@ -4,26 +4,28 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use epochwall_policy::{Id, VmIdentity};
+use epochwall_policy::VmIdentity;
 
-use super::policies::PolicyCache;
-use super::{Gate, RuleIndex};
-use crate::messages::VmView;
+use super::cache::{DependencyCache, Index};
+use super::hosted_vms::Dependencies;
+use super::{Gate, RuleIndex, Tiers};
+use crate::state::DependencyId;
 use crate::{Epoch, Revision};
 
 #[derive(Clone, Debug)]
 struct RuleVersion<I> {
     version: Revision,
     identity: Arc<VmIdentity>,
-    /// In evaluation order, each with its version and, once it exists, that version's index.
-    policies: Vec<(Id, Revision, Option<I>)>,
+    tiers: Tiers,
+    /// As in [`Dependencies::ids`], each with its version and, once it exists, that version's index.
+    dependencies: Vec<(DependencyId, Revision, Option<Index<I>>)>,
     /// The last revision at which this version is known to be current, once there is a newer one.
     superseded: Option<Revision>,
 }
 
 impl<I> RuleVersion<I> {
     fn is_complete(&self) -> bool {
-        self.policies.iter().all(|(_, _, index)| index.is_some())
+        self.dependencies.iter().all(|(_, _, index)| index.is_some())
     }
 }
 
@@ -43,41 +45,54 @@ impl<I> Default for RuleVersions<I> {
 
 impl<I: RuleIndex> RuleVersions<I> {
     /// `previous_revision` is that of the view before this one.
-    pub fn add_version(&mut self, view: &VmView, cache: &PolicyCache<I>, previous_revision: Revision) {
-        let describe_policy = |id: &Id| {
+    pub fn add_version(
+        &mut self,
+        identity: &VmIdentity,
+        Dependencies { ids, tiers, list_version }: &Dependencies,
+        cache: &DependencyCache<I>,
+        previous_revision: Revision,
+    ) {
+        let describe_dependency = |id: &DependencyId| {
             let (version, index) = cache.get_current(id);
             (id.clone(), version, index)
         };
-        let policies: Vec<_> = view.policies.iter().map(describe_policy).collect();
-        let version = policies.iter().map(|(_, version, _)| *version).fold(view.spec_version, Revision::max);
-        let identity = match self.versions.back_mut() {
-            Some(last) if last.version == version && last.policies.iter().map(|(id, ..)| id).eq(&view.policies) => {
-                return;
-            }
+        let dependencies: Vec<_> = ids.iter().map(describe_dependency).collect();
+        let version = dependencies.iter().map(|(_, version, _)| *version).fold(*list_version, Revision::max);
+        let has_same_lists =
+            |last: &RuleVersion<I>| last.tiers == *tiers && last.dependencies.iter().map(|(id, ..)| id).eq(ids);
+        let shared_identity = match self.versions.back_mut() {
+            Some(last) if last.version == version && has_same_lists(last) => return,
             Some(last) => {
                 last.superseded = Some(previous_revision);
-                Some(last.identity.clone()).filter(|identity| **identity == view.identity)
+                Some(last.identity.clone()).filter(|other| **other == *identity)
             }
             None => None,
         };
-        let identity = identity.unwrap_or_else(|| Arc::new(view.identity.clone()));
-        self.versions.push_back(RuleVersion { version, identity, policies, superseded: None });
+        let identity = shared_identity.unwrap_or_else(|| Arc::new(identity.clone()));
+        self.versions.push_back(RuleVersion { version, identity, tiers: *tiers, dependencies, superseded: None });
         self.skip_to_newest_complete();
     }
 
-    /// Changes the only version in place. Returns its new number and the position of `policy`, which it must use.
-    pub fn replace_index(&mut self, policy: &Id, policy_version: Revision, index: &I) -> (Revision, usize) {
+    /// Changes the only version in place. Passes its new number and each position of `policy` to `visit`.
+    pub fn replace_index(
+        &mut self,
+        policy: &DependencyId,
+        policy_version: Revision,
+        index: &I,
+        mut visit: impl FnMut(Revision, usize),
+    ) {
         let [only] = self.versions.make_contiguous() else { panic!("a settled VM has one rule version") };
-        let position = only.policies.iter().position(|(id, ..)| id == policy).expect("the VM uses the policy");
-        only.policies[position] = (policy.clone(), policy_version, Some(index.clone()));
         only.version = only.version.max(policy_version);
-        (only.version, position)
+        for (position, entry) in only.dependencies.iter_mut().enumerate().filter(|(_, (id, ..))| id == policy) {
+            *entry = (policy.clone(), policy_version, Some(Index::Rules(index.clone())));
+            visit(only.version, position);
+        }
     }
 
-    pub fn supply_index(&mut self, policy: &Id, policy_version: Revision, index: &I) {
+    pub fn supply_index(&mut self, dependency: &DependencyId, index_version: Revision, index: &Index<I>) {
         for (position, version) in self.versions.iter_mut().enumerate() {
-            let is_match = |(id, version, _): &&mut (Id, Revision, _)| id == policy && *version == policy_version;
-            if let Some((_, _, slot)) = version.policies.iter_mut().find(is_match) {
+            let is_match = |(id, version, _): &&mut (_, Revision, _)| id == dependency && *version == index_version;
+            for (_, _, slot) in version.dependencies.iter_mut().filter(is_match) {
                 *slot = Some(index.clone());
                 self.has_changed |= position == 0;
             }
@@ -115,7 +130,7 @@ impl<I: RuleIndex> RuleVersions<I> {
         self.versions.back().map_or(0, |last| last.version)
     }
 
-    /// Returns the first version if all of its policies are indexed.
+    /// Returns the first version if all of its dependencies are indexed.
     pub fn get_ready_version(&self) -> Option<Revision> {
         self.versions.front().filter(|first| first.is_complete()).map(|first| first.version)
     }
@@ -127,8 +142,21 @@ impl<I: RuleIndex> RuleVersions<I> {
     /// Returns `None` unless the first version is complete and at least `version_floor`.
     pub fn build_gate(&self, epoch: Epoch, version_floor: Revision) -> Option<Gate<I>> {
         let first = self.versions.front().filter(|first| first.version >= version_floor)?;
-        let policies = first.policies.iter().map(|(id, _, index)| Some((id.clone(), index.clone()?)));
-        let policies = policies.collect::<Option<_>>()?;
-        Some(Gate { epoch, version: first.version, identity: first.identity.clone(), policies })
+        let (mut policies, mut sets) = (Vec::with_capacity(first.dependencies.len()), Vec::new());
+        for (id, _, index) in &first.dependencies {
+            match (id, index.clone()?) {
+                (DependencyId::Policy(id), Index::Rules(index)) => policies.push((id.clone(), index)),
+                (_, Index::Addresses(addresses)) => sets.push((id.to_reference()?, addresses)),
+                _ => return None,
+            }
+        }
+        Some(Gate {
+            epoch,
+            version: first.version,
+            identity: first.identity.clone(),
+            policies,
+            tiers: first.tiers,
+            sets,
+        })
     }
 }

@@ -147,7 +147,7 @@ impl<I: RuleIndex> Agent<I> {
         }
         let is_own = |(offer, _): &(&SessionOffer, _)| offer.nonce == self.secrets.get_nonce() && !self.is_stopping;
         let Some((offer, key)) = offer.zip(offered_key).filter(is_own) else { return false };
-        self.policies.enter_history(history);
+        self.cache.enter_history(history);
         let session = self.session.get_or_insert_with(|| Session::new(key, Time::ZERO, 0));
         let deadline = session.lease_deadline;
         session.renewer.get_or_insert_with(|| Renewer::new(offer.terms.clone(), offer.witnesses.clone(), deadline));
@@ -169,9 +169,9 @@ impl<I: RuleIndex> Agent<I> {
             (session.get_position(), session.renewer.as_ref().map_or(Time::ZERO, Renewer::get_lease_duration))
         });
         self.request_at = Time::ZERO;
-        self.fetches.expire_preparations(&mut self.policies, Time::MAX);
+        self.fetches.expire_preparations(&mut self.cache, Time::MAX);
         self.fetches = Fetches::default();
-        self.policies.forget_fetches();
+        self.cache.forget_fetches();
         self.rotate_secret();
     }
 

@@ -1,9 +1,10 @@
 //! Applies the host's chain of effects to the agent's view. Any link may deliver any of them, late or repeatedly.
 
-use super::policies::PolicyUpdate;
+use super::cache::{DependencyUpdate, Index};
 use super::{Agent, IndexReplacement, RuleIndex};
 use crate::lineage::{Continuity, Position};
-use crate::messages::{ChainedEffect, Effect, EffectKind, HostState, PolicyAnnouncement, PolicySource, RuleChanges};
+use crate::messages::{Announcement, ChainedEffect, ContentSource, Effect, EffectKind, HostState, RuleChanges};
+use crate::state::DependencyId;
 use crate::{Revision, Time};
 
 /// The number of effects that are kept while their predecessor is missing. The leader sends further ones again.
@@ -28,7 +29,9 @@ impl<I: RuleIndex> Agent<I> {
         if let EffectKind::Host(state) = &effect.kind {
             return self.apply_host_state(effect, state, now);
         }
-        let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
+        // A session that was taken over from release 0.1 has no terms, and incomplete views, until its whole state arrives.
+        let is_ready = self.get_renewer().is_some() && !self.is_stopping;
+        let Some(session) = self.session.as_mut().filter(|_| is_ready) else { return };
         if (effect.history, effect.era) != (session.key.history, session.era) || effect.revision <= session.received {
             return;
         }
@@ -42,7 +45,7 @@ impl<I: RuleIndex> Agent<I> {
         match &effect.kind {
             EffectKind::Rules(changes) => self.apply_rule_changes(changes, previous_revision, now),
             EffectKind::Witnesses(view) => self.set_witness_view(view),
-            EffectKind::Prepare(keys) => self.fetches.prepare_bodies(&mut self.policies, effect.revision, keys, now),
+            EffectKind::Prepare(keys) => self.fetches.prepare_bodies(&mut self.cache, effect.revision, keys, now),
             EffectKind::Host(_) => {}
         }
     }
@@ -65,8 +68,9 @@ impl<I: RuleIndex> Agent<I> {
         let is_listed = |id| state.rules.vms.binary_search_by(|(other, _)| other.cmp(id)).is_ok();
         let removed_vms: Vec<_> = self.vms.keys().filter(|id| !is_listed(id)).cloned().collect();
         removed_vms.iter().for_each(|id| self.discard_vm(id));
+        self.vms.graph = Default::default();
         self.set_views(&state.rules);
-        self.apply_policies(&state.rules, previous_revision, now);
+        self.apply_announcements(&state.rules, previous_revision, now);
     }
 
     /// A session that has seen lost entries gets no lease once the log is verified without them.
@@ -77,15 +81,17 @@ impl<I: RuleIndex> Agent<I> {
         if state.lineage.continuity == Continuity::Verified && self.get_position().is_some_and(is_lost) {
             self.adopt_session(effect.history, None);
             // The log has reused the versions of the cached rules.
-            self.policies.enter_history(0);
+            self.cache.enter_history(0);
         }
     }
 
     fn apply_rule_changes(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
         if !changes.vms.is_empty() || !changes.removed_vms.is_empty() {
             self.set_views(changes);
+        } else if changes.fleet.is_some() || !changes.references.is_empty() {
+            self.update_dependencies(changes);
         }
-        self.apply_policies(changes, previous_revision, now);
+        self.apply_announcements(changes, previous_revision, now);
     }
 
     fn set_views(&mut self, changes: &RuleChanges) {
@@ -93,56 +99,70 @@ impl<I: RuleIndex> Agent<I> {
         for (id, view) in &changes.vms {
             self.vms.set_view(id, view.clone());
         }
-        let used_policies = self.vms.index_policies();
-        self.policies.retain_policies(&used_policies);
-        self.fetches.retain_policies(&used_policies);
+        self.update_dependencies(changes);
         self.update_residents();
         self.has_new_view = true;
     }
 
+    fn update_dependencies(&mut self, changes: &RuleChanges) {
+        self.vms.graph.apply_changes(changes);
+        let used_ids = self.vms.index_dependencies();
+        self.cache.retain_dependencies(&used_ids);
+        self.fetches.retain_dependencies(&used_ids);
+    }
+
     /// Gives each affected VM its new version, and then follows the changed grants.
-    fn apply_policies(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
+    fn apply_announcements(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
         let mut indexed_policies = Vec::new();
-        for announcement in &changes.policies {
-            match self.announce_policy(announcement) {
-                Some(true) => indexed_policies.push(&announcement.body.policy),
-                Some(false) => self.vms.mark_users(&announcement.body.policy),
-                None => {}
+        for announcement in &changes.dependencies {
+            match (&announcement.body.id, self.announce_dependency(announcement)) {
+                (id @ DependencyId::Policy(_), Some(true)) => indexed_policies.push(id),
+                (id, Some(_)) => self.vms.mark_users(id),
+                (_, None) => {}
             }
         }
-        // The users of every policy that lacks its index are unsettled by now: a gate gets all of an effect or none.
+        // The users of every other changed dependency are unsettled by now: a gate gets all of an effect or none.
         indexed_policies.into_iter().for_each(|policy| self.replace_index(policy));
         self.vms.settle(|_, vm| {
-            vm.versions.add_version(&vm.view, &self.policies, previous_revision);
+            vm.versions.add_version(&vm.view.identity, &vm.dependencies, &self.cache, previous_revision);
             false
         });
         changes.vms.iter().for_each(|(id, _)| self.follow_grants(id, now));
     }
 
-    /// Returns whether the version is indexed, or `None` if it was already announced.
-    fn announce_policy(&mut self, PolicyAnnouncement { body, source }: &PolicyAnnouncement) -> Option<bool> {
-        let (id, version) = (&body.policy, body.revision);
-        self.fetches.record_key(body);
-        if self.policies.get_current(id).0 == version {
+    /// Returns whether the version is indexed, or `None` if it was already announced or no VM uses it.
+    fn announce_dependency(&mut self, Announcement { body, source }: &Announcement) -> Option<bool> {
+        let (id, version) = (&body.id, body.revision);
+        if !self.vms.is_used(id) {
             return None;
         }
-        let prepared_key = if let PolicySource::Prepared(key) = source { *key } else { version };
-        if self.fetches.consume_preparation(id, prepared_key) {
-            return Some(self.policies.announce_prepared(id, version, prepared_key));
+        self.fetches.record_key(body);
+        if self.cache.get_current(id).0 == version {
+            return None;
         }
-        let edits = if let PolicySource::Edit(edit) = source { vec![edit.clone()] } else { Vec::new() };
-        Some(self.policies.announce(&PolicyUpdate { id: id.clone(), version, edits }))
+        let prepared_key = if let ContentSource::Prepared(key) = source { *key } else { version };
+        if self.fetches.consume_preparation(id, prepared_key) {
+            return Some(self.cache.announce_prepared(id, version, prepared_key));
+        }
+        let edits = if let ContentSource::Edit(edit) = source { vec![edit.clone()] } else { Vec::new() };
+        Some(self.cache.announce(&DependencyUpdate { id: id.clone(), version, edits }))
     }
 
     /// Changes the gates of settled VMs in place, without visiting their other policies.
-    fn replace_index(&mut self, policy: &epochwall_policy::Id) {
-        let (policy_version, Some(index)) = self.policies.get_current(policy) else { return };
+    fn replace_index(&mut self, policy: &DependencyId) {
+        let (policy_version, Some(Index::Rules(index))) = self.cache.get_current(policy) else { return };
         self.vms.visit_settled_users(policy, |id, vm| {
-            let (version, position) = vm.versions.replace_index(policy, policy_version, &index);
-            vm.grants.version_floor = version;
-            // Of a burst of edits in one update, only the last reaches the datapath.
-            self.index_replacements.retain(|earlier| earlier.position != position || earlier.vm != *id);
-            self.index_replacements.push(IndexReplacement { vm: id.clone(), version, position, index: index.clone() });
+            vm.versions.replace_index(policy, policy_version, &index, |version, position| {
+                vm.grants.version_floor = version;
+                // Of a burst of edits in one update, only the last reaches the datapath.
+                self.index_replacements.retain(|earlier| earlier.position != position || earlier.vm != *id);
+                self.index_replacements.push(IndexReplacement {
+                    vm: id.clone(),
+                    version,
+                    position,
+                    index: index.clone(),
+                });
+            });
         });
     }
 }

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use epochwall_policy::{Id, RuleSet, VmIdentity};
+use epochwall_policy::{Id, Reference, VmIdentity};
 use serde::{Deserialize, Serialize};
 
 use crate::lease::{SessionTerms, WitnessView};
 use crate::lineage::{Era, Lineage};
-use crate::state::{GrantState, PolicyEdit};
+use crate::state::{Content, Delta, DependencyId, Edit, FleetPolicies, GrantState};
 use crate::{Epoch, HistoryId, Revision, SessionId};
 
 /// Names a session across histories.
@@ -44,13 +44,17 @@ pub struct ChainedEffect {
     pub effect: Arc<Effect>,
 }
 
-/// A policy is dropped implicitly with the last VM that names it.
+/// A dependency is dropped implicitly with the last VM that has it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RuleChanges {
     pub vms: Vec<(Id, VmView)>,
     pub removed_vms: Vec<Id>,
-    /// Each changed policy that the host uses, and each policy of `vms`.
-    pub policies: Vec<PolicyAnnouncement>,
+    /// Set if the list has changed, and with `vms` unless it has never been set.
+    pub fleet: Option<FleetPolicies>,
+    /// All references of each policy whose references have changed, and of each announced one that is new and has any.
+    pub references: Vec<(Id, Vec<Reference>)>,
+    /// Each dependency that has changed, or that the host may not have had. The host ignores those that no VM has.
+    pub dependencies: Vec<Announcement>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,8 +79,11 @@ pub struct SessionOffer {
 pub struct VmView {
     pub modified: Revision,
     pub spec_version: Revision,
-    /// In evaluation order.
+    pub tenant: Id,
+    /// In evaluation order, without the fleet policies.
     pub policies: Vec<Id>,
+    /// This many of `policies` are the operator's.
+    pub operator_policy_count: usize,
     pub identity: VmIdentity,
     /// In epoch order.
     pub grants: Vec<GrantView>,
@@ -97,25 +104,25 @@ pub struct Peer {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PolicyAnnouncement {
-    /// Names the policy and its version.
+pub struct Announcement {
+    /// Names the dependency and its version.
     pub body: BodyKey,
-    pub source: PolicySource,
+    pub source: ContentSource,
 }
 
 /// The cheapest way for a host to obtain a version. Fetching its body always works too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum PolicySource {
+pub enum ContentSource {
     Body,
-    Edit(Arc<PolicyEdit>),
-    /// The version has the rules of the prepared body with this [`BodyKey::revision`].
+    Edit(Arc<Edit<Delta>>),
+    /// The version has the content of the prepared body with this [`BodyKey::revision`].
     Prepared(Revision),
 }
 
-/// Names the rules of one version of a policy, or of one upload for it.
+/// Names the content of one version of a dependency, or of one upload for it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BodyKey {
-    pub policy: Id,
+    pub id: DependencyId,
     pub revision: Revision,
     /// A keyed digest of the other fields and the history, so that a host can read only what was announced to it.
     pub token: [u8; 16],
@@ -125,7 +132,7 @@ pub struct BodyKey {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Body {
     pub key: BodyKey,
-    /// The rules and their revision, which is later than the key's if that version is no longer retained. `None` if
+    /// The content and its revision, which is later than the key's if that version is no longer retained. `None` if
     /// the store node has neither.
-    pub rules: Option<(Revision, RuleSet)>,
+    pub rules: Option<(Revision, Content)>,
 }

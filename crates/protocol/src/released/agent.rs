@@ -100,7 +100,17 @@ pub(crate) struct VmView {
 
 impl From<VmView> for messages::VmView {
     fn from(VmView { modified, spec_version, policies, identity, grants }: VmView) -> Self {
-        Self { modified, spec_version, policies, identity: identity.into(), grants: convert_items(grants) }
+        // Only groups and `pass` need these. The first whole state replaces the view before any effect can bring them.
+        let (tenant, operator_policy_count) = ("unknown".parse().expect("the id is valid"), 0);
+        Self {
+            modified,
+            spec_version,
+            tenant,
+            policies,
+            operator_policy_count,
+            identity: identity.into(),
+            grants: convert_items(grants),
+        }
     }
 }
 

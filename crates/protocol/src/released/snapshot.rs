@@ -108,7 +108,11 @@ struct Change {
 
 impl From<Change> for state::Change {
     fn from(Change { holders, prerequisites, detached_policies }: Change) -> Self {
-        Self { holders, prerequisites, detached_policies }
+        Self {
+            holders,
+            prerequisites,
+            detachments: detached_policies.into_iter().map(state::Detachment::Policy).collect(),
+        }
     }
 }
 

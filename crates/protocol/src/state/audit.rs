@@ -12,7 +12,7 @@ use epochwall_policy::Id;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use super::{State, get_policy_owner};
+use super::{DependencyId, State};
 use crate::command::Author;
 use crate::{HistoryId, Revision};
 
@@ -204,9 +204,13 @@ impl State {
             for (tenant, vm) in std::mem::take(&mut self.effects.tenant_vms) {
                 items.entry(Some(tenant)).or_default().1.push(vm);
             }
-            for policy in self.effects.policies.iter().filter(|id| self.get_policy_version(id) == self.revision) {
-                let tenant = get_policy_owner(policy).and_then(|tenant| tenant.parse().ok());
-                items.entry(tenant).or_default().0.push(policy.clone());
+            for id in self.effects.changed.iter().filter(|id| self.get_version(id) == self.revision) {
+                let tenant = id.get_owner().and_then(|tenant| tenant.parse().ok());
+                match id {
+                    DependencyId::Policy(policy) => items.entry(tenant).or_default().0.push(policy.clone()),
+                    DependencyId::Set(_) => _ = items.entry(tenant).or_default(),
+                    DependencyId::Group { .. } => {}
+                }
             }
         }
         // A body that concerns several tenants is for operators alone.

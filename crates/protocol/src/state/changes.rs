@@ -2,7 +2,11 @@
 
 use std::sync::Arc;
 
-use super::{Change, State};
+use epochwall_policy::Reference;
+use epochwall_policy::ipnet::IpNet;
+
+use super::indexes::Indexes;
+use super::{Change, DependencyId, Detachment, State};
 use crate::command::{Outcome, Refusal};
 use crate::{HostIndex, Revision};
 
@@ -10,10 +14,14 @@ impl State {
     /// Records the holders of the current entry. A later leader could not derive them from later attachments.
     pub(super) fn record_change(&mut self) {
         let mut holders: Vec<_> = self.effects.vms.iter().map(|&(host, _)| host).collect();
-        let mut prerequisites = std::mem::take(&mut self.effects.dependencies);
-        for policy in &self.effects.policies {
-            holders.extend(self.list_policy_hosts(policy.as_str()));
-            prerequisites.extend(self.indexes.detachments.get(policy).into_iter().flatten());
+        let mut prerequisites = std::mem::take(&mut self.effects.prerequisites);
+        prerequisites.retain(|revision| self.unacknowledged.contains_key(revision));
+        for id in &self.effects.changed {
+            holders.extend(self.list_hosts(id));
+            prerequisites.extend(self.list_detachments(id));
+        }
+        if self.effects.added_fleet_policies.is_some() {
+            holders.extend(self.list_occupied_hosts());
         }
         if self.effects.has_new_witnesses || self.effects.has_new_era {
             holders.extend(0..self.hosts.len() as HostIndex);
@@ -22,20 +30,45 @@ impl State {
         if holders.is_empty() && prerequisites.is_empty() {
             return;
         }
-        let mut detached_policies = std::mem::take(&mut self.effects.detached_policies);
+        let mut detachments = std::mem::take(&mut self.effects.detachments);
         sort_distinct(&mut holders);
         sort_distinct(&mut prerequisites);
-        sort_distinct(&mut detached_policies);
-        self.indexes.add_detachments(self.tables.revision, &detached_policies);
-        let change = Arc::new(Change { holders, prerequisites, detached_policies });
+        sort_distinct(&mut detachments);
+        self.indexes.add_detachments(self.tables.revision, &detachments);
+        let change = Arc::new(Change { holders, prerequisites, detachments });
         self.tables.unacknowledged.insert(self.tables.revision, change.clone());
         self.effects.change = Some(change);
+    }
+
+    /// Returns, oldest first, the changes that the log does not record as acknowledged, and without which a host that is
+    /// no holder may still use `id`.
+    pub fn list_detachments(&self, id: &DependencyId) -> Vec<Revision> {
+        let get_detachments = |detachment| self.indexes.get_detachments(&detachment);
+        let (reference, tenant_changes) = match id {
+            DependencyId::Policy(id) => return get_detachments(Detachment::Policy(id.clone())).to_vec(),
+            DependencyId::Set(id) => (Reference::Set(id.clone()), None),
+            DependencyId::Group { policy, tenant } => {
+                (Reference::Group(policy.clone()), Some(get_detachments(Detachment::Tenant(tenant.clone()))))
+            }
+        };
+        // A policy's edit that removed the reference has that policy's earlier detachments as its own prerequisites.
+        let mut revisions = get_detachments(Detachment::Reference(reference.clone())).to_vec();
+        // Detaching a policy from another tenant's VM says nothing of a group. Removing it from the fleet's list does.
+        let is_relevant = |revision: &&Revision| {
+            let is_listed = |revisions: &[Revision]| revisions.binary_search(revision).is_ok();
+            tenant_changes.is_none_or(is_listed) || is_listed(get_detachments(Detachment::Fleet))
+        };
+        for policy in self.list_referrers(&reference) {
+            revisions.extend(get_detachments(Detachment::Policy(policy.clone())).iter().filter(is_relevant));
+        }
+        sort_distinct(&mut revisions);
+        revisions
     }
 
     pub(super) fn acknowledge_changes(&mut self, through: Revision, except: &[Revision]) -> Result<Outcome, Refusal> {
         for (&revision, change) in self.tables.unacknowledged.clone().range(..=through) {
             if except.binary_search(&revision).is_err() {
-                self.indexes.remove_detachments(revision, &change.detached_policies);
+                self.indexes.remove_detachments(revision, &change.detachments);
                 self.tables.unacknowledged.remove(&revision);
             }
         }
@@ -43,9 +76,48 @@ impl State {
     }
 }
 
-fn sort_distinct<T: Ord>(values: &mut Vec<T>) {
+impl Indexes {
+    /// Returns the revisions in order.
+    pub fn get_detachments(&self, detachment: &Detachment) -> &[Revision] {
+        self.detachments.get(detachment).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the unacknowledged changes that removed a prefix which overlaps `address` from a group.
+    pub fn list_address_removals(&self, address: IpNet) -> Vec<Revision> {
+        let list_from = |start| {
+            self.detachments.range(Detachment::Address(start)..).map_while(|(detachment, revisions)| match detachment {
+                Detachment::Address(prefix) => Some((prefix, revisions)),
+                _ => None,
+            })
+        };
+        if list_from(IpNet::default()).next().is_none() {
+            return Vec::new();
+        }
+        let subnets = list_from(address).take_while(|(prefix, _)| address.contains(*prefix));
+        let supernets = std::iter::successors(address.supernet(), IpNet::supernet);
+        let wider = supernets.flat_map(|prefix| self.get_detachments(&Detachment::Address(prefix)));
+        subnets.flat_map(|(_, revisions)| revisions).chain(wider).copied().collect()
+    }
+
+    pub fn add_detachments(&mut self, revision: Revision, detachments: &[Detachment]) {
+        detachments.iter().for_each(|item| self.detachments.entry(item.clone()).or_default().push(revision));
+    }
+
+    fn remove_detachments(&mut self, revision: Revision, detachments: &[Detachment]) {
+        for detachment in detachments {
+            let revisions = self.detachments.get_mut(detachment).expect("add_detachments indexed every detachment");
+            revisions.retain(|&other| other != revision);
+            if revisions.is_empty() {
+                self.detachments.remove(detachment);
+            }
+        }
+    }
+}
+
+/// `values` is usually a few sorted runs, which the stable sort merges.
+pub(super) fn sort_distinct<T: Ord>(values: &mut Vec<T>) {
     if !values.is_sorted_by(|left, right| left < right) {
-        values.sort_unstable();
+        values.sort();
         values.dedup();
     }
 }

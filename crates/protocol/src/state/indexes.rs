@@ -1,18 +1,19 @@
 //! Reverse lookups, derived from the tables and kept in step with them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use epochwall_policy::Id;
+use epochwall_policy::{Id, Reference};
 use imbl::OrdSet;
 
+use super::attachments::{Attachments, GrantCounts, build_attachments, build_tenant_hosts};
 use super::requests::RequestIndex;
-use super::{GrantState, State, Tables, Usage, Vm, get_policy_owner};
+use super::{Collection, DependencyId, Detachment, GrantState, State, Tables, Usage, Vm};
 use crate::{Epoch, HostIndex, Revision, SessionId};
 
 /// From this many VMs and requests on, the indexes are built on several threads.
 const PARALLEL_BUILD_ROW_COUNT: usize = 10_000;
 
-/// Hash maps are only probed, never iterated, so that every replica computes the same results.
+/// Hash maps are only probed, or sorted after iterating, so that every replica computes the same results.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Indexes {
     pub host_by_id: BTreeMap<Id, HostIndex>,
@@ -30,60 +31,24 @@ pub(super) struct Indexes {
     pub tenant_vms: HashMap<Id, OrdSet<Id>>,
     pub migrating_vms: OrdSet<Id>,
     pub attachments: HashMap<Id, Attachments>,
+    pub tenant_hosts: HashMap<Id, GrantCounts>,
+    /// Each tenant's VMs that have an address and no grant.
+    pub unplaced_vms: HashMap<Id, BTreeSet<Id>>,
+    /// The policies whose rules have each reference.
+    pub referrers: HashMap<Reference, BTreeSet<Id>>,
+    /// The policies that have a `pass` rule.
+    pub passing_policies: HashSet<Id>,
     pub revoked_grants: BTreeMap<HostIndex, BTreeSet<Id>>,
-    /// The unacknowledged changes that detached each policy.
-    pub detachments: HashMap<Id, Vec<Revision>>,
+    /// The unacknowledged changes that made each detachment, oldest first.
+    pub detachments: BTreeMap<Detachment, Vec<Revision>>,
     pub usage: HashMap<String, Usage>,
-    /// Each tenant's policies by their [`Usage::older_history_bytes`], apart from those with 0.
-    pub history_sizes: HashMap<String, BTreeSet<(u64, Id)>>,
+    /// Each tenant's policies and address sets by their [`Usage::older_history_bytes`], apart from those with 0.
+    pub history_sizes: HashMap<String, BTreeSet<(u64, DependencyId)>>,
     pub requests: RequestIndex,
 }
 
-#[derive(Clone, Debug, Default)]
-pub(super) struct Attachments {
-    pub vm_count: usize,
-    /// The number of those VMs that have the policy in `operator_policies`.
-    pub operator_vm_count: usize,
-    /// The number of grants that each host holds on those VMs.
-    /// Sorted and contiguous, because every change to the policy reads all of it before any host is told.
-    pub grant_counts: Vec<(HostIndex, u32)>,
-}
-
-impl Attachments {
-    fn add_grant(&mut self, host: HostIndex) {
-        match self.grant_counts.binary_search_by_key(&host, |&(other, _)| other) {
-            Ok(position) => self.grant_counts[position].1 += 1,
-            Err(position) => self.grant_counts.insert(position, (host, 1)),
-        }
-    }
-
-    fn remove_grant(&mut self, host: HostIndex) {
-        let position = self.grant_counts.binary_search_by_key(&host, |&(other, _)| other);
-        let position = position.expect("add_attachments indexed every grant");
-        self.grant_counts[position].1 -= 1;
-        if self.grant_counts[position].1 == 0 {
-            self.grant_counts.remove(position);
-        }
-    }
-}
-
-/// Sorts each policy's hosts once, where [`Indexes::add_attachments`] would search them for every VM.
-fn build_attachments(tables: &Tables) -> HashMap<Id, Attachments> {
-    let mut policies: HashMap<&Id, (Attachments, Vec<HostIndex>)> = HashMap::new();
-    for vm in tables.vms.values() {
-        for policy in vm.spec.list_policies() {
-            let (counts, hosts) = policies.entry(policy).or_default();
-            counts.vm_count += 1;
-            counts.operator_vm_count += usize::from(vm.spec.operator_policies.contains(policy));
-            hosts.extend(vm.grants.iter().map(|grant| grant.host));
-        }
-    }
-    let count_grants = |(policy, (counts, mut hosts)): (&Id, (Attachments, Vec<HostIndex>))| {
-        hosts.sort_unstable();
-        let grant_counts = hosts.chunk_by(PartialEq::eq).map(|run| (run[0], run.len() as u32)).collect();
-        (policy.clone(), Attachments { grant_counts, ..counts })
-    };
-    policies.into_iter().map(count_grants).collect()
+fn is_unplaced_member(vm: &Vm) -> bool {
+    vm.grants.is_empty() && vm.spec.list_addresses().next().is_some()
 }
 
 /// Returns the results of both functions, which run on two threads if `is_parallel`.
@@ -105,17 +70,30 @@ impl Indexes {
             || run_both(is_parallel, || build_attachments(tables), || RequestIndex::build(tables)),
             || run_both(is_parallel, || Self::build_vm_lists(tables), || Self::build_host_indexes(tables)),
         );
-        let mut indexes =
-            Self { attachments, requests, tenant_vms: lists.tenant_vms, migrating_vms: lists.migrating_vms, ..rest };
-        tables.policies.iter().for_each(|(id, policy)| indexes.replace_usage(id, Usage::default(), policy.get_usage()));
+        let Self { tenant_vms, migrating_vms, tenant_hosts, .. } = lists;
+        let mut indexes = Self { attachments, requests, tenant_vms, migrating_vms, tenant_hosts, ..rest };
+        indexes.add_usage(&tables.policies);
+        indexes.add_usage(&tables.address_sets);
+        for (id, policy) in &tables.policies {
+            indexes.passing_policies.extend(policy.content.has_pass().then(|| id.clone()));
+            for (_, reference) in policy.content.get_references().iter() {
+                indexes.referrers.entry(reference.clone()).or_default().insert(id.clone());
+            }
+        }
         for (&revision, change) in &tables.unacknowledged {
-            indexes.add_detachments(revision, &change.detached_policies);
+            indexes.add_detachments(revision, &change.detachments);
         }
         indexes
     }
 
+    fn add_usage<C: Collection>(&mut self, table: &super::Table<C>) {
+        for (id, record) in table {
+            self.replace_usage(&C::qualify_id(id.clone()), Usage::default(), record.get_usage());
+        }
+    }
+
     fn build_vm_lists(tables: &Tables) -> Self {
-        let mut indexes = Self::default();
+        let mut indexes = Self { tenant_hosts: build_tenant_hosts(tables), ..Self::default() };
         tables.vms.iter().for_each(|(id, vm)| indexes.update_vm_lists(id, None, vm));
         indexes
     }
@@ -155,14 +133,14 @@ impl Indexes {
         self.session_count = self.session_count + usize::from(session.is_some()) - usize::from(previous.is_some());
     }
 
-    /// `old` and `new` are the usage of `policy` alone, which is zero while it does not exist.
-    pub fn replace_usage(&mut self, policy: &Id, old: Usage, new: Usage) {
-        let Some(tenant) = get_policy_owner(policy) else { return };
+    /// `old` and `new` are the usage of `id` alone, which is zero while it does not exist.
+    pub fn replace_usage(&mut self, id: &DependencyId, old: Usage, new: Usage) {
+        let Some(tenant) = id.get_owner() else { return };
         if old.older_history_bytes != new.older_history_bytes {
             let sizes = self.history_sizes.entry(tenant.to_owned()).or_default();
-            sizes.remove(&(old.older_history_bytes, policy.clone()));
+            sizes.remove(&(old.older_history_bytes, id.clone()));
             if new.older_history_bytes > 0 {
-                sizes.insert((new.older_history_bytes, policy.clone()));
+                sizes.insert((new.older_history_bytes, id.clone()));
             }
         }
         let Some(usage) = self.usage.get_mut(tenant) else {
@@ -180,17 +158,11 @@ impl Indexes {
         }
     }
 
-    pub fn add_attachments(&mut self, vm: &Vm) {
-        for policy in vm.spec.list_policies() {
-            let attachments = self.attachments.entry(policy.clone()).or_default();
-            attachments.vm_count += 1;
-            attachments.operator_vm_count += usize::from(vm.spec.operator_policies.contains(policy));
-            vm.grants.iter().for_each(|grant| attachments.add_grant(grant.host));
-        }
-    }
-
     pub fn add_grants(&mut self, id: &Id, vm: &Vm) {
         vm.get_placement().inspect(|grant| self.placed_vm_counts[grant.host as usize] += 1);
+        if is_unplaced_member(vm) {
+            self.unplaced_vms.entry(vm.spec.tenant.clone()).or_default().insert(id.clone());
+        }
         for grant in &vm.grants {
             self.host_vms[grant.host as usize].insert(id.clone());
             let epoch_bound = &mut self.epoch_bounds[grant.host as usize];
@@ -203,13 +175,11 @@ impl Indexes {
 
     pub fn remove_vm(&mut self, id: &Id, vm: &Vm) {
         vm.get_placement().inspect(|grant| self.placed_vm_counts[grant.host as usize] -= 1);
-        for policy in vm.spec.list_policies() {
-            let attachments = self.attachments.get_mut(policy).expect("add_attachments indexed every policy");
-            attachments.vm_count -= 1;
-            attachments.operator_vm_count -= usize::from(vm.spec.operator_policies.contains(policy));
-            vm.grants.iter().for_each(|grant| attachments.remove_grant(grant.host));
-            if attachments.vm_count == 0 {
-                self.attachments.remove(policy);
+        self.remove_attachments(vm);
+        if is_unplaced_member(vm) {
+            let vms = self.unplaced_vms.get_mut(&vm.spec.tenant).expect("add_grants indexed the VM");
+            if vms.remove(id) && vms.is_empty() {
+                self.unplaced_vms.remove(&vm.spec.tenant);
             }
         }
         for grant in &vm.grants {
@@ -243,20 +213,6 @@ impl Indexes {
             [false, true] => drop(self.migrating_vms.insert(id.clone())),
             [true, false] => drop(self.migrating_vms.remove(id)),
             _ => {}
-        }
-    }
-
-    pub fn add_detachments(&mut self, revision: Revision, policies: &[Id]) {
-        policies.iter().for_each(|policy| self.detachments.entry(policy.clone()).or_default().push(revision));
-    }
-
-    pub fn remove_detachments(&mut self, revision: Revision, policies: &[Id]) {
-        for policy in policies {
-            let revisions = self.detachments.get_mut(policy).expect("add_detachments indexed every detachment");
-            revisions.retain(|&other| other != revision);
-            if revisions.is_empty() {
-                self.detachments.remove(policy);
-            }
         }
     }
 }
@@ -302,33 +258,6 @@ impl State {
     /// Returns the VMs with an open migration, in constant time.
     pub fn get_migrating_vms(&self) -> OrdSet<Id> {
         self.indexes.migrating_vms.clone()
-    }
-
-    /// Returns the number of VMs that the policy is attached to.
-    pub fn count_policy_vms(&self, policy: &str) -> usize {
-        self.indexes.attachments.get(policy).map_or(0, |attachments| attachments.vm_count)
-    }
-
-    /// Returns the hosts that hold a grant on a VM that the policy is attached to.
-    pub fn list_policy_hosts(&self, policy: &str) -> impl Iterator<Item = HostIndex> + use<'_> {
-        let grant_counts = self.indexes.attachments.get(policy).map_or(&[][..], |entry| &entry.grant_counts);
-        grant_counts.iter().map(|&(host, _)| host)
-    }
-
-    pub fn is_policy_on_host(&self, policy: &Id, host: HostIndex) -> bool {
-        let has_host =
-            |entry: &Attachments| entry.grant_counts.binary_search_by_key(&host, |&(other, _)| other).is_ok();
-        self.indexes.attachments.get(policy).is_some_and(has_host)
-    }
-
-    /// Returns whether any VM has the policy in its `operator_policies`.
-    pub fn is_operator_policy(&self, policy: &Id) -> bool {
-        self.indexes.attachments.get(policy).is_some_and(|attachments| attachments.operator_vm_count > 0)
-    }
-
-    /// Returns the changes that detached the policy and that the log does not record as acknowledged, oldest first.
-    pub fn get_detachments(&self, policy: &Id) -> &[Revision] {
-        self.indexes.detachments.get(policy).map_or(&[], Vec::as_slice)
     }
 
     /// Returns the VMs on which each host holds a revoked grant.

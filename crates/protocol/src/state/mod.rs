@@ -1,9 +1,13 @@
 //! The replicated state. Store nodes and relays apply the same entries to it, with the same results.
 
 mod access;
+mod address_sets;
+mod attachments;
 mod audit;
 mod changes;
+mod content;
 mod continuity;
+mod groups;
 mod history;
 mod indexes;
 mod key_map;
@@ -11,29 +15,37 @@ mod placement;
 mod policies;
 mod preparations;
 mod records;
+mod references;
 mod requests;
 mod sessions;
 mod snapshot;
 mod uploads;
+mod validation;
+mod versions;
 mod vm_edits;
 mod vms;
 
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwall_policy::Id;
+use epochwall_address_set::AddressSet;
+use epochwall_policy::{Id, Reference, RuleSet};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 pub use self::access::NodeCertificate;
 pub use self::audit::{AuditLog, AuditNote, AuditRecord, AuditScope, AuditSequence};
-pub use self::preparations::Preparation;
+pub use self::content::{Collection, Content, Delta, DependencyId, Difference, Table};
+pub use self::preparations::{Dependent, Preparation};
 pub use self::records::*;
 pub(crate) use self::requests::AcceptedRequest;
 pub(crate) use self::snapshot::Record;
 pub use self::snapshot::SnapshotError;
-pub use self::uploads::{PolicyWrite, Upload, UploadChunk, UploadId, UploadPlan};
+pub use self::uploads::{AddressSetWrite, PolicyWrite, Upload, UploadChunk, UploadId, UploadPlan, Uploadable, Write};
+pub use self::validation::may_reference;
+pub use self::versions::{Edit, HISTORY_LIMIT, Policy, PolicyEdit, PolicyVersion, Version, Versioned};
 pub use self::vm_edits::{BulkEdit, VmEdit};
 use crate::command::{Command, FEATURE_LEVEL, FeatureLevel, Outcome, Refusal, Request};
 use crate::lease::{LeaseTable, Member};
@@ -53,7 +65,15 @@ pub struct Tables {
     pub lineage: Lineage,
     pub leases: LeaseTable,
     #[serde(skip)]
-    pub policies: OrdMap<Id, Arc<Policy>>,
+    pub policies: Table<RuleSet>,
+    #[serde(skip)]
+    pub address_sets: Table<AddressSet>,
+    pub fleet: FleetPolicies,
+    /// The policies whose groups are tracked, each with the revision since which they are.
+    tracked_groups: OrdMap<Id, Revision>,
+    /// Lacks the tracked groups that have had no member.
+    #[serde(skip)]
+    groups: OrdMap<groups::GroupKey, groups::Group>,
     /// Includes deleted VMs that still have grants.
     #[serde(skip)]
     pub vms: OrdMap<Id, Arc<Vm>>,
@@ -69,7 +89,7 @@ pub struct Tables {
     pub certificates: OrdMap<String, NodeCertificate>,
     pub quotas: OrdMap<Id, Quota>,
     pub audit: AuditLog,
-    /// Large policy writes that have not taken effect.
+    /// Large writes that have not taken effect.
     #[serde(skip)]
     pub uploads: OrdMap<UploadId, Arc<Upload>>,
     /// Oldest first.
@@ -88,6 +108,10 @@ impl Tables {
             lineage: Lineage::new(Continuity::Verified),
             leases: LeaseTable::new(history, lease),
             policies: OrdMap::new(),
+            address_sets: OrdMap::new(),
+            fleet: FleetPolicies::default(),
+            tracked_groups: OrdMap::new(),
+            groups: OrdMap::new(),
             vms: OrdMap::new(),
             hosts: Vector::new(),
             cordoned_hosts: OrdSet::new(),
@@ -113,11 +137,6 @@ impl Tables {
         &self.hosts[host as usize]
     }
 
-    /// Returns the revision of the last change to the VM's specification or to any policy in it.
-    pub fn get_vm_version(&self, vm: &Vm) -> Revision {
-        vm.spec.list_policies().map(|id| self.get_policy_version(id)).fold(vm.spec_version, Revision::max)
-    }
-
     /// Returns 0 for a policy that does not exist.
     pub fn get_policy_version(&self, id: &Id) -> Revision {
         self.policies.get(id).map_or(0, |policy| policy.get_version())
@@ -133,7 +152,12 @@ pub type Garbage = Vec<Arc<dyn Debug + Send + Sync>>;
 /// What one entry changed.
 #[derive(Clone, Debug, Default)]
 pub struct Effects {
-    pub policies: Vec<Id>,
+    /// The dependencies that have a new version, or that were deleted.
+    pub changed: Vec<DependencyId>,
+    /// Each policy whose set of references has changed, with the new ones among them.
+    pub added_references: BTreeMap<Id, Vec<Reference>>,
+    /// Set if the fleet's list has changed.
+    pub added_fleet_policies: Option<Vec<Id>>,
     /// Each changed VM with each host that held a grant on it before or after the entry.
     pub vms: Vec<(HostIndex, Id)>,
     /// The number of writes to the VM table, which include VMs that no host holds.
@@ -149,13 +173,14 @@ pub struct Effects {
     pub has_new_secret: bool,
     pub has_new_era: bool,
     pub preparation: Option<Preparation>,
-    /// The revision that prepared the rules which this entry put in force.
+    /// The revision that prepared the content which this entry put in force.
     pub prepared_at: Option<Revision>,
-    detached_policies: Vec<Id>,
+    detachments: Vec<Detachment>,
     /// Each written VM, after each tenant that it had before or after the entry.
     tenant_vms: Vec<(Id, Id)>,
-    /// Earlier changes that the entry repeats.
-    dependencies: Vec<Revision>,
+    /// Earlier changes that the entry repeats or relies on. They may be acknowledged.
+    prerequisites: Vec<Revision>,
+    member_changes: groups::MemberChanges,
 }
 
 impl Effects {
@@ -217,14 +242,18 @@ impl State {
             return Err(Refusal::VersionMismatch { expected, actual });
         }
         let author = request.author.as_ref();
-        if let Some(id) = request.command.get_policy_id() {
-            self.check_policy_author(id, author)?;
+        if let Some(id) = request.command.get_dependency_id() {
+            self.check_author(&id, author)?;
         }
         let outcome = match request.command {
             Command::PutPolicy { id, rules } => self.put_policy(id, rules, author),
             Command::PatchPolicy { id, patch } => self.patch_policy(id, &patch, author),
             Command::RollbackPolicy { id, version } => self.roll_back_policy(id, version, author),
-            Command::DeletePolicy { id } => self.delete_policy(id),
+            Command::DeletePolicy { id } => self.delete_policy(id, author),
+            Command::PutAddressSet { id, addresses } => self.put_address_set(id, addresses, author),
+            Command::PatchAddressSet { id, patch } => self.patch_address_set(id, &patch, author),
+            Command::DeleteAddressSet { id } => self.delete_address_set(id, author),
+            Command::SetFleetPolicies { policies } => self.set_fleet_policies(policies),
             Command::PutVm { id, spec } => self.put_vm(id, spec),
             Command::SetVmPolicies { id, tenant, policies } => self.set_vm_policies(id, tenant, policies),
             Command::DeleteVm { id } => self.delete_vm(id),
@@ -232,15 +261,15 @@ impl State {
             Command::PrepareMigration { id, target } => self.prepare_migration(id, &target),
             Command::FinishMigration { id, epoch, decision } => self.finish_migration(id, epoch, decision),
             Command::RecoverSource { id, epoch } => self.recover_source(id, epoch),
-            Command::BulkLoad { policies, vms } => self.load_bulk(policies, vms, author),
+            Command::BulkLoad { policies, vms } => self.load_bulk(Vec::new(), policies, vms, author),
             Command::EditVm { id, edit, tenant } => self.edit_vm(id, *edit, tenant),
             Command::EditBulk(bulk) => self.edit_bulk(bulk, author),
             Command::CommitUpload { id, base, upload, digest } => self.commit_upload(id, base, upload, digest, author),
             Command::Lease(command) => self.apply_lease_command(&command),
             Command::RevokeCertificate { serial } => self.revoke_certificate(serial),
             // The remaining commands change no rule and revoke no grant, so they need no acknowledgement.
-            Command::BeginUpload { id, base, rule_count } => {
-                return self.begin_upload(term, id, base, rule_count, author);
+            Command::BeginUpload { id, base, item_count } => {
+                return self.begin_upload(term, id, base, item_count, author);
             }
             Command::ExtendUpload { upload, chunk } => return self.extend_upload(upload, chunk),
             Command::FreeUpload { upload } => return self.free_upload(upload),
@@ -254,7 +283,9 @@ impl State {
             Command::VerifyHistory { era } => return self.verify_history(era),
             Command::StopHistory { proof } => return self.stop_history(proof),
             Command::PrepareUpload { upload } => return self.prepare_upload(upload),
-            Command::PrepareAttachment { vm, policies } => return self.prepare_attachment(&vm, &policies),
+            Command::PrepareAttachment { dependent, dependencies } => {
+                return self.prepare_attachment(&dependent, dependencies);
+            }
             Command::InstallReleasedWitnesses { members } => return self.install_released_witnesses(members),
             Command::RetireReleasedWitnesses { generation } => return self.retire_released_witnesses(generation),
             Command::CreateToken { digest, token } => return self.create_token(digest, token),
@@ -263,6 +294,7 @@ impl State {
             Command::SetCordon { host, is_cordoned } => return self.set_cordon(host, is_cordoned),
             Command::SetQuota { tenant, quota } => return self.set_quota(tenant, quota),
         }?;
+        self.update_groups();
         self.record_change();
         Ok(outcome)
     }
@@ -282,7 +314,8 @@ impl State {
             | Command::FinishMigration { id, .. } => {
                 Some(self.get_vm(id.as_str()).map_or(0, |vm| self.get_vm_version(vm)))
             }
-            _ => command.get_policy_id().map(|id| self.get_policy_version(id)),
+            Command::SetFleetPolicies { .. } => Some(self.fleet.version),
+            _ => command.get_dependency_id().map(|id| self.get_version(&id)),
         }
     }
 

@@ -3,50 +3,74 @@
 
 use std::sync::Arc;
 
-use epochwall_policy::{Id, RuleSet};
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
 
-use super::{State, Tables, UploadId};
+use super::changes::sort_distinct;
+use super::{Content, DependencyId, State, Tables, UploadId};
 use crate::command::{Outcome, Refusal};
 use crate::{HostIndex, Revision};
 
 /// What one entry asks hosts to index.
 #[derive(Clone, Debug)]
 pub struct Preparation {
-    /// Each policy with the revision that names its body.
-    pub bodies: Vec<(Id, Revision)>,
+    /// Each dependency with the revision that names its body.
+    pub bodies: Vec<(DependencyId, Revision)>,
     /// Sorted.
     pub hosts: Vec<HostIndex>,
 }
 
+/// What a later entry will give new dependencies to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Dependent {
+    Vm(Id),
+    Policy(Id),
+    Fleet,
+}
+
 impl Tables {
-    /// Returns the rules of the complete upload for `policy` that the entry at `revision` prepared.
-    pub fn find_prepared_rules(&self, policy: &Id, revision: Revision) -> Option<RuleSet> {
+    /// Returns the content of the complete upload for `id` that the entry at `revision` prepared.
+    pub fn find_prepared_content(&self, id: &DependencyId, revision: Revision) -> Option<Content> {
         let mut uploads = self.uploads.values();
-        let upload = uploads.find(|upload| upload.prepared_at == Some(revision) && upload.policy == *policy);
-        upload.map(|upload| upload.rules.clone())
+        let upload = uploads.find(|upload| upload.prepared_at == Some(revision) && upload.id == *id);
+        upload.map(|upload| upload.content.clone())
     }
 }
 
 impl State {
-    /// The upload takes no further chunk, so that every replica serves the same rules.
+    /// The upload takes no further chunk, so that every replica serves the same content.
     pub(super) fn prepare_upload(&mut self, id: UploadId) -> Result<Outcome, Refusal> {
         let revision = self.revision;
         let upload = self.tables.uploads.get_mut(&id).filter(|upload| upload.prepared_at.is_none());
         let upload = Arc::make_mut(upload.ok_or(Refusal::UploadIncomplete)?);
         upload.prepared_at = Some(revision);
-        let policy = upload.policy.clone();
-        let hosts = self.list_policy_hosts(policy.as_str()).collect();
-        self.effects.preparation = Some(Preparation { bodies: vec![(policy, revision)], hosts });
+        let id = upload.id.clone();
+        self.effects.preparation = Some(Preparation { hosts: self.list_hosts(&id), bodies: vec![(id, revision)] });
         self.accept()
     }
 
-    /// Prepares the current versions of `policies` on the hosts of `vm`.
-    pub(super) fn prepare_attachment(&mut self, vm: &Id, policies: &[Id]) -> Result<Outcome, Refusal> {
-        let mut hosts: Vec<_> = self.copy_vm(vm)?.grants.iter().map(|grant| grant.host).collect();
-        hosts.sort_unstable();
-        hosts.dedup();
-        let find_body = |id: &Id| Some((id.clone(), self.policies.get(id)?.get_version()));
-        self.effects.preparation = Some(Preparation { bodies: policies.iter().filter_map(find_body).collect(), hosts });
+    /// Prepares the current versions of `dependencies` on the hosts of `dependent`.
+    pub(super) fn prepare_attachment(
+        &mut self,
+        dependent: &Dependent,
+        dependencies: Vec<DependencyId>,
+    ) -> Result<Outcome, Refusal> {
+        let bodies = dependencies.into_iter().map(|id| (self.get_version(&id), id));
+        let bodies = bodies.filter(|(version, _)| *version > 0).map(|(version, id)| (id, version)).collect();
+        self.effects.preparation = Some(Preparation { bodies, hosts: self.list_dependent_hosts(dependent) });
         self.accept()
+    }
+
+    /// Returns the hosts in order.
+    pub fn list_dependent_hosts(&self, dependent: &Dependent) -> Vec<HostIndex> {
+        let mut hosts = match dependent {
+            Dependent::Vm(id) => {
+                self.get_vm(id.as_str()).into_iter().flat_map(|vm| &vm.grants).map(|grant| grant.host).collect()
+            }
+            Dependent::Policy(id) => self.list_policy_hosts(id.as_str()).collect(),
+            Dependent::Fleet => self.list_occupied_hosts().collect(),
+        };
+        sort_distinct(&mut hosts);
+        hosts
     }
 }

@@ -1,139 +1,13 @@
 //! The records of the replicated state. Their encoding is the snapshot format.
 
 use std::fmt;
-use std::sync::Arc;
 
-use epochwall_policy::{Id, RuleDelta, RuleSet, VmIdentity};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Id, Reference, VmIdentity};
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Author, HandoffResult, Refusal};
+use crate::command::HandoffResult;
 use crate::{Epoch, HostIndex, Revision, SessionId};
-
-/// The number of versions that a policy's history retains.
-pub const HISTORY_LIMIT: usize = 32;
-/// The memory that a version uses besides its edit's rules.
-const VERSION_OVERHEAD_BYTES: usize = 256;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(from = "(RuleSet, Vec<Arc<PolicyVersion>>)")]
-pub struct Policy {
-    pub rules: RuleSet,
-    /// The retained versions, oldest first. The last one is the current version.
-    pub history: Vec<Arc<PolicyVersion>>,
-    #[serde(skip)]
-    summary: HistorySummary,
-}
-
-/// Derived from a policy's history. Reading the history instead costs two cache misses for each version.
-#[derive(Clone, Debug, Default)]
-struct HistorySummary {
-    version: Revision,
-    edit_bytes: usize,
-    last_edit_bytes: usize,
-    dropped_rule_count: usize,
-}
-
-impl HistorySummary {
-    fn add_version(&mut self, entry: &PolicyVersion) {
-        let count_dropped_rules = |delta: &RuleDelta| delta.removed.len().saturating_sub(delta.added.len());
-        self.version = entry.version;
-        self.last_edit_bytes = entry.get_size_bytes();
-        self.edit_bytes += self.last_edit_bytes;
-        self.dropped_rule_count = entry.edit.as_ref().map_or(0, |edit| count_dropped_rules(&edit.delta));
-    }
-}
-
-impl From<(RuleSet, Vec<Arc<PolicyVersion>>)> for Policy {
-    fn from((rules, history): (RuleSet, Vec<Arc<PolicyVersion>>)) -> Self {
-        let mut summary = HistorySummary::default();
-        history.iter().for_each(|entry| summary.add_version(entry));
-        Self { rules, history, summary }
-    }
-}
-
-impl Policy {
-    pub fn get_version(&self) -> Revision {
-        self.summary.version
-    }
-
-    /// Returns the size of the rules and of the history.
-    pub fn get_size_bytes(&self) -> usize {
-        self.rules.get_encoded_size() + self.summary.edit_bytes
-    }
-
-    pub(super) fn get_usage(&self) -> Usage {
-        let overhead_bytes = self.history.len().saturating_sub(1) * VERSION_OVERHEAD_BYTES;
-        Usage {
-            policy_count: 1,
-            rule_count: self.rules.len() as u64,
-            dropped_rule_count: self.summary.dropped_rule_count as u64,
-            rule_bytes: self.rules.get_encoded_size() as u64,
-            older_history_bytes: (self.summary.edit_bytes - self.summary.last_edit_bytes + overhead_bytes) as u64,
-        }
-    }
-
-    /// Appends `entry`, after dropping the oldest versions that exceed [`HISTORY_LIMIT`] or `budget_bytes`. Returns those.
-    pub(super) fn add_version(&mut self, entry: PolicyVersion, budget_bytes: usize) -> Vec<Arc<PolicyVersion>> {
-        let mut dropped = Vec::new();
-        while self.history.len() >= HISTORY_LIMIT || self.summary.edit_bytes > budget_bytes {
-            dropped.push(self.drop_oldest_version());
-        }
-        self.summary.add_version(&entry);
-        self.history.push(Arc::new(entry));
-        dropped
-    }
-
-    pub(super) fn drop_oldest_version(&mut self) -> Arc<PolicyVersion> {
-        let oldest = self.history.remove(0);
-        self.summary.edit_bytes -= oldest.get_size_bytes();
-        oldest
-    }
-
-    /// Returns the rules that the policy, which is named `id`, had at `version`.
-    pub fn reconstruct_rules(&self, id: &Id, version: Revision) -> Result<RuleSet, Refusal> {
-        let edits =
-            self.get_edits_since(version).ok_or_else(|| Refusal::UnknownVersion { policy: id.clone(), version })?;
-        Ok(edits.rev().try_fold(self.rules.clone(), |rules, edit| rules.apply_delta(&edit.delta.invert()))?)
-    }
-
-    /// Returns the edits that lead from `version` to the current version, if they are all retained.
-    pub fn get_edits_since(&self, version: Revision) -> Option<impl DoubleEndedIterator<Item = &Arc<PolicyEdit>>> {
-        let is_successor = |entry: &Arc<PolicyVersion>| entry.edit.as_ref().is_some_and(|edit| edit.base == version);
-        let start = match version == self.get_version() {
-            true => self.history.len(),
-            false => self.history.iter().rposition(is_successor)?,
-        };
-        Some(self.history[start..].iter().filter_map(|entry| entry.edit.as_ref()))
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PolicyVersion {
-    pub version: Revision,
-    pub author: Option<Author>,
-    /// `None` for the version that created the policy.
-    pub edit: Option<Arc<PolicyEdit>>,
-}
-
-impl PolicyVersion {
-    pub(super) fn get_size_bytes(&self) -> usize {
-        self.edit.as_ref().map_or(0, |edit| edit.get_size_bytes())
-    }
-}
-
-/// The difference between two consecutive versions of a policy.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PolicyEdit {
-    pub base: Revision,
-    pub version: Revision,
-    pub delta: RuleDelta,
-}
-
-impl PolicyEdit {
-    pub fn get_size_bytes(&self) -> usize {
-        self.delta.added.get_encoded_size() + self.delta.removed.get_encoded_size()
-    }
-}
 
 /// Returns the tenant that owns `policy`: the part of its id before the first dot.
 pub fn get_policy_owner(policy: &Id) -> Option<&str> {
@@ -153,6 +27,19 @@ impl VmSpec {
     pub fn list_policies(&self) -> impl Iterator<Item = &Id> {
         self.operator_policies.iter().chain(&self.policies)
     }
+
+    /// Returns what the VM contributes to its groups.
+    pub fn list_addresses(&self) -> impl Iterator<Item = IpNet> {
+        self.identity.iter_addresses().map(IpNet::trunc)
+    }
+}
+
+/// The policies that are tried first on every VM.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FleetPolicies {
+    /// The revision of the last change to the list, or 0.
+    pub version: Revision,
+    pub policies: Vec<Id>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -260,9 +147,24 @@ pub struct Session {
 pub struct Change {
     /// The hosts whose session, live at the change's revision, held a grant on an affected VM. Sorted.
     pub holders: Vec<HostIndex>,
-    /// Earlier changes that detached an affected policy, or that this change repeats.
+    /// Earlier changes that made a relevant detachment, or that this change repeats.
     pub prerequisites: Vec<Revision>,
-    pub detached_policies: Vec<Id>,
+    pub detachments: Vec<Detachment>,
+}
+
+/// Something that a change has removed, and that a host may use until the change is acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Detachment {
+    /// From a VM, or from the fleet's list.
+    Policy(Id),
+    /// The change has detached a policy that has references from a VM of this tenant.
+    Tenant(Id),
+    /// The change has edited the fleet's list, which applies to every tenant.
+    Fleet,
+    /// From a policy's rules.
+    Reference(Reference),
+    /// From a group.
+    Address(IpNet),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -307,7 +209,7 @@ impl Default for Quota {
     }
 }
 
-/// What a tenant's policies count against its quota.
+/// What a tenant counts against its quota. An address set counts as a policy, and each of its prefixes as a rule.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     pub policy_count: u64,

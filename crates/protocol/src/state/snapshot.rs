@@ -9,11 +9,13 @@ use std::sync::Arc;
 use std::thread::{self, ScopedJoinHandle};
 
 use bytes::Bytes;
+use epochwall_address_set::AddressSet;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
+use super::groups::{Group, GroupKey};
 use super::requests::AcceptedRequest;
-use super::{AuditSequence, Policy, Tables, Upload, UploadId, Vm};
+use super::{AuditSequence, Policy, Tables, Upload, UploadId, Versioned, Vm};
 use crate::command::{FEATURE_LEVEL, FeatureLevel};
 use crate::released;
 
@@ -36,6 +38,8 @@ pub(crate) enum Record {
     End,
     RetainedRequest(AcceptedRequest),
     Upload(UploadId, Arc<Upload>),
+    AddressSet(Id, Arc<Versioned<AddressSet>>),
+    Group(GroupKey, Group),
     Audit(AuditSequence, Bytes),
 }
 
@@ -65,6 +69,8 @@ impl Tables {
             .chain(self.retained_requests.values().copied().map(Record::RetainedRequest))
             .chain(self.uploads.iter().map(|(&id, upload)| Record::Upload(id, upload.clone())))
             .chain(self.audit.list_encoded_records().map(|(sequence, bytes)| Record::Audit(sequence, bytes)))
+            .chain(self.address_sets.iter().map(|(id, set)| Record::AddressSet(id.clone(), set.clone())))
+            .chain(self.groups.iter().map(|(key, group)| Record::Group(key.clone(), group.clone())))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -128,6 +134,8 @@ impl Tables {
                 Record::RetainedRequest(request) => _ = self.retained_requests.insert(request.get_timed_key(), request),
                 Record::Upload(id, upload) => drop(self.uploads.insert(id, upload)),
                 Record::Audit(sequence, bytes) => self.audit.insert_encoded_record(sequence, &bytes),
+                Record::AddressSet(id, set) => drop(self.address_sets.insert(id, set)),
+                Record::Group(key, group) => drop(self.groups.insert(key, group)),
                 Record::Header(_) | Record::End => {}
             }
         }

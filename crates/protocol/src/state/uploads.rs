@@ -1,15 +1,18 @@
-//! Large policy writes, which enter the log in chunks so that no entry takes long to apply.
+//! Large writes of policies and address sets, which enter the log in chunks so that no entry takes long to apply.
 //!
-//! The leader computes the new rules and an [`UploadPlan`] outside the state. `BeginUpload` clones the base version's
-//! rules, each `ExtendUpload` edits that clone, and `CommitUpload` makes it the policy's next version in constant time.
+//! The leader computes the new content and an [`UploadPlan`] outside the state. `BeginUpload` clones the base version's
+//! content, each `ExtendUpload` edits that clone, and `CommitUpload` makes it the next version in constant time.
 //! Until then an upload affects no VM. It is freed by `FreeUpload`, or by the first entry of another term.
 
 use std::sync::Arc;
 
+use epochwall_address_set::{AddressDelta, AddressSet};
 use epochwall_policy::{Id, RuleDelta, RuleError, RulePatch, RuleSet};
 use serde::{Deserialize, Serialize};
 
-use super::{Policy, State};
+use super::address_sets::{check_address_count, reduce_patch};
+use super::validation::Proposal;
+use super::{Collection, Content, Delta, DependencyId, Difference, State, Versioned};
 use crate::command::{Author, Command, Outcome, Refusal};
 use crate::{Revision, Term, compute_digest};
 
@@ -25,33 +28,38 @@ const SEEK_WORK: usize = 19;
 const SCATTERED_EDIT_LIMIT: usize = ENTRY_WORK_LIMIT / (1 + SEEK_WORK);
 /// The number of unchanged rules whose scan costs one unit of work.
 const SKIPPED_RULES_PER_WORK: usize = 4;
+/// One entry removes or adds this many prefixes in the order of the set.
+const CHUNK_ADDRESS_COUNT: usize = 4096;
+/// One entry removes or adds this many prefixes wherever they are.
+const SCATTERED_ADDRESS_LIMIT: usize = 512;
 
 /// The revision of the upload's `BeginUpload`.
 pub type UploadId = Revision;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Upload {
-    pub policy: Id,
-    /// The version that the upload edits, or 0 if it creates the policy.
+    pub id: DependencyId,
+    /// The version that the upload edits, or 0 if it creates the policy or set.
     pub base: Revision,
     pub term: Term,
-    /// The base version's rules with the chunks so far applied.
-    pub rules: RuleSet,
-    /// From the base version to `rules`.
-    pub delta: RuleDelta,
+    /// The base version's content with the chunks so far applied.
+    pub content: Content,
+    /// From the base version to `content`.
+    pub delta: Delta,
     /// Covers the chunks so far, in order.
     pub digest: [u8; 32],
     /// The revision of its `PrepareUpload`.
     pub prepared_at: Option<Revision>,
 }
 
-/// All removals precede all additions, so the rule count never exceeds both the base's and the result's.
+/// All removals precede all additions, so the item count never exceeds both the base's and the result's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum UploadChunk {
     Remove(Vec<Id>),
     /// Removes every other rule. It can only be the first chunk.
     KeepOnly(Vec<Id>),
     Add(RuleSet),
+    EditAddresses(AddressDelta),
 }
 
 impl UploadChunk {
@@ -60,46 +68,111 @@ impl UploadChunk {
     }
 }
 
-/// A change of a policy's rules as its author states it.
+/// A change of a policy or an address set as its author states it.
 #[derive(Clone, Debug)]
-pub enum PolicyWrite {
-    Put(RuleSet),
-    Patch(RulePatch),
+pub enum Write<C: Collection> {
+    Put(C),
+    Patch(C::Patch),
     Rollback(Revision),
 }
 
-impl PolicyWrite {
-    /// Returns the write as one command, if that is quick to apply to `current`.
-    pub fn to_small_command(&self, id: &Id, current: Option<&Policy>) -> Option<Command> {
-        let current_rule_count = current.map_or(0, |policy| policy.rules.len());
-        match self {
-            Self::Put(rules) if rules.len().max(current_rule_count) <= SMALL_POLICY_RULE_COUNT => {
+pub type PolicyWrite = Write<RuleSet>;
+pub type AddressSetWrite = Write<AddressSet>;
+
+/// How the writes of a collection become log entries.
+pub trait Uploadable: Collection {
+    /// Returns the write as one command, if that is quick to apply to `current_count` items.
+    fn build_small_command(id: &Id, write: &Write<Self>, current_count: usize) -> Option<Command>;
+    fn describe_missing(id: &Id) -> Refusal;
+    fn compute_patched(&self, id: &Id, patch: &Self::Patch) -> Result<Self, Refusal>;
+    /// `delta` leads from `self` to `new`.
+    fn plan_chunks(&self, delta: &Self::Delta, new: &Self) -> Vec<UploadChunk>;
+}
+
+impl Uploadable for RuleSet {
+    fn build_small_command(id: &Id, write: &PolicyWrite, current_count: usize) -> Option<Command> {
+        match write {
+            Write::Put(rules) if rules.len().max(current_count) <= SMALL_POLICY_RULE_COUNT => {
                 Some(Command::PutPolicy { id: id.clone(), rules: rules.clone() })
             }
-            Self::Patch(patch) if patch.add.len() + patch.remove.len() <= SCATTERED_EDIT_LIMIT => {
+            Write::Patch(patch) if patch.add.len() + patch.remove.len() <= SCATTERED_EDIT_LIMIT => {
                 Some(Command::PatchPolicy { id: id.clone(), patch: patch.clone() })
             }
             _ => None,
         }
     }
 
-    /// Takes time in proportion to the policy's size.
-    pub fn plan_upload(&self, id: &Id, current: Option<&Policy>) -> Result<UploadPlan, Refusal> {
-        let require_policy = || current.ok_or_else(|| Refusal::PolicyNotFound(id.clone()));
-        let rules = match self {
-            Self::Put(rules) => rules.clone(),
-            Self::Patch(patch) => require_policy()?.rules.apply_patch(patch)?,
-            Self::Rollback(version) => require_policy()?.reconstruct_rules(id, *version)?,
+    fn describe_missing(id: &Id) -> Refusal {
+        Refusal::PolicyNotFound(id.clone())
+    }
+
+    fn compute_patched(&self, _: &Id, patch: &RulePatch) -> Result<Self, Refusal> {
+        Ok(self.apply_patch(patch)?)
+    }
+
+    fn plan_chunks(&self, delta: &RuleDelta, new: &Self) -> Vec<UploadChunk> {
+        let mut chunks = plan_removals(&delta.removed, self);
+        chunks.extend(delta.added.split_runs(split_edits(&delta.added, new)).into_iter().map(UploadChunk::Add));
+        chunks
+    }
+}
+
+impl Uploadable for AddressSet {
+    fn build_small_command(id: &Id, write: &AddressSetWrite, current_count: usize) -> Option<Command> {
+        match write {
+            Write::Put(addresses) if addresses.len().max(current_count) <= CHUNK_ADDRESS_COUNT => {
+                Some(Command::PutAddressSet { id: id.clone(), addresses: addresses.clone() })
+            }
+            Write::Patch(patch) if patch.len() <= SCATTERED_ADDRESS_LIMIT => {
+                Some(Command::PatchAddressSet { id: id.clone(), patch: patch.clone() })
+            }
+            _ => None,
+        }
+    }
+
+    fn describe_missing(id: &Id) -> Refusal {
+        Refusal::AddressSetNotFound(id.clone())
+    }
+
+    fn compute_patched(&self, id: &Id, patch: &AddressDelta) -> Result<Self, Refusal> {
+        Ok(self.apply_delta(&reduce_patch(id, self, patch)?))
+    }
+
+    fn plan_chunks(&self, delta: &AddressDelta, new: &Self) -> Vec<UploadChunk> {
+        // The fewer members lie between the edits, the more of them share the nodes that they copy.
+        let get_length = |edits: &[_], set: &Self| {
+            (CHUNK_ADDRESS_COUNT * edits.len() / set.len().max(1)).clamp(SCATTERED_ADDRESS_LIMIT, CHUNK_ADDRESS_COUNT)
         };
-        let old_rules = current.map(|policy| policy.rules.clone()).unwrap_or_default();
-        let delta = old_rules.compute_delta(&rules);
-        let mut chunks = plan_removals(&delta.removed, &old_rules);
-        chunks.extend(delta.added.split_runs(split_edits(&delta.added, &rules)).into_iter().map(UploadChunk::Add));
+        let removals = delta.removed.chunks(get_length(&delta.removed, self));
+        let additions = delta.added.chunks(get_length(&delta.added, new));
+        let removals = removals.map(|removed| AddressDelta { removed: removed.to_vec(), added: Vec::new() });
+        let additions = additions.map(|added| AddressDelta { removed: Vec::new(), added: added.to_vec() });
+        removals.chain(additions).map(UploadChunk::EditAddresses).collect()
+    }
+}
+
+impl<C: Uploadable> Write<C> {
+    /// Returns the write as one command, if that is quick to apply to `current`.
+    pub fn to_small_command(&self, id: &Id, current: Option<&Versioned<C>>) -> Option<Command> {
+        C::build_small_command(id, self, current.map_or(0, |record| record.content.count_items()))
+    }
+
+    /// Takes time in proportion to the content's size.
+    pub fn plan_upload(&self, id: &Id, current: Option<&Versioned<C>>) -> Result<UploadPlan, Refusal> {
+        let require_record = || current.ok_or_else(|| C::describe_missing(id));
+        let new = match self {
+            Self::Put(content) => content.clone(),
+            Self::Patch(patch) => require_record()?.content.compute_patched(id, patch)?,
+            Self::Rollback(version) => require_record()?.reconstruct(id, *version)?,
+        };
+        let old = current.map(|record| record.content.clone()).unwrap_or_default();
+        let delta = old.compute_delta(&new);
+        let chunks = old.plan_chunks(&delta, &new);
         Ok(UploadPlan {
-            policy: id.clone(),
-            base: current.map_or(0, Policy::get_version),
-            rule_count: rules.len(),
-            edit_count: delta.removed.len() + delta.added.len(),
+            id: C::qualify_id(id.clone()),
+            base: current.map_or(0, Versioned::get_version),
+            item_count: new.count_items(),
+            edit_count: delta.count_edits(),
             digest: chunks.iter().fold([0; 32], |digest, chunk| chunk.extend_digest(digest)),
             chunks,
         })
@@ -139,11 +212,11 @@ fn split_edits(edited: &RuleSet, rules: &RuleSet) -> Vec<usize> {
 /// The contents of one upload's entries.
 #[derive(Clone, Debug)]
 pub struct UploadPlan {
-    pub policy: Id,
+    pub id: DependencyId,
     pub base: Revision,
-    /// The number of rules after the write.
-    pub rule_count: usize,
-    /// The number of removed and added rules. An edited rule counts as both.
+    /// The number of rules or prefixes after the write.
+    pub item_count: usize,
+    /// The number of removed and added items. An edited rule counts as both.
     pub edit_count: usize,
     pub chunks: Vec<UploadChunk>,
     pub digest: [u8; 32],
@@ -151,11 +224,11 @@ pub struct UploadPlan {
 
 impl UploadPlan {
     pub fn build_begin_command(&self) -> Command {
-        Command::BeginUpload { id: self.policy.clone(), base: self.base, rule_count: self.rule_count as u64 }
+        Command::BeginUpload { id: self.id.clone(), base: self.base, item_count: self.item_count as u64 }
     }
 
     pub fn build_commit_command(&self, upload: UploadId) -> Command {
-        Command::CommitUpload { id: self.policy.clone(), base: self.base, upload, digest: self.digest }
+        Command::CommitUpload { id: self.id.clone(), base: self.base, upload, digest: self.digest }
     }
 }
 
@@ -164,62 +237,90 @@ impl State {
     pub(super) fn begin_upload(
         &mut self,
         term: Term,
-        id: Id,
+        id: DependencyId,
         base: Revision,
-        rule_count: u64,
+        item_count: u64,
         author: Option<&Author>,
     ) -> Result<Outcome, Refusal> {
         self.check_base(&id, base)?;
-        self.check_replacement_quota(&id, rule_count, author)?;
-        let rules = self.policies.get(&id).map(|policy| policy.rules.clone()).unwrap_or_default();
-        let upload =
-            Upload { policy: id, base, term, rules, delta: RuleDelta::default(), digest: [0; 32], prepared_at: None };
+        let (content, delta) = match &id {
+            DependencyId::Policy(id) => self.copy_base::<RuleSet>(id, item_count, author)?,
+            DependencyId::Set(id) => {
+                check_address_count(id, item_count as usize)?;
+                self.copy_base::<AddressSet>(id, item_count, author)?
+            }
+            DependencyId::Group { .. } => return Err(Refusal::Void),
+        };
+        let upload = Upload { id, base, term, content, delta, digest: [0; 32], prepared_at: None };
         self.tables.uploads.insert(self.tables.revision, Arc::new(upload));
         self.accept()
     }
 
+    fn copy_base<C: Collection>(
+        &self,
+        id: &Id,
+        item_count: u64,
+        author: Option<&Author>,
+    ) -> Result<(Content, Delta), Refusal> {
+        self.check_replacement_quota::<C>(id, item_count, author)?;
+        let content = C::get_table(self).get(id).map(|record| record.content.clone()).unwrap_or_default();
+        Ok((content.into_content(), C::wrap_delta(Default::default())))
+    }
+
     pub(super) fn extend_upload(&mut self, id: UploadId, chunk: UploadChunk) -> Result<Outcome, Refusal> {
-        let mut upload = Upload::clone(
-            self.uploads.get(&id).filter(|upload| upload.prepared_at.is_none()).ok_or(Refusal::UploadIncomplete)?,
-        );
-        upload.digest = chunk.extend_digest(upload.digest);
-        match chunk {
-            UploadChunk::Remove(_) if !upload.delta.added.is_empty() => return Err(Refusal::UploadIncomplete),
-            UploadChunk::KeepOnly(_) if !upload.delta.is_empty() => return Err(Refusal::UploadIncomplete),
-            UploadChunk::KeepOnly(kept_ids) => {
-                let kept = upload.rules.patch_in_place(&RulePatch { add: RuleSet::default(), remove: kept_ids })?;
-                upload.delta.removed = std::mem::replace(&mut upload.rules, kept.removed);
+        let upload = self.tables.uploads.get_mut(&id).filter(|upload| upload.prepared_at.is_none());
+        let upload = Arc::make_mut(upload.ok_or(Refusal::UploadIncomplete)?);
+        let digest = chunk.extend_digest(upload.digest);
+        match (&mut upload.content, &mut upload.delta, chunk) {
+            (Content::Addresses(addresses), Delta::Addresses(delta), UploadChunk::EditAddresses(edit)) => {
+                *addresses = addresses.apply_delta(&edit);
+                // The digest proves at the commit that the chunks are the parts of one smallest delta.
+                delta.removed.extend(edit.removed);
+                delta.added.extend(edit.added);
             }
-            UploadChunk::Remove(remove) => {
-                let delta = upload.rules.patch_in_place(&RulePatch { add: RuleSet::default(), remove })?;
-                upload.delta.removed = add_rules(&upload.delta.removed, delta.removed)?;
+            (Content::Rules(rules), Delta::Rules(delta), chunk) => {
+                let (new_rules, new_delta) = edit_rules(rules.clone(), delta.clone(), chunk)?;
+                *rules = new_rules;
+                *delta = new_delta;
             }
-            UploadChunk::Add(added) => {
-                let has_only_added_rules = upload.rules.len() == upload.delta.added.len();
-                upload.rules = add_rules(&upload.rules, added.clone())?;
-                upload.delta.added =
-                    if has_only_added_rules { upload.rules.clone() } else { add_rules(&upload.delta.added, added)? };
-            }
+            _ => return Err(Refusal::UploadIncomplete),
         }
-        self.tables.uploads.insert(id, Arc::new(upload));
+        upload.digest = digest;
         self.accept()
     }
 
     pub(super) fn commit_upload(
         &mut self,
-        id: Id,
+        id: DependencyId,
         base: Revision,
         upload_id: UploadId,
         digest: [u8; 32],
         author: Option<&Author>,
     ) -> Result<Outcome, Refusal> {
         self.check_base(&id, base)?;
-        let upload = self.uploads.get(&upload_id).filter(|upload| upload.policy == id && upload.base == base);
-        let upload = upload.filter(|upload| upload.digest == digest).ok_or(Refusal::UploadIncomplete)?.clone();
-        self.check_replacement_quota(&id, upload.rules.len() as u64, author)?;
-        self.tables.uploads.remove(&upload_id);
+        let upload = self.uploads.get(&upload_id).filter(|upload| upload.id == id && upload.base == base);
+        let upload = upload.filter(|upload| upload.digest == digest).ok_or(Refusal::UploadIncomplete)?;
+        let item_count = upload.content.count_items() as u64;
+        match (&id, &upload.content) {
+            (DependencyId::Policy(id), Content::Rules(rules)) => {
+                self.check_replacement_quota::<RuleSet>(id, item_count, author)?;
+                // What the rules name may have been deleted during the upload.
+                self.check_proposal(&Proposal::of_rules(id, rules), author)?;
+            }
+            (DependencyId::Set(id), _) => self.check_replacement_quota::<AddressSet>(id, item_count, author)?,
+            _ => {}
+        }
+        let upload = Arc::unwrap_or_clone(self.tables.uploads.remove(&upload_id).expect("the upload was found"));
         self.effects.prepared_at = upload.prepared_at;
-        self.replace_rules(id, upload.rules.clone(), upload.delta.clone(), author)
+        match (id, upload.content, upload.delta) {
+            (DependencyId::Policy(id), Content::Rules(rules), Delta::Rules(delta)) => {
+                self.replace_rules(id, rules, delta, author)
+            }
+            (DependencyId::Set(id), Content::Addresses(addresses), Delta::Addresses(delta)) => {
+                self.replace_content(&id, addresses, delta, author)
+            }
+            _ => unreachable!("begin_upload gives an upload the kind of its id"),
+        }
     }
 
     pub(super) fn free_upload(&mut self, id: UploadId) -> Result<Outcome, Refusal> {
@@ -235,9 +336,30 @@ impl State {
         }
     }
 
-    fn check_base(&self, id: &Id, base: Revision) -> Result<(), Refusal> {
-        if self.get_policy_version(id) == base { Ok(()) } else { Err(Refusal::BaseMoved(id.clone())) }
+    fn check_base(&self, id: &DependencyId, base: Revision) -> Result<(), Refusal> {
+        if self.get_version(id) == base { Ok(()) } else { Err(Refusal::BaseMoved(id.clone())) }
     }
+}
+
+/// Returns `rules` and `delta` with `chunk` applied.
+fn edit_rules(mut rules: RuleSet, mut delta: RuleDelta, chunk: UploadChunk) -> Result<(RuleSet, RuleDelta), Refusal> {
+    match chunk {
+        UploadChunk::KeepOnly(kept_ids) if delta.is_empty() => {
+            let kept = rules.patch_in_place(&RulePatch { add: RuleSet::default(), remove: kept_ids })?;
+            delta.removed = std::mem::replace(&mut rules, kept.removed);
+        }
+        UploadChunk::Remove(remove) if delta.added.is_empty() => {
+            let removed = rules.patch_in_place(&RulePatch { add: RuleSet::default(), remove })?.removed;
+            delta.removed = add_rules(&delta.removed, removed)?;
+        }
+        UploadChunk::Add(added) => {
+            let has_only_added_rules = rules.len() == delta.added.len();
+            rules = add_rules(&rules, added.clone())?;
+            delta.added = if has_only_added_rules { rules.clone() } else { add_rules(&delta.added, added)? };
+        }
+        _ => return Err(Refusal::UploadIncomplete),
+    }
+    Ok((rules, delta))
 }
 
 fn add_rules(rules: &RuleSet, added: RuleSet) -> Result<RuleSet, RuleError> {

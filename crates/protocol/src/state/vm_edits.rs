@@ -1,5 +1,6 @@
 //! Partial and conditional writes of VMs. They are resolved when the entry is applied, so no stale read decides them.
 
+use epochwall_address_set::AddressSet;
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, MacAddress, NicIdentity, RuleSet, VmIdentity};
 use serde::{Deserialize, Serialize};
@@ -49,9 +50,10 @@ impl VmEdit {
     }
 }
 
-/// Puts all policies, then edits all VMs, or changes nothing.
+/// Puts all address sets and policies, then edits all VMs, or changes nothing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct BulkEdit {
+    pub address_sets: Vec<(Id, AddressSet)>,
     pub policies: Vec<(Id, RuleSet)>,
     /// Each VM with its edit and its first placement, as in [`BulkVm`].
     pub vms: Vec<(Id, VmEdit, Option<Id>)>,
@@ -89,7 +91,7 @@ impl State {
         }
         let resolve_vm = |(id, edit, host)| Ok(BulkVm { spec: self.resolve_edit(&id, edit)?, id, host });
         let vms = bulk.vms.into_iter().map(resolve_vm).collect::<Result<_, Refusal>>()?;
-        self.load_bulk(bulk.policies, vms, author)
+        self.load_bulk(bulk.address_sets, bulk.policies, vms, author)
     }
 
     fn resolve_edit(&self, id: &Id, edit: VmEdit) -> Result<VmSpec, Refusal> {

@@ -3,15 +3,24 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use epochwall_address_set::AddressSet;
 use epochwall_policy::{Id, MAX_POLICIES_PER_VM, RuleSet};
 
-use super::{State, Vm, VmSpec, get_policy_owner};
+use super::address_sets::check_address_count;
+use super::validation::Proposal;
+use super::{Detachment, State, Vm, VmSpec, get_policy_owner};
 use crate::command::{Author, BulkVm, Outcome, Refusal};
 use crate::{Revision, released};
 
 impl State {
     pub(super) fn put_vm(&mut self, id: Id, spec: VmSpec) -> Result<Outcome, Refusal> {
         self.check_spec(&id, &spec, |policy| self.policies.contains_key(policy))?;
+        self.check_proposal(&Proposal { vms: vec![(&id, &spec)], ..Proposal::default() }, None)?;
+        self.store_spec(id, spec)
+    }
+
+    /// The caller has checked `spec`.
+    fn store_spec(&mut self, id: Id, spec: VmSpec) -> Result<Outcome, Refusal> {
         let revision = self.revision;
         let vm = match self.vms.get(&id) {
             Some(old) if old.spec == spec => return Ok(Outcome { revision: old.spec_version, epoch: None }),
@@ -46,15 +55,17 @@ impl State {
 
     pub(super) fn load_bulk(
         &mut self,
+        sets: Vec<(Id, AddressSet)>,
         policies: Vec<(Id, RuleSet)>,
         vms: Vec<BulkVm>,
         author: Option<&Author>,
     ) -> Result<Outcome, Refusal> {
         let policy_ids = collect_distinct_ids(policies.iter().map(|(id, _)| id))?;
         collect_distinct_ids(vms.iter().map(|vm| &vm.id))?;
+        sets.iter().try_for_each(|(id, addresses)| check_address_count(id, addresses.len()))?;
         let checks_placements = self.feature_level > released::FEATURE_LEVEL;
         // The items that turn out to be no-ops depend on earlier changes.
-        let mut dependencies = Vec::new();
+        let mut prerequisites = Vec::new();
         for vm in &vms {
             self.check_spec(&vm.id, &vm.spec, |id| policy_ids.contains(id) || self.policies.contains_key(id))?;
             let Some(host) = &vm.host else { continue };
@@ -68,7 +79,7 @@ impl State {
             self.check_cordon(self.vms.get(&vm.id).map(Arc::as_ref), host)?;
             if let Some(old) = self.vms.get(&vm.id).filter(|_| checks_placements) {
                 match (old.get_placement(), old.get_open_migration()) {
-                    (Some(grant), _) => dependencies.extend([grant.epoch, grant.since]),
+                    (Some(grant), _) => prerequisites.extend([grant.epoch, grant.since]),
                     (None, Some(migration)) => {
                         return Err(Refusal::MigrationInProgress { vm: vm.id.clone(), epoch: migration.epoch });
                     }
@@ -77,8 +88,17 @@ impl State {
             }
         }
         let author = author.map(|author| Author { is_tenant: false, ..author.clone() });
+        let proposal = Proposal {
+            sets: collect_distinct_ids(sets.iter().map(|(id, _)| id))?,
+            policies: policies.iter().map(|(id, rules)| (id, rules)).collect(),
+            vms: vms.iter().map(|vm| (&vm.id, &vm.spec)).collect(),
+        };
+        self.check_proposal(&proposal, None)?;
+        for (id, addresses) in sets {
+            prerequisites.push(self.put_address_set(id, addresses, author.as_ref())?.revision);
+        }
         for (id, rules) in policies {
-            dependencies.push(self.put_policy(id, rules, author.as_ref())?.revision);
+            prerequisites.push(self.store_rules(id, rules, author.as_ref())?.revision);
         }
         for BulkVm { id, spec, host } in vms {
             // Storing a new VM once, with its grant, shortens the time for which a large load holds up renewals.
@@ -86,13 +106,12 @@ impl State {
                 self.move_vm(id, create_vm(spec, self.revision), self.require_host(host)?);
                 continue;
             }
-            dependencies.push(self.put_vm(id.clone(), spec)?.revision);
+            prerequisites.push(self.store_spec(id.clone(), spec)?.revision);
             if let Some(host) = host.filter(|_| self.vms[&id].latest_epoch == 0) {
                 self.place_vm(id, &host, 0)?;
             }
         }
-        dependencies.retain(|revision| self.unacknowledged.contains_key(revision));
-        self.effects.dependencies = dependencies;
+        self.effects.prerequisites.extend(prerequisites);
         self.accept()
     }
 
@@ -125,18 +144,20 @@ impl State {
         self.settle_grants(&mut vm);
         vm.modified = self.revision;
         let mut hosts: BTreeSet<_> = vm.grants.iter().map(|grant| grant.host).collect();
-        let old = self.tables.vms.get(&id);
-        self.indexes.update_vm_lists(&id, old.map(Arc::as_ref), &vm);
+        let old = self.tables.vms.get(&id).cloned();
+        if old.as_ref().is_none_or(|old| old.spec_version != vm.spec_version) {
+            self.collect_member_changes(old.as_ref().map(|old| &old.spec), &vm);
+            old.iter().for_each(|old| self.collect_detachments(&old.spec, &vm.spec));
+        }
+        self.indexes.update_vm_lists(&id, old.as_deref(), &vm);
         // Adding before removing keeps an unchanged host in its policies' sorted lists, which can hold the whole fleet.
         self.indexes.add_attachments(&vm);
         if let Some(old) = old {
-            self.indexes.remove_vm(&id, old);
+            self.indexes.remove_vm(&id, &old);
             if old.spec.tenant != vm.spec.tenant {
                 self.effects.tenant_vms.push((old.spec.tenant.clone(), id.clone()));
             }
             hosts.extend(old.grants.iter().map(|grant| grant.host));
-            let is_detached = |policy: &&Id| !vm.spec.list_policies().any(|other| other == *policy);
-            self.effects.detached_policies.extend(old.spec.list_policies().filter(is_detached).cloned());
         }
         self.effects.vm_write_count += 1;
         self.effects.tenant_vms.push((vm.spec.tenant.clone(), id.clone()));
@@ -146,6 +167,19 @@ impl State {
         } else {
             self.indexes.add_grants(&id, &vm);
             self.tables.vms.insert(id, Arc::new(vm));
+        }
+    }
+
+    fn collect_detachments(&mut self, old: &VmSpec, new: &VmSpec) {
+        // With another tenant, every policy that stays names other groups.
+        let has_new_tenant = old.tenant != new.tenant;
+        let is_detached = |policy: &&Id| has_new_tenant || !new.list_policies().any(|other| other == *policy);
+        let fleet_policies = self.tables.fleet.policies.iter().filter(|_| has_new_tenant);
+        for policy in old.list_policies().filter(is_detached).chain(fleet_policies) {
+            self.effects.detachments.push(Detachment::Policy(policy.clone()));
+            if !self.policies[policy].content.get_references().is_empty() {
+                self.effects.detachments.push(Detachment::Tenant(old.tenant.clone()));
+            }
         }
     }
 }

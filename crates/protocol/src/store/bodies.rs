@@ -1,26 +1,29 @@
-//! Answers the relays' fetches of rule bodies. Any store node does, so that they spare the leader.
+//! Answers the relays' fetches of bodies. Any store node does, so that they spare the leader.
 
 use std::sync::Arc;
 
-use epochwall_policy::RuleSet;
+use epochwall_address_set::AddressSet;
 
 use super::Replica;
 use super::views::build_body_key;
 use crate::Revision;
 use crate::messages::{Body, BodyKey, RelayToAgent, StoreToRelay};
-use crate::state::Policy;
+use crate::state::{Collection, Content, DependencyId, Policy, Versioned};
 
-/// A fetch with a reference to its data. Building the answer takes time in proportion to the policy, and needs no lock.
+/// A fetch with a reference to its data. Building the answer takes time in proportion to the content, and needs no lock.
 #[derive(Clone, Debug)]
 pub struct BodyJob {
     key: BodyKey,
     source: Option<BodySource>,
+    /// The current version answers for one that is no longer retained.
+    may_substitute: bool,
 }
 
 #[derive(Clone, Debug)]
 enum BodySource {
-    Policy { policy: Arc<Policy>, may_substitute: bool },
-    Upload(RuleSet),
+    Policy(Arc<Policy>),
+    Addresses(Arc<Versioned<AddressSet>>),
+    Upload(Content),
 }
 
 impl BodyJob {
@@ -28,42 +31,43 @@ impl BodyJob {
     pub(super) fn new(replica: &Replica, key: &BodyKey) -> Option<Self> {
         let state = &replica.state;
         // The token is compared as one number, so that the time taken reveals nothing of it.
-        let expected_token = build_body_key(state, &key.policy, key.revision).token;
+        let expected_token = build_body_key(state, &key.id, key.revision).token;
         let is_authentic =
             state.leases.has_secret() && u128::from_le_bytes(key.token) == u128::from_le_bytes(expected_token);
         if !is_authentic {
-            return Some(Self { key: key.clone(), source: None });
+            return Some(Self { key: key.clone(), source: None, may_substitute: false });
         }
         if key.revision > state.revision {
             return None;
         }
-        // A policy that changes faster than it can be fetched must not starve a host, but an old key must not read it.
+        // A dependency that changes faster than it can be fetched must not starve a host, but an old key must not read it.
         let may_substitute = key.revision > replica.effects.get_start_revision();
-        let find_policy =
-            || Some(BodySource::Policy { policy: state.policies.get(&key.policy)?.clone(), may_substitute });
-        let source = state.find_prepared_rules(&key.policy, key.revision).map(BodySource::Upload).or_else(find_policy);
-        Some(Self { key: key.clone(), source })
+        let find_record = || match &key.id {
+            DependencyId::Policy(id) => state.policies.get(id).cloned().map(BodySource::Policy),
+            id => state.find_addresses(id).map(BodySource::Addresses),
+        };
+        let source = state.find_prepared_content(&key.id, key.revision).map(BodySource::Upload).or_else(find_record);
+        Some(Self { key: key.clone(), source, may_substitute })
     }
 
     pub fn build_message(self) -> StoreToRelay {
-        let rules = self.source.and_then(|source| source.read_rules(&self.key));
-        let is_found = rules.is_some();
-        let body = RelayToAgent::Body(Body { key: self.key.clone(), rules });
+        let content = self.source.as_ref().and_then(|source| match source {
+            BodySource::Policy(policy) => self.read_content(policy),
+            BodySource::Addresses(addresses) => self.read_content(addresses),
+            BodySource::Upload(content) => Some((self.key.revision, content.clone())),
+        });
+        let is_found = content.is_some();
+        let body = RelayToAgent::Body(Body { key: self.key.clone(), rules: content });
         let message = postcard::to_stdvec(&body).expect("a body has no unserializable field").into();
         StoreToRelay::Body { key: self.key, is_found, message }
     }
-}
 
-impl BodySource {
-    fn read_rules(self, key: &BodyKey) -> Option<(Revision, RuleSet)> {
-        let revision = key.revision;
-        match self {
-            Self::Upload(rules) => Some((revision, rules)),
-            Self::Policy { policy, may_substitute } => match policy.reconstruct_rules(&key.policy, revision).ok() {
-                Some(rules) => Some((revision, rules)),
-                None => (may_substitute && policy.get_version() > revision)
-                    .then(|| (policy.get_version(), policy.rules.clone())),
-            },
+    fn read_content<C: Collection>(&self, record: &Versioned<C>) -> Option<(Revision, Content)> {
+        let revision = self.key.revision;
+        match record.find_content(revision) {
+            Some(content) => Some((revision, content.into_content())),
+            None => (self.may_substitute && record.get_version() > revision)
+                .then(|| (record.get_version(), record.content.clone().into_content())),
         }
     }
 }

@@ -3,21 +3,19 @@
 //! A host's effects form a chain: each names the revision of the one before. A host that has received the last one is
 //! current, whatever the log's revision. Where a chain is incomplete, the host needs its whole state.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use epochwall_policy::Id;
-
-use super::views::{announce_policy, build_body_key, build_rule_changes};
-use crate::messages::{ChainedEffect, Effect, EffectKind, PolicySource, RuleChanges};
-use crate::state::{Effects, State};
+use super::audiences::derive_effects;
+use crate::messages::{ChainedEffect, ContentSource, Effect, EffectKind};
+use crate::state::{Difference, Effects, State};
 use crate::{HostIndex, Revision};
 
 /// The default size. It holds several seconds at 10,000 changes per second, and so outlasts an election.
 pub const EFFECT_LOG_LIMIT_BYTES: usize = 64 << 20;
 /// A host that lacks more effects than this gets its whole state instead.
 const CHAIN_LENGTH_LIMIT: usize = 256;
-/// The approximate memory of one VM's view or one policy's announcement.
+/// The approximate memory of one VM's view or one announcement.
 const ITEM_BYTES: usize = 256;
 
 /// One effect, and the hosts that it is for.
@@ -28,11 +26,13 @@ pub struct AddressedEffect {
     pub hosts: Vec<(HostIndex, Revision)>,
 }
 
-/// The effects of one entry. Each host is in one of them at most, and they are in host order.
+/// The effects of one entry. Each host is in one of them at most.
 #[derive(Clone, Debug)]
 pub struct EntryEffects {
     pub revision: Revision,
     pub effects: Vec<AddressedEffect>,
+    /// The position of each host's effect, sorted by host. Empty if there is one effect.
+    positions: Vec<(HostIndex, u32)>,
     size_bytes: usize,
 }
 
@@ -75,7 +75,12 @@ impl EffectLog {
         if effects.is_empty() {
             return;
         }
-        let size_bytes = effects.iter().map(estimate_size_bytes).sum();
+        let mut positions = Vec::new();
+        for (position, addressed) in (0..).zip(&effects).filter(|_| effects.len() > 1) {
+            positions.extend(addressed.hosts.iter().map(|&(host, _)| (host, position)));
+        }
+        positions.sort();
+        let size_bytes = effects.iter().map(estimate_size_bytes).sum::<usize>() + size_of_val(&positions[..]);
         while self.size_bytes + size_bytes > self.limit_bytes
             && let Some(oldest) = self.entries.pop_front()
         {
@@ -83,7 +88,7 @@ impl EffectLog {
             self.start_revision = oldest.revision;
         }
         self.size_bytes += size_bytes;
-        self.entries.push_back(EntryEffects { revision, effects, size_bytes });
+        self.entries.push_back(EntryEffects { revision, effects, positions, size_bytes });
     }
 
     pub fn get_last_revision(&self, host: HostIndex) -> Revision {
@@ -119,62 +124,22 @@ impl EntryEffects {
     }
 
     fn find_effect(&self, host: HostIndex) -> Option<ChainedEffect> {
-        let index = self.effects.partition_point(|addressed| addressed.hosts[0].0 <= host).checked_sub(1)?;
-        let AddressedEffect { effect, hosts } = &self.effects[index];
+        let index = self.positions.binary_search_by_key(&host, |&(other, _)| other);
+        let AddressedEffect { effect, hosts } =
+            &self.effects[index.map_or(0, |index| self.positions[index].1 as usize)];
         let (_, previous) = hosts[hosts.binary_search_by_key(&host, |&(other, _)| other).ok()?];
         Some(ChainedEffect { previous, effect: effect.clone() })
     }
 }
 
-/// Returns each effect of the current entry with its sorted hosts. An edit of one policy is one effect, however wide.
-fn derive_effects(state: &State, changed: &Effects) -> Vec<(EffectKind, Vec<HostIndex>)> {
-    // A session that this entry opened gets its whole state.
-    let is_addressed = |host: &HostIndex| state.get_session_id(*host).is_some_and(|session| session < state.revision);
-    if changed.has_new_witnesses {
-        let hosts = (0..state.hosts.len() as HostIndex).filter(is_addressed).collect();
-        return vec![(EffectKind::Witnesses(state.leases.get_witness_view()), hosts)];
-    }
-    if let Some(preparation) = &changed.preparation {
-        let keys = preparation.bodies.iter().map(|(policy, revision)| build_body_key(state, policy, *revision));
-        let hosts = preparation.hosts.iter().copied().filter(is_addressed).collect();
-        return vec![(EffectKind::Prepare(keys.collect()), hosts)];
-    }
-    if let ([policy], []) = (&changed.policies[..], &changed.vms[..]) {
-        let hosts: Vec<_> = state.list_policy_hosts(policy.as_str()).filter(is_addressed).collect();
-        if hosts.is_empty() {
-            return Vec::new();
-        }
-        let mut announcement = announce_policy(state, policy);
-        if let Some(key) = changed.prepared_at {
-            announcement.source = PolicySource::Prepared(key);
-        }
-        let changes = RuleChanges { policies: vec![announcement], ..RuleChanges::default() };
-        return vec![(EffectKind::Rules(changes), hosts)];
-    }
-    let mut items: BTreeMap<HostIndex, (Vec<&Id>, Vec<&Id>)> = BTreeMap::new();
-    for (host, vm) in changed.vms.iter().filter(|(host, _)| is_addressed(host)) {
-        items.entry(*host).or_default().0.push(vm);
-    }
-    for policy in &changed.policies {
-        for host in state.list_policy_hosts(policy.as_str()).filter(is_addressed) {
-            items.entry(host).or_default().1.push(policy);
-        }
-    }
-    let build_effect = |(host, (mut vms, policies)): (HostIndex, (Vec<&Id>, Vec<&Id>))| {
-        vms.sort_unstable();
-        vms.dedup();
-        (EffectKind::Rules(build_rule_changes(state, host, vms, policies)), vec![host])
-    };
-    items.into_iter().map(build_effect).collect()
-}
-
 fn estimate_size_bytes(AddressedEffect { effect, hosts }: &AddressedEffect) -> usize {
     let mut size_bytes = ITEM_BYTES + size_of_val(&hosts[..]);
     if let EffectKind::Rules(changes) = &effect.kind {
-        size_bytes += ITEM_BYTES * (changes.vms.len() + changes.policies.len());
-        for policy in &changes.policies {
-            if let PolicySource::Edit(edit) = &policy.source {
-                size_bytes += edit.get_size_bytes();
+        size_bytes += ITEM_BYTES * (changes.vms.len() + changes.dependencies.len());
+        size_bytes += changes.references.iter().map(|(_, references)| size_of_val(&references[..])).sum::<usize>();
+        for announcement in &changes.dependencies {
+            if let ContentSource::Edit(edit) = &announcement.source {
+                size_bytes += edit.delta.get_size_bytes();
             }
         }
     }

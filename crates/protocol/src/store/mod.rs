@@ -1,6 +1,7 @@
 //! A store node above Raft: it applies the log, derives the hosts' effects, serves relays and witnesses, and runs the
 //! [leader](crate::leader) while it is elected.
 
+mod audiences;
 mod bodies;
 mod effect_log;
 mod relay_links;

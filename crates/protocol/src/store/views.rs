@@ -1,14 +1,15 @@
 //! Builds what a host is told of the replicated state.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use epochwall_policy::Id;
+use epochwall_policy::{Id, Reference};
 
 use crate::messages::{
-    BodyKey, Effect, EffectKind, GrantView, HostState, Peer, PolicyAnnouncement, PolicySource, RuleChanges,
-    SessionOffer, VmView,
+    Announcement, BodyKey, ContentSource, Effect, EffectKind, GrantView, HostState, Peer, RuleChanges, SessionOffer,
+    VmView,
 };
-use crate::state::{Grant, State, Tables, Vm};
+use crate::state::{Collection, DependencyId, Difference, Edit, Grant, State, Tables, Versioned, Vm};
 use crate::{HostIndex, Revision};
 
 /// Returns the host's whole view at the current revision, or `None` until the cluster has its secret.
@@ -22,57 +23,74 @@ pub fn build_host_state(state: &State, host: HostIndex) -> Option<Effect> {
         None => None,
     };
     let vms = state.get_host_vms(host).iter().filter(|_| session.is_some());
-    let rules = build_rule_changes(state, host, vms, []);
+    let rules = build_rule_changes(state, host, vms, RuleChanges::default());
     let kind = EffectKind::Host(Box::new(HostState { session, rules, lineage: state.lineage.copy_eras() }));
     Some(Effect { history: state.history, era: state.lineage.get_era(), revision: state.revision, kind })
 }
 
-/// Describes `vms` as `host` sees them, with their policies and `policies`.
+/// Adds `vms` to `changes` as `host` sees them, with every dependency that `changes` does not announce yet.
 pub fn build_rule_changes<'a>(
     state: &'a State,
     host: HostIndex,
     vms: impl IntoIterator<Item = &'a Id>,
-    policies: impl IntoIterator<Item = &'a Id>,
+    mut changes: RuleChanges,
 ) -> RuleChanges {
-    let mut changes = RuleChanges::default();
-    let mut policies: BTreeSet<_> = policies.into_iter().collect();
+    let mut policies = BTreeSet::new();
     for id in vms {
         match state.vms.get(id).filter(|vm| vm.grants.iter().any(|grant| grant.host == host)) {
             Some(vm) => {
-                policies.extend(vm.spec.list_policies());
+                let ids = state.fleet.policies.iter().chain(vm.spec.list_policies());
+                policies.extend(ids.map(|policy| (policy, &vm.spec.tenant)));
                 changes.vms.push((id.clone(), build_vm_view(state, host, vm)));
             }
             None => changes.removed_vms.push(id.clone()),
         }
     }
-    changes.policies = policies.into_iter().map(|id| announce_policy(state, id)).collect();
+    if !changes.vms.is_empty() && state.fleet.version > 0 {
+        changes.fleet = Some(state.fleet.clone());
+    }
+    let mut dependencies = BTreeSet::new();
+    for (policy, tenant) in policies {
+        let references = list_references(state, policy);
+        dependencies.extend(references.iter().map(|reference| DependencyId::resolve(reference, tenant)));
+        if dependencies.insert(DependencyId::Policy(policy.clone())) && !references.is_empty() {
+            changes.references.push((policy.clone(), references));
+        }
+    }
+    changes.dependencies.iter().for_each(|announcement| _ = dependencies.remove(&announcement.body.id));
+    changes.dependencies.extend(dependencies.into_iter().map(|id| announce_dependency(state, id)));
     changes
 }
 
-/// Announces the current version of an existing policy, with its edit if the current entry made it.
-pub fn announce_policy(tables: &Tables, id: &Id) -> PolicyAnnouncement {
-    let policy = &tables.policies[id];
-    let version = policy.get_version();
-    let edit = (version == tables.revision).then(|| policy.history.last()?.edit.clone()).flatten();
-    // A larger edit needs a build anyway, so it stays out of the chain of effects, where it would delay other changes.
-    let edit = edit.filter(|edit| edit.delta.is_patchable());
-    PolicyAnnouncement {
-        body: build_body_key(tables, id, version),
-        source: edit.map_or(PolicySource::Body, PolicySource::Edit),
-    }
+pub fn list_references(tables: &Tables, policy: &Id) -> Vec<Reference> {
+    tables.policies[policy].content.get_references().iter().map(|(_, reference)| reference.clone()).collect()
 }
 
-pub fn build_body_key(tables: &Tables, policy: &Id, revision: Revision) -> BodyKey {
+/// Announces the current version of an existing dependency, with its edit if the current entry made it.
+pub fn announce_dependency(tables: &Tables, id: DependencyId) -> Announcement {
+    let (version, source) = match &id {
+        DependencyId::Policy(id) => select_source(tables, &tables.policies[id]),
+        id => select_source(tables, &tables.find_addresses(id).expect("a reference names an existing dependency")),
+    };
+    Announcement { body: build_body_key(tables, &id, version), source }
+}
+
+fn select_source<C: Collection>(tables: &Tables, record: &Versioned<C>) -> (Revision, ContentSource) {
+    let version = record.get_version();
+    let edit = (version == tables.revision).then(|| record.get_last_edit()).flatten();
+    // A larger edit needs a build anyway, so it stays out of the chain of effects, where it would delay other changes.
+    let edit = edit.filter(|edit| edit.delta.is_patchable());
+    let edit = edit.map(|edit| Arc::new(Edit { base: edit.base, version, delta: C::wrap_delta(edit.delta.clone()) }));
+    (version, edit.map_or(ContentSource::Body, ContentSource::Edit))
+}
+
+pub fn build_body_key(tables: &Tables, id: &DependencyId, revision: Revision) -> BodyKey {
     // Relays cache bodies by their keys, and a later era may reuse the revision of a lost entry.
-    let position = [tables.history, tables.lineage.find_era(revision), revision].map(u64::to_le_bytes);
-    let message = [position.as_flattened(), policy.as_str().as_bytes()].concat();
+    let fields = (tables.history, tables.lineage.find_era(revision), revision, id);
+    let message = postcard::to_extend(&fields, Vec::with_capacity(64)).expect("a key has no unserializable field");
     // Installing the secret ends every chain, so no host receives a key from before it.
     let digest = tables.leases.compute_keyed_digest("body", &message).unwrap_or_default();
-    BodyKey {
-        policy: policy.clone(),
-        revision,
-        token: *digest.first_chunk().expect("a token is shorter than a digest"),
-    }
+    BodyKey { id: id.clone(), revision, token: *digest.first_chunk().expect("a token is shorter than a digest") }
 }
 
 fn build_vm_view(tables: &Tables, host: HostIndex, vm: &Vm) -> VmView {
@@ -85,7 +103,9 @@ fn build_vm_view(tables: &Tables, host: HostIndex, vm: &Vm) -> VmView {
     VmView {
         modified: vm.modified,
         spec_version: vm.spec_version,
+        tenant: vm.spec.tenant.clone(),
         policies: vm.spec.list_policies().cloned().collect(),
+        operator_policy_count: vm.spec.operator_policies.len(),
         identity: vm.spec.identity.clone(),
         grants: vm.grants.iter().map(build_grant_view).collect(),
     }

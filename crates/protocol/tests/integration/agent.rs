@@ -115,7 +115,7 @@ fn edit_that_fits_neither_is_not_reported_until_the_policy_is_fetched_and_indexe
 fn rules_include_the_edits_before_a_replacement_that_is_being_fetched() {
     let mut fixture = AgentFixture::open_gate();
     fixture.edit_policy(&[], &[2]);
-    fixture.announce_version(POLICY, PolicySource::Body);
+    fixture.announce_version(POLICY, ContentSource::Body);
     assert_eq!(fixture.get_priorities(), Some(vec![1, 2]));
 }
 
@@ -143,7 +143,7 @@ fn large_builds_of_one_tenant_delay_no_attachment_or_new_vm_of_another() {
         fixture.supply_rules(&[1]);
     }
     for policy in heavy_policies {
-        fixture.announce_version(policy, PolicySource::Body);
+        fixture.announce_version(policy, ContentSource::Body);
         fixture.answer_fetch(fixture.revision, &Vec::from_iter(1..=30_000));
     }
     assert!(!std::mem::take(&mut fixture.builds).is_empty(), "the heavy tenant makes progress");
@@ -198,7 +198,7 @@ fn report_excludes_exactly_the_changes_of_a_vm_that_lacks_an_index() {
     fixture.supply_rules(&[7]);
     fixture.place_vm("other-vm", &["other.web"]);
     fixture.supply_rules(&[1]);
-    fixture.announce_version("acme.large", PolicySource::Body);
+    fixture.announce_version("acme.large", ContentSource::Body);
     let unrelated_edit = fixture.append_edit("other.web", &[], &[2]);
     fixture.send_effect(unrelated_edit);
     fixture.edit_policy(&[], &[2]);
@@ -215,7 +215,7 @@ fn report_joins_many_lagging_ranges_without_dropping_a_change() {
     let mut fixture = AgentFixture::open_gate();
     let mut revisions = Vec::new();
     for _ in 0..100 {
-        fixture.announce_version(POLICY, PolicySource::Body);
+        fixture.announce_version(POLICY, ContentSource::Body);
         revisions.push(fixture.revision);
         fixture.send_changes(RuleChanges::default());
     }
@@ -236,7 +236,7 @@ fn routine_update_is_answered_on_its_own_link_and_news_on_every_link() {
     let edit = fixture.append_edit(POLICY, &[], &[2]);
     fixture.receive(1, RelayToAgent::Update(vec![edit]));
     assert_eq!(take_reports(&mut fixture), [(1, 1, 0)].into());
-    fixture.announce_version(POLICY, PolicySource::Body);
+    fixture.announce_version(POLICY, ContentSource::Body);
     assert_eq!(take_reports(&mut fixture), [(0, 3, 1), (1, 1, 1)].into());
 }
 

@@ -8,7 +8,7 @@ use epochwall_policy::{Id, RuleDelta, RuleSet};
 use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, RuleIndex};
 use epochwall_protocol::lease::{LeaseCommand, LeaseTable, Member, SetKind, Witness, WitnessFeed, WitnessToStore};
 use epochwall_protocol::messages::*;
-use epochwall_protocol::state::{GrantState, PolicyEdit};
+use epochwall_protocol::state::{Content, Delta, DependencyId, Edit, GrantState};
 use epochwall_protocol::{LinkId, Revision, Time};
 
 use crate::fixture::*;
@@ -63,7 +63,7 @@ pub fn create_witness() -> (LeaseTable, Witness) {
 }
 
 pub fn create_key(policy: &str, revision: Revision) -> BodyKey {
-    BodyKey { policy: parse_id(policy), revision, token: [7; 16] }
+    BodyKey { id: DependencyId::Policy(parse_id(policy)), revision, token: [7; 16] }
 }
 
 pub struct AgentFixture {
@@ -177,13 +177,21 @@ impl AgentFixture {
         let revision = self.revision + 1;
         let announce_policy = |policy: &&str| {
             let version = *self.versions.entry(parse_id(policy)).or_insert(revision);
-            PolicyAnnouncement { body: create_key(policy, version), source: PolicySource::Body }
+            Announcement { body: create_key(policy, version), source: ContentSource::Body }
         };
         let announcements = policies.iter().map(announce_policy).collect();
         let grants = vec![GrantView { epoch: 8, state: GrantState::Active, peer: None }];
         let (policies, identity) = (policies.iter().copied().map(parse_id).collect(), Default::default());
-        let view = VmView { modified: revision, spec_version: revision, policies, identity, grants };
-        RuleChanges { vms: vec![(parse_id(vm), view)], removed_vms: Vec::new(), policies: announcements }
+        let view = VmView {
+            modified: revision,
+            spec_version: revision,
+            tenant: parse_id("acme"),
+            policies,
+            operator_policy_count: 0,
+            identity,
+            grants,
+        };
+        RuleChanges { vms: vec![(parse_id(vm), view)], dependencies: announcements, ..RuleChanges::default() }
     }
 
     /// Adds the VM, or replaces its policies.
@@ -192,22 +200,25 @@ impl AgentFixture {
         self.send_changes(changes);
     }
 
-    pub fn append_version(&mut self, policy: &str, source: PolicySource) -> ChainedEffect {
+    pub fn append_version(&mut self, policy: &str, source: ContentSource) -> ChainedEffect {
         self.versions.insert(parse_id(policy), self.revision + 1);
-        let policies = vec![PolicyAnnouncement { body: create_key(policy, self.revision + 1), source }];
-        self.append_effect(EffectKind::Rules(RuleChanges { policies, ..RuleChanges::default() }))
+        let dependencies = vec![Announcement { body: create_key(policy, self.revision + 1), source }];
+        self.append_effect(EffectKind::Rules(RuleChanges { dependencies, ..RuleChanges::default() }))
     }
 
-    pub fn announce_version(&mut self, policy: &str, source: PolicySource) {
+    pub fn announce_version(&mut self, policy: &str, source: ContentSource) {
         let effect = self.append_version(policy, source);
         self.send_effect(effect);
     }
 
     pub fn append_edit(&mut self, policy: &str, removed: &[u32], added: &[u32]) -> ChainedEffect {
         let [removed, added] = [removed, added].map(|priorities| build_rules(priorities.iter().copied()));
-        let edit =
-            PolicyEdit { base: self.versions[policy], version: self.revision + 1, delta: RuleDelta { removed, added } };
-        self.append_version(policy, PolicySource::Edit(Arc::new(edit)))
+        let edit = Edit {
+            base: self.versions[policy],
+            version: self.revision + 1,
+            delta: Delta::Rules(RuleDelta { removed, added }),
+        };
+        self.append_version(policy, ContentSource::Edit(Arc::new(edit)))
     }
 
     /// Edits [`POLICY`].
@@ -225,7 +236,7 @@ impl AgentFixture {
     #[track_caller]
     pub fn answer_fetch(&mut self, revision: Revision, priorities: &[u32]) {
         let ((link, key), rules) = (self.take_only_fetch(), build_rules(priorities.iter().copied()));
-        self.receive(link, RelayToAgent::Body(Body { key, rules: Some((revision, rules)) }));
+        self.receive(link, RelayToAgent::Body(Body { key, rules: Some((revision, Content::Rules(rules))) }));
     }
 
     #[track_caller]

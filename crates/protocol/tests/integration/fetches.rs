@@ -2,6 +2,7 @@
 
 use epochwall_protocol::Revision;
 use epochwall_protocol::messages::*;
+use epochwall_protocol::state::Content;
 use epochwall_protocol::timing::PREPARATION_TIMEOUT;
 
 use crate::agent_fixture::*;
@@ -9,7 +10,7 @@ use crate::agent_fixture::*;
 /// The gate is open at version 10, and version 11 is being fetched on link 0.
 fn start_fetch() -> AgentFixture {
     let mut fixture = AgentFixture::open_gate();
-    fixture.announce_version(POLICY, PolicySource::Body);
+    fixture.announce_version(POLICY, ContentSource::Body);
     assert_eq!(fixture.take_only_fetch(), (0, create_key(POLICY, 11)));
     fixture
 }
@@ -60,7 +61,7 @@ fn refused_fetch_is_repeated_after_a_delay_or_at_once_for_a_newer_version() {
     assert_eq!(fixture.fetches, []);
     fixture.run_for(50);
     assert_eq!(fixture.take_only_fetch().1.revision, 11);
-    fixture.announce_version(POLICY, PolicySource::Body);
+    fixture.announce_version(POLICY, ContentSource::Body);
     refuse_fetch(&mut fixture, 11);
     fixture.supply_rules(&[2]);
     assert_eq!(fixture.get_gate("vm"), Some((12, vec![2])));
@@ -69,7 +70,7 @@ fn refused_fetch_is_repeated_after_a_delay_or_at_once_for_a_newer_version() {
 #[test]
 fn later_body_than_the_fetched_one_decides_no_packet_until_it_is_announced() {
     let mut fixture = AgentFixture::open_gate();
-    fixture.announce_version(POLICY, PolicySource::Body);
+    fixture.announce_version(POLICY, ContentSource::Body);
     fixture.answer_fetch(12, &[2, 3]);
     fixture.finish_build(&[2, 3]);
     assert_eq!((fixture.get_gate("vm"), fixture.agent.get_applied_revision()), (Some((10, vec![1])), 10));
@@ -82,7 +83,7 @@ fn later_body_than_the_fetched_one_decides_no_packet_until_it_is_announced() {
 fn body_that_was_not_fetched_is_ignored() {
     let mut fixture = start_fetch();
     let key = BodyKey { token: [8; 16], ..create_key(POLICY, 11) };
-    fixture.receive(0, RelayToAgent::Body(Body { key, rules: Some((11, Default::default())) }));
+    fixture.receive(0, RelayToAgent::Body(Body { key, rules: Some((11, Content::Rules(Default::default()))) }));
     assert!(fixture.builds.is_empty());
 }
 
@@ -93,7 +94,7 @@ fn prepared_body_is_reported_once_indexed_and_enforced_by_its_commit_alone() {
     assert_eq!(fixture.get_report().preparing, [11]);
     fixture.finish_build(&[2]);
     assert_eq!((fixture.get_gate("vm"), fixture.get_report().preparing.len()), (Some((10, vec![1])), 0));
-    fixture.announce_version(POLICY, PolicySource::Prepared(11));
+    fixture.announce_version(POLICY, ContentSource::Prepared(11));
     assert_eq!((fixture.get_gate("vm"), fixture.agent.get_applied_revision()), (Some((12, vec![2])), 12));
     assert!(fixture.fetches.is_empty() && fixture.builds.is_empty());
 }
@@ -118,7 +119,7 @@ fn host_that_missed_or_could_not_fetch_a_preparation_builds_after_the_commit() {
     substituted.answer_fetch(12, &[3]);
     for mut fixture in [AgentFixture::open_gate(), refused, substituted] {
         assert!(fixture.get_report().preparing.is_empty() && fixture.builds.is_empty());
-        fixture.announce_version(POLICY, PolicySource::Prepared(11));
+        fixture.announce_version(POLICY, ContentSource::Prepared(11));
         fixture.supply_rules(&[2]);
         assert_eq!(fixture.get_gate("vm"), Some((fixture.revision, vec![2])));
     }
@@ -138,7 +139,7 @@ fn stalled_fetch_of_a_prepared_body_moves_quickly_once_a_gate_waits_for_it() {
     let mut fixture = start_preparation();
     fixture.fetches.clear();
     fixture.silent_links.insert(0);
-    fixture.announce_version(POLICY, PolicySource::Prepared(11));
+    fixture.announce_version(POLICY, ContentSource::Prepared(11));
     fixture.run_for(130);
     assert_eq!(fixture.fetches, [(1, create_key(POLICY, 11))]);
     fixture.answer_fetch(11, &[2]);

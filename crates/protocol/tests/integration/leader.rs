@@ -4,6 +4,7 @@ use epochwall_protocol::Revision;
 use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::{Condition, LastHop};
 use epochwall_protocol::messages::*;
+use epochwall_protocol::state::{DependencyId, Dependent};
 
 use crate::fixture::*;
 use crate::leader_fixture::*;
@@ -205,8 +206,10 @@ fn change_waits_for_the_host_of_an_earlier_detachment_until_its_session_ends() {
 /// Host 0 is asked to index `acme.db`, and watch 0 waits for that.
 fn start_preparation() -> (LeaderFixture, Revision) {
     let mut fixture = LeaderFixture::new();
-    let revision =
-        fixture.commit(Command::PrepareAttachment { vm: parse_id("vm"), policies: vec![parse_id("acme.db")] });
+    let revision = fixture.commit(Command::PrepareAttachment {
+        dependent: Dependent::Vm(parse_id("vm")),
+        dependencies: vec![DependencyId::Policy(parse_id("acme.db"))],
+    });
     fixture.watch(0, Condition::Prepared(revision));
     (fixture, revision)
 }

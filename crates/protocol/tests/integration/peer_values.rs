@@ -4,14 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_address_set::{AddressDelta, AddressSet};
+use epochwall_policy::Reference;
 use epochwall_policy::{Id, RuleDelta};
 use epochwall_protocol::Time;
 use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, RuleIndex};
 use epochwall_protocol::messages::{
-    AgentToRelay, Body, BodyKey, ChainedEffect, Effect, EffectKind, GrantView, Handoff, HostState, Peer,
-    PolicyAnnouncement, PolicySource, RelayToAgent, RuleChanges, SessionOffer, VmView,
+    AgentToRelay, Announcement, Body, BodyKey, ChainedEffect, ContentSource, Effect, EffectKind, GrantView, Handoff,
+    HostState, Peer, RelayToAgent, RuleChanges, SessionOffer, VmView,
 };
-use epochwall_protocol::state::{GrantState, PolicyEdit};
+use epochwall_protocol::state::{Content, Delta, DependencyId, Edit, FleetPolicies, GrantState};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -105,33 +107,55 @@ impl Generator {
         let view = VmView {
             modified: self.pick_number(),
             spec_version: self.pick_number(),
+            tenant: self.pick_id(),
             policies: self.generate_list(Self::pick_id),
+            operator_policy_count: self.pick_number() as usize,
             identity: Default::default(),
             grants: self.generate_list(Self::generate_grant),
         };
         (self.pick_id(), view)
     }
 
-    fn generate_edit(&mut self) -> Arc<PolicyEdit> {
+    fn generate_edit(&mut self) -> Arc<Edit<Delta>> {
         let [removed, added] = [(); 2].map(|()| build_rules(0..self.0.random_range(0..2)));
-        Arc::new(PolicyEdit {
+        Arc::new(Edit {
             base: self.pick_number(),
             version: self.pick_number(),
-            delta: RuleDelta { removed, added },
+            delta: if self.0.random_bool(0.8) {
+                Delta::Rules(RuleDelta { removed, added })
+            } else {
+                Delta::Addresses(AddressDelta::default())
+            },
         })
     }
 
-    fn generate_key(&mut self) -> BodyKey {
-        BodyKey { policy: self.pick_id(), revision: self.pick_number(), token: [0; 16] }
+    fn generate_reference(&mut self) -> Reference {
+        if self.0.random() { Reference::Set(self.pick_id()) } else { Reference::Group(self.pick_id()) }
     }
 
-    fn generate_policy(&mut self) -> PolicyAnnouncement {
-        let source = match self.0.random_range(0..3) {
-            0 => PolicySource::Body,
-            1 => PolicySource::Edit(self.generate_edit()),
-            _ => PolicySource::Prepared(self.pick_number()),
+    fn generate_references(&mut self) -> Vec<(Id, Vec<Reference>)> {
+        self.generate_list(|generator| (generator.pick_id(), generator.generate_list(Self::generate_reference)))
+    }
+
+    fn generate_fleet(&mut self) -> FleetPolicies {
+        FleetPolicies { version: self.pick_number(), policies: self.generate_list(Self::pick_id) }
+    }
+
+    fn generate_key(&mut self) -> BodyKey {
+        let id = match self.0.random_bool(0.8) {
+            true => DependencyId::Policy(self.pick_id()),
+            false => DependencyId::resolve(&self.generate_reference(), &self.pick_id()),
         };
-        PolicyAnnouncement { body: self.generate_key(), source }
+        BodyKey { id, revision: self.pick_number(), token: [0; 16] }
+    }
+
+    fn generate_policy(&mut self) -> Announcement {
+        let source = match self.0.random_range(0..3) {
+            0 => ContentSource::Body,
+            1 => ContentSource::Edit(self.generate_edit()),
+            _ => ContentSource::Prepared(self.pick_number()),
+        };
+        Announcement { body: self.generate_key(), source }
     }
 
     fn generate_effect(&mut self) -> EffectKind {
@@ -141,7 +165,9 @@ impl Generator {
         EffectKind::Rules(RuleChanges {
             vms: self.generate_list(Self::generate_view),
             removed_vms: self.0.random_bool(0.1).then(|| self.pick_id()).into_iter().collect(),
-            policies: self.generate_list(Self::generate_policy),
+            fleet: self.0.random_bool(0.05).then(|| self.generate_fleet()),
+            references: if self.0.random_bool(0.1) { self.generate_references() } else { Vec::new() },
+            dependencies: self.generate_list(Self::generate_policy),
         })
     }
 }
@@ -153,7 +179,12 @@ fn perform_actions(agent: &mut Agent<EmptyIndex>, tables: &mut BTreeSet<Id>) -> 
         match action {
             AgentAction::BuildIndex { build, .. } => agent.handle_index_built(build, EmptyIndex, NOW),
             AgentAction::Send(_, AgentToRelay::Fetch(key)) => {
-                let body = Body { rules: Some((key.revision, build_rules(0..1))), key };
+                // A group gets the wrong kind of content.
+                let content = match key.id {
+                    DependencyId::Set(_) => Content::Addresses(AddressSet::default()),
+                    _ => Content::Rules(build_rules(0..1)),
+                };
+                let body = Body { rules: Some((key.revision, content)), key };
                 agent.handle_relay_message(0, RelayToAgent::Body(body), NOW);
             }
             AgentAction::CreateTable(vm) => drop(tables.insert(vm)),

@@ -1,6 +1,7 @@
 //! Invariants over seeded random command sequences.
 
 use epochwall_protocol::command::{BulkVm, Command, Idempotency, Request};
+use epochwall_protocol::state::Detachment;
 use epochwall_protocol::state::{Decision, GrantState, State, Tables, Vm};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -91,7 +92,7 @@ fn restored_replica_matches_and_a_refusal_changes_nothing() {
             } else {
                 refused_count += 1;
                 assert_unchanged(&before, &state);
-                assert!(effects.vms.is_empty() && effects.policies.is_empty() && effects.change.is_none());
+                assert!(effects.vms.is_empty() && effects.changed.is_empty() && effects.change.is_none());
             }
         }
         assert_valid_grants(&State::from(state.start_history(1 << 40)));
@@ -135,7 +136,10 @@ fn bulk_load_creates_the_same_state_as_separate_puts_and_placements() {
         assert_eq!(format!("{:?}", bulk.vms[id]), format!("{expected:?}"), "{id}");
     }
     let change = effects.change.unwrap();
-    assert_eq!((&change.holders[..], &change.detached_policies[..]), (&[0, 1][..], &[parse_id("acme.web")][..]));
+    assert_eq!(
+        (&change.holders[..], change.detachments.first()),
+        (&[0, 1][..], Some(&Detachment::Policy(parse_id("acme.web"))))
+    );
     assert!(
         placements.iter().all(|&(id, host)| host.is_none_or(|host| effects.vms.contains(&(host as u32, parse_id(id)))))
     );

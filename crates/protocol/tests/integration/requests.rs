@@ -83,7 +83,7 @@ fn idempotency_key_replays_the_first_outcome() {
     let first = fixture.accept(put(1));
     fixture.accept(put_policy("acme.web", [11]));
     assert_eq!(fixture.accept(put(1)), first);
-    assert_eq!(fixture.state.policies["acme.web"].rules, build_rules([11]));
+    assert_eq!(fixture.state.policies["acme.web"].content, build_rules([11]));
     assert_eq!(fixture.refuse(put(2)), Refusal::IdempotencyKeyReused);
 }
 
@@ -133,7 +133,7 @@ fn rollback_restores_a_retained_version_as_a_new_one() {
     let roll_back = |version| Command::RollbackPolicy { id: parse_id("acme.web"), version };
     assert!(matches!(fixture.refuse(roll_back(versions[0])), Refusal::UnknownVersion { .. }));
     assert_eq!(fixture.accept(roll_back(versions[30])).revision, fixture.state.revision);
-    assert_eq!(fixture.state.policies["acme.web"].rules, build_rules([40, 41]));
+    assert_eq!(fixture.state.policies["acme.web"].content, build_rules([40, 41]));
 }
 
 /// The history's limits and the quota decide later results, so a patch and a put must agree on them.
@@ -148,7 +148,7 @@ fn a_patch_has_the_same_result_as_a_put_of_its_rules() {
     }
     let (mut numbers, mut history_lengths, mut refusal_count) = (0..0, BTreeSet::new(), 0);
     for step in 0..300 {
-        let (old, stride) = (patched.state.policies[&id].rules.clone(), if step % 100 < 60 { 2 } else { 3_000 });
+        let (old, stride) = (patched.state.policies[&id].content.clone(), if step % 100 < 60 { 2 } else { 3_000 });
         let start = numbers.start + random.random_range(0..stride);
         numbers = start..start.max(numbers.end + random.random_range(0..stride));
         let rules = build_rules(numbers.clone());
@@ -159,7 +159,7 @@ fn a_patch_has_the_same_result_as_a_put_of_its_rules() {
             let (policy, usage) = (&fixture.state.policies[&id], fixture.state.get_usage("acme"));
             let edits =
                 policy.history.iter().map(|entry| (entry.version, entry.edit.as_ref().map(|edit| edit.delta.clone())));
-            (result, usage, policy.rules.clone(), edits.collect::<Vec<_>>())
+            (result, usage, policy.content.clone(), edits.collect::<Vec<_>>())
         };
         let expected = apply(&mut replaced, Command::PutPolicy { id: id.clone(), rules });
         assert_eq!(apply(&mut patched, Command::PatchPolicy { id: id.clone(), patch }), expected, "step {step}");
@@ -213,8 +213,14 @@ fn quota_refuses_growth_and_allows_shrinking() {
     fixture.accept(Command::SetQuota { tenant: parse_id("acme"), quota });
     let author = Some(Author { name: parse_id("token"), is_tenant: true, unix_time_ms: 0 });
     let put = |id, rule_count| Request { author: author.clone(), ..put_policy(id, 0..rule_count).into() };
-    assert!(matches!(fixture.refuse(put("acme.web", 6)), Refusal::QuotaExceeded { resource: "rules", count: 7, .. }));
-    assert!(matches!(fixture.refuse(put("acme.new", 0)), Refusal::QuotaExceeded { resource: "policies", .. }));
+    assert!(matches!(
+        fixture.refuse(put("acme.web", 6)),
+        Refusal::QuotaExceeded { resource: "rules and set addresses", count: 7, .. }
+    ));
+    assert!(matches!(
+        fixture.refuse(put("acme.new", 0)),
+        Refusal::QuotaExceeded { resource: "policies and address sets", .. }
+    ));
     fixture.accept(put("acme.web", 4));
 }
 

@@ -4,7 +4,7 @@ use epochwall_policy::{MAX_PATCHED_RULES, RuleSet};
 use epochwall_protocol::Revision;
 use epochwall_protocol::command::Command;
 use epochwall_protocol::messages::*;
-use epochwall_protocol::state::{GrantState, PolicyWrite};
+use epochwall_protocol::state::{DependencyId, GrantState, PolicyWrite};
 
 use crate::fixture::*;
 use crate::leader_fixture::*;
@@ -21,7 +21,7 @@ fn fetch_body(fixture: &mut LeaderFixture, key: &BodyKey) -> Option<(Revision, R
     };
     let RelayToAgent::Body(body) = postcard::from_bytes(&message).unwrap() else { panic!("expected a body") };
     assert_eq!((&body.key, body.rules.is_some()), (key, is_found));
-    body.rules
+    body.rules.map(|(revision, content)| (revision, content.as_rules().unwrap().clone()))
 }
 
 #[test]
@@ -60,7 +60,7 @@ fn effect_carries_an_edit_exactly_if_a_host_can_patch_it() {
     fixture.commit(put_policy("acme.db", []));
     for (rule_count, is_edit) in [(MAX_PATCHED_RULES, true), (2 * MAX_PATCHED_RULES + 1, false)] {
         fixture.commit(put_policy("acme.db", 0..rule_count as u32));
-        assert_eq!(matches!(get_last_changes(&fixture).policies[0].source, PolicySource::Edit(_)), is_edit);
+        assert_eq!(matches!(get_last_changes(&fixture).dependencies[0].source, ContentSource::Edit(_)), is_edit);
     }
 }
 
@@ -68,13 +68,13 @@ fn effect_carries_an_edit_exactly_if_a_host_can_patch_it() {
 fn body_is_served_at_its_announced_version_and_only_with_its_own_token() {
     let mut fixture = LeaderFixture::new();
     let revision = fixture.commit(put_policy("acme.db", [3]));
-    let key = get_last_changes(&fixture).policies.remove(0).body;
+    let key = get_last_changes(&fixture).dependencies.remove(0).body;
     let later_revision = fixture.commit(put_policy("acme.db", [4]));
     assert_eq!(fetch_body(&mut fixture, &key), Some((revision, build_rules([3]))));
     for other_key in [
         BodyKey { token: [0; 16], ..key.clone() },
         BodyKey { revision: later_revision, ..key.clone() },
-        BodyKey { policy: parse_id("acme.web"), ..key },
+        BodyKey { id: DependencyId::Policy(parse_id("acme.web")), ..key },
     ] {
         assert_eq!(fetch_body(&mut fixture, &other_key), None);
     }
@@ -84,7 +84,7 @@ fn body_is_served_at_its_announced_version_and_only_with_its_own_token() {
 fn fetch_of_an_entry_that_is_not_applied_yet_waits_for_it() {
     let (mut ahead, mut behind) = (LeaderFixture::new(), LeaderFixture::new());
     ahead.commit(put_policy("acme.db", [3]));
-    behind.send(PRIMARY, RelayToStore::Fetch(get_last_changes(&ahead).policies.remove(0).body));
+    behind.send(PRIMARY, RelayToStore::Fetch(get_last_changes(&ahead).dependencies.remove(0).body));
     assert!(behind.body_jobs.is_empty());
     behind.commit(put_policy("acme.db", [3]));
     assert!(matches!(behind.body_jobs.pop().unwrap().build_message(), StoreToRelay::Body { is_found: true, .. }));
@@ -103,5 +103,7 @@ fn upload_is_served_before_its_commit_which_then_names_the_preparation() {
     let EffectKind::Prepare(keys) = fixture.deliveries[0].effect.kind.clone() else { panic!("expected a preparation") };
     assert_eq!(fetch_body(&mut fixture, &keys[0]), Some((revision, rules)));
     fixture.commit(plan.build_commit_command(upload));
-    assert!(matches!(get_last_changes(&fixture).policies[0].source, PolicySource::Prepared(key) if key == revision));
+    assert!(
+        matches!(get_last_changes(&fixture).dependencies[0].source, ContentSource::Prepared(key) if key == revision)
+    );
 }

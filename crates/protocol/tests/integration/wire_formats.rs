@@ -4,7 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_address_set::AddressDelta;
 use epochwall_policy::NicIdentity;
+use epochwall_policy::Reference;
 use epochwall_protocol::Location;
 use epochwall_protocol::agent::SavedAgent;
 use epochwall_protocol::command::{HandoffResult, SessionRequest};
@@ -13,7 +15,7 @@ use epochwall_protocol::lease::{
 };
 use epochwall_protocol::lineage::{Lineage, Position, TERMS_PER_ERA};
 use epochwall_protocol::messages::*;
-use epochwall_protocol::state::{GrantState, PolicyEdit};
+use epochwall_protocol::state::{Content, Delta, DependencyId, Edit, FleetPolicies, GrantState};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -54,9 +56,10 @@ fn build_directory() -> Arc<Directory> {
     Arc::new(Directory { stamp: (SESSION.history, 14, 15), relays, revoked_serials: vec!["0a1b".into()] })
 }
 
-fn list_policy_sources() -> [PolicySource; 3] {
-    let edit = PolicyEdit { base: 17, version: 18, delta: build_rules([1]).compute_delta(&build_mixed_rules()) };
-    [PolicySource::Body, PolicySource::Edit(Arc::new(edit)), PolicySource::Prepared(19)]
+fn list_policy_sources() -> [ContentSource; 3] {
+    let edit =
+        Edit { base: 17, version: 18, delta: Delta::Rules(build_rules([1]).compute_delta(&build_mixed_rules())) };
+    [ContentSource::Body, ContentSource::Edit(Arc::new(edit)), ContentSource::Prepared(19)]
 }
 
 fn build_peer() -> Peer {
@@ -69,15 +72,27 @@ fn list_effect_kinds() -> [EffectKind; 4] {
     let view = VmView {
         modified: 26,
         spec_version: 16,
+        tenant: parse_id("acme"),
         policies: vec![parse_id(POLICY)],
+        operator_policy_count: 1,
         identity: NicIdentity { mac, addresses, ..NicIdentity::default() }.into(),
         grants: (20..).zip(GRANT_STATES).map(build_grant).collect(),
     };
-    let policies = list_policy_sources().map(|source| PolicyAnnouncement { body: create_key(POLICY, 18), source });
+    let policies = list_policy_sources().map(|source| Announcement { body: create_key(POLICY, 18), source });
+    let references = vec![Reference::Set(parse_id("acme.office")), Reference::Group(parse_id(POLICY))];
+    let delta = AddressDelta { removed: vec!["10.0.0.0/8".parse().unwrap()], added: vec!["fd00::/8".parse().unwrap()] };
+    let edit = Arc::new(Edit { base: 17, version: 18, delta: Delta::Addresses(delta) });
+    let sets = references.iter().map(|reference| Announcement {
+        body: BodyKey { id: DependencyId::resolve(reference, &view.tenant), ..create_key(POLICY, 18) },
+        source: ContentSource::Edit(edit.clone()),
+    });
+    let dependencies = policies.into_iter().chain(sets).collect();
     let rules = RuleChanges {
         vms: vec![(parse_id("vm"), view)],
         removed_vms: vec![parse_id("removed")],
-        policies: policies.into(),
+        fleet: Some(FleetPolicies { version: 15, policies: vec![parse_id("fleet")] }),
+        references: vec![(parse_id(POLICY), references)],
+        dependencies,
     };
     let (table, mut lineage) = (create_witness().0, Lineage::default());
     lineage.record_term(27 * TERMS_PER_ERA, 28);
@@ -129,7 +144,10 @@ fn agent_service_matches_the_golden_file() {
     let replies = [
         RelayToAgent::Directory(build_directory()),
         RelayToAgent::Update(vec![ChainedEffect { previous: 36, effect: build_effect() }]),
-        RelayToAgent::Body(Body { key: create_key(POLICY, 37), rules: Some((38, build_mixed_rules())) }),
+        RelayToAgent::Body(Body {
+            key: create_key(POLICY, 37),
+            rules: Some((38, Content::Rules(build_mixed_rules()))),
+        }),
         RelayToAgent::Pong,
     ];
     let encodings = [

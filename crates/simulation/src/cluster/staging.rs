@@ -2,10 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use epochwall_policy::Id;
 use epochwall_protocol::Revision;
 use epochwall_protocol::command::{Command, Outcome, Refusal, Request};
-use epochwall_protocol::state::{PolicyWrite, UploadChunk};
+use epochwall_protocol::state::{DependencyId, Dependent, PolicyWrite, UploadChunk};
 
 use super::Cluster;
 
@@ -71,8 +70,9 @@ impl Cluster {
     /// Has the VM's hosts index the policies of the `PutVm` command first.
     pub fn start_attachment(&mut self, command: Command, author: Author) {
         let Command::PutVm { id, spec } = &command else { panic!("{command:?} attaches nothing") };
-        let policies: Vec<Id> = spec.list_policies().cloned().collect();
-        let mut commands = VecDeque::from([Command::PrepareAttachment { vm: id.clone(), policies }]);
+        let dependencies = spec.list_policies().cloned().map(DependencyId::Policy).collect();
+        let mut commands =
+            VecDeque::from([Command::PrepareAttachment { dependent: Dependent::Vm(id.clone()), dependencies }]);
         commands.extend((author != Author::Abandons).then_some(command));
         self.submit_next_entry(StagedWrite { commands, author });
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::command::{BulkVm, Command, Outcome, Request};
-use epochwall_protocol::state::{Decision, GrantState, Tables, VmSpec};
+use epochwall_protocol::state::{Decision, DependencyId, GrantState, Tables, VmSpec};
 use epochwall_protocol::{Epoch, HistoryId, Revision, SessionId};
 
 /// Each policy with its version and rules, in evaluation order.
@@ -82,7 +82,7 @@ impl Ledger {
                 let rules = self.policies[id].1.apply_patch(patch).map_err(|error| error.to_string())?;
                 self.put_policy(revision, id, &rules);
             }
-            Command::CommitUpload { id, base, digest, .. } => {
+            Command::CommitUpload { id: DependencyId::Policy(id), base, digest, .. } => {
                 if self.policies.get(id).map_or(0, |(version, _)| *version) != *base {
                     return Err(format!("an upload of {id} with the stale base {base} was accepted"));
                 }

@@ -105,7 +105,7 @@ async fn start_agent(fixture: &Fixture, host: &str, rule_count: u32) -> (Link, H
         let RelayToAgent::Update(effects) = message else { return None };
         effects.iter().find_map(|chained| match &chained.effect.kind {
             EffectKind::Host(state) => {
-                Some((chained.effect.history, chained.effect.era, state.rules.policies.first()?.body.clone()))
+                Some((chained.effect.history, chained.effect.era, state.rules.dependencies.first()?.body.clone()))
             }
             _ => None,
         })

@@ -50,7 +50,8 @@ async fn another_tenants_writes_overtake_a_backlog_of_uploads() {
 #[tokio::test]
 async fn upload_that_is_cancelled_or_void_is_freed_and_changes_nothing() {
     let fixture = Fixture::start().await;
-    let has_chunk = || fixture.store.read_state(|state| state.uploads.values().any(|upload| !upload.rules.is_empty()));
+    let has_chunk =
+        || fixture.store.read_state(|state| state.uploads.values().any(|upload| upload.content.count_items() > 0));
     let wait_for_chunk = async {
         while has_chunk() != Some(true) {
             tokio::task::yield_now().await;

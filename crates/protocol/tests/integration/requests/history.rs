@@ -25,8 +25,8 @@ fn older_versions_share_a_budget_and_each_policy_keeps_its_last_edit() {
     assert_eq!(fixture.state.policies["acme.web"].history.len(), 21);
     for (id, policy) in fixture.state.policies.iter().filter(|(id, _)| id.as_str().starts_with("acme.p")) {
         let edit = policy.history.last().unwrap().edit.as_ref().unwrap();
-        assert_eq!(policy.reconstruct_rules(id, edit.base).unwrap(), build_rules(8000..10_000));
-        assert!(edit.delta.added.ptr_eq(&policy.rules));
+        assert_eq!(policy.reconstruct(id, edit.base).unwrap(), build_rules(8000..10_000));
+        assert!(edit.delta.added.ptr_eq(&policy.content));
     }
 
     let mut restored = Fixture { state: restore_state(&fixture.state), first_epoch: 0 };

@@ -1,7 +1,7 @@
 //! Policy writes that enter the log in chunks.
 
 use epochwall_policy::{MAX_RULES_PER_POLICY, RuleSet};
-use epochwall_protocol::state::{PolicyWrite, UploadChunk, UploadId, UploadPlan};
+use epochwall_protocol::state::{DependencyId, PolicyWrite, UploadChunk, UploadId, UploadPlan};
 
 use super::*;
 
@@ -14,7 +14,7 @@ fn upload_chunks(fixture: &mut Fixture, plan: &UploadPlan, chunks: &[UploadChunk
     for chunk in chunks {
         let request = Request::from(Command::ExtendUpload { upload, chunk: chunk.clone() });
         let (result, effects) = fixture.state.apply(TERM, Some(Request::decode(&request.encode()).unwrap()));
-        assert!(result.is_ok() && effects.policies.is_empty() && effects.change.is_none());
+        assert!(result.is_ok() && effects.changed.is_empty() && effects.change.is_none());
     }
     upload
 }
@@ -39,7 +39,7 @@ fn upload_has_the_same_result_as_one_entry() {
             let policy = &state.policies[id];
             let deltas = policy.history.iter().flat_map(|entry| &entry.edit).map(|edit| edit.delta.clone());
             let changes = format!("{:?}", state.unacknowledged);
-            (policy.rules.clone(), Vec::from_iter(deltas), state.get_usage("acme"), changes, state.uploads.len())
+            (policy.content.clone(), Vec::from_iter(deltas), state.get_usage("acme"), changes, state.uploads.len())
         };
         assert_eq!(describe(&uploaded.state), describe(&direct.state), "step {step}");
     }
@@ -50,6 +50,7 @@ fn largest_policy_is_replaced_in_bounded_chunks() {
     let (mut fixture, limit) = (Fixture::new(), MAX_RULES_PER_POLICY as u32);
     fixture.accept(put_policy("acme.web", limit..2 * limit));
     let count_edits = |chunk: &UploadChunk| match chunk {
+        UploadChunk::EditAddresses(_) => panic!("a policy has no addresses"),
         UploadChunk::Remove(ids) | UploadChunk::KeepOnly(ids) => ids.len(),
         UploadChunk::Add(rules) => rules.len(),
     };
@@ -60,7 +61,7 @@ fn largest_policy_is_replaced_in_bounded_chunks() {
     assert!(plan.chunks.iter().all(|chunk| postcard::to_stdvec(chunk).unwrap().len() < 140 << 10));
     let upload = upload_chunks(&mut fixture, &plan, &plan.chunks);
     fixture.accept(plan.build_commit_command(upload));
-    assert_eq!(fixture.state.policies["acme.web"].rules, build_rules(0..limit));
+    assert_eq!(fixture.state.policies["acme.web"].content, build_rules(0..limit));
     fixture.accept(put_vm("vm", &[]));
     let (_, effects) = fixture.state.apply(TERM, Some(Command::DeletePolicy { id: parse_id("acme.web") }.into()));
     assert_eq!(effects.garbage.len(), 1);
@@ -84,8 +85,14 @@ fn commit_is_void_unless_the_base_and_every_chunk_are_intact() {
 
     let stale = upload_chunks(&mut fixture, &plan, &plan.chunks);
     let base = fixture.accept(put_policy("acme.web", [1, 90_000])).revision;
-    assert_eq!(fixture.refuse(plan.build_commit_command(stale)), Refusal::BaseMoved(parse_id("acme.web")));
-    assert_eq!(fixture.refuse(plan.build_begin_command()), Refusal::BaseMoved(parse_id("acme.web")));
+    assert_eq!(
+        fixture.refuse(plan.build_commit_command(stale)),
+        Refusal::BaseMoved(DependencyId::Policy(parse_id("acme.web")))
+    );
+    assert_eq!(
+        fixture.refuse(plan.build_begin_command()),
+        Refusal::BaseMoved(DependencyId::Policy(parse_id("acme.web")))
+    );
     assert_eq!(fixture.refuse(UploadPlan { base, ..plan }.build_commit_command(stale)), Refusal::UploadIncomplete);
 
     assert_eq!(fixture.state.uploads.len(), 2);

@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use epochwall_policy::{Action, Direction, Rule, RuleDelta};
+use epochwall_policy::{Action, Direction, Rule, RuleDelta, RuleSet};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
@@ -29,12 +29,17 @@ impl RuleIndex for TestIndex {
     }
 }
 
-fn parse_id(text: &str) -> Id {
-    text.parse().unwrap()
+fn parse_id(text: &str) -> DependencyId {
+    DependencyId::Policy(text.parse().unwrap())
+}
+
+fn get_name(id: &DependencyId) -> String {
+    let DependencyId::Policy(id) = id else { panic!("{id} is not a policy") };
+    id.to_string()
 }
 
 fn build_rules(priorities: Range<u32>) -> RuleSet {
-    let build_rule = |n| Rule::new(parse_id(&format!("r{n}")), n, Direction::Ingress, Action::Allow);
+    let build_rule = |n| Rule::new(format!("r{n}").parse().unwrap(), n, Direction::Ingress, Action::Allow);
     RuleSet::from_rules(priorities.map(build_rule).collect()).unwrap()
 }
 
@@ -46,14 +51,14 @@ struct RunningBuild {
 }
 
 struct Fixture {
-    cache: PolicyCache<TestIndex>,
-    urgent_ids: Vec<Id>,
+    cache: DependencyCache<TestIndex>,
+    urgent_ids: Vec<DependencyId>,
     last_version: Revision,
 }
 
 impl Fixture {
     fn new() -> Self {
-        let mut cache = PolicyCache::default();
+        let mut cache = DependencyCache::default();
         cache.enter_history(HISTORY);
         Self { cache, urgent_ids: Vec::new(), last_version: 10 }
     }
@@ -89,21 +94,21 @@ impl Fixture {
 
     fn announce_policy(&mut self, policy: &str) -> Revision {
         let version = self.allocate_version();
-        self.cache.announce(&PolicyUpdate { id: parse_id(policy), version, edits: Vec::new() });
+        self.cache.announce(&DependencyUpdate { id: parse_id(policy), version, edits: Vec::new() });
         version
     }
 
     fn replace_policy(&mut self, policy: &str, rules: &RuleSet) {
         let version = self.announce_policy(policy);
-        self.cache.handle_fetched(HISTORY, &parse_id(policy), version, rules.clone());
+        self.cache.handle_fetched(HISTORY, &parse_id(policy), version, Content::Rules(rules.clone()));
     }
 
     /// Returns whether the new version is indexed.
     fn add_rules(&mut self, priorities: Range<u32>) -> bool {
         let (id, version) = (parse_id(POLICY), self.allocate_version());
         let delta = RuleDelta { added: build_rules(priorities), ..RuleDelta::default() };
-        let edits = vec![Arc::new(PolicyEdit { base: self.cache.get_current(&id).0, version, delta })];
-        self.cache.announce(&PolicyUpdate { id, version, edits })
+        let edits = vec![Arc::new(Edit { base: self.cache.get_current(&id).0, version, delta: Delta::Rules(delta) })];
+        self.cache.announce(&DependencyUpdate { id, version, edits })
     }
 
     fn announce_prepared(&mut self) -> bool {
@@ -114,7 +119,7 @@ impl Fixture {
     fn start_fetches(&mut self) -> Vec<(String, Option<Revision>)> {
         self.cache.apply_deferred_edits();
         let tasks = self.cache.start_fetches(&self.urgent_ids.iter().collect());
-        tasks.into_iter().map(|task| (task.policy.to_string(), task.key)).collect()
+        tasks.into_iter().map(|task| (get_name(&task.id), task.key)).collect()
     }
 
     fn start_builds(&mut self) -> Vec<RunningBuild> {
@@ -140,7 +145,7 @@ impl Fixture {
         let patched = build.base.and_then(|(rules, index)| index.apply_delta(&rules.compute_delta(&build.rules)));
         let index = patched.unwrap_or(TestIndex { rules: build.rules, patched_rule_count: 0 });
         let available = self.cache.handle_built(build.number, index);
-        available.into_iter().map(|(id, version, _)| (id.to_string(), version)).collect()
+        available.into_iter().map(|(id, version, _)| (get_name(&id), version)).collect()
     }
 
     #[track_caller]
@@ -156,11 +161,12 @@ impl Fixture {
     }
 
     fn answer_prepared_fetch(&mut self) {
-        self.cache.handle_prepared_fetched(HISTORY, &parse_id(POLICY), KEY, build_rules(0..3));
+        self.cache.handle_prepared_fetched(HISTORY, &parse_id(POLICY), KEY, Content::Rules(build_rules(0..3)));
     }
 
     fn get_index(&self) -> Option<TestIndex> {
-        self.cache.get_current(&parse_id(POLICY)).1
+        let Index::Rules(index) = self.cache.get_current(&parse_id(POLICY)).1? else { panic!("expected rules") };
+        Some(index)
     }
 
     fn count_indexed_rules(&self) -> Option<usize> {
@@ -265,11 +271,14 @@ fn edits_of_a_large_policy_reach_its_index_at_once_and_its_rules_in_a_job() {
     let job = fixture.start_only_edit_job();
     assert!(fixture.add_rules(3_100..3_101));
     fixture.assert_idle();
-    assert_eq!(fixture.cache.policies[&id].get_rule_count(), 3_000);
-    assert_eq!(fixture.cache.list_rules(), [(id.clone(), fixture.last_version, build_rules(0..3_101))]);
+    assert_eq!(fixture.cache.entries[&id].count_items(), 3_000);
+    assert_eq!(
+        fixture.cache.list_contents(),
+        [(id.clone(), fixture.last_version, Content::Rules(build_rules(0..3_101)))]
+    );
     fixture.cache.handle_edits_applied(job.run());
     fixture.assert_idle();
-    assert_eq!(fixture.cache.policies[&id].rules, Some((fixture.last_version, build_rules(0..3_101))));
+    assert_eq!(fixture.cache.entries[&id].content, Some((fixture.last_version, Content::Rules(build_rules(0..3_101)))));
 }
 
 #[test]
@@ -294,7 +303,7 @@ fn edit_that_does_not_fit_in_a_job_discards_the_rules_the_index_and_the_running_
     let job = fixture.start_only_edit_job();
     fixture.cache.handle_edits_applied(job.run());
     assert_eq!((fixture.count_indexed_rules(), fixture.start_fetches()), (None, vec![(POLICY.to_owned(), None)]));
-    fixture.cache.handle_fetched(HISTORY, &parse_id(POLICY), fixture.last_version, build_rules(0..5));
+    fixture.cache.handle_fetched(HISTORY, &parse_id(POLICY), fixture.last_version, Content::Rules(build_rules(0..5)));
     assert_eq!(fixture.finish_build(rebuild), []);
     fixture.run_only_build();
     assert_eq!(fixture.count_indexed_rules(), Some(5));
@@ -347,13 +356,13 @@ fn prepared_index_is_used_only_once_it_is_announced() {
         assert_eq!(fixture.finish_build(build), []);
         assert!(!fixture.cache.is_preparing(&id, KEY));
         assert_eq!(fixture.count_indexed_rules(), initial_rule_count);
-        assert_eq!(fixture.cache.get_rules(&id).map(|rules| rules.len()), initial_rule_count);
-        fixture.cache.retain_policies(&initial_rule_count.map(|_| &id).into_iter().collect());
+        assert_eq!(fixture.cache.get_content(&id).map(|content| content.count_items()), initial_rule_count);
+        fixture.cache.retain_dependencies(&initial_rule_count.map(|_| &id).into_iter().collect());
         assert!(fixture.announce_prepared());
         assert_eq!((fixture.count_indexed_rules(), fixture.cache.prepared.len()), (Some(3), 0));
         assert!(fixture.add_rules(3..4));
         fixture.assert_idle();
-        assert_eq!(fixture.cache.get_rules(&id), Some(build_rules(0..4)));
+        assert_eq!(fixture.cache.get_content(&id), Some(Content::Rules(build_rules(0..4))));
     }
 }
 
@@ -390,8 +399,8 @@ fn announced_version_is_fetched_if_its_prepared_body_is_unknown_or_its_fetch_is_
     let mut fixture = Fixture::new();
     assert!(!fixture.announce_prepared());
     assert_eq!(fixture.start_fetches(), [(POLICY.to_owned(), None)]);
-    let lose_fetch: [fn(&mut PolicyCache<TestIndex>); 2] =
-        [PolicyCache::forget_fetches, |cache| cache.discard_prepared(&parse_id(POLICY), KEY)];
+    let lose_fetch: [fn(&mut DependencyCache<TestIndex>); 2] =
+        [DependencyCache::forget_fetches, |cache| cache.discard_prepared(&parse_id(POLICY), KEY)];
     for lose_fetch in lose_fetch {
         let mut fixture = Fixture::new();
         fixture.start_preparation();
@@ -403,7 +412,7 @@ fn announced_version_is_fetched_if_its_prepared_body_is_unknown_or_its_fetch_is_
 
 #[test]
 fn prepared_body_is_dropped_when_discarded_and_with_its_history() {
-    let drop_body: [fn(&mut PolicyCache<TestIndex>); 2] =
+    let drop_body: [fn(&mut DependencyCache<TestIndex>); 2] =
         [|cache| cache.enter_history(HISTORY + 1), |cache| cache.discard_prepared(&parse_id(POLICY), KEY)];
     for drop_body in drop_body {
         let (mut fixture, id) = (Fixture::new(), parse_id(POLICY));
@@ -423,12 +432,12 @@ fn prepared_bodies_are_limited_in_number_and_bytes_for_each_owner() {
     assert_eq!((0..100).filter(|&key| fixture.cache.prepare(&id, key)).count(), 32);
     let rules = build_rules(0..100_000)
         .iter()
-        .map(|rule| Rule { id: parse_id(&format!("{:x<40}", rule.id)), ..rule })
+        .map(|rule| Rule { id: format!("{:x<40}", rule.id).parse().unwrap(), ..rule })
         .collect();
     let rules = RuleSet::from_rules(rules).unwrap();
     let mut fetched_count = 0;
     while let Some((_, Some(key))) = fixture.start_fetches().pop() {
-        fixture.cache.handle_prepared_fetched(HISTORY, &id, key, rules.clone());
+        fixture.cache.handle_prepared_fetched(HISTORY, &id, key, Content::Rules(rules.clone()));
         fetched_count += 1;
     }
     assert_eq!(fetched_count, (64_usize << 20).div_ceil(rules.get_encoded_size()));

@@ -1,0 +1,277 @@
+//! What a VM's gate depends on: policies, address sets and groups. They are versioned, delivered and acknowledged alike.
+
+use std::fmt::{self, Debug};
+use std::sync::Arc;
+
+use epochwall_address_set::{AddressDelta, AddressSet};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Id, Reference, RuleDelta, RuleError, RulePatch, RuleSet};
+use imbl::OrdMap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{Tables, Versioned, get_policy_owner};
+
+/// The most removed and added prefixes that an effect carries. After a larger edit, hosts fetch the whole set.
+const MAX_PATCHED_ADDRESSES: usize = 8_192;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum DependencyId {
+    Policy(Id),
+    Set(Id),
+    /// The addresses of the VMs of `tenant` that have `policy` attached.
+    Group {
+        policy: Id,
+        tenant: Id,
+    },
+}
+
+impl DependencyId {
+    /// Returns what `reference` means in the gate of a VM of `tenant`.
+    pub fn resolve(reference: &Reference, tenant: &Id) -> Self {
+        match reference {
+            Reference::Set(id) => Self::Set(id.clone()),
+            Reference::Group(policy) => Self::Group { policy: policy.clone(), tenant: tenant.clone() },
+        }
+    }
+
+    /// Returns how a rule names this, or `None` for a policy.
+    pub fn to_reference(&self) -> Option<Reference> {
+        match self {
+            Self::Policy(_) => None,
+            Self::Set(id) => Some(Reference::Set(id.clone())),
+            Self::Group { policy, .. } => Some(Reference::Group(policy.clone())),
+        }
+    }
+
+    /// Returns `None` for the operator.
+    pub fn get_owner(&self) -> Option<&str> {
+        match self {
+            Self::Policy(id) | Self::Set(id) => get_policy_owner(id),
+            Self::Group { tenant, .. } => Some(tenant.as_str()),
+        }
+    }
+}
+
+impl fmt::Display for DependencyId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Policy(id) => write!(formatter, "policy {id}"),
+            Self::Set(id) => write!(formatter, "address set {id}"),
+            Self::Group { policy, tenant } => write!(formatter, "group {policy} of tenant {tenant}"),
+        }
+    }
+}
+
+/// One version of a dependency. Cloning takes constant time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Rules(RuleSet),
+    Addresses(AddressSet),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Delta {
+    Rules(RuleDelta),
+    Addresses(AddressDelta),
+}
+
+impl Content {
+    /// Returns the number of rules or prefixes.
+    pub fn count_items(&self) -> usize {
+        match self {
+            Self::Rules(rules) => rules.len(),
+            Self::Addresses(addresses) => addresses.len(),
+        }
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        match self {
+            Self::Rules(rules) => rules.get_encoded_size(),
+            Self::Addresses(addresses) => addresses.get_size_bytes(),
+        }
+    }
+
+    pub fn as_rules(&self) -> Option<&RuleSet> {
+        if let Self::Rules(rules) = self { Some(rules) } else { None }
+    }
+
+    /// Returns `false`, and changes nothing, if `delta` does not fit.
+    pub fn apply_delta(&mut self, delta: &Delta) -> bool {
+        match (self, delta) {
+            (Self::Rules(rules), Delta::Rules(delta)) => rules.apply_delta_in_place(delta).is_ok(),
+            (Self::Addresses(addresses), Delta::Addresses(delta)) => {
+                *addresses = addresses.apply_delta(delta);
+                true
+            }
+            _ => false,
+        }
+    }
+}
+
+/// The difference between two versions of a [`Collection`].
+pub trait Difference: Clone + Debug + Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Returns the numbers of removed and of added items. An edited rule is in both.
+    fn get_edit_counts(&self) -> (usize, usize);
+    fn get_size_bytes(&self) -> usize;
+    /// Whether an effect carries this, and a host applies it at once.
+    fn is_patchable(&self) -> bool;
+
+    fn count_edits(&self) -> usize {
+        let (removed_count, added_count) = self.get_edit_counts();
+        removed_count + added_count
+    }
+}
+
+impl Difference for RuleDelta {
+    fn get_edit_counts(&self) -> (usize, usize) {
+        (self.removed.len(), self.added.len())
+    }
+
+    fn get_size_bytes(&self) -> usize {
+        self.get_encoded_size()
+    }
+
+    fn is_patchable(&self) -> bool {
+        RuleDelta::is_patchable(self)
+    }
+}
+
+impl Difference for AddressDelta {
+    fn get_edit_counts(&self) -> (usize, usize) {
+        (self.removed.len(), self.added.len())
+    }
+
+    fn get_size_bytes(&self) -> usize {
+        self.len() * size_of::<IpNet>()
+    }
+
+    fn is_patchable(&self) -> bool {
+        self.len() <= MAX_PATCHED_ADDRESSES
+    }
+}
+
+impl Difference for Delta {
+    fn get_edit_counts(&self) -> (usize, usize) {
+        match self {
+            Self::Rules(delta) => delta.get_edit_counts(),
+            Self::Addresses(delta) => delta.get_edit_counts(),
+        }
+    }
+
+    fn get_size_bytes(&self) -> usize {
+        match self {
+            Self::Rules(delta) => delta.get_size_bytes(),
+            Self::Addresses(delta) => delta.get_size_bytes(),
+        }
+    }
+
+    fn is_patchable(&self) -> bool {
+        match self {
+            Self::Rules(delta) => delta.is_patchable(),
+            Self::Addresses(delta) => delta.is_patchable(),
+        }
+    }
+}
+
+pub type Table<C> = OrdMap<Id, Arc<Versioned<C>>>;
+
+/// The rules of a policy, or the prefixes of an address set.
+pub trait Collection: Clone + Debug + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// A change as its author states it.
+    type Patch: Clone + Debug + Send + Sync + 'static;
+    type Delta: Difference + Default;
+
+    fn qualify_id(id: Id) -> DependencyId;
+    fn get_table(tables: &Tables) -> &Table<Self>;
+    fn get_table_mut(tables: &mut Tables) -> &mut Table<Self>;
+    fn into_content(self) -> Content;
+    fn wrap_delta(delta: Self::Delta) -> Delta;
+    fn count_items(&self) -> usize;
+    fn get_size_bytes(&self) -> usize;
+    fn compute_delta(&self, newer: &Self) -> Self::Delta;
+    /// Returns the version that `delta` led to this one from.
+    fn revert_delta(&self, delta: &Self::Delta) -> Result<Self, RuleError>;
+}
+
+impl Collection for RuleSet {
+    type Patch = RulePatch;
+    type Delta = RuleDelta;
+
+    fn qualify_id(id: Id) -> DependencyId {
+        DependencyId::Policy(id)
+    }
+
+    fn get_table(tables: &Tables) -> &Table<Self> {
+        &tables.policies
+    }
+
+    fn get_table_mut(tables: &mut Tables) -> &mut Table<Self> {
+        &mut tables.policies
+    }
+
+    fn into_content(self) -> Content {
+        Content::Rules(self)
+    }
+
+    fn wrap_delta(delta: RuleDelta) -> Delta {
+        Delta::Rules(delta)
+    }
+
+    fn count_items(&self) -> usize {
+        self.len()
+    }
+
+    fn get_size_bytes(&self) -> usize {
+        self.get_encoded_size()
+    }
+
+    fn compute_delta(&self, newer: &Self) -> RuleDelta {
+        RuleSet::compute_delta(self, newer)
+    }
+
+    fn revert_delta(&self, delta: &RuleDelta) -> Result<Self, RuleError> {
+        self.apply_delta(&delta.invert())
+    }
+}
+
+impl Collection for AddressSet {
+    type Patch = AddressDelta;
+    type Delta = AddressDelta;
+
+    fn qualify_id(id: Id) -> DependencyId {
+        DependencyId::Set(id)
+    }
+
+    fn get_table(tables: &Tables) -> &Table<Self> {
+        &tables.address_sets
+    }
+
+    fn get_table_mut(tables: &mut Tables) -> &mut Table<Self> {
+        &mut tables.address_sets
+    }
+
+    fn into_content(self) -> Content {
+        Content::Addresses(self)
+    }
+
+    fn wrap_delta(delta: AddressDelta) -> Delta {
+        Delta::Addresses(delta)
+    }
+
+    fn count_items(&self) -> usize {
+        self.len()
+    }
+
+    fn get_size_bytes(&self) -> usize {
+        AddressSet::get_size_bytes(self)
+    }
+
+    fn compute_delta(&self, newer: &Self) -> AddressDelta {
+        AddressSet::compute_delta(self, newer)
+    }
+
+    fn revert_delta(&self, delta: &AddressDelta) -> Result<Self, RuleError> {
+        Ok(self.apply_delta(&AddressDelta { removed: delta.added.clone(), added: delta.removed.clone() }))
+    }
+}

@@ -1,0 +1,192 @@
+//! Groups: for a policy and a tenant, the addresses of that tenant's VMs that have the policy attached.
+//!
+//! Most policies are named by no rule, so their members are not kept. From the first reference on, a policy's groups are
+//! *tracked*: each entry that changes a VM also edits them. They stay tracked without a reference, because finding the
+//! members again would take time in proportion to the group for every rule that a tenant adds and removes.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use epochwall_address_set::{AddressDelta, AddressSet};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Id, MAX_ADDRESSES_PER_SET, MAX_VMS_PER_GROUP, Reference};
+use serde::{Deserialize, Serialize};
+
+use super::{DependencyId, Detachment, State, Tables, Versioned, Vm, VmSpec};
+use crate::command::Refusal;
+
+/// A policy and a tenant.
+pub type GroupKey = (Id, Id);
+/// By how much the number of VMs with each address changes, in each group.
+pub(super) type MemberChanges = BTreeMap<GroupKey, BTreeMap<IpNet, i64>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Group {
+    members: Arc<Versioned<AddressSet>>,
+    /// The number of uses of each address that has more than one.
+    shared_counts: Arc<BTreeMap<IpNet, i64>>,
+}
+
+impl Group {
+    /// Returns the edit of the members that `changes` amount to.
+    fn count_uses(&mut self, changes: &BTreeMap<IpNet, i64>) -> AddressDelta {
+        let mut delta = AddressDelta::default();
+        for (&address, change) in changes {
+            let is_member = self.members.content.contains_prefix(address);
+            let old_count = self.shared_counts.get(&address).copied().unwrap_or(is_member.into());
+            let new_count = old_count + change;
+            if new_count > 1 {
+                Arc::make_mut(&mut self.shared_counts).insert(address, new_count);
+            } else if old_count > 1 {
+                Arc::make_mut(&mut self.shared_counts).remove(&address);
+            }
+            match (is_member, new_count > 0) {
+                (true, false) => delta.removed.push(address),
+                (false, true) => delta.added.push(address),
+                _ => {}
+            }
+        }
+        delta
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct GroupSize {
+    pub vm_count: usize,
+    /// Counts a shared address for each of its VMs.
+    address_count: usize,
+}
+
+impl GroupSize {
+    pub fn add_vm(&mut self, spec: &VmSpec) {
+        self.vm_count += 1;
+        self.address_count += spec.list_addresses().count();
+    }
+
+    pub fn remove_vm(&mut self, spec: &VmSpec) {
+        self.vm_count -= 1;
+        self.address_count -= spec.list_addresses().count();
+    }
+
+    pub fn check_limits(self, policy: &Id, tenant: &Id) -> Result<(), Refusal> {
+        let limits =
+            [("VMs", self.vm_count, MAX_VMS_PER_GROUP), ("addresses", self.address_count, MAX_ADDRESSES_PER_SET)];
+        match limits.into_iter().find(|(_, count, limit)| count > limit) {
+            Some((resource, count, limit)) => {
+                Err(Refusal::GroupTooLarge { policy: policy.clone(), tenant: tenant.clone(), resource, count, limit })
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl Tables {
+    /// Returns `None` unless the policy's groups are tracked.
+    pub(super) fn find_group(&self, policy: &Id, tenant: &Id) -> Option<Arc<Versioned<AddressSet>>> {
+        match self.groups.get(&(policy.clone(), tenant.clone())) {
+            Some(group) => Some(group.members.clone()),
+            None => Some(Arc::new(Versioned::new(AddressSet::default(), *self.tracked_groups.get(policy)?, None))),
+        }
+    }
+}
+
+impl State {
+    /// Collects what a new specification of a VM changes in groups. [`Self::update_groups`] applies that.
+    pub(super) fn collect_member_changes(&mut self, old: Option<&VmSpec>, new: &Vm) {
+        // Whoever gets an address must not inherit its previous owner's access. A deletion frees all of the VM's.
+        let is_kept = |address: &IpNet| old.is_some_and(|old| old.list_addresses().any(|other| other == *address));
+        for address in new.spec.list_addresses().filter(|address| new.is_deleted || !is_kept(address)) {
+            self.effects.prerequisites.extend(self.indexes.list_address_removals(address));
+        }
+        let specs = old.map(|old| (old, -1)).into_iter().chain([(&new.spec, 1)]);
+        for (spec, change) in specs.filter(|(spec, _)| spec.list_addresses().next().is_some()) {
+            for policy in spec.list_policies() {
+                // A host may still use a group that is no longer tracked, until the removal of its reference is acknowledged.
+                let removal = || Detachment::Reference(Reference::Group(policy.clone()));
+                if self.tracked_groups.contains_key(policy) || !self.indexes.get_detachments(&removal()).is_empty() {
+                    let changes = self.effects.member_changes.entry((policy.clone(), spec.tenant.clone())).or_default();
+                    spec.list_addresses().for_each(|address| *changes.entry(address).or_default() += change);
+                }
+            }
+        }
+    }
+
+    /// Gives each group that the current entry changes one new version.
+    pub(super) fn update_groups(&mut self) {
+        for ((policy, tenant), mut changes) in std::mem::take(&mut self.effects.member_changes) {
+            changes.retain(|_, change| *change != 0);
+            if changes.is_empty() {
+                continue;
+            }
+            let removed = changes.iter().filter(|(_, change)| **change < 0);
+            self.effects.detachments.extend(removed.map(|(&address, _)| Detachment::Address(address)));
+            // A group that a rule names cannot have exceeded its limits.
+            if self.get_group_size(&policy, &tenant).check_limits(&policy, &tenant).is_err() {
+                self.stop_tracking_groups(&policy);
+            }
+            self.edit_group(policy, tenant, &changes);
+        }
+        let references = self.effects.added_references.values().flatten();
+        let groups = references.filter(|reference| matches!(reference, Reference::Group(_))).map(Reference::get_id);
+        for policy in groups.cloned().collect::<Vec<_>>() {
+            if !self.tracked_groups.contains_key(&policy) {
+                self.start_tracking_groups(policy);
+            }
+        }
+    }
+
+    fn edit_group(&mut self, policy: Id, tenant: Id, changes: &BTreeMap<IpNet, i64>) {
+        let (revision, id) = (self.revision, DependencyId::Group { policy: policy.clone(), tenant: tenant.clone() });
+        if let Some(members) = self.find_group(&policy, &tenant) {
+            let create_group = move || Group { members, shared_counts: Arc::default() };
+            let group = self.tables.groups.entry((policy, tenant)).or_insert_with(create_group);
+            let delta = group.count_uses(changes);
+            if !delta.is_empty() {
+                let Ok(_dropped) = Arc::make_mut(&mut group.members).add_version(revision, None, |members| {
+                    *members = members.apply_delta(&delta);
+                    Ok::<_, Infallible>(delta)
+                });
+                return self.effects.changed.push(id);
+            }
+            // Another VM brought the same address, and that change may be unacknowledged.
+            self.effects.prerequisites.push(group.members.get_version());
+        }
+        self.effects.prerequisites.extend(self.list_detachments(&id));
+    }
+
+    /// Visits the VMs of the policy's hosts, and the unplaced VMs of its tenants.
+    fn start_tracking_groups(&mut self, policy: Id) {
+        let mut counts: BTreeMap<Id, BTreeMap<IpNet, i64>> = BTreeMap::new();
+        let placed = self.list_attachment_hosts(policy.as_str()).flat_map(|host| {
+            let vms = self.get_host_vms(host).iter().map(|id| &self.vms[id]);
+            // A migrating VM is on several hosts.
+            vms.filter(move |vm| vm.grants[0].host == host)
+        });
+        let tenants = self.list_group_sizes(&policy).iter();
+        let unplaced = tenants.filter_map(|(tenant, _)| self.indexes.unplaced_vms.get(tenant)).flatten();
+        for vm in placed.chain(unplaced.map(|id| &self.vms[id])) {
+            for address in vm.spec.list_addresses().filter(|_| vm.spec.list_policies().any(|id| *id == policy)) {
+                *counts.entry(vm.spec.tenant.clone()).or_default().entry(address).or_default() += 1;
+            }
+        }
+        for (tenant, mut counts) in counts {
+            let members = Arc::new(Versioned::new(counts.keys().copied().collect(), self.revision, None));
+            counts.retain(|_, count| *count > 1);
+            self.tables.groups.insert((policy.clone(), tenant), Group { members, shared_counts: Arc::new(counts) });
+        }
+        self.tables.tracked_groups.insert(policy, self.tables.revision);
+    }
+
+    pub(super) fn stop_tracking_groups(&mut self, policy: &Id) {
+        if self.tables.tracked_groups.remove(policy).is_none() {
+            return;
+        }
+        let lowest_id = "0".parse().expect("the id is valid");
+        let keys = self.groups.range((policy.clone(), lowest_id)..).map(|(key, _)| key.clone());
+        for key in keys.take_while(|(other, _)| other == policy).collect::<Vec<_>>() {
+            let group = self.tables.groups.remove(&key).expect("the key was listed");
+            self.effects.discard(group.members.get_size_bytes(), group);
+        }
+    }
+}
