@@ -1,10 +1,10 @@
-//! Times the primitives behind the choice of key type and cipher suite, and the issuance of certificates.
+//! Times the primitives behind the choice of key type and cipher suite, the issuance of certificates, and handshakes.
 
 use std::hint::black_box;
 use std::time::Instant;
 
-use epochwall_transport::Role;
 use epochwall_transport::certificates::{Authority, CertificateRequest};
+use epochwall_transport::{Endpoint, Role, services};
 use ring::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey};
 use ring::agreement::{self, EphemeralPrivateKey};
 use ring::rand::SystemRandom;
@@ -61,4 +61,25 @@ fn main() {
         let request = CertificateRequest::new(Role::Agent, format!("host-{index}").parse().unwrap());
         authority.issue_files(&request, directory.path()).unwrap()
     });
+
+    let create_endpoint = |role, id: &str| {
+        let request = CertificateRequest::new(role, id.parse().unwrap());
+        Endpoint::new(&authority.issue_files(&request, directory.path()).unwrap()).unwrap()
+    };
+    let (store, agent) = (create_endpoint(Role::Store, "store-0"), create_endpoint(Role::Agent, "host-0"));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mut listener = runtime.block_on(store.listen("127.0.0.1:0".parse().unwrap(), &[services::AGENT])).unwrap();
+    let address = listener.get_local_address().to_string();
+    for name in ["original", "renewed"] {
+        time_operation(&format!("both sides of a handshake with {name} certificates"), 2000, |_| {
+            let link = runtime.block_on(agent.connect(&address, services::AGENT, services::ANY_RELAY)).unwrap();
+            (link, runtime.block_on(listener.accept()))
+        });
+        // A renewal must extend the expiry, whose resolution is one second.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        for node in [&store, &agent] {
+            let (_, renewal) = store.examine_renewal(&node.get_identity(), &node.create_renewal_request(true)).unwrap();
+            node.install_renewal(&renewal.unwrap().unwrap()).unwrap();
+        }
+    }
 }
