@@ -119,7 +119,7 @@ impl Caller {
         self.require_operator_or_tenant()?;
         match self.get_tenant() {
             Some(tenant) if !self.can_access_policy(policy) => Err(ApiError::forbidden(format!(
-                "tenant {tenant} reaches only the policies named {tenant}.*, not {policy}"
+                "tenant {tenant} reaches only the address sets and policies named {tenant}.*, not {policy}"
             ))),
             _ => Ok(()),
         }

@@ -67,7 +67,7 @@ pub struct PredecessorKey(
 #[derive(IntoParams)]
 #[into_params(names("If-Match"), parameter_in = Header)]
 pub struct ExpectedVersion(
-    /// The `version` that the policy or VM must have. `"0"` means that it must not exist.
+    /// The `version` that the resource must have. `"0"` means that it must not exist.
     #[param(value_type = Option<String>, nullable = false, pattern = "^\"[0-9]{1,19}\"$")]
     pub u64,
 );
@@ -108,10 +108,14 @@ impl CommonParameters {
             return Err(ApiError::invalid("Epochwall-After is repeated; a write has one predecessor"));
         }
         if predecessor_key.is_some() && !operation.is_conditional {
-            return Err(ApiError::invalid("Epochwall-After applies only to writes of one policy or VM"));
+            return Err(ApiError::invalid(
+                "Epochwall-After applies only to writes of one policy or VM, of an address set, or of the fleet policies",
+            ));
         }
         if expected_version.is_some() && !operation.is_conditional {
-            return Err(ApiError::invalid("If-Match applies only to writes of one policy or VM"));
+            return Err(ApiError::invalid(
+                "If-Match applies only to writes of one policy or VM, of an address set, or of the fleet policies",
+            ));
         }
         let should_wait = parse_query::<WaitQuery>(query)?.wait.unwrap_or(true);
         Ok(Self {

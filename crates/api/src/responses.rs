@@ -6,20 +6,24 @@ use axum::body::{Body, HttpBody};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, ETAG};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use epochwall_client::types::Policy;
-use epochwall_policy::{Rule, RuleSet};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{AddressSet, Rule, RuleSet};
+use epochwall_protocol::state::Collection;
 use http_body_util::BodyExt;
+use serde::Serialize;
 
 use crate::call::{Call, encode_versioned_json};
 use crate::error::Result;
 use crate::limits::MIN_REQUEST_BYTES;
 
-/// A policy with more rules is encoded on a job thread.
-const INLINE_RULE_COUNT: usize = 100;
-/// A policy with more rules, about 6 MiB of JSON, is streamed. That encodes it twice, the first time for its length.
-const BUFFERED_RULE_COUNT: usize = 32_768;
-/// One job encodes this many rules, in under a millisecond.
-const PIECE_RULE_COUNT: usize = 1024;
+/// A list with more items is encoded on a job thread.
+const INLINE_ITEM_COUNT: usize = 100;
+/// A list with more items, about 6 MiB of JSON for rules, is streamed. That encodes it twice, the first time for its length.
+const BUFFERED_ITEM_COUNT: usize = 32_768;
+/// Descriptions make rules far larger, so a list counts as at least one item for this many bytes.
+const BYTES_PER_ITEM: usize = 128;
+/// One job encodes this many items, in under a millisecond.
+const PIECE_ITEM_COUNT: usize = 1024;
 /// The pieces of a streamed body that the HTTP and TLS layers can hold.
 const STREAM_BUFFER_BYTES: usize = 1 << 20;
 
@@ -58,27 +62,66 @@ impl AsRef<[u8]> for ChargedBytes {
     }
 }
 
-pub async fn encode_policy(call: Arc<Call>, mut policy: Policy) -> Result<Response> {
-    let version = policy.version;
-    if policy.rules.len() <= INLINE_RULE_COUNT {
-        return Ok(encode_versioned_json(&policy, version));
+/// The content of a policy or an address set, as a JSON array.
+pub trait ItemList: Collection {
+    type Item: Serialize;
+
+    /// Iterates in the order of the array.
+    fn iter_items(&self) -> impl Iterator<Item = Self::Item>;
+    /// `items` are a part of a list.
+    fn from_items(items: Vec<Self::Item>) -> Self;
+}
+
+impl ItemList for RuleSet {
+    type Item = Rule;
+
+    fn iter_items(&self) -> impl Iterator<Item = Rule> {
+        self.iter_by_precedence()
     }
-    if policy.rules.len() <= BUFFERED_RULE_COUNT {
-        return call.run_blocking(move || Ok(encode_versioned_json(&policy, version))).await;
+
+    fn from_items(rules: Vec<Rule>) -> Self {
+        Self::from_rules(rules).expect("a part of a valid set is valid")
     }
-    let rules = std::mem::take(&mut policy.rules);
+}
+
+impl ItemList for AddressSet {
+    type Item = IpNet;
+
+    fn iter_items(&self) -> impl Iterator<Item = IpNet> {
+        self.iter()
+    }
+
+    fn from_items(prefixes: Vec<IpNet>) -> Self {
+        Self::from_prefixes(&prefixes)
+    }
+}
+
+/// Answers with the object that `create_body` makes of `items`, which must be its last field.
+pub async fn encode_with_items<C: ItemList, T: Serialize>(
+    call: Arc<Call>,
+    version: u64,
+    items: C,
+    create_body: impl FnOnce(C) -> T + Send + 'static,
+) -> Result<Response> {
+    let item_count = items.count_items().max(items.get_size_bytes() / BYTES_PER_ITEM);
+    if item_count <= INLINE_ITEM_COUNT {
+        return Ok(encode_versioned_json(&create_body(items), version));
+    }
+    if item_count <= BUFFERED_ITEM_COUNT {
+        return call.run_blocking(move || Ok(encode_versioned_json(&create_body(items), version))).await;
+    }
     if let Some(admission) = &call.admission {
-        admission.reserve_response(rules.get_encoded_size())?;
+        admission.reserve_response(items.get_size_bytes())?;
     }
-    let (pieces, rules_length) = call.run_blocking(move || Ok(split_by_precedence(&rules))).await?;
-    let mut prefix = serde_json::to_vec(&policy).expect("a policy has no unserializable field");
+    let (pieces, items_length) = call.run_blocking(move || Ok(split_items(&items))).await?;
+    let mut prefix = serde_json::to_vec(&create_body(C::default())).expect("a response has no unserializable field");
+    assert!(prefix.ends_with(b":[]}"), "the items are the last field");
     let suffix = prefix.split_off(prefix.len() - b"]}".len());
-    assert!(prefix.ends_with(b"\"rules\":["), "rules is the last field of Policy");
-    let length = prefix.len() + rules_length + suffix.len();
-    let encode_piece = move |(index, piece): (usize, RuleSet)| {
+    let length = prefix.len() + items_length + suffix.len();
+    let encode_piece = move |(index, piece): (usize, C)| {
         let call = call.clone();
         async move {
-            let job = call.run_response_job(move || encode_rules(piece.iter_by_precedence(), index == 0));
+            let job = call.run_response_job(move || encode_items(piece.iter_items(), index == 0));
             job.await.map_err(|error| error.0.detail)
         }
     };
@@ -94,25 +137,25 @@ pub async fn encode_policy(call: Arc<Call>, mut policy: Policy) -> Result<Respon
     Ok((headers, Body::from_stream(body)).into_response())
 }
 
-/// Returns consecutive pieces of the evaluation order, still packed, and the total length of their JSON.
-fn split_by_precedence(rules: &RuleSet) -> (Vec<RuleSet>, usize) {
-    let (mut remaining, mut pieces, mut length) = (rules.iter_by_precedence(), Vec::new(), 0);
-    while remaining.len() > 0 {
-        let piece: Vec<Rule> = remaining.by_ref().take(PIECE_RULE_COUNT).collect();
-        length += encode_rules(piece.iter(), pieces.is_empty()).len();
-        pieces.push(RuleSet::from_rules(piece).expect("a part of a valid set is valid"));
+/// Returns consecutive pieces of the array, still packed, and the total length of their JSON.
+fn split_items<C: ItemList>(items: &C) -> (Vec<C>, usize) {
+    let (mut remaining, mut pieces, mut length) = (items.iter_items().peekable(), Vec::new(), 0);
+    while remaining.peek().is_some() {
+        let piece: Vec<_> = remaining.by_ref().take(PIECE_ITEM_COUNT).collect();
+        length += encode_items(piece.iter(), pieces.is_empty()).len();
+        pieces.push(C::from_items(piece));
     }
     (pieces, length)
 }
 
 /// Returns items of a JSON array, each after a comma unless it is the array's first.
-fn encode_rules(rules: impl Iterator<Item = impl serde::Serialize>, is_first_piece: bool) -> Vec<u8> {
-    let mut json = Vec::with_capacity(PIECE_RULE_COUNT * 256);
-    for (index, rule) in rules.enumerate() {
+fn encode_items(items: impl Iterator<Item = impl Serialize>, is_first_piece: bool) -> Vec<u8> {
+    let mut json = Vec::new();
+    for (index, item) in items.enumerate() {
         if index > 0 || !is_first_piece {
             json.push(b',');
         }
-        serde_json::to_writer(&mut json, &rule).expect("a rule has no unserializable field");
+        serde_json::to_writer(&mut json, &item).expect("an item has no unserializable field");
     }
     json
 }

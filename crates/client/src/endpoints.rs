@@ -12,13 +12,13 @@ use crate::request::read_chunk;
 use crate::types::*;
 use crate::{Client, ClientError, MAX_PAGE_SIZE, WriteOptions};
 
-type Result<T> = std::result::Result<T, ClientError>;
+pub(crate) type Result<T> = std::result::Result<T, ClientError>;
 
-const NO_BODY: Option<&()> = None;
-const NO_QUERY: &[(&str, &str); 0] = &[];
+pub(crate) const NO_BODY: Option<&()> = None;
+pub(crate) const NO_QUERY: &[(&str, &str); 0] = &[];
 
 /// Returns `/v1/{collection}/{id}`. An id needs no escaping once it is known to be valid.
-fn format_path(collection: &str, id: impl Display) -> Result<String> {
+pub(crate) fn format_path(collection: &str, id: impl Display) -> Result<String> {
     let id = id.to_string().parse::<Id>().map_err(|error| ClientError::Configuration(error.to_string()))?;
     Ok(format!("/v1/{collection}/{id}"))
 }
@@ -244,7 +244,7 @@ impl Client {
 }
 
 impl Client {
-    async fn read_page<T: DeserializeOwned>(
+    pub(crate) async fn read_page<T: DeserializeOwned>(
         &self,
         path: &str,
         filter: &impl Serialize,

@@ -1,5 +1,6 @@
 //! The JSON types of the Epochwall API, and a typed HTTPS client that fails over between store nodes.
 
+mod address_sets;
 mod connector;
 mod endpoints;
 mod error;

@@ -28,9 +28,6 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<RuleSet
 pub fn deserialize_input<'de, D: Deserializer<'de>>(deserializer: D) -> Result<RuleSet, D::Error> {
     let rules = deserialize(deserializer)?;
     rules.iter().try_for_each(|rule| check_protocol_can_match(&rule)).map_err(D::Error::custom)?;
-    if rules.has_pass() || !rules.get_references().is_empty() {
-        return Err(D::Error::custom("address sets, groups and the action pass are not supported yet"));
-    }
     Ok(rules)
 }
 

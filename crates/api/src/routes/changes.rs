@@ -6,12 +6,12 @@ use axum::extract::rejection::PathRejection;
 use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::types::{Change, ChangeState, Page, PageQuery};
-use epochwall_policy::Id;
+use epochwall_policy::{AddressSet, Id, RuleSet};
 use epochwall_protocol::Revision;
 use epochwall_protocol::leader::Condition;
 use epochwall_protocol::state::{State, Tables};
 
-use super::policies::list_policies_by_prefix;
+use super::collections::has_version;
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::openapi::ChangeResponses;
@@ -55,7 +55,7 @@ pub async fn get_change(
     if call.parameters.should_wait { Err(describe_timeout(change)) } else { Ok(encode_change(&change)) }
 }
 
-/// Returns whether the change is known to have written one of the tenant's VMs or policies.
+/// Returns whether the change is known to have written one of the tenant's VMs, policies or address sets.
 async fn is_change_of_tenant(call: &Call, change: &Change, tenant: &Id) -> Result<bool> {
     let revision = change.revision;
     let (tables, vms) = call.read_local_state(|state| {
@@ -64,11 +64,10 @@ async fn is_change_of_tenant(call: &Call, change: &Change, tenant: &Id) -> Resul
     })?;
     let tenant = tenant.clone();
     call.run_blocking(move || {
-        let prefix = format!("{tenant}.");
-        let mut versions = list_policies_by_prefix(&tables, &prefix, "").flat_map(|(_, policy)| &policy.history);
         let mut vms = vms.iter().map(|id| &tables.vms[id]);
         Ok(vms.any(|vm| vm.spec.tenant == tenant && vm.spec_version == revision)
-            || versions.any(|entry| entry.version == revision))
+            || has_version::<RuleSet>(&tables, &tenant, revision)
+            || has_version::<AddressSet>(&tables, &tenant, revision))
     })
     .await
 }

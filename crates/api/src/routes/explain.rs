@@ -1,11 +1,15 @@
 //! The verdict of a VM's port for one packet, under the committed rules.
 
+mod matches;
+
 use axum::Extension;
 use axum::response::Response;
 use epochwall_client::types::{Explanation, PacketQuery, Verdict};
 use epochwall_datapath::{Decision, DropReason, Prediction, is_identity_declared, predict_verdict};
-use epochwall_policy::{Action, Direction, Id, PacketHeader, PolicyMatch, find_policy_match, protocol};
+use epochwall_policy::{Action, Direction, Id, PacketHeader, PolicyMatch, TieredMatch, protocol};
+use epochwall_protocol::state::{State, Tables};
 
+use self::matches::Matcher;
 use crate::call::{CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::parameters::{PathId, parse_query};
@@ -19,7 +23,9 @@ pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) 
     call.caller.require_operator_or_tenant()?;
     let packet: PacketQuery = parse_query(call.get_query())?;
     let header = build_header(&packet)?;
-    let tables = call.read_tables().await?;
+    let read_tables =
+        |state: &State| Ok((Tables::clone(state), state.get_tenant_vms(&call.caller.find_vm(state, &id)?.spec.tenant)));
+    let (tables, tenant_vms) = call.read_state(read_tables).await?;
     let caller = call.caller.clone();
     call.run_blocking(move || {
         let vm = caller.find_vm(&tables, &id)?;
@@ -27,15 +33,19 @@ pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) 
         let identity =
             identity.ok_or_else(|| ApiError::invalid(format!("`nic` is not one of the additional_nics of VM {id}")))?;
         let placement = vm.get_placement();
-        let find_match = |direction, header: &PacketHeader| {
-            find_policy_match(vm.spec.list_policies().map(|id| (id, &tables.policies[id].content)), direction, header)
-        };
-        let found = find_match(packet.direction, &header);
-        let action = found.as_ref().map(|found| found.rule.action);
-        let find_action = |direction, header: &PacketHeader| Some(find_match(direction, header)?.rule.action);
+        let matcher = Matcher { tables: &tables, vm, tenant_vms: &tenant_vms, caller: &caller };
+        let TieredMatch { mut passes, decision: mut found } = matcher.find_match(packet.direction, &header);
+        let action = found.as_ref().map(|(_, found)| found.rule.action);
+        let find_action =
+            |direction, header: &PacketHeader| Some(matcher.find_match(direction, header).decision?.1.rule.action);
         let Prediction { decision, mut exceptions } =
             predict_verdict(identity, packet.direction, &header, action, find_action);
-        let found = found.filter(|_| matches!(decision, Decision::Rule(_)));
+        if !matches!(decision, Decision::Rule(_)) {
+            found = None;
+            passes.clear();
+        }
+        let (tier, found) = found.unzip();
+        let rule = found.as_ref().and_then(|found| matcher.get_readable_rule(found));
         let mut reason = describe_decision(decision, packet.direction, found.as_ref());
         let mut drop_reason = decision.get_drop_reason();
         if !is_identity_declared(identity) {
@@ -56,7 +66,10 @@ pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) 
             drop_reason: drop_reason.map(|reason| reason.to_string()),
             exceptions: exceptions.into_iter().map(str::to_owned).collect(),
             policy: found.as_ref().map(|found| found.policy.clone()),
-            rule: found.filter(|found| caller.can_access_policy(&found.policy)).map(|found| found.rule),
+            members: matcher.list_members(rule.as_ref(), &header),
+            rule,
+            tier,
+            passes: passes.into_iter().map(|(tier, found)| matcher.describe_pass(tier, found, &header)).collect(),
             version: tables.get_vm_version(vm),
             epoch: placement.map_or(0, |grant| grant.epoch),
             host: placement.map(|grant| tables.get_host(grant.host).id.clone()),

@@ -1,11 +1,14 @@
 //! One handler for each operation. Its doc comment and `utoipa::path` attribute become the OpenAPI operation.
 
 mod access;
+mod address_sets;
 mod audit;
 mod certificates;
 mod changes;
 mod cluster;
+mod collections;
 mod explain;
+mod fleet_policies;
 mod health;
 mod hosts;
 mod leases;
@@ -37,6 +40,12 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(policies::get_policy, policies::put_policy, policies::patch_policy, policies::delete_policy))
         .routes(routes!(policies::get_policy_history))
         .routes(routes!(policies::roll_back_policy))
+        .routes(routes!(fleet_policies::get_fleet_policies, fleet_policies::put_fleet_policies))
+        .routes(routes!(address_sets::list_address_sets))
+        .routes(routes!(address_sets::get_address_set, address_sets::put_address_set))
+        .routes(routes!(address_sets::patch_address_set, address_sets::delete_address_set))
+        .routes(routes!(address_sets::get_address_set_history))
+        .routes(routes!(address_sets::roll_back_address_set))
         .routes(routes!(vms::list_vms))
         .routes(routes!(vms::get_vm, vms::put_vm, vms::patch_vm, vms::delete_vm))
         .routes(routes!(vms::load_bulk))

@@ -76,7 +76,7 @@ pub async fn delete_vm(Extension(call): CallExtension, PathId(id): PathId) -> Re
     call.write_deletion(Command::DeleteVm { id: id.clone() }, find_deletion).await
 }
 
-/// Puts all policies, then puts and patches all VMs, or changes nothing.
+/// Puts all address sets, then all policies, then puts and patches all VMs, or changes nothing.
 #[utoipa::path(post, path = "/v1/bulk", tag = "vms", params(WaitQuery), request_body = BulkLoad, responses(ChangeResponses))]
 pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
@@ -94,7 +94,7 @@ pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
     let patches = bulk.vm_patches.into_iter().map(|vm| Ok((vm.id, convert_patch(vm.patch)?, None)));
     let convert_versions = |items: Vec<ItemVersion>| items.into_iter().map(|item| (item.id, item.version)).collect();
     let edit = BulkEdit {
-        address_sets: Vec::new(),
+        address_sets: bulk.address_sets.into_iter().map(|set| (set.id, set.addresses)).collect(),
         policies: bulk.policies.into_iter().map(|policy| (policy.id, policy.rules)).collect(),
         vms: puts.chain(patches).collect::<Result<_>>()?,
         expected_policy_versions: convert_versions(bulk.expected_policies),

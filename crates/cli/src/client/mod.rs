@@ -1,19 +1,23 @@
 //! The commands that talk to a running cluster.
 
 mod access;
+mod address_set;
+mod apply;
 mod audit;
 mod cluster;
 mod connection;
 mod evacuate;
 mod exit_code;
+mod fleet_policies;
 mod host;
+mod import;
 mod local;
 mod migrate;
 mod migrate_qemu;
 mod output;
 mod policy;
-mod policy_apply;
 mod progress;
+mod rules;
 mod status;
 mod traffic;
 mod vm;
@@ -29,6 +33,10 @@ pub use self::exit_code::{EXIT_CODE_HELP, report_error};
 pub enum ClientCommand {
     /// Apply, inspect, roll back and convert rule sets
     Policy(Group<policy::PolicyCommand>),
+    /// Apply, inspect and roll back the address sets that rules name
+    AddressSet(Group<address_set::AddressSetCommand>),
+    /// Show and set the policies that every VM tries first
+    FleetPolicies(Group<fleet_policies::FleetPoliciesCommand>),
     /// Create, place, migrate and inspect VMs
     Vm(Group<vm::VmCommand>),
     /// List, evacuate and fence hosts
@@ -60,6 +68,8 @@ impl ClientCommand {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Policy(Group { command, context }) => command.run(&context),
+            Self::AddressSet(Group { command, context }) => context.run(async |context| command.run(context).await),
+            Self::FleetPolicies(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Vm(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Host(Group { command, context }) => context.run(async |context| command.run(context).await),
             Self::Cluster(Group { command, context }) => context.run(async |context| command.run(context).await),

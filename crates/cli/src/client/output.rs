@@ -102,9 +102,15 @@ pub fn format_count(count: usize) -> String {
     indicatif::HumanCount(count as u64).to_string()
 }
 
-/// Formats `1 VM` or `2 VMs`.
+/// Formats `1 VM`, `2 VMs`, `2 addresses` or `2 policies`.
 pub fn format_quantity(count: usize, noun: &str) -> String {
-    format!("{} {noun}{}", format_count(count), if count == 1 { "" } else { "s" })
+    let (stem, ending) = match noun {
+        _ if count == 1 => (noun, ""),
+        "policy" => ("polic", "ies"),
+        "address" => (noun, "es"),
+        _ => (noun, "s"),
+    };
+    format!("{} {stem}{ending}", format_count(count))
 }
 
 pub fn format_time(unix_time_ms: u64) -> String {

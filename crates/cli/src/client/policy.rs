@@ -4,13 +4,17 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{ArgGroup, Subcommand};
-use epochwall_client::types::{Policy, PolicyFilter, PolicyHistory, PolicyPatch};
-use epochwall_policy::{Id, PortRange, Rule, convert, files, protocol};
+use epochwall_client::types::{Page, Policy, PolicyFilter, PolicyPatch, VmFilter};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Id, RuleSet, convert, files};
+use serde::Serialize;
 
+use super::apply::{ApplyArgs, VersionRow, format_history};
 use super::connection::ContextArgs;
-use super::output::{format_optional, format_quantity, format_table, format_time};
-use super::policy_apply::{ApplyArgs, import_policies};
+use super::import::import_policies;
+use super::output::{format_list, format_quantity};
 use super::progress::{WaitArgs, format_change};
+use super::rules::{fetch_policy, format_rule_table};
 use super::{Context, PageArgs};
 
 #[derive(Subcommand)]
@@ -32,7 +36,7 @@ pub enum RemoteCommand {
         #[command(flatten)]
         apply: ApplyArgs,
     },
-    /// Apply each policy in the output of `policy convert`
+    /// Apply each address set and policy in the output of `policy convert`
     Import {
         /// A JSON file, or - for standard input
         file: PathBuf,
@@ -58,6 +62,15 @@ pub enum RemoteCommand {
         #[arg(long)]
         version: Option<u64>,
     },
+    /// List the VMs and addresses that a rule matches when it names the policy as a group
+    Members {
+        policy: Id,
+        /// Only this tenant's VMs; a rule matches those of the filtered VM's tenant
+        #[arg(long)]
+        tenant: Option<Id>,
+        #[command(flatten)]
+        page: PageArgs,
+    },
     /// List policies
     List {
         #[arg(long)]
@@ -65,7 +78,7 @@ pub enum RemoteCommand {
         #[command(flatten)]
         page: PageArgs,
     },
-    /// Delete a policy that no VM uses
+    /// Delete a policy that no VM uses and no other policy names as a group
     Delete {
         policy: Id,
         #[command(flatten)]
@@ -97,7 +110,7 @@ impl RemoteCommand {
     async fn run(self, context: &Context) -> Result<()> {
         let client = &context.client;
         match self {
-            Self::Apply { policy, file, apply } => apply.apply_file(context, &policy, file).await,
+            Self::Apply { policy, file, apply } => apply.apply_file::<RuleSet>(context, &policy, file).await,
             Self::Import { file, apply } => import_policies(context, &file, &apply).await,
             Self::Patch { policy, add, remove, wait } => {
                 let add = add.as_deref().map(files::read_policy_file).transpose()?.unwrap_or_default();
@@ -106,10 +119,10 @@ impl RemoteCommand {
                     wait.submit(context, None, async |options| client.patch_policy(&policy, &patch, options).await);
                 context.print(&change.await?, |change| format!("{policy}: {}", format_change(change)))
             }
-            Self::Get { policy, version: None } => context.print(&client.get_policy(policy).await?, format_policy),
-            Self::Get { policy, version: Some(version) } => {
-                context.print(&client.get_policy_version(policy, version).await?, format_policy)
+            Self::Get { policy, version } => {
+                context.print(&fetch_policy(client, &policy, version).await?, format_policy)
             }
+            Self::Members { policy, tenant, page } => list_members(context, policy, tenant, &page).await,
             Self::List { tenant, page } => {
                 let filter = PolicyFilter { tenant };
                 let page = page.fetch(async |query| client.list_policies(&filter, query).await).await?;
@@ -122,43 +135,33 @@ impl RemoteCommand {
                 let change = wait.submit(context, None, async |options| client.delete_policy(&policy, options).await);
                 context.print(&change.await?, |_| format!("{policy}: deleted"))
             }
-            Self::History { policy } => context.print(&client.get_policy_history(policy).await?, format_history),
-            Self::Rollback { policy, to, apply } => apply.roll_back(context, &policy, to).await,
+            Self::History { policy } => context.print(&client.get_policy_history(policy).await?, |history| {
+                format_history("RULES", history.versions.iter().map(VersionRow::from))
+            }),
+            Self::Rollback { policy, to, apply } => apply.roll_back::<RuleSet>(context, &policy, to).await,
         }
     }
 }
 
-const RULE_HEADER: [&str; 7] = ["ID", "PRIORITY", "DIRECTION", "ACTION", "PROTOCOL", "SOURCE", "DESTINATION"];
-
-fn format_rule_cells(rule: &Rule) -> [String; 7] {
-    let is_icmp = rule.protocol.is_some_and(protocol::is_icmp);
-    let format_range =
-        |label, range: PortRange| if range == PortRange::ANY { String::new() } else { format!(" {label} {range}") };
-    let format_endpoint = |prefix: Option<epochwall_policy::ipnet::IpNet>, ports| {
-        let address = prefix.map_or_else(|| "any".to_owned(), |prefix| prefix.to_string());
-        if is_icmp { address } else { address + &format_range("port", ports) }
-    };
-    let mut protocol = match rule.protocol {
-        Some(number) => protocol::get_name(number).map_or_else(|| number.to_string(), str::to_owned),
-        None => "any".to_owned(),
-    };
-    if is_icmp {
-        protocol += &(format_range("type", rule.source_ports) + &format_range("code", rule.destination_ports));
+async fn list_members(context: &Context, policy: Id, tenant: Option<Id>, page: &PageArgs) -> Result<()> {
+    #[derive(Serialize)]
+    struct Member {
+        vm: Id,
+        tenant: Id,
+        addresses: Vec<IpNet>,
     }
-    [
-        rule.id.to_string(),
-        rule.priority.to_string(),
-        rule.direction.to_string(),
-        rule.action.to_string(),
-        protocol,
-        format_endpoint(rule.source, rule.source_ports),
-        format_endpoint(rule.destination, rule.destination_ports),
-    ]
-}
-
-pub fn format_rule(rule: &Rule) -> String {
-    let [id, priority, direction, action, protocol, source, destination] = format_rule_cells(rule);
-    format!("{id}: priority {priority} {direction} {action} {protocol} from {source} to {destination}")
+    let filter = VmFilter { policy: Some(policy), tenant, ..VmFilter::default() };
+    let Page { items, next } = page.fetch(async |query| context.client.list_vms(&filter, query).await).await?;
+    let items = items
+        .into_iter()
+        .map(|vm| {
+            let nic_addresses = vm.additional_nics.into_iter().flat_map(|nic| nic.addresses);
+            Member { vm: vm.id, tenant: vm.tenant, addresses: vm.addresses.into_iter().chain(nic_addresses).collect() }
+        })
+        .collect();
+    context.print_page(&Page { items, next }, ["VM", "TENANT", "ADDRESSES"], |member| {
+        [member.vm.to_string(), member.tenant.to_string(), format_list(&member.addresses)]
+    })
 }
 
 fn format_policy(policy: &Policy) -> String {
@@ -168,19 +171,6 @@ fn format_policy(policy: &Policy) -> String {
         policy.version,
         format_quantity(policy.rules.len(), "rule"),
         format_quantity(policy.vm_count, "VM"),
-        format_table(RULE_HEADER, policy.rules.iter_by_precedence().map(|rule| format_rule_cells(&rule)))
+        format_rule_table(&policy.rules)
     )
-}
-
-fn format_history(history: &PolicyHistory) -> String {
-    let rows = history.versions.iter().map(|entry| {
-        [
-            entry.version.to_string(),
-            format_optional(entry.unix_time_ms.map(format_time)),
-            format_optional(entry.author.as_ref()),
-            entry.rule_count.to_string(),
-            format!("+{} -{}", entry.added_rule_count, entry.removed_rule_count),
-        ]
-    });
-    format_table(["VERSION", "TIME", "AUTHOR", "RULES", "CHANGE"], rows)
 }

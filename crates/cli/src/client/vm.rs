@@ -6,15 +6,15 @@ use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use epochwall_client::WriteOptions;
 use epochwall_client::types::{
-    Explanation, MigrationState, Nic, PacketQuery, Placement, Verdict, Vm, VmFilter, VmSpec,
+    Explanation, MatchedMember, MigrationState, Nic, PacketQuery, Placement, Verdict, Vm, VmFilter, VmSpec,
 };
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Direction, Id, MacAddress, NicIdentity, parse_prefix};
 
 use super::migrate::MigrateArgs;
 use super::output::{format_fields, format_list, format_optional};
-use super::policy::format_rule;
 use super::progress::{WaitArgs, format_change};
+use super::rules::format_rule;
 use super::{Context, PageArgs};
 
 #[derive(Subcommand)]
@@ -318,13 +318,31 @@ fn format_vm(vm: &Vm) -> String {
     ])
 }
 
+fn format_member(MatchedMember { field, id, prefix, vm }: &MatchedMember) -> String {
+    let prefix = prefix.map_or_else(|| "the address".to_owned(), |prefix| prefix.to_string());
+    format!("{field} {id} contains {prefix}{}", vm.as_ref().map(|vm| format!(" of VM {vm}")).unwrap_or_default())
+}
+
+fn format_clauses(clauses: impl Iterator<Item = String>) -> String {
+    format_optional(clauses.reduce(|text, clause| format!("{text}; {clause}")))
+}
+
 fn format_explanation(explanation: &Explanation) -> String {
     format_fields([
         ("Verdict", if explanation.verdict == Verdict::Forward { "forward" } else { "drop" }.to_owned()),
         ("Reason", explanation.reason.clone()),
         ("Unless", format_optional((!explanation.exceptions.is_empty()).then(|| explanation.exceptions.join("; or ")))),
+        (
+            "Passed",
+            format_clauses(explanation.passes.iter().map(|pass| {
+                let rule = pass.rule.as_ref().map(|rule| format!(", rule {}", rule.id)).unwrap_or_default();
+                format!("{} policy {}{rule}", pass.tier, pass.policy)
+            })),
+        ),
+        ("Tier", format_optional(explanation.tier)),
         ("Policy", format_optional(explanation.policy.as_ref())),
         ("Rule", format_optional(explanation.rule.as_ref().map(format_rule))),
+        ("Members", format_clauses(explanation.members.iter().map(format_member))),
         ("Version", explanation.version.to_string()),
         ("Epoch", explanation.epoch.to_string()),
         ("Host", format_optional(explanation.host.as_ref())),

@@ -1,11 +1,13 @@
 //! The JSON bodies and query strings of the API. Requests refuse unknown fields; responses may gain fields.
 
 mod access;
+mod address_sets;
 mod audit;
 mod bounded;
 mod certificates;
 mod changes;
 mod cluster;
+mod explanations;
 mod policies;
 mod traffic;
 mod vms;
@@ -14,10 +16,12 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 pub use self::access::*;
+pub use self::address_sets::*;
 pub use self::audit::*;
 pub use self::certificates::*;
 pub use self::changes::*;
 pub use self::cluster::*;
+pub use self::explanations::*;
 pub use self::policies::*;
 pub use self::traffic::*;
 pub use self::vms::*;

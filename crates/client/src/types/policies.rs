@@ -10,7 +10,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::bounded::{deserialize_list, deserialize_optional_list};
 use super::vms::{MAX_ADDITIONAL_MACS_PER_VM, MAX_DHCP_SERVERS_PER_VM};
 
-use super::{VmPatch, VmSpec};
+use super::{BulkAddressSet, VmPatch, VmSpec};
 use crate::{MAX_BULK_POLICY_COUNT, MAX_BULK_VM_COUNT};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -51,7 +51,7 @@ pub struct Policy {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct PolicyQuery {
-    /// A version from the policy's history. Defaults to the current one.
+    /// A version from the history. Defaults to the current one.
     pub version: Option<u64>,
 }
 
@@ -66,7 +66,7 @@ pub struct PolicySummary {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct PolicyFilter {
-    /// Only the policies named `<tenant>.*`.
+    /// Only the ids of the form `<tenant>.*`.
     pub tenant: Option<Id>,
 }
 
@@ -91,14 +91,18 @@ pub struct PolicyVersion {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Rollback {
-    /// The version whose rules become the new version.
+    /// The version whose content becomes the new version.
     pub version: u64,
 }
 
-/// Puts all policies, then puts and patches all VMs, or changes nothing.
+/// Puts all address sets, then all policies, then puts and patches all VMs, or changes nothing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BulkLoad {
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_list::<_, _, MAX_BULK_POLICY_COUNT>")]
+    #[schema(max_items = 50000)]
+    pub address_sets: Vec<BulkAddressSet>,
     #[serde(default, deserialize_with = "deserialize_list::<_, _, MAX_BULK_POLICY_COUNT>")]
     #[schema(max_items = 50000)]
     pub policies: Vec<BulkPolicy>,

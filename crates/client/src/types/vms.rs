@@ -4,13 +4,14 @@ pub(super) mod nics;
 
 use std::net::IpAddr;
 
-use epochwall_policy::{Direction, Id, MAX_POLICIES_PER_VM, MacAddress, Rule, parse_prefix};
+use epochwall_policy::{Direction, Id, MAX_POLICIES_PER_VM, MacAddress, Rule, Tier, parse_prefix};
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 pub use self::nics::Nic;
 use super::bounded::{deserialize_list, deserialize_optional_list};
+use super::{MatchedMember, PassedTier};
 
 const MAX_ADDRESSES_PER_VM: usize = 256;
 pub(super) const MAX_ADDITIONAL_MACS_PER_VM: usize = 32;
@@ -310,6 +311,12 @@ pub struct Explanation {
     pub policy: Option<Id>,
     /// Null if `policy` is, or if the caller cannot read the policy.
     pub rule: Option<Rule>,
+    /// The tier of `policy`.
+    pub tier: Option<Tier>,
+    /// The members by which `rule` matches.
+    pub members: Vec<MatchedMember>,
+    /// The tiers that a rule ended before the decision.
+    pub passes: Vec<PassedTier>,
     pub version: u64,
     pub epoch: u64,
     pub host: Option<Id>,

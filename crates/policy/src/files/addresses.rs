@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
 use super::{ParseError, check_line_count, format_path, is_json, parse_json_document, read_text};
-use crate::{AddressSet, address_array, fields::Value};
+use crate::{AddressSet, address_array, error::quote, fields::Value};
 
 const EMPTY_SET_HINT: &str = "for a set without addresses, use a file that contains []";
 
@@ -26,12 +26,16 @@ fn parse_list(text: &str) -> Result<AddressSet, ParseError> {
     // A lone CR also ends a line, so that a comment cannot hide the entries after it.
     for (index, line) in text.lines().flat_map(|line| line.split('\r')).enumerate() {
         let (entry, comment) = line.split_once(['#', ';']).unwrap_or((line, ""));
-        let (entry, create_error) = (entry.trim(), |reason| ParseError::new(index + 1, reason));
+        let (entry, create_error) = (entry.trim().trim_end_matches(','), |reason| ParseError::new(index + 1, reason));
         if entry.is_empty() {
             continue;
         }
         // A spreadsheet may quote its cells.
         let entry = entry.strip_prefix('"').and_then(|entry| entry.strip_suffix('"')).unwrap_or(entry);
+        if entry.contains([',', ' ', '\t']) {
+            let reason = "give one address or prefix on each line, and start a comment with #";
+            return Err(create_error(format!("{} has several values; {reason}", quote(entry))));
+        }
         address_array::push_prefix(&mut prefixes, &Value::Text(entry.into())).map_err(create_error)?;
         let is_after_semicolon = line[..line.len() - comment.len()].ends_with(';');
         if is_after_semicolon && comment.split(';').any(|cell| crate::parse_prefix(cell.trim()).is_ok()) {

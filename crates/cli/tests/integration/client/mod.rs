@@ -1,6 +1,7 @@
 //! The HTTP API and the client commands, on running clusters.
 
 mod access;
+mod address_sets;
 mod audit;
 mod certificates;
 mod commands;

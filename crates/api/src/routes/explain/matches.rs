@@ -1,0 +1,62 @@
+//! Finds the rules that judge a packet, and describes them as far as the caller may read them.
+
+use epochwall_client::types::{MatchedMember, PassedTier};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{
+    Direction, Id, PacketHeader, PolicyMatch, Reference, Rule, Tier, TieredMatch, find_tiered_match,
+};
+use epochwall_protocol::state::{Tables, Vm};
+use imbl::OrdSet;
+
+use crate::access::Caller;
+
+pub struct Matcher<'a> {
+    pub tables: &'a Tables,
+    pub vm: &'a Vm,
+    /// The VMs of the tenant of `vm`.
+    pub tenant_vms: &'a OrdSet<Id>,
+    pub caller: &'a Caller,
+}
+
+impl Matcher<'_> {
+    pub fn find_match(&self, direction: Direction, header: &PacketHeader) -> TieredMatch {
+        let is_member =
+            |reference: &_, address| self.tables.get_members(reference, &self.vm.spec.tenant).contains_address(address);
+        find_tiered_match(self.tables.list_tiered_policies(self.vm), direction, header, is_member)
+    }
+
+    pub fn describe_pass(&self, tier: Tier, found: PolicyMatch, header: &PacketHeader) -> PassedTier {
+        let rule = self.get_readable_rule(&found);
+        PassedTier { tier, policy: found.policy, members: self.list_members(rule.as_ref(), header), rule }
+    }
+
+    pub fn get_readable_rule(&self, found: &PolicyMatch) -> Option<Rule> {
+        self.caller.can_access_policy(&found.policy).then(|| found.rule.clone())
+    }
+
+    /// Returns the members by which `rule` matches `header`.
+    pub fn list_members(&self, rule: Option<&Rule>, header: &PacketHeader) -> Vec<MatchedMember> {
+        let Some(rule) = rule else { return Vec::new() };
+        let sides = [
+            ("source", &rule.source_reference, header.source),
+            ("destination", &rule.destination_reference, header.destination),
+        ];
+        let describe_side = |(side, reference, address): (&str, &Option<Reference>, _)| {
+            let reference = reference.as_ref()?;
+            let prefix = self.tables.get_members(reference, &self.vm.spec.tenant).find_match(address)?;
+            let (kind, prefix, vm) = match reference {
+                Reference::Set(id) => ("set", self.caller.can_access_policy(id).then_some(prefix), None),
+                Reference::Group(policy) => ("group", Some(prefix), self.find_member_vm(policy, prefix)),
+            };
+            Some(MatchedMember { field: format!("{side}_{kind}"), id: reference.get_id().clone(), prefix, vm })
+        };
+        sides.into_iter().filter_map(describe_side).collect()
+    }
+
+    fn find_member_vm(&self, policy: &Id, prefix: IpNet) -> Option<Id> {
+        let is_member = |vm: &Vm| {
+            vm.spec.list_policies().any(|id| id == policy) && vm.spec.list_addresses().any(|address| address == prefix)
+        };
+        self.tenant_vms.iter().find(|id| self.tables.get_vm(id.as_str()).is_some_and(|vm| is_member(vm))).cloned()
+    }
+}

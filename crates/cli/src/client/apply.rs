@@ -1,0 +1,162 @@
+//! Replaces the content of a policy or an address set: shows the difference, then applies exactly that difference.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result};
+use clap::Args;
+use epochwall_client::types::Change;
+use epochwall_client::{Client, ClientError, WriteOptions};
+use epochwall_policy::Id;
+use serde::Serialize;
+
+use super::Context;
+use super::output::{format_optional, format_quantity, format_table, format_time, print_line};
+use super::progress::{WaitArgs, format_change, retry_while_limited};
+
+/// The number of difference lines that are shown without `--full-diff`.
+const DIFF_LINE_LIMIT: usize = 40;
+
+/// One version of a policy or an address set. The default stands for one that does not exist.
+#[derive(Default)]
+pub struct Snapshot<C> {
+    pub version: u64,
+    /// The VMs of a policy, or the policies that name a set.
+    pub user_count: usize,
+    pub host_count: usize,
+    pub content: C,
+}
+
+/// One row of a history.
+pub struct VersionRow {
+    pub version: u64,
+    pub author: Option<Id>,
+    pub unix_time_ms: Option<u64>,
+    /// The numbers of all, of added and of removed items.
+    pub counts: [usize; 3],
+}
+
+/// The rules of a policy, or the members of an address set.
+pub trait Content: Default + Send + Sized + 'static {
+    const NAME: &str;
+    /// Serializes as the part of `--json` output that describes the difference.
+    type Plan: Serialize;
+
+    fn read_file(path: &Path) -> Result<Self>;
+    async fn fetch(client: &Client, id: &Id, version: Option<u64>) -> Result<Snapshot<Self>, ClientError>;
+    /// Returns the newest version first.
+    async fn list_versions(client: &Client, id: &Id) -> Result<Vec<VersionRow>, ClientError>;
+    fn plan_change(&self, id: &Id, current: &Snapshot<Self>) -> Self::Plan;
+    /// Returns up to `limit` lines for removed and added items, and the number of all such lines.
+    fn format_diff(plan: &Self::Plan, limit: usize) -> (Vec<String>, usize);
+    fn format_summary(plan: &Self::Plan) -> String;
+    /// Sends the smaller of a patch and a replacement. `exists` tells whether a patch is possible.
+    async fn write(
+        &self,
+        client: &Client,
+        plan: &Self::Plan,
+        exists: bool,
+        options: &WriteOptions,
+    ) -> Result<Change, ClientError>;
+}
+
+#[derive(Args)]
+pub struct ApplyArgs {
+    /// Show the difference and what it affects, and change nothing
+    #[arg(long)]
+    pub dry_run: bool,
+    /// Show the whole difference, not only the first 40 lines
+    #[arg(long)]
+    full_diff: bool,
+    #[command(flatten)]
+    wait: WaitArgs,
+}
+
+#[derive(Serialize)]
+struct Report<P> {
+    #[serde(flatten)]
+    plan: P,
+    /// 0 if the policy or set did not exist.
+    previous_version: u64,
+    /// Absent in a dry run.
+    #[serde(flatten)]
+    change: Option<Change>,
+}
+
+impl ApplyArgs {
+    pub async fn apply_file<C: Content>(&self, context: &Context, id: &Id, file: PathBuf) -> Result<()> {
+        let parsing = tokio::task::spawn_blocking(move || C::read_file(&file));
+        let current = fetch_current(context, id).await;
+        let content = parsing.await??;
+        self.apply_content(context, id, current?, &content).await
+    }
+
+    pub async fn roll_back<C: Content>(&self, context: &Context, id: &Id, version: Option<u64>) -> Result<()> {
+        let client = &context.client;
+        let current = C::fetch(client, id, None).await?;
+        let version = match version {
+            Some(version) => version,
+            None => {
+                let mut versions = C::list_versions(client, id).await?.into_iter().map(|row| row.version);
+                let previous = versions.find(|&version| version < current.version);
+                previous.with_context(|| format!("{} {id} has no earlier version", C::NAME))?
+            }
+        };
+        let earlier = C::fetch(client, id, Some(version)).await?;
+        self.apply_content(context, id, current, &earlier.content).await
+    }
+
+    pub async fn apply_content<C: Content>(
+        &self,
+        context: &Context,
+        id: &Id,
+        current: Snapshot<C>,
+        content: &C,
+    ) -> Result<()> {
+        let version = current.version;
+        let mut report = Report { plan: content.plan_change(id, &current), previous_version: version, change: None };
+        if !context.is_json {
+            let limit = if self.full_diff { usize::MAX } else { DIFF_LINE_LIMIT };
+            let (mut lines, line_count) = C::format_diff(&report.plan, limit);
+            if line_count > limit {
+                lines.push(format!(
+                    "... {}; use --full-diff to see all",
+                    format_quantity(line_count - limit, "more line")
+                ));
+            }
+            lines.push(format!("{id}: {}", C::format_summary(&report.plan)));
+            print_line(&lines.join("\n"))?;
+        }
+        if !self.dry_run {
+            let write =
+                async |options: &WriteOptions| content.write(&context.client, &report.plan, version > 0, options).await;
+            // The condition refuses the write if the content changed after the difference was computed.
+            report.change = Some(self.wait.submit(context, Some(version), write).await?);
+        }
+        context.print(&report, |report| match &report.change {
+            Some(change) => format!("{id}: {}", format_change(change)),
+            None => format!("{id}: dry run, nothing changed"),
+        })
+    }
+}
+
+pub async fn fetch_current<C: Content>(context: &Context, id: &Id) -> Result<Snapshot<C>, ClientError> {
+    match retry_while_limited(context, async || C::fetch(&context.client, id, None).await).await {
+        Err(error) if error.get_status() == Some(404) => Ok(Snapshot::default()),
+        result => result,
+    }
+}
+
+/// `count_header` names the column of the number of items.
+pub fn format_history(count_header: &str, rows: impl Iterator<Item = VersionRow>) -> String {
+    let rows = rows.map(|row| {
+        let [item_count, added_count, removed_count] = row.counts;
+        [
+            row.version.to_string(),
+            format_optional(row.unix_time_ms.map(format_time)),
+            format_optional(row.author),
+            item_count.to_string(),
+            format!("+{added_count} -{removed_count}"),
+        ]
+    });
+    format_table(["VERSION", "TIME", "AUTHOR", count_header, "CHANGE"], rows)
+}

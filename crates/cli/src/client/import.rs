@@ -1,0 +1,133 @@
+//! `epochwall policy import`: applies the address sets and policies of one file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use anyhow::{Context as _, Result, bail, ensure};
+use epochwall_client::types::{BulkAddressSet, BulkPolicy};
+use epochwall_client::{ClientError, WriteOptions};
+use epochwall_policy::{Action, AddressSet, Id, Reference, RuleSet, files};
+use serde::Deserialize;
+
+use super::Context;
+use super::apply::{ApplyArgs, Content, Snapshot, fetch_current};
+use super::progress::retry_while_limited;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Document {
+    policies: Vec<BulkPolicy>,
+    #[serde(default)]
+    address_sets: Vec<BulkAddressSet>,
+}
+
+/// The content that the file gives each id, and the version that it replaces.
+type Replacements<C> = BTreeMap<Id, (C, Snapshot<C>)>;
+
+/// Validates the whole file, then applies its sets and its policies one by one.
+pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) -> Result<()> {
+    let name = file.display();
+    let Document { policies, address_sets } = files::parse_json_document(&files::read_text(file)?)
+        .with_context(|| format!("{name} is not valid output of `policy convert`"))?;
+    ensure!(!policies.is_empty() || !address_sets.is_empty(), "{name}: the file holds no policy");
+    let order: Vec<Id> = policies.iter().map(|policy| policy.id.clone()).collect();
+    // Reading everything first finds a name that the token cannot reach before anything changes.
+    let mut policies =
+        fetch_replaced(context, file, policies.into_iter().map(|policy| (policy.id, policy.rules))).await?;
+    let sets = fetch_replaced(context, file, address_sets.into_iter().map(|set| (set.id, set.addresses))).await?;
+    let missing_references = find_missing_references(context, &policies, &sets).await?;
+
+    for (id, (addresses, current)) in sets {
+        apply.apply_content(context, &id, current, &addresses).await?;
+    }
+    // Policies may name each other's groups, so no order of writes suffices.
+    for reference in missing_references {
+        let version = if apply.dry_run { 0 } else { create_empty(context, &reference).await? };
+        if let Reference::Group(id) = &reference
+            && let Some((_, current)) = policies.get_mut(id)
+        {
+            current.version = version;
+        } else {
+            let verb = if apply.dry_run { "would be" } else { "was" };
+            eprintln!(
+                "warning: {reference} did not exist, and {verb} created empty; rules that name it match nothing yet"
+            );
+        }
+    }
+    for id in order {
+        let (rules, current) = policies.remove(&id).expect("the ids are distinct");
+        apply.apply_content(context, &id, current, &rules).await?;
+    }
+    Ok(())
+}
+
+async fn fetch_replaced<C: Content>(
+    context: &Context,
+    file: &Path,
+    items: impl Iterator<Item = (Id, C)>,
+) -> Result<Replacements<C>> {
+    let mut replacements = BTreeMap::new();
+    for (id, content) in items {
+        ensure!(!replacements.contains_key(&id), "{}: {} {id} appears more than once", file.display(), C::NAME);
+        let current = fetch_current(context, &id).await?;
+        replacements.insert(id, (content, current));
+    }
+    Ok(replacements)
+}
+
+/// Returns the references that will not exist once `sets` are written. One that the file does not define either must be
+/// named only by allow rules, which an empty substitute cannot widen.
+async fn find_missing_references(
+    context: &Context,
+    policies: &Replacements<RuleSet>,
+    sets: &Replacements<AddressSet>,
+) -> Result<BTreeSet<Reference>> {
+    let references = policies.values().flat_map(|(rules, _)| rules.get_references().iter());
+    let mut missing = BTreeSet::new();
+    for reference in BTreeSet::from_iter(references.map(|(_, reference)| reference)) {
+        let is_present = match reference {
+            Reference::Set(id) => sets.contains_key(id) || check_existence::<AddressSet>(context, id).await?,
+            Reference::Group(id) => match policies.get(id) {
+                Some((_, current)) => current.version > 0,
+                None => check_existence::<RuleSet>(context, id).await?,
+            },
+        };
+        missing.extend((!is_present).then(|| reference.clone()));
+    }
+    let is_undefined = |reference: &&Reference| {
+        missing.contains(reference) && !matches!(reference, Reference::Group(id) if policies.contains_key(id))
+    };
+    for (policy, (rules, _)) in policies {
+        for rule in rules.iter_rules_with_references() {
+            if let Some(reference) = rule.iter_references().find(is_undefined)
+                && matches!(rule.action, Action::Deny | Action::Pass)
+            {
+                bail!(
+                    "policy {policy}: {} rule \"{}\" names {reference}, which does not exist; create it first",
+                    rule.action,
+                    rule.id
+                );
+            }
+        }
+    }
+    Ok(missing)
+}
+
+async fn check_existence<C: Content>(context: &Context, id: &Id) -> Result<bool, ClientError> {
+    match retry_while_limited(context, async || C::list_versions(&context.client, id).await).await {
+        Err(error) if error.get_status() == Some(404) => Ok(false),
+        // A tenant's policy may keep a reference that an operator wrote. The store judges that.
+        Err(error) if error.get_status() == Some(403) => Ok(true),
+        result => result.map(|_| true),
+    }
+}
+
+/// Returns the version. Nothing uses the new policy or set yet, so no host is awaited.
+async fn create_empty(context: &Context, reference: &Reference) -> Result<u64, ClientError> {
+    let options = WriteOptions { if_match: Some(0), ..WriteOptions::without_waiting() };
+    let create = async || match reference {
+        Reference::Set(id) => context.client.put_address_set(id, &AddressSet::default(), &options).await,
+        Reference::Group(id) => context.client.put_policy(id, &RuleSet::default(), &options).await,
+    };
+    Ok(retry_while_limited(context, create).await?.revision)
+}

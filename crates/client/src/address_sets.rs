@@ -1,0 +1,72 @@
+//! The operations on address sets and the fleet policies.
+
+use std::fmt::Display;
+
+use epochwall_policy::{AddressSet, Id};
+use http::Method;
+
+use crate::endpoints::{NO_BODY, NO_QUERY, Result, format_path};
+use crate::types::*;
+use crate::{Client, WriteOptions};
+
+const COLLECTION: &str = "address-sets";
+
+impl Client {
+    pub async fn put_address_set(
+        &self,
+        id: impl Display,
+        addresses: &AddressSet,
+        options: &WriteOptions,
+    ) -> Result<Change> {
+        let body = AddressSetMembers { addresses: addresses.clone() };
+        self.write(Method::PUT, &format_path(COLLECTION, id)?, Some(&body), options).await
+    }
+
+    pub async fn patch_address_set(
+        &self,
+        id: impl Display,
+        patch: &AddressSetPatch,
+        options: &WriteOptions,
+    ) -> Result<Change> {
+        self.write(Method::PATCH, &format_path(COLLECTION, id)?, Some(patch), options).await
+    }
+
+    /// Refused while a rule names the set.
+    pub async fn delete_address_set(&self, id: impl Display, options: &WriteOptions) -> Result<Change> {
+        self.write(Method::DELETE, &format_path(COLLECTION, id)?, NO_BODY, options).await
+    }
+
+    /// Restores the addresses of `version` as a new version.
+    pub async fn roll_back_address_set(
+        &self,
+        id: impl Display,
+        version: u64,
+        options: &WriteOptions,
+    ) -> Result<Change> {
+        let path = format_path(COLLECTION, id)? + "/rollback";
+        self.write(Method::POST, &path, Some(&Rollback { version }), options).await
+    }
+
+    /// Returns the set as it was at `version`, which must be in its retained history, or else the current one.
+    pub async fn get_address_set(&self, id: impl Display, version: Option<u64>) -> Result<NamedAddressSet> {
+        self.read(&format_path(COLLECTION, id)?, &PolicyQuery { version }).await
+    }
+
+    pub async fn get_address_set_history(&self, id: impl Display) -> Result<AddressSetHistory> {
+        self.read(&(format_path(COLLECTION, id)? + "/history"), NO_QUERY).await
+    }
+
+    pub async fn list_address_sets(&self, filter: &PolicyFilter, page: &PageQuery) -> Result<Page<AddressSetSummary>> {
+        self.read_page("/v1/address-sets", filter, page).await
+    }
+
+    pub async fn get_fleet_policies(&self) -> Result<FleetPolicies> {
+        self.read("/v1/fleet-policies", NO_QUERY).await
+    }
+
+    /// Makes every present and future VM try `policies` first.
+    pub async fn put_fleet_policies(&self, policies: &[Id], options: &WriteOptions) -> Result<Change> {
+        let body = FleetPolicyList { policies: policies.to_vec() };
+        self.write(Method::PUT, "/v1/fleet-policies", Some(&body), options).await
+    }
+}

@@ -1,0 +1,96 @@
+//! Address sets and the fleet policies.
+
+use epochwall_policy::{AddressSet, Id, MAX_POLICIES_PER_VM, address_array};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::bounded::deserialize_list;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AddressSetMembers {
+    /// IPv4 and IPv6 addresses, and prefixes without host bits. A repeated one counts once.
+    #[schema(value_type = Vec<String>, max_items = 1000000)]
+    #[serde(with = "address_array")]
+    pub addresses: AddressSet,
+}
+
+/// An atomic edit. Removals apply first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AddressSetPatch {
+    /// Adding a member again changes nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "address_array::deserialize_prefixes")]
+    #[schema(value_type = Vec<String>, max_items = 1000000)]
+    pub add: Vec<IpNet>,
+    /// Each must be a member itself, not only be covered by one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "address_array::deserialize_prefixes")]
+    #[schema(value_type = Vec<String>, max_items = 1000000)]
+    pub remove: Vec<IpNet>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NamedAddressSet {
+    pub id: Id,
+    /// The revision that wrote these addresses. It is also the `ETag`.
+    pub version: u64,
+    /// The number of policies whose rules name the set.
+    pub policy_count: usize,
+    /// The number of hosts that have a VM with such a policy.
+    pub host_count: usize,
+    /// IPv4 before IPv6, each in address order.
+    #[schema(value_type = Vec<String>)]
+    #[serde(with = "address_array")]
+    pub addresses: AddressSet,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AddressSetSummary {
+    pub id: Id,
+    pub version: u64,
+    pub address_count: usize,
+    pub policy_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AddressSetHistory {
+    /// The retained versions, newest first.
+    pub versions: Vec<AddressSetVersion>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AddressSetVersion {
+    pub version: u64,
+    /// The id of the token that made the change.
+    pub author: Option<Id>,
+    pub unix_time_ms: Option<u64>,
+    pub address_count: usize,
+    pub added_address_count: usize,
+    pub removed_address_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BulkAddressSet {
+    pub id: Id,
+    #[schema(value_type = Vec<String>, max_items = 1000000)]
+    #[serde(with = "address_array")]
+    pub addresses: AddressSet,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FleetPolicyList {
+    /// Tried in this order on every VM, before its own policies.
+    #[serde(deserialize_with = "deserialize_list::<_, _, MAX_POLICIES_PER_VM>")]
+    #[schema(max_items = 16)]
+    pub policies: Vec<Id>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FleetPolicies {
+    pub policies: Vec<Id>,
+    /// The revision that wrote the list, or 0. It is also the `ETag`.
+    pub version: u64,
+}
