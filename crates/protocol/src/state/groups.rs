@@ -11,6 +11,7 @@ use std::sync::Arc;
 use epochwall_address_set::{AddressDelta, AddressSet};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, MAX_ADDRESSES_PER_SET, MAX_VMS_PER_GROUP, Reference};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::{DependencyId, Detachment, State, Tables, Versioned, Vm, VmSpec};
@@ -25,7 +26,7 @@ pub(super) type MemberChanges = BTreeMap<GroupKey, BTreeMap<IpNet, i64>>;
 pub struct Group {
     members: Arc<Versioned<AddressSet>>,
     /// The number of uses of each address that has more than one.
-    shared_counts: Arc<BTreeMap<IpNet, i64>>,
+    shared_counts: OrdMap<IpNet, i64>,
 }
 
 impl Group {
@@ -37,9 +38,9 @@ impl Group {
             let old_count = self.shared_counts.get(&address).copied().unwrap_or(is_member.into());
             let new_count = old_count + change;
             if new_count > 1 {
-                Arc::make_mut(&mut self.shared_counts).insert(address, new_count);
+                self.shared_counts.insert(address, new_count);
             } else if old_count > 1 {
-                Arc::make_mut(&mut self.shared_counts).remove(&address);
+                self.shared_counts.remove(&address);
             }
             match (is_member, new_count > 0) {
                 (true, false) => delta.removed.push(address),
@@ -139,7 +140,7 @@ impl State {
     fn edit_group(&mut self, policy: Id, tenant: Id, changes: &BTreeMap<IpNet, i64>) {
         let (revision, id) = (self.revision, DependencyId::Group { policy: policy.clone(), tenant: tenant.clone() });
         if let Some(members) = self.find_group(&policy, &tenant) {
-            let create_group = move || Group { members, shared_counts: Arc::default() };
+            let create_group = move || Group { members, shared_counts: OrdMap::new() };
             let group = self.tables.groups.entry((policy, tenant)).or_insert_with(create_group);
             let delta = group.count_uses(changes);
             if !delta.is_empty() {
@@ -173,7 +174,7 @@ impl State {
         for (tenant, mut counts) in counts {
             let members = Arc::new(Versioned::new(counts.keys().copied().collect(), self.revision, None));
             counts.retain(|_, count| *count > 1);
-            self.tables.groups.insert((policy.clone(), tenant), Group { members, shared_counts: Arc::new(counts) });
+            self.tables.groups.insert((policy.clone(), tenant), Group { members, shared_counts: counts.into() });
         }
         self.tables.tracked_groups.insert(policy, self.tables.revision);
     }

@@ -1,9 +1,11 @@
 //! A state with three hosts, two policies and one placed VM, and shorthands for commands.
 
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::time::Duration;
 
-use epochwall_policy::{Action, Direction, Id, Rule, RuleSet, VmIdentity};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Action, Direction, Id, Reference, Rule, RuleSet, VmIdentity};
 use epochwall_protocol::command::{Command, Outcome, Refusal, Request, SessionRequest};
 use epochwall_protocol::state::{Decision, GrantState, State, Tables, VmSpec};
 use epochwall_protocol::{Epoch, HostIndex, Term, compute_digest};
@@ -15,15 +17,50 @@ pub fn parse_id(text: &str) -> Id {
     text.parse().unwrap()
 }
 
+fn build_rule(priority: u32) -> Rule {
+    Rule::new(parse_id(&format!("rule-{priority}")), priority, Direction::Ingress, Action::Allow)
+}
+
 /// Returns one rule for each of `priorities`.
 pub fn build_rules(priorities: impl IntoIterator<Item = u32>) -> RuleSet {
-    let build_rule = |n| Rule::new(parse_id(&format!("rule-{n}")), n, Direction::Ingress, Action::Allow);
     RuleSet::from_rules(priorities.into_iter().map(build_rule).collect()).unwrap()
 }
 
 pub fn build_spec(policies: &[&str]) -> VmSpec {
     let policies = policies.iter().copied().map(parse_id).collect();
     VmSpec { tenant: parse_id("acme"), operator_policies: Vec::new(), policies, identity: VmIdentity::default() }
+}
+
+pub fn build_address(number: usize) -> IpNet {
+    IpNet::V4(Ipv4Addr::from((10 << 24) + u32::try_from(number).unwrap()).into())
+}
+
+pub fn build_member_spec(policies: &[&str], addresses: impl IntoIterator<Item = usize>) -> VmSpec {
+    let mut spec = build_spec(policies);
+    spec.identity.primary_nic.addresses = addresses.into_iter().map(build_address).collect();
+    spec
+}
+
+pub fn reference_set(id: &str) -> Reference {
+    Reference::Set(parse_id(id))
+}
+
+pub fn reference_group(policy: &str) -> Reference {
+    Reference::Group(parse_id(policy))
+}
+
+/// Gives the policy one rule for each of `references`.
+pub fn put_referrer(id: &str, references: impl IntoIterator<Item = Reference>) -> Command {
+    let rules = (0..).zip(references).map(|(n, reference)| Rule { source_reference: Some(reference), ..build_rule(n) });
+    Command::PutPolicy { id: parse_id(id), rules: RuleSet::from_rules(rules.collect()).unwrap() }
+}
+
+pub fn put_set(id: &str, addresses: impl IntoIterator<Item = usize>) -> Command {
+    Command::PutAddressSet { id: parse_id(id), addresses: addresses.into_iter().map(build_address).collect() }
+}
+
+pub fn set_fleet_policies(policies: &[&str]) -> Command {
+    Command::SetFleetPolicies { policies: policies.iter().copied().map(parse_id).collect() }
 }
 
 pub fn put_policy(id: &str, priorities: impl IntoIterator<Item = u32>) -> Command {

@@ -1,8 +1,10 @@
 //! Invariants over seeded random command sequences.
 
+use std::collections::BTreeSet;
+
+use epochwall_policy::Reference;
 use epochwall_protocol::command::{BulkVm, Command, Idempotency, Request};
-use epochwall_protocol::state::Detachment;
-use epochwall_protocol::state::{Decision, GrantState, State, Tables, Vm};
+use epochwall_protocol::state::{Decision, DependencyId, Detachment, GrantState, State, Tables, Vm};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -20,7 +22,7 @@ fn generate_request(state: &State, random: &mut StdRng) -> Request {
     let grants = state.vms.get(vm).into_iter().flat_map(|vm| &vm.grants);
     let epoch = grants.choose(random).map_or(0, |grant| grant.epoch);
     let recent_revision = state.revision.saturating_sub(random.random_range(0..20));
-    let command = match random.random_range(0..20) {
+    let command = match random.random_range(0..29) {
         0..3 => put_policy(policy, 0..random.random_range(0..4)),
         3 => Command::DeletePolicy { id: parse_id(policy) },
         4 => Command::RollbackPolicy { id: parse_id(policy), version: recent_revision },
@@ -33,6 +35,15 @@ fn generate_request(state: &State, random: &mut StdRng) -> Request {
         15 | 16 => open_session(host, random.random_range(0..3), &[random.random_range(0..3)]),
         17 => Command::EndSession { host: host as u32, session: state.get_session_id(host as u32).unwrap_or(0) },
         18 => Command::Acknowledge { through: state.revision, except: vec![recent_revision] },
+        19 | 20 => put_set(policy, (0..4).choose_multiple(random, policy_count)),
+        21 => Command::DeleteAddressSet { id: parse_id(policy) },
+        22 => set_fleet_policies(&policies),
+        23..26 => put_referrer(policy, list_references().choose_multiple(random, policy_count)),
+        26 | 27 => {
+            let mut spec = build_member_spec(&policies, (0..3).choose_multiple(random, 2));
+            spec.tenant = parse_id(["acme", "other"].choose(random).unwrap());
+            Command::PutVm { id: parse_id(vm), spec }
+        }
         _ => Command::BulkLoad {
             policies: vec![(parse_id(policy), build_rules(0..random.random_range(0..4)))],
             vms: vec![BulkVm { id: parse_id(vm), spec: build_spec(&policies), host: Some(parse_id(HOSTS[host])) }],
@@ -42,13 +53,37 @@ fn generate_request(state: &State, random: &mut StdRng) -> Request {
     Request { idempotency: random.random_bool(0.1).then_some(idempotency), ..command.into() }
 }
 
+/// Sets have the same ids as policies.
+fn list_references() -> impl Iterator<Item = Reference> {
+    POLICIES.into_iter().flat_map(|id| [reference_set(id), reference_group(id)])
+}
+
+/// Compares each named group, and the hosts of each set and group, with a scan of the VMs.
+fn assert_valid_references(state: &State) {
+    for vm in state.vms.values() {
+        for (_, reference) in state.list_tiered_policies(vm).flat_map(|(_, _, rules)| rules.get_references().iter()) {
+            let id = DependencyId::resolve(reference, &vm.spec.tenant);
+            let (hosts, members) = (state.list_hosts(&id), state.find_addresses(&id).unwrap());
+            assert!(vm.grants.iter().all(|grant| hosts.contains(&grant.host)), "{id} has the hosts {hosts:?}");
+            if let DependencyId::Group { policy, tenant } = &id {
+                let specs = state.vms.values().map(|vm| &vm.spec).filter(|spec| spec.tenant == *tenant);
+                let specs = specs.filter(|spec| spec.policies.contains(policy));
+                let expected: BTreeSet<_> = specs.flat_map(|spec| spec.identity.iter_addresses()).copied().collect();
+                assert!(members.content.iter().eq(expected), "{id} has {members:?}");
+            }
+        }
+    }
+}
+
 fn describe_indexes(state: &State) -> String {
     let hosts = [0, 1, 2].map(|host| (state.get_session_id(host), state.get_host_vms(host)));
     let policies = POLICIES.map(|id| (state.count_policy_vms(id), state.list_policy_hosts(id).collect::<Vec<_>>()));
     let usage = ["acme", "other"].map(|tenant| state.get_usage(tenant));
     let tenant_vms = ["acme", "other"].map(|tenant| state.get_tenant_vms(&tenant.parse().unwrap()));
     let vms = (tenant_vms, state.get_migrating_vms());
-    format!("{:?}", (hosts, policies, usage, vms, state.get_hosts_by_id(), state.get_revoked_grants()))
+    let referrers: Vec<Vec<_>> =
+        list_references().map(|reference| state.list_referrers(&reference).collect()).collect();
+    format!("{:?}", (hosts, policies, usage, vms, referrers, state.get_hosts_by_id(), state.get_revoked_grants()))
 }
 
 fn assert_valid_grants(state: &State) {
@@ -87,6 +122,7 @@ fn restored_replica_matches_and_a_refusal_changes_nothing() {
             assert_eq!(format!("{restored_result:?}"), format!("{:?}", (&result, &effects)), "seed {seed}");
             assert!(encode_snapshot(&restored) == encode_snapshot(&state), "seed {seed}: {request:?}");
             assert_valid_grants(&state);
+            assert_valid_references(&state);
             if result.is_ok() {
                 accepted_count += 1;
             } else {

@@ -2,6 +2,7 @@
 
 mod history;
 mod operator_fields;
+mod sets;
 mod uploads;
 
 use std::collections::BTreeSet;
