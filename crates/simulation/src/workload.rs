@@ -1,11 +1,15 @@
 //! Shorthands for commands, and the rule index of simulated agents.
 
+use std::net::Ipv4Addr;
 use std::sync::LazyLock;
 
-use epochwall_policy::{Action, Direction, Id, MAX_PATCHED_RULES, Rule, RuleDelta, RulePatch, RuleSet, VmIdentity};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{
+    Action, AddressSet, Direction, Id, MAX_PATCHED_RULES, Reference, Rule, RuleDelta, RulePatch, RuleSet, VmIdentity,
+};
 use epochwall_protocol::agent::RuleIndex;
 use epochwall_protocol::command::{BulkVm, Command};
-use epochwall_protocol::state::VmSpec;
+use epochwall_protocol::state::{Difference, VmSpec};
 
 /// A policy of this size is fetched whole.
 pub const LARGE_RULE_COUNT: usize = MAX_PATCHED_RULES + 1;
@@ -73,6 +77,51 @@ pub fn put_vm(id: &str, policies: &[&str]) -> Command {
     let (tenant, policies) = (parse_id("tenant"), policies.iter().copied().map(parse_id).collect());
     let spec = VmSpec { tenant, operator_policies: Vec::new(), policies, identity: VmIdentity::default() };
     Command::PutVm { id: parse_id(id), spec }
+}
+
+/// Changes the specification in a `PutVm` command.
+pub fn edit_spec(mut command: Command, edit: impl FnOnce(&mut VmSpec)) -> Command {
+    let Command::PutVm { spec, .. } = &mut command else { panic!("{command:?} has no specification") };
+    edit(spec);
+    command
+}
+
+/// Gives the last rule of a `PutPolicy` or `PatchPolicy` command an action and references.
+pub fn add_reference(
+    mut command: Command,
+    action: Action,
+    source: Reference,
+    destination: Option<Reference>,
+) -> Command {
+    let (Command::PutPolicy { rules, .. } | Command::PatchPolicy { patch: RulePatch { add: rules, .. }, .. }) =
+        &mut command
+    else {
+        panic!("{command:?} has no rules")
+    };
+    let last = rules.iter_ids().last().and_then(|id| rules.get(id)).expect("the command has a rule");
+    let remove = vec![last.id.clone()];
+    let rule = Rule { action, source_reference: Some(source), destination_reference: destination, ..last };
+    let add = RuleSet::from_rules(vec![rule]).expect("the rule is valid");
+    rules.patch_in_place(&RulePatch { add, remove }).expect("the patch replaces a rule");
+    command
+}
+
+pub fn parse_prefixes(prefixes: &[&str]) -> Vec<IpNet> {
+    prefixes.iter().map(|text| text.parse().expect("the simulation uses only valid prefixes")).collect()
+}
+
+pub fn put_set(id: &str, prefixes: &[&str]) -> Command {
+    Command::PutAddressSet { id: parse_id(id), addresses: AddressSet::from_prefixes(&parse_prefixes(prefixes)) }
+}
+
+/// The edit to or from this set is too large for an effect, so hosts fetch the whole set.
+pub fn put_large_set(id: &str) -> Command {
+    static LARGE_SET: LazyLock<AddressSet> = LazyLock::new(|| {
+        let addresses = (0..8_200).map(|bits| IpNet::V4(Ipv4Addr::from_bits(bits).into())).collect();
+        assert!(!AddressSet::default().compute_delta(&addresses).is_patchable());
+        addresses
+    });
+    Command::PutAddressSet { id: parse_id(id), addresses: LARGE_SET.clone() }
 }
 
 /// Combines `PutPolicy` and `PutVm` commands. Each VM is placed on `host` if that is given.

@@ -149,6 +149,17 @@ impl Cluster {
                 vec![acknowledged]
             }
             (Command::PutVm { .. } | Command::DeleteVm { .. } | Command::BulkLoad { .. }, _) => vec![acknowledged],
+            (Command::RollbackPolicy { .. } | Command::DeleteAddressSet { .. } | Command::EditBulk(_), _) => {
+                vec![acknowledged]
+            }
+            (Command::PutAddressSet { .. } | Command::PatchAddressSet { .. }, _) => {
+                self.count("address set writes");
+                vec![acknowledged]
+            }
+            (Command::SetFleetPolicies { .. }, _) => {
+                self.count("fleet policy lists");
+                vec![acknowledged]
+            }
             (Command::CommitUpload { .. }, _) => {
                 self.count("committed uploads");
                 vec![acknowledged]

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use epochwall_policy::Id;
 use epochwall_protocol::Revision;
 use epochwall_protocol::command::{Command, Outcome, Refusal, Request};
-use epochwall_protocol::state::{DependencyId, Dependent, PolicyWrite, UploadChunk};
+use epochwall_protocol::state::{DependencyId, Dependent, UploadChunk, UploadPlan, Uploadable, Write};
 
 use super::Cluster;
 
@@ -43,12 +44,13 @@ pub(super) struct StagedWrites {
 }
 
 impl Cluster {
-    /// Starts the `PutPolicy` command as an upload.
+    /// Starts the `PutPolicy` or `PutAddressSet` command as an upload.
     pub fn start_upload(&mut self, command: Command, author: Author) {
-        let Command::PutPolicy { id, rules } = command else { panic!("{command:?} cannot be uploaded") };
-        let current = self.get_state().policies.get(&id).map(|policy| &**policy);
-        let mut plan = PolicyWrite::Put(rules.clone()).plan_upload(&id, current).expect("a replacement has a plan");
-        self.oracle.ledger.uploads.insert((id, plan.base, plan.digest), rules);
+        let mut plan = match command {
+            Command::PutPolicy { id, rules } => self.plan_upload(&id, rules),
+            Command::PutAddressSet { id, addresses } => self.plan_upload(&id, addresses),
+            _ => panic!("{command:?} cannot be uploaded"),
+        };
         let extend = |chunk: UploadChunk| Command::ExtendUpload { upload: 0, chunk };
         let last_chunk = plan.chunks.pop().map(extend);
         let (prepare, commit) = (Some(Command::PrepareUpload { upload: 0 }), Some(plan.build_commit_command(0)));
@@ -67,10 +69,20 @@ impl Cluster {
         });
     }
 
-    /// Has the VM's hosts index the policies of the `PutVm` command first.
+    fn plan_upload<C: Uploadable>(&mut self, id: &Id, content: C) -> UploadPlan {
+        let current = C::get_table(self.get_state()).get(id).map(|record| &**record);
+        let plan = Write::Put(content.clone()).plan_upload(id, current).expect("a replacement has a plan");
+        self.oracle.ledger.uploads.insert((plan.id.clone(), plan.base, plan.digest), content.into_content());
+        plan
+    }
+
+    /// Has the VM's hosts index the policies of the `PutVm` command first, and fetch what those name.
     pub fn start_attachment(&mut self, command: Command, author: Author) {
         let Command::PutVm { id, spec } = &command else { panic!("{command:?} attaches nothing") };
-        let dependencies = spec.list_policies().cloned().map(DependencyId::Policy).collect();
+        let policies = spec.list_policies().filter_map(|id| self.get_state().policies.get(id));
+        let references = policies.flat_map(|policy| policy.content.get_references().iter());
+        let sets = references.map(|(_, reference)| DependencyId::resolve(reference, &spec.tenant));
+        let dependencies = spec.list_policies().cloned().map(DependencyId::Policy).chain(sets).collect();
         let mut commands =
             VecDeque::from([Command::PrepareAttachment { dependent: Dependent::Vm(id.clone()), dependencies }]);
         commands.extend((author != Author::Abandons).then_some(command));

@@ -182,7 +182,7 @@ impl World {
         }
         if self.budget.change_count > 0 {
             steps.extend([Edit::Patch, Edit::Build].map(Step::ChangePolicy));
-            steps.extend(vm.policies.iter().flatten().map(|_| Step::DetachPolicy));
+            steps.extend(vm.spec.iter().flat_map(|spec| &spec.policies).map(|_| Step::DetachPolicy));
         }
         for host in hosts.filter(|_| self.budget.failure_count > 0) {
             steps.extend([Step::Crash { host }, Step::Upgrade { host }]);

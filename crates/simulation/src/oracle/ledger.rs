@@ -1,24 +1,24 @@
 //! What the accepted commands mean, derived without the protocol's own state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::command::{BulkVm, Command, Outcome, Request};
-use epochwall_protocol::state::{Decision, DependencyId, GrantState, Tables, VmSpec};
+use epochwall_protocol::state::{Content, Decision, DependencyId, GrantState, Tables, VmSpec};
 use epochwall_protocol::{Epoch, HistoryId, Revision, SessionId};
 
-/// Each policy with its version and rules, in evaluation order.
-pub type Rules = Vec<(Id, Revision, RuleSet)>;
+use super::dependencies::{GateContents, GroupKey, Members};
 
 #[derive(Clone, Debug, Default)]
 pub struct VmRecord {
     /// `None` once the VM is deleted.
-    pub policies: Option<Vec<Id>>,
-    spec_version: Revision,
+    pub spec: Option<VmSpec>,
+    pub(super) spec_version: Revision,
     /// The revision at which each VM of this id was created.
     pub creations: Vec<Revision>,
     /// A deletion is a version without rules.
-    pub versions: BTreeMap<Revision, Option<Rules>>,
+    pub versions: BTreeMap<Revision, Option<GateContents>>,
     pub epoch_hosts: BTreeMap<Epoch, Id>,
     pub placement: Option<(Epoch, Id)>,
     pub staged: Option<(Epoch, Id)>,
@@ -49,6 +49,8 @@ impl VmRecord {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Subject {
     PolicyVersion(Id),
+    SetVersion(Id),
+    GroupVersion(GroupKey),
     VmVersion(Id),
     VmEpoch(Id),
 }
@@ -57,12 +59,20 @@ pub enum Subject {
 pub struct Ledger {
     pub history: HistoryId,
     pub policies: BTreeMap<Id, (Revision, RuleSet)>,
+    /// The rules of each version, which a rollback restores.
+    policy_versions: BTreeMap<(Id, Revision), RuleSet>,
+    pub sets: BTreeMap<Id, (Revision, Members)>,
+    /// Every group that has had a member, whether or not a rule names it.
+    pub(super) groups: BTreeMap<GroupKey, (Revision, Members)>,
+    /// The last revision at which each address left each group.
+    pub(super) address_removals: BTreeMap<(GroupKey, IpNet), Revision>,
+    pub(super) fleet: (Revision, Vec<Id>),
     pub vms: BTreeMap<Id, VmRecord>,
     pub sessions: BTreeMap<Id, SessionId>,
     /// What the acknowledgement of the request at each revision promises.
     pub obligations: BTreeMap<Revision, Vec<(Subject, u64)>>,
-    /// The rules that the author of each upload intends, by its policy, base version and digest.
-    pub uploads: BTreeMap<(Id, Revision, [u8; 32]), RuleSet>,
+    /// What the author of each upload intends, by its id, base version and digest.
+    pub uploads: BTreeMap<(DependencyId, Revision, [u8; 32]), Content>,
     idempotency_keys: BTreeMap<u128, Revision>,
 }
 
@@ -82,13 +92,39 @@ impl Ledger {
                 let rules = self.policies[id].1.apply_patch(patch).map_err(|error| error.to_string())?;
                 self.put_policy(revision, id, &rules);
             }
-            Command::CommitUpload { id: DependencyId::Policy(id), base, digest, .. } => {
-                if self.policies.get(id).map_or(0, |(version, _)| *version) != *base {
+            Command::RollbackPolicy { id, version } => {
+                self.put_policy(revision, id, &self.policy_versions[&(id.clone(), *version)].clone());
+            }
+            Command::CommitUpload { id, base, digest, .. } => {
+                let version = match id {
+                    DependencyId::Set(id) => self.sets.get(id).map(|(version, _)| *version),
+                    DependencyId::Policy(id) => self.policies.get(id).map(|(version, _)| *version),
+                    DependencyId::Group { .. } => None,
+                };
+                if version.unwrap_or(0) != *base {
                     return Err(format!("an upload of {id} with the stale base {base} was accepted"));
                 }
-                let rules = self.uploads[&(id.clone(), *base, *digest)].clone();
-                self.put_policy(revision, id, &rules);
+                match (id, self.uploads[&(id.clone(), *base, *digest)].clone()) {
+                    (DependencyId::Policy(id), Content::Rules(rules)) => self.put_policy(revision, id, &rules),
+                    (DependencyId::Set(id), Content::Addresses(set)) => {
+                        self.put_set(revision, id, set.iter().collect())
+                    }
+                    _ => return Err(format!("an upload of {id} with content of another kind was accepted")),
+                }
             }
+            Command::PutAddressSet { id, addresses } => self.put_set(revision, id, addresses.iter().collect()),
+            Command::PatchAddressSet { id, patch } => {
+                let kept = self.sets[id].1.iter().filter(|prefix| !patch.removed.contains(prefix));
+                self.put_set(revision, id, kept.chain(&patch.added).copied().collect());
+            }
+            Command::DeleteAddressSet { id } => {
+                self.sets.remove(id);
+                self.record_obligation(revision, Subject::SetVersion(id.clone()), revision);
+            }
+            Command::SetFleetPolicies { policies } if *policies == self.fleet.1 => {
+                self.repeat_obligations(revision, self.fleet.0);
+            }
+            Command::SetFleetPolicies { policies } => self.fleet = (revision, policies.clone()),
             Command::DeletePolicy { id } => {
                 self.policies.remove(id);
                 self.record_obligation(revision, Subject::PolicyVersion(id.clone()), revision);
@@ -103,12 +139,20 @@ impl Ledger {
                     }
                 }
             }
+            Command::EditBulk(bulk) => {
+                assert!(bulk.vms.is_empty(), "the simulation writes VMs in bulk only with BulkLoad");
+                bulk.address_sets.iter().for_each(|(id, set)| self.put_set(revision, id, set.iter().collect()));
+                bulk.policies.iter().for_each(|(id, rules)| self.put_policy(revision, id, rules));
+            }
             Command::DeleteVm { id } => {
                 let vm = self.get_vm(id);
-                (vm.policies, vm.placement, vm.staged) = (None, None, None);
+                let old = vm.spec.take();
+                vm.spec_version = revision;
+                vm.placement = None;
+                vm.staged = None;
                 vm.interrupted = None;
                 vm.moves.insert(revision, None);
-                self.add_version(revision, id);
+                self.record_member_obligations(revision, old.as_ref(), None);
             }
             Command::RecoverSource { id, epoch } => {
                 let vm = self.get_vm(id);
@@ -148,9 +192,9 @@ impl Ledger {
             Command::ExpireSessions { sessions, .. } => {
                 self.sessions.retain(|_, live| sessions.iter().all(|(_, expired)| expired != live));
             }
-            _ => {}
+            _ => return Ok(()),
         }
-        Ok(())
+        self.derive_versions(revision)
     }
 
     /// Only the renumbered epochs are read from `tables`.
@@ -168,8 +212,8 @@ impl Ledger {
                 *if grant.state == GrantState::Staged { &mut vm.staged } else { &mut vm.placement } =
                     Some((grant.epoch, host));
             }
-            self.add_version(tables.revision, id);
         }
+        self.derive_versions(tables.revision).expect("the backup was valid");
     }
 
     fn put_policy(&mut self, revision: Revision, id: &Id, rules: &RuleSet) {
@@ -178,29 +222,27 @@ impl Ledger {
         }
         self.policies.insert(id.clone(), (revision, rules.clone()));
         self.record_obligation(revision, Subject::PolicyVersion(id.clone()), revision);
-        let attached = self.vms.iter().filter(|(_, vm)| vm.policies.iter().flatten().any(|policy| policy == id));
-        for vm in attached.map(|(vm, _)| vm.clone()).collect::<Vec<_>>() {
-            self.add_version(revision, &vm);
+        self.policy_versions.insert((id.clone(), revision), rules.clone());
+    }
+
+    fn put_set(&mut self, revision: Revision, id: &Id, members: BTreeSet<IpNet>) {
+        if let Some((version, _)) = self.sets.get(id).filter(|(_, old)| **old == members) {
+            return self.repeat_obligations(revision, *version);
         }
+        self.sets.insert(id.clone(), (revision, members.into()));
+        self.record_obligation(revision, Subject::SetVersion(id.clone()), revision);
     }
 
     fn put_vm(&mut self, revision: Revision, id: &Id, spec: &VmSpec) {
         let vm = self.vms.entry(id.clone()).or_default();
-        let policies = Some(spec.list_policies().cloned().collect());
-        if vm.policies == policies {
+        if vm.spec.as_ref() == Some(spec) {
             let version = vm.spec_version;
-            return self.record_obligation(revision, Subject::VmVersion(id.clone()), version);
+            return self.repeat_obligations(revision, version);
         }
-        vm.creations.extend(vm.policies.is_none().then_some(revision));
-        (vm.policies, vm.spec_version) = (policies, revision);
-        self.add_version(revision, id);
-    }
-
-    fn add_version(&mut self, revision: Revision, id: &Id) {
-        let describe = |id: &Id| (id.clone(), self.policies[id].0, self.policies[id].1.clone());
-        let rules = self.vms[id].policies.as_ref().map(|policies| policies.iter().map(describe).collect());
-        self.get_vm(id).versions.insert(revision, rules);
-        self.record_obligation(revision, Subject::VmVersion(id.clone()), revision);
+        vm.creations.extend(vm.spec.is_none().then_some(revision));
+        vm.spec_version = revision;
+        let old = vm.spec.replace(spec.clone());
+        self.record_member_obligations(revision, old.as_ref(), Some(spec));
     }
 
     fn place_vm(&mut self, revision: Revision, id: &Id, host: Id, outcome: Outcome) -> Result<(), String> {
@@ -231,11 +273,11 @@ impl Ledger {
         self.obligations.entry(revision).or_default().extend(obligations);
     }
 
-    fn record_obligation(&mut self, revision: Revision, subject: Subject, floor: u64) {
+    pub(super) fn record_obligation(&mut self, revision: Revision, subject: Subject, floor: u64) {
         self.obligations.entry(revision).or_default().push((subject, floor));
     }
 
-    fn get_vm(&mut self, id: &Id) -> &mut VmRecord {
+    pub(super) fn get_vm(&mut self, id: &Id) -> &mut VmRecord {
         self.vms.get_mut(id).expect("only a command for a known VM is accepted")
     }
 }

@@ -3,6 +3,7 @@
 //!
 //! Time alone can only stop a gate from forwarding, so checking at each of those events checks every instant.
 
+mod dependencies;
 mod ledger;
 mod truncations;
 
@@ -290,9 +291,8 @@ impl Oracle {
         let record = &self.ledger.vms[vm];
         require!(record.epoch_hosts.get(epoch) == Some(host), "P3: {host} opened {vm} at the foreign epoch {epoch}");
         let expected = record.versions.get(version).and_then(Option::as_ref);
-        let actual = gate.policies.iter().map(|(id, index)| (id, &index.0));
-        let is_exact = expected.is_some_and(|rules| rules.iter().map(|(id, _, rules)| (id, rules)).eq(actual));
-        require!(is_exact, "P2: {host} opened {vm} with rules that are not those of version {version}");
+        let is_exact = expected.is_some_and(|contents| contents.is_held_by(gate));
+        require!(is_exact, "P2: {host} opened {vm} with rules or sets that are not those of version {version}");
         Ok(())
     }
 
@@ -378,8 +378,8 @@ impl Oracle {
             return Ok(());
         }
         let record = &self.ledger.vms[vm];
-        let rules = record.versions.get(&version).into_iter().flatten().flatten();
-        let actual = rules.map(|(policy, version, _)| (Subject::PolicyVersion(policy.clone()), *version));
+        let contents = record.versions.get(&version).into_iter().flatten();
+        let actual = contents.flat_map(|contents| &contents.versions).cloned();
         for (subject, actual) in
             actual.chain([(Subject::VmVersion(vm.clone()), version), (Subject::VmEpoch(vm.clone()), epoch)])
         {

@@ -1,5 +1,6 @@
 //! One seeded run: a random cluster, random operations and faults, then recovery.
 
+mod dependencies;
 mod faults;
 mod operations;
 
@@ -60,6 +61,8 @@ struct Run {
     fault_weights: Vec<(faults::Kind, u32)>,
     /// No control-plane fault of the tolerable profile starts before this time.
     quiet_until: Time,
+    /// The share of policies that name sets or groups, and of VMs that have addresses. Some runs have neither.
+    reference_probability: f64,
     operation_count: u64,
     requests: Vec<Request>,
     backup: Option<Backup>,
@@ -81,6 +84,7 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Result<Summary, String> {
             .map(|&kind| (kind, choose(&mut random, &[0, 0, 1, 1, 4])))
             .collect(),
         quiet_until: Time::ZERO,
+        reference_probability: choose(&mut random, &[0.0, 0.5, 0.9]),
         operation_count: 0,
         requests: Vec::new(),
         backup: None,
@@ -143,6 +147,7 @@ impl Run {
         }
         cluster.run_for(Duration::from_secs(1))?;
         for command in self.list_initial_commands() {
+            let command = self.vary_command(command);
             self.cluster.submit(command.into());
             self.cluster.run_for(Duration::from_millis(25))?;
         }

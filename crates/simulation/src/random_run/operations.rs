@@ -11,12 +11,14 @@ use super::{Run, choose};
 use crate::cluster::Author;
 use crate::workload::{Edit, add_rule, load_bulk, parse_id, put_policy, put_vm};
 
-const POLICIES: [&str; 3] = ["policy-0", "policy-1", "policy-2"];
-const VMS: [&str; 3] = ["vm-0", "vm-1", "vm-2"];
+pub(super) const POLICIES: [&str; 3] = ["policy-0", "policy-1", "policy-2"];
+pub(super) const VMS: [&str; 3] = ["vm-0", "vm-1", "vm-2"];
 
 impl Run {
     pub(super) fn list_initial_commands(&self) -> Vec<Command> {
-        let mut commands: Vec<_> = POLICIES.map(|id| put_policy(id, Edit::Patch, 0)).into();
+        let mut commands = self.list_initial_sets();
+        // The second round may name any policy's group.
+        commands.extend(POLICIES.iter().chain(&POLICIES[..commands.len()]).map(|id| put_policy(id, Edit::Patch, 0)));
         for ((index, vm), host) in VMS.into_iter().enumerate().zip(self.cluster.list_hosts().cycle()) {
             commands.push(put_vm(vm, &POLICIES[index / 2..=index]));
             let host = self.cluster.get_identity(host).clone();
@@ -60,12 +62,23 @@ impl Run {
         let policy_count = random.random_range(0..3);
         let policies: Vec<_> = POLICIES.choose_multiple(random, policy_count).copied().collect();
         let author = if random.random() { Author::Waits } else { choose(random, Author::VARIANTS) };
+        let is_dependency_operation = random.random_bool(self.reference_probability / 3.0);
         let command = match random.random_range(0..23) {
+            _ if is_dependency_operation => match self.choose_dependency_command(author) {
+                Some(command) => command,
+                None => return,
+            },
             0 | 1 => add_rule(policy, serial),
             2..5 => put_policy(policy, edit, serial),
             5 | 6 => put_vm(vm, &policies),
-            20 | 21 => return self.cluster.start_upload(put_policy(policy, edit, serial), author),
-            22 => return self.cluster.start_attachment(put_vm(vm, &policies), author),
+            20 | 21 => {
+                let command = self.vary_command(put_policy(policy, edit, serial));
+                return self.cluster.start_upload(command, author);
+            }
+            22 => {
+                let command = self.vary_command(put_vm(vm, &policies));
+                return self.cluster.start_attachment(command, author);
+            }
             7 if random.random_bool(0.4) => Command::DeletePolicy { id: parse_id(policy) },
             7 => Command::DeleteVm { id: parse_id(vm) },
             8 | 9 => return self.repeat_request(),
@@ -80,6 +93,7 @@ impl Run {
                 None => return,
             },
         };
+        let command = self.vary_command(command);
         let idempotency = Idempotency { key: serial.into(), fingerprint: 0 };
         let request =
             Request { idempotency: self.cluster.random.random_bool(0.3).then_some(idempotency), ..command.into() };
@@ -99,7 +113,7 @@ impl Run {
     /// Returns the next step in the life of the VM, unless that step is the hypervisor's local call.
     fn advance_placement(&mut self, vm: &str, policy: &str) -> Option<Command> {
         let cluster = &mut self.cluster;
-        let Some(record) = cluster.oracle.ledger.vms.get(vm).filter(|record| record.policies.is_some()).cloned() else {
+        let Some(record) = cluster.oracle.ledger.vms.get(vm).filter(|record| record.spec.is_some()).cloned() else {
             return Some(put_vm(vm, &[policy]));
         };
         let (id, hosts) = (parse_id(vm), cluster.list_hosts());

@@ -1,5 +1,7 @@
 //! The paths from the leader to a host: two relays, retransmission, whole states and rule bodies.
 
+mod sets;
+
 use std::time::Duration;
 
 use epochwall_protocol::leader::Condition;

@@ -9,11 +9,13 @@ fn random_runs_keep_every_promise_and_recover() {
         total.add(run_seed(seed, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
     }
     let paths = [
+        "address set writes",
         "admitted handoffs",
         "aggregated confirmations",
         "bodies from followers",
         "committed uploads",
         "expiries",
+        "fleet policy lists",
         "handovers",
         "preparations",
         "probations",

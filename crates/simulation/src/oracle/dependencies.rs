@@ -1,0 +1,143 @@
+//! Derives the members of every group, and what each VM's gate must hold, from scratch after each accepted command.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Id, Reference, RuleSet};
+use epochwall_protocol::Revision;
+use epochwall_protocol::agent::{Gate, Tiers};
+use epochwall_protocol::state::VmSpec;
+
+use super::ledger::{Ledger, Subject};
+use crate::workload::LinearIndex;
+
+pub type Members = Arc<BTreeSet<IpNet>>;
+/// A policy and a tenant.
+pub type GroupKey = (Id, Id);
+
+/// One version of a VM.
+#[derive(Clone, Debug)]
+pub struct GateContents {
+    /// In evaluation order.
+    policies: Vec<(Id, RuleSet)>,
+    tiers: Tiers,
+    sets: BTreeMap<Reference, Members>,
+    /// The version of each policy, set and group.
+    pub versions: Vec<(Subject, Revision)>,
+}
+
+impl GateContents {
+    pub fn is_held_by(&self, gate: &Gate<LinearIndex>) -> bool {
+        let has_members =
+            |((expected, members), (actual, set)): ((_, &Members), &(_, epochwall_policy::AddressSet))| {
+                expected == actual && set.iter().eq(members.iter().copied())
+            };
+        self.policies.iter().map(|(id, rules)| (id, rules)).eq(gate.policies.iter().map(|(id, index)| (id, &index.0)))
+            && self.tiers == gate.tiers
+            && self.sets.len() == gate.sets.len()
+            && self.sets.iter().zip(&gate.sets).all(has_members)
+    }
+}
+
+fn list_references(rules: &RuleSet) -> impl Iterator<Item = &Reference> {
+    rules.get_references().iter().map(|(_, reference)| reference)
+}
+
+/// Lists each group of the VM with each address that the VM gives it.
+fn list_memberships(spec: &VmSpec) -> BTreeSet<(GroupKey, IpNet)> {
+    let groups = spec.list_policies().map(|policy| (policy.clone(), spec.tenant.clone()));
+    groups.flat_map(|key| spec.identity.iter_addresses().map(move |&address| (key.clone(), address))).collect()
+}
+
+impl Ledger {
+    /// Fails if a rule names something that does not exist, or a tenant's policy has a `pass` rule.
+    pub(super) fn derive_versions(&mut self, revision: Revision) -> Result<(), String> {
+        for (id, (_, rules)) in &self.policies {
+            let is_missing = |reference: &&Reference| match reference {
+                Reference::Set(id) => !self.sets.contains_key(id),
+                Reference::Group(id) => !self.policies.contains_key(id),
+            };
+            if let Some(reference) = list_references(rules).find(is_missing) {
+                return Err(format!("policy {id} names the missing {reference}"));
+            }
+        }
+        let specs = self.vms.values().filter_map(|vm| vm.spec.as_ref());
+        if let Some(id) = specs.flat_map(|spec| &spec.policies).find(|id| self.policies[*id].1.has_pass()) {
+            return Err(format!("policy {id} has a pass rule and is in a VM's policies"));
+        }
+        if let Some(id) = self.fleet.1.iter().find(|id| !self.policies.contains_key(*id)) {
+            return Err(format!("the fleet policy {id} is missing"));
+        }
+        self.derive_groups(revision);
+        for id in self.vms.keys().cloned().collect::<Vec<_>>() {
+            let vm = &self.vms[&id];
+            let contents = vm.spec.as_ref().map(|spec| self.derive_contents(spec));
+            let dependency_versions = contents.iter().flat_map(|contents| &contents.versions);
+            let fleet_version = contents.as_ref().map(|_| self.fleet.0);
+            let mut versions = dependency_versions.map(|(_, version)| *version).chain(fleet_version);
+            if vm.spec_version == revision || versions.any(|version| version == revision) {
+                self.get_vm(&id).versions.insert(revision, contents);
+                self.record_obligation(revision, Subject::VmVersion(id), revision);
+            }
+        }
+        Ok(())
+    }
+
+    fn derive_groups(&mut self, revision: Revision) {
+        let mut groups: BTreeMap<_, _> = self.groups.keys().map(|key| (key.clone(), BTreeSet::new())).collect();
+        for (key, address) in self.vms.values().filter_map(|vm| vm.spec.as_ref()).flat_map(list_memberships) {
+            groups.entry(key).or_default().insert(address);
+        }
+        for (key, members) in groups {
+            let (version, old_members) = self.groups.entry(key.clone()).or_default();
+            if **old_members != members {
+                let removed = old_members.difference(&members);
+                self.address_removals.extend(removed.map(|&address| ((key.clone(), address), revision)));
+                *version = revision;
+                *old_members = Arc::new(members);
+                self.record_obligation(revision, Subject::GroupVersion(key), revision);
+            }
+        }
+    }
+
+    fn derive_contents(&self, spec: &VmSpec) -> GateContents {
+        let tiers = Tiers { fleet_count: self.fleet.1.len(), operator_count: spec.operator_policies.len() };
+        let mut contents = GateContents { policies: Vec::new(), tiers, sets: BTreeMap::new(), versions: Vec::new() };
+        for id in self.fleet.1.iter().chain(&spec.operator_policies).chain(&spec.policies) {
+            let (version, rules) = &self.policies[id];
+            contents.policies.push((id.clone(), rules.clone()));
+            contents.versions.push((Subject::PolicyVersion(id.clone()), *version));
+            for reference in list_references(rules) {
+                let (subject, (version, members)) = match reference {
+                    Reference::Set(id) => (Subject::SetVersion(id.clone()), self.sets[id].clone()),
+                    Reference::Group(id) => {
+                        let key = (id.clone(), spec.tenant.clone());
+                        (Subject::GroupVersion(key.clone()), self.groups.get(&key).cloned().unwrap_or_default())
+                    }
+                };
+                contents.sets.insert(reference.clone(), members);
+                contents.versions.push((subject, version));
+            }
+        }
+        contents
+    }
+
+    /// Records what the change of a VM from `old` to `new` promises about groups that it may leave unchanged: its
+    /// addresses are in the groups that it joins, and those that it takes or frees have left every earlier group.
+    pub(super) fn record_member_obligations(&mut self, revision: Revision, old: Option<&VmSpec>, new: Option<&VmSpec>) {
+        let [old_memberships, new_memberships] = [old, new].map(|spec| spec.map(list_memberships).unwrap_or_default());
+        let joined = new_memberships.difference(&old_memberships).filter_map(|(key, address)| {
+            self.groups.get(key).filter(|(_, members)| members.contains(address)).map(|(version, _)| (key, *version))
+        });
+        let [old_addresses, new_addresses] =
+            [old, new].map(|spec| spec.iter().flat_map(|spec| spec.identity.iter_addresses()).collect::<BTreeSet<_>>());
+        let addresses = if new.is_some() { &new_addresses - &old_addresses } else { old_addresses };
+        let is_reused = |removed: &IpNet| addresses.iter().any(|own| own.contains(removed) || removed.contains(*own));
+        let removals = self.address_removals.iter().filter(|((_, address), _)| is_reused(address));
+        let floors = joined.chain(removals.map(|((key, _), version)| (key, *version)));
+        for (key, floor) in floors.map(|(key, floor)| (key.clone(), floor)).collect::<Vec<_>>() {
+            self.record_obligation(revision, Subject::GroupVersion(key), floor);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Operations on address sets, groups and fleet policies. Few addresses and tenants make VMs share and reuse addresses.
+
+use epochwall_policy::{Action, AddressDelta, Reference};
+use epochwall_protocol::command::Command;
+use epochwall_protocol::state::BulkEdit;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use super::operations::{POLICIES, VMS};
+use super::{Run, choose};
+use crate::cluster::Author;
+use crate::workload::{
+    Edit, add_reference, edit_spec, load_bulk, parse_id, parse_prefixes, put_large_set, put_policy, put_set, put_vm,
+};
+
+const SETS: [&str; 2] = ["set-0", "set-1"];
+const PREFIXES: [&str; 5] = ["10.0.0.0/31", "10.0.0.1/32", "10.0.0.2/32", "10.0.0.3/32", "fd00::1/128"];
+
+fn choose_some<'a>(random: &mut SmallRng, values: &[&'a str]) -> Vec<&'a str> {
+    let count = choose(random, &[0, 1, 1, 2]);
+    values.choose_multiple(random, count).copied().collect()
+}
+
+fn choose_reference(random: &mut SmallRng) -> Reference {
+    match random.random_bool(0.4) {
+        true => Reference::Set(parse_id(choose(random, &[SETS[0], SETS[0], SETS[1]]))),
+        false => Reference::Group(parse_id(choose(random, &[POLICIES[0], POLICIES[0], POLICIES[1], POLICIES[2]]))),
+    }
+}
+
+impl Run {
+    pub(super) fn list_initial_sets(&self) -> Vec<Command> {
+        SETS.iter().filter(|_| self.reference_probability > 0.0).map(|id| put_set(id, &PREFIXES[..1])).collect()
+    }
+
+    /// May give a policy references and a `pass` rule, or a VM addresses, operator policies and another tenant.
+    pub(super) fn vary_command(&mut self, command: Command) -> Command {
+        let random = &mut self.cluster.random;
+        match command {
+            _ if !random.random_bool(self.reference_probability) => command,
+            Command::PutPolicy { .. } | Command::PatchPolicy { .. } => {
+                let action = if random.random_bool(0.1) { Action::Pass } else { Action::Allow };
+                let destination = random.random_bool(0.3).then(|| choose_reference(random));
+                add_reference(command, action, choose_reference(random), destination)
+            }
+            Command::PutVm { .. } => edit_spec(command, |spec| {
+                spec.identity.primary_nic.addresses = parse_prefixes(&choose_some(random, &PREFIXES));
+                spec.tenant = parse_id(choose(random, &["tenant", "tenant", "tenant", "other"]));
+                let operator_count = choose(random, &[0, 0, 1]).min(spec.policies.len());
+                spec.operator_policies = spec.policies.drain(..operator_count).collect();
+            }),
+            _ => command,
+        }
+    }
+
+    /// Returns `None` for an upload, which it starts.
+    pub(super) fn choose_dependency_command(&mut self, author: Author) -> Option<Command> {
+        let random = &mut self.cluster.random;
+        let (set, prefixes) = (choose(random, &[SETS[0], SETS[0], SETS[1]]), choose_some(random, &PREFIXES));
+        let command = match random.random_range(0..100) {
+            0 => put_large_set(set),
+            1..12 => put_set(set, &prefixes),
+            12..30 => {
+                let members = self.cluster.oracle.ledger.sets.get(set).into_iter().flat_map(|(_, members)| &**members);
+                let removed = members.copied().take(random.random_range(0..2)).collect();
+                let patch = AddressDelta { removed, added: parse_prefixes(&prefixes) };
+                Command::PatchAddressSet { id: parse_id(set), patch }
+            }
+            30..38 => {
+                self.cluster.start_upload(put_set(set, &prefixes), author);
+                return None;
+            }
+            38..43 => Command::DeleteAddressSet { id: parse_id(set) },
+            43..55 => {
+                let policies = choose_some(random, &POLICIES).into_iter().map(parse_id).collect();
+                Command::SetFleetPolicies { policies }
+            }
+            55..59 => {
+                let policy = choose(random, &POLICIES);
+                let version = self.cluster.get_state().policies.get(policy)?.get_last_edit()?.base;
+                Command::RollbackPolicy { id: parse_id(policy), version }
+            }
+            59..66 => Command::DeleteVm { id: parse_id(choose(random, &VMS)) },
+            66..74 => {
+                let mut commands = vec![put_policy(choose(random, &POLICIES), Edit::Patch, self.operation_count)];
+                commands.extend(VMS[1..].iter().map(|vm| put_vm(vm, &choose_some(random, &POLICIES))));
+                load_bulk(commands.into_iter().map(|command| self.vary_command(command)), None)
+            }
+            74..80 => {
+                let command = put_policy(choose(random, &POLICIES), Edit::Patch, self.operation_count);
+                let Command::PutPolicy { id, rules } = self.vary_command(command) else { unreachable!() };
+                let address_sets = vec![(parse_id(set), parse_prefixes(&prefixes).into_iter().collect())];
+                Command::EditBulk(BulkEdit { address_sets, policies: vec![(id, rules)], ..BulkEdit::default() })
+            }
+            // A member that no host holds changes only its groups.
+            _ => put_vm(choose(random, &[VMS[0], VMS[2], "unplaced", "unplaced"]), &choose_some(random, &POLICIES)),
+        };
+        Some(command)
+    }
+}
