@@ -66,7 +66,8 @@ def load_mutations(pattern: str) -> list[Mutation]:
 
 def mutate_source(file_name: str, mutations: list[Mutation]) -> tuple[str, list[str]]:
     """Returns the file's text with a branch for each mutation, and an error for each edit that does not apply."""
-    text = (REPOSITORY / SOURCE_DIRECTORY / file_name).read_text()
+    path = REPOSITORY / SOURCE_DIRECTORY / file_name
+    text = path.read_text() if path.exists() else ""
     functions = list(FUNCTION_PATTERN.finditer(text))
     # By the offset of a function, then by the index of a mutation.
     bodies: dict[int, dict[int, str]] = defaultdict(dict)
@@ -92,13 +93,18 @@ def mutate_source(file_name: str, mutations: list[Mutation]) -> tuple[str, list[
     return FUNCTION_PATTERN.sub(add_branches, text), errors
 
 
-def build_executables(workspace: Path, mutations: list[Mutation], job_count: int) -> Executables:
+def mutate_sources(mutations: list[Mutation]) -> dict[str, str]:
+    """Returns the text of each edited file, or exits if an edit does not apply."""
     file_names = sorted({file_name for mutation in mutations for file_name, _, _ in mutation.edits})
     sources = {file_name: mutate_source(file_name, mutations) for file_name in file_names}
     if errors := [error for _, file_errors in sources.values() for error in file_errors]:
         sys.exit("\n".join(errors))
+    return {file_name: text for file_name, (text, _) in sources.items()}
+
+
+def build_executables(workspace: Path, sources: dict[str, str], job_count: int) -> Executables:
     shutil.copytree(REPOSITORY, workspace, ignore=shutil.ignore_patterns("target", ".git"))
-    for file_name, (text, _) in sources.items():
+    for file_name, text in sources.items():
         (workspace / SOURCE_DIRECTORY / file_name).write_text(text)
     with (workspace / SOURCE_DIRECTORY / "lib.rs").open("a") as library:
         library.write(SELECTOR_SOURCE)
@@ -165,13 +171,18 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=10_000, help="number of random seeds for each mutation")
     parser.add_argument("--workers", type=int, default=worker_count, help="number of mutations to check at once")
     parser.add_argument("--grant-model", action="store_true", help="use the exhaustive search, not the simulation")
+    parser.add_argument("--dry-run", action="store_true", help="only check that every edit still applies")
     arguments = parser.parse_args()
     # A failure without any mutation would make every mutation appear to be caught.
     control = Mutation("Control", "No rule is removed", [], None, "nothing is changed")
     mutations = [control, *load_mutations(arguments.rule)]
+    sources = mutate_sources(mutations)
+    if arguments.dry_run:
+        print(f"All {len(mutations) - 1} mutations apply.")
+        return 0
     failure_count = 0
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(arguments.workers) as executor:
-        executables = build_executables(Path(directory) / "workspace", mutations, arguments.workers)
+        executables = build_executables(Path(directory) / "workspace", sources, arguments.workers)
 
         def check_mutation(index: int) -> str | None:
             if arguments.grant_model:
