@@ -281,15 +281,12 @@ class Scenario:
         self.finish_slow_migration(copy, driver)
 
     def check_agent_crash(self) -> None:
-        """A dead agent forwards nothing, and its successor reattaches the port."""
+        """A dead agent forwards nothing, and the next process has the ports and the connections."""
         self.source.kill_agent()
         self.revocable_connection.sendall(b"sent without an agent")
         time.sleep(0.3)
         check_condition(not self.has_guest_received(b"sent without an agent"), "a dead agent forwarded")
         self.source.start_agent()
-        with self.connect_to_guest(GUEST_IPV4, ECHO_PORT) as connection:
-            connection.sendall(b"new")
-            check_condition(receive_exactly(connection, 3) == b"new", "the echo differs")
 
 
 def format_range(values: list[float]) -> str:
@@ -322,10 +319,10 @@ def main() -> None:
             scenario.pause_store_during_copy,
             scenario.restart_agent,
             scenario.restart_source_agent_during_copy,
+            scenario.check_agent_crash,
         ):
             inject_fault()
             print(f"{inject_fault.__name__}: TCP gap {scenario.check_guest():.0f} ms")
-        scenario.check_agent_crash()
         scenario.check_probes_are_detectable()
         print(f"passed: switchover {format_range(switchovers_ms)}; TCP gap {format_range(gaps_ms)}")
         print(f"{8 * scenario.probes.call_count} probes to the denied port; none reached the guest while it was denied")

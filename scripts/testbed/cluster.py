@@ -109,6 +109,7 @@ class Cluster:
         command = [*launcher, *self.prepare_node("agent", host_id, address), "--relays", f"{STORE_IP}:7400"]
         host = Host(host_id, address, namespace, self.binary, command)
         host.agent_command += ["--data-directory", host.data_directory]
+        host.agent_command += ["--runtime-directory", self.testbed.memory_directory]
         host.start_agent()
         self.hosts.append(host)
         wait_until(

@@ -51,21 +51,24 @@ impl AgentNode {
             }
             AgentAction::ApplyEdits(job) => drop(tokio::spawn(self.clone().apply_edits(job))),
             AgentAction::CreateTable(vm) => {
-                let table = self.datapath.create_connection_table();
+                let table = core.create_table(&self.datapath, &vm);
                 if let Some(status) = core.agent.list_vm_statuses(Time::ZERO).find(|status| status.vm == vm) {
-                    core.saved_tables.start_restore(&vm, status.epoch, &table);
+                    let abandoned_table = core.open_abandoned_table(&vm, status.epoch);
+                    core.saved_tables.start_restore(&vm, status.epoch, &table, abandoned_table);
                 }
-                core.traffic.start_history(vm.clone());
-                core.tables.insert(vm, table);
+                core.traffic.start_history(vm);
             }
             AgentAction::DropTable(vm) => {
                 core.traffic.remove_history(&vm);
-                core.tables.remove(&vm);
+                core.drop_table(&vm);
             }
             AgentAction::SetGates { lease_deadline, gates } => {
+                let epochs: Vec<_> =
+                    gates.iter().filter_map(|(vm, gate)| Some((vm.clone(), gate.as_ref()?.epoch))).collect();
                 let convert_change =
                     |(vm, gate): (Id, Option<_>)| (vm.clone(), gate.map(|gate| core.convert_gate(vm, gate)));
                 self.datapath.update_gates(lease_deadline, gates.into_iter().map(convert_change));
+                epochs.iter().for_each(|(vm, epoch)| core.name_table_file(vm, *epoch));
             }
             AgentAction::ReplaceIndexes(replacements) => {
                 self.datapath.replace_indexes(replacements.into_iter().map(convert_replacement).collect());

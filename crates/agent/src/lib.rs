@@ -12,6 +12,7 @@ mod logging;
 mod queries;
 mod relay_links;
 mod saved_tables;
+mod table_files;
 mod takeover;
 mod traffic;
 mod transfer_source;
@@ -39,6 +40,7 @@ use tokio::sync::Notify;
 pub use self::indexing::Index;
 pub use self::lock::DirectoryLock;
 use self::saved_tables::{SavedTables, TableWriter};
+use self::table_files::TableFiles;
 pub use self::takeover::{TAKE_OVER_VARIABLE, Takeover};
 
 /// What an agent listens for.
@@ -48,6 +50,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct AgentNodeConfig {
     pub data_directory: PathBuf,
+    /// A directory in a tmpfs, for the connection tables. `None` selects one in `/dev/shm`.
+    pub runtime_directory: Option<PathBuf>,
     pub failure_domain: String,
     pub zone: Option<String>,
     pub seed_addresses: Vec<String>,
@@ -102,6 +106,7 @@ struct Core {
     /// The migrations that are staged on other hosts, or were recently handed off.
     transfers: BTreeMap<Id, transfer_source::Transfer>,
     saved_tables: SavedTables,
+    table_files: TableFiles,
     traffic: traffic::TrafficHistories,
     /// The deadline that the timer is armed with.
     deadline: Option<Time>,
@@ -128,6 +133,7 @@ impl AgentNode {
         let datapath = Datapath::start(&config.datapath).context("cannot start the datapath")?;
         let node = Self::assemble(config, endpoint, agent, datapath, resources)?;
         node.core.lock().saved_tables = SavedTables::take(&node.data_directory, node.resources.lock.get_boot_id());
+        node.core.lock().own_table_files(&node.datapath);
         node.update(|_, _| ());
         descriptor_store::discard_inherited_sockets();
         node.ports.reattach_ports(&node.datapath).await;
@@ -161,6 +167,7 @@ impl AgentNode {
                 source_links,
                 transfers,
                 saved_tables,
+                table_files: TableFiles::open(config.runtime_directory.as_deref(), &config.data_directory),
                 traffic: Default::default(),
                 deadline: None,
             }),
@@ -172,6 +179,7 @@ impl AgentNode {
     fn spawn_tasks(self: &Arc<Self>) {
         let node = self.clone();
         tokio::spawn(self.clone().run_timer());
+        tokio::spawn(self.clone().clean_table_files());
         tokio::spawn(self.clone().read_prompt_datagrams());
         tokio::spawn(async move {
             if let Err(error) = tokio::try_join!(node.clone().serve_local_api(), node.accept_successors()) {
@@ -185,10 +193,14 @@ impl AgentNode {
         let gates: Vec<_> =
             self.core.lock().tables.keys().filter_map(|vm| self.datapath.get_gate(vm.as_str())).collect();
         let writer = TableWriter::start(&self.data_directory, self.resources.lock.get_boot_id(), &gates);
+        let knows_its_vms = self.core.lock().knows_its_vms();
         self.update(Agent::shut_down);
         local::close_ports(&self.datapath);
         if let Err(error) = writer.and_then(TableWriter::finish) {
             tracing::warn!(%error, "cannot save the connection tables");
+        }
+        if knows_its_vms {
+            self.core.lock().remove_table_directory();
         }
         let wait_for_end = self.wait_until(|agent, _| (!agent.has_session()).then_some(()));
         if tokio::time::timeout(SHUTDOWN_TIMEOUT, wait_for_end).await.is_err() {

@@ -1,4 +1,4 @@
-//! Keeps connection tables on disk between a clean stop and the next start.
+//! Keeps connection tables on disk between a clean stop and the next start, and restores them then or after a crash.
 //!
 //! The file is a series of records. The first has whole tables, and is written while the gates are open. The second has
 //! the changes until they closed.
@@ -95,13 +95,23 @@ impl SavedTables {
         Self { requests: result.map(|_| sender).map_err(log_read_error).ok(), completions: BTreeMap::new() }
     }
 
-    /// Starts to import what was saved for `vm` at `epoch`, if anything, into its new `table`.
-    pub fn start_restore(&mut self, vm: &Id, epoch: Epoch, table: &Arc<ConnectionTable>) {
+    /// Starts to import into the new `table` of `vm` what was saved for `epoch`, and the file of a crashed process.
+    pub fn start_restore(
+        &mut self,
+        vm: &Id,
+        epoch: Epoch,
+        table: &Arc<ConnectionTable>,
+        abandoned_table: Option<File>,
+    ) {
         let (sender, completion) = mpsc::channel();
-        let request = RestoreRequest { vm: vm.clone(), epoch, table: table.clone(), _completion: sender };
-        if self.requests.as_ref().is_some_and(|requests| requests.send(request).is_ok()) {
-            self.completions.insert(vm.clone(), completion);
+        let create_request =
+            || RestoreRequest { vm: vm.clone(), epoch, table: table.clone(), _completion: sender.clone() };
+        self.requests.iter().for_each(|requests| drop(requests.send(create_request())));
+        if let Some(file) = abandoned_table {
+            let (request, thread) = (create_request(), std::thread::Builder::new().name("table-loader".into()));
+            thread.spawn(move || import_abandoned_table(request, file)).map(drop).unwrap_or_else(log_read_error);
         }
+        self.completions.insert(vm.clone(), completion);
     }
 
     /// Blocks until the table of `vm` is complete. Call this before its gate opens or it is passed on.
@@ -115,6 +125,12 @@ impl SavedTables {
 fn log_read_error(error: io::Error) {
     if error.kind() != io::ErrorKind::NotFound {
         tracing::warn!(%error, "cannot read the saved connection tables");
+    }
+}
+
+fn import_abandoned_table(request: RestoreRequest, file: File) {
+    if let Err(error) = request.table.import_file(file) {
+        tracing::warn!(vm = %request.vm, %error, "cannot restore every connection");
     }
 }
 
@@ -166,7 +182,7 @@ mod tests {
     fn count_restored_connections(directory: &Path, boot_id: &str, epoch: Epoch) -> u64 {
         let (mut saved_tables, vm, table) =
             (SavedTables::take(directory, boot_id), "vm".parse().unwrap(), create_table());
-        saved_tables.start_restore(&vm, epoch, &table);
+        saved_tables.start_restore(&vm, epoch, &table, None);
         saved_tables.wait_for_restore(&vm);
         table.get_counters().connections
     }

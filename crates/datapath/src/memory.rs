@@ -7,7 +7,7 @@ use std::ops::{Deref, DerefMut};
 use bytemuck::Pod;
 use memmap2::{Advice, MmapMut, MmapOptions};
 
-const HUGE_PAGE_SIZE: usize = 2 << 20;
+pub(crate) const HUGE_PAGE_SIZE: usize = 2 << 20;
 
 /// A zeroed, page-aligned array in a mapping of its own.
 pub(crate) struct MappedArray<T> {

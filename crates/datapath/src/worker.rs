@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::pipeline::Pipeline;
 use crate::ports::{FrameBuffers, NextTurn, Port, create_frame_buffers};
@@ -139,6 +139,11 @@ pub(crate) fn pin_thread(cpu: usize) -> io::Result<()> {
     }
     sched_setaffinity(None, &cpus)
         .map_err(|error| io::Error::other(format!("cannot pin a thread to CPU {cpu}: {error}")))
+}
+
+/// A thread that a pinned worker starts would otherwise share the worker's CPU.
+pub(crate) fn use_main_thread_cpus() {
+    let _ = sched_getaffinity(Some(rustix::process::getpid())).and_then(|cpus| sched_setaffinity(None, &cpus));
 }
 
 struct ScheduledPort {

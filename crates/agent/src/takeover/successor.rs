@@ -94,6 +94,7 @@ impl AgentNode {
         let descriptors = node.receive_remainder(channel)?;
         channel.send_message(&())?;
         node.datapath.resume(descriptors).context("cannot resume the ports")?;
+        node.core.lock().own_table_files(&node.datapath);
         let (load_us, pause_us) = ((loaded_at - started_at).as_micros(), loaded_at.elapsed().as_micros());
         tracing::info!(load_us, pause_us, "took over from the previous process");
         node.update(|_, _| ());
@@ -116,7 +117,7 @@ impl AgentNode {
     fn import_tables(&self, tables: TableChunks) -> Result<()> {
         let mut core = self.core.lock();
         tables.into_iter().try_for_each(|(vm, chunks)| {
-            let table = core.tables.entry(vm.clone()).or_insert_with(|| self.datapath.create_connection_table());
+            let table = core.tables.get(&vm).cloned().unwrap_or_else(|| core.create_table(&self.datapath, &vm));
             let result: Result<(), ImportError> = chunks.iter().try_for_each(|chunk| table.import(chunk));
             result.with_context(|| format!("cannot import the connections of VM {vm}"))
         })

@@ -26,6 +26,9 @@ pub struct AgentArgs {
     /// Directory for the agent's lock and local socket
     #[arg(long, env = "EPOCHWALL_DATA_DIRECTORY", value_name = "DIRECTORY")]
     data_directory: PathBuf,
+    /// Directory in a tmpfs for the connection tables, which then outlive a crash [default: /dev/shm/epochwall-UID]
+    #[arg(long, env = "EPOCHWALL_RUNTIME_DIRECTORY", value_name = "DIRECTORY")]
+    runtime_directory: Option<PathBuf>,
     /// Addresses of some relays or store nodes. The agent learns the others from them
     #[arg(long, env = "EPOCHWALL_RELAYS", required = true, value_delimiter = ',', value_name = "HOST:PORT")]
     #[arg(value_parser = parse_address)]
@@ -70,6 +73,7 @@ impl AgentArgs {
     async fn start_agent(&self, endpoint: Endpoint) -> Result<Arc<AgentNode>> {
         let config = AgentNodeConfig {
             data_directory: self.data_directory.clone(),
+            runtime_directory: self.runtime_directory.clone(),
             failure_domain: self.common.failure_domain.clone(),
             zone: self.common.zone.clone(),
             seed_addresses: self.relays.clone(),

@@ -5,9 +5,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use epochwall_classifier::PolicyIndex;
+use epochwall_policy::Id;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use tempfile::TempDir;
 
 use super::comparison::Usage;
 use super::workload::{Vm, Workload};
@@ -15,7 +17,7 @@ use crate::pipeline::Pipeline;
 use crate::ports::synthetic::{SyntheticPort, Trace};
 use crate::ports::{FrameBuffers, NextTurn, Port};
 use crate::worker::Registration;
-use crate::{Datapath, DatapathConfig, Gate, IndexReplacement, read_clock};
+use crate::{ConnectionTable, Datapath, DatapathConfig, Gate, IndexReplacement, read_clock};
 
 /// Measures the turns of a port independently of the scheduler's accounting.
 struct TimedPort {
@@ -50,6 +52,8 @@ impl<'a> Host<'a> {
         generate_trace: impl Fn(usize, &Vm, &mut SmallRng) -> Trace + Sync,
     ) -> anyhow::Result<Self> {
         let datapath = Datapath::start(config)?;
+        // As in an agent, the tables are files in a tmpfs if there is one. A file outlives its name while it is mapped.
+        let directory = tempfile::tempdir_in("/dev/shm").ok();
         let create_gate = |vm: &Vm| {
             let policies = vm.policies.iter().map(|&position| &workload.policies[position]);
             Gate {
@@ -60,7 +64,7 @@ impl<'a> Host<'a> {
                 policies: policies.map(|policy| (policy.id.clone(), policy.index.clone())).collect(),
                 tiers: Default::default(),
                 sets: Default::default(),
-                connections: datapath.create_connection_table(),
+                connections: create_table(&datapath, directory.as_ref(), &vm.id),
             }
         };
         let gates: Vec<Gate> = workload.vms.iter().map(create_gate).collect();
@@ -146,4 +150,11 @@ impl<'a> Host<'a> {
         anyhow::ensure!(wrong_count == 0, "{wrong_count} packets got a wrong verdict");
         Ok(())
     }
+}
+
+fn create_table(datapath: &Datapath, directory: Option<&TempDir>, vm: &Id) -> Arc<ConnectionTable> {
+    let table = datapath.create_connection_table();
+    table.set_file_path(directory.map(|directory| directory.path().join(vm.as_str())));
+    drop(table.lock());
+    table
 }

@@ -1,5 +1,7 @@
 //! The state machine of one connection.
 
+use std::sync::atomic::{Ordering, compiler_fence};
+
 use bytemuck::{Pod, Zeroable};
 use epochwall_policy::{Action, Direction, protocol};
 
@@ -27,7 +29,7 @@ const STREAM_DELAY: i32 = 2000;
 /// How far the sequence number of a remote FIN may be from the expected one.
 const FIN_WINDOW: u32 = 1 << 16;
 
-/// One cache line.
+/// One cache line. A later process may read it from a file, so [`super::TABLE_FILE_VERSION`] covers its layout.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
 pub(crate) struct Entry {
@@ -115,6 +117,17 @@ impl Entry {
         let mut entry = Self { key, hash, ..Self::zeroed() };
         entry.set_flags(flags);
         entry
+    }
+
+    /// Overwrites the entry so that a process which is killed between any two instructions leaves the old entry, a free
+    /// one or the new one. Every other write changes one field, and the entry is valid with either value.
+    #[inline(always)]
+    pub(super) fn replace_with(&mut self, entry: Self) {
+        self.expiry = 0;
+        compiler_fence(Ordering::SeqCst);
+        *self = Self { expiry: 0, ..entry };
+        compiler_fence(Ordering::SeqCst);
+        self.expiry = entry.expiry;
     }
 
     /// Returns the direction of the connection's first packet.

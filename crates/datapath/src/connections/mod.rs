@@ -2,11 +2,14 @@
 
 mod bitmap;
 mod entry;
+mod entry_array;
 mod index;
 mod store;
 mod transfer;
 
-use std::fmt;
+use std::io::{self, Read};
+use std::path::PathBuf;
+use std::{fmt, fs};
 
 use bytes::Bytes;
 pub(crate) use entry::Entry;
@@ -19,6 +22,11 @@ use crate::clock::{read_clock, to_milliseconds};
 use crate::filter::VmState;
 use crate::{ConnectionConfig, DropRecord, VmCounters};
 
+/// Raise this with any change to the layout or the meaning of an entry's fields.
+pub const TABLE_FILE_VERSION: u32 = 1;
+/// The entries that [`ConnectionTable::import_file`] merges under one lock.
+const FILE_CHUNK_LENGTH: usize = 2048;
+
 /// The connections and statistics of one VM in one epoch. Any thread may call its methods while workers run.
 ///
 /// A worker takes the lock once per batch. The other methods hold it for at most one chunk.
@@ -26,17 +34,19 @@ pub struct ConnectionTable {
     config: ConnectionConfig,
     /// Absent until the first packet or import.
     state: Mutex<Option<Box<VmState>>>,
+    /// Locked after `state`.
+    file_path: Mutex<Option<PathBuf>>,
 }
 
 impl ConnectionTable {
     pub(crate) fn new(config: ConnectionConfig) -> Self {
-        Self { config, state: Mutex::new(None) }
+        Self { config, state: Mutex::new(None), file_path: Mutex::new(None) }
     }
 
     #[inline]
     pub(crate) fn lock(&self) -> MappedMutexGuard<'_, VmState> {
         MutexGuard::map(self.state.lock(), |state| {
-            &mut **state.get_or_insert_with(|| Box::new(VmState::new(&self.config)))
+            &mut **state.get_or_insert_with(|| Box::new(VmState::new(&self.config, self.file_path.lock().as_deref())))
         })
     }
 
@@ -71,10 +81,43 @@ impl ConnectionTable {
     ///
     /// An imported connection is judged under this host's rules before any of its packets passes.
     pub fn import(&self, chunk: &[u8]) -> Result<(), ImportError> {
-        let records = transfer::decode_chunk(chunk)?;
+        self.import_records(&transfer::decode_chunk(chunk)?)
+    }
+
+    /// Keeps the entries in a file at `path`, which must be in a tmpfs, or moves the file there. `None` removes the file.
+    /// The file is created with the first packet or import, and only if the table has a path then.
+    pub fn set_file_path(&self, path: Option<PathBuf>) {
+        let mut current_path = self.file_path.lock();
+        let result = match (&*current_path, &path) {
+            // An unused table has no file, and must not leave an older one at `path` either.
+            (Some(from), Some(to)) => fs::rename(from, to).or_else(|_| fs::remove_file(to)),
+            (Some(from), None) => fs::remove_file(from),
+            (None, _) => Ok(()),
+        };
+        if let Some(error) = result.err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
+            tracing::warn!(path = ?current_path, %error, "cannot rename or remove the file of a connection table");
+        }
+        *current_path = path;
+    }
+
+    /// Merges the file of a table whose process has ended, in this boot. As with [`Self::import`], each connection is
+    /// judged again. Its timeout has continued meanwhile.
+    pub fn import_file(&self, mut file: impl Read) -> io::Result<()> {
+        let (mut bytes, mut result) = (Vec::new(), Ok(()));
+        while file.by_ref().take((FILE_CHUNK_LENGTH * size_of::<Entry>()) as u64).read_to_end(&mut bytes)? > 0 {
+            let now = to_milliseconds(read_clock());
+            let entries = bytes.chunks_exact(size_of::<Entry>()).map(bytemuck::pod_read_unaligned);
+            let records: Vec<_> = entries.filter_map(|entry| transfer::Record::from_entry(&entry, now)).collect();
+            result = result.and(self.import_records(&records));
+            bytes.clear();
+        }
+        result.map_err(io::Error::other)
+    }
+
+    fn import_records(&self, records: &[transfer::Record]) -> Result<(), ImportError> {
         let mut state = self.lock();
         let VmState { connections, policies, .. } = &mut *state;
-        let result = connections.import_records(&records, to_milliseconds(read_clock()));
+        let result = connections.import_records(records, to_milliseconds(read_clock()));
         policies.reserve_rows(connections);
         MappedMutexGuard::unlock_fair(state);
         result

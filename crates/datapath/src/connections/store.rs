@@ -1,15 +1,17 @@
 //! One VM's entries: lookup, insertion, expiry and eviction. Times are milliseconds of the clock.
 
+use std::path::Path;
 use std::task::Waker;
 
 use epochwall_policy::Direction;
 
 use super::bitmap::Bitmap;
 use super::entry::{EGRESS_ORIGIN, EXPORTED, Entry, EvictionClass, Timeouts};
+use super::entry_array::EntryArray;
 use super::index::HashIndex;
 use crate::ConnectionConfig;
 use crate::flow::{Flow, FlowKey};
-use crate::memory::{MappedArray, prefetch};
+use crate::memory::prefetch;
 
 /// The entries checked for expiry before the table grows by one.
 const SWEEP_STEP: u32 = 2;
@@ -17,7 +19,7 @@ const SWEEP_STEP: u32 = 2;
 const FULL_SWEEP_INTERVAL: u64 = 1000;
 /// How many entries ahead of a cursor their buckets are prefetched. The entries themselves are twice as far ahead.
 const PREFETCH_DISTANCE: usize = 8;
-/// A larger table moves to huge pages, at least 4 MiB of them. It must be a capacity of [`HashIndex`].
+/// The index of a larger table moves to huge pages. It must be a capacity of [`HashIndex`].
 const MAX_SMALL_PAGE_ENTRIES: usize = 16_384;
 /// The step of the search for revoked entries. It is a prime above any table's limit, so the search visits every entry
 /// once. Neighbors tend to share a rule, and a linear search could spend many batches among permitted ones.
@@ -26,7 +28,7 @@ const REVOCATION_STRIDE: u64 = 2_654_435_761;
 /// An entry keeps its index for life, so bitmaps and export cursors stay valid while the table grows.
 pub(crate) struct ConnectionStore {
     /// The length is the VM's limit.
-    pub(super) entries: MappedArray<Entry>,
+    pub(super) entries: EntryArray,
     /// The entries from this index on have never been used.
     pub(super) used_count: u32,
     free_indexes: Vec<u32>,
@@ -53,9 +55,10 @@ pub(crate) struct ConnectionStore {
 }
 
 impl ConnectionStore {
-    pub fn new(config: &ConnectionConfig) -> Self {
+    /// The entries are in a new file at `path`, if there is one.
+    pub fn new(config: &ConnectionConfig, path: Option<&Path>) -> Self {
         Self {
-            entries: MappedArray::new(config.max_connections.max(1) as usize),
+            entries: EntryArray::new(config.max_connections.max(1) as usize, path),
             used_count: 0,
             free_indexes: Vec::new(),
             index: HashIndex::with_capacity(0, false),
@@ -207,7 +210,7 @@ impl ConnectionStore {
     #[inline(always)]
     pub(super) fn insert(&mut self, entry: Entry, now: u64) -> Option<u32> {
         let index = self.allocate(now)?;
-        *self.get_mut(index) = entry;
+        self.get_mut(index).replace_with(entry);
         self.index.insert(entry.hash, index);
         self.set_evictable(index, true);
         self.changed.set(index, true);
@@ -244,6 +247,7 @@ impl ConnectionStore {
     fn append(&mut self) -> u32 {
         let index = self.used_count;
         self.reserve(index as usize + 1);
+        self.entries.grow_to(index as usize + 1);
         self.changed.grow_to(index);
         self.evictable.iter_mut().for_each(|set| set.grow_to(index));
         self.used_count += 1;
@@ -255,13 +259,7 @@ impl ConnectionStore {
     pub(super) fn reserve(&mut self, entry_count: usize) {
         let entry_count = entry_count.min(self.entries.len());
         if entry_count > self.index.get_capacity() {
-            let has_huge_pages = entry_count > MAX_SMALL_PAGE_ENTRIES;
-            if has_huge_pages && self.index.get_capacity() <= MAX_SMALL_PAGE_ENTRIES {
-                let mut entries = MappedArray::with_huge_pages(self.entries.len());
-                entries[..self.used_count as usize].copy_from_slice(&self.entries[..self.used_count as usize]);
-                self.entries = entries;
-            }
-            self.index = HashIndex::with_capacity(entry_count, has_huge_pages);
+            self.index = HashIndex::with_capacity(entry_count, entry_count > MAX_SMALL_PAGE_ENTRIES);
             for (entry, index) in self.entries.iter().zip(0..self.used_count).filter(|(entry, _)| entry.expiry != 0) {
                 self.index.insert(entry.hash, index);
             }

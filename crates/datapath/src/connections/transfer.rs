@@ -39,6 +39,15 @@ pub(super) struct Record {
 }
 
 impl Record {
+    /// Takes an entry of another process, without its verdict. Returns `None` if it is free, expired or invalid.
+    pub fn from_entry(entry: &Entry, now: u64) -> Option<Self> {
+        let remaining_time = u32::try_from(entry.expiry.checked_sub(now)?).ok().filter(|&time| time > 0)?;
+        let Entry { key, flags, next_sequence, .. } = *entry;
+        let is_ipv4 = [key.local, key.remote].iter().all(|&[low, high]| low >> 32 | high == 0);
+        let is_valid = key.transport < FlowKey::ECHO << 1 && (key.is_ipv6() || is_ipv4);
+        is_valid.then_some(Self { key, flags: flags & STATE_FLAGS, next_sequence, remaining_time })
+    }
+
     #[inline]
     fn encode(&self, chunk: &mut Vec<u8>) {
         chunk.put_slice(&self.key.transport.to_le_bytes()[..TRANSPORT_LENGTH]);
@@ -178,7 +187,7 @@ impl ConnectionStore {
             }
         } else if !has_local_traffic {
             imported.flags |= entry.flags & EXPORTED;
-            self.update_entry(index, |entry| *entry = imported);
+            self.update_entry(index, |entry| entry.replace_with(imported));
         } else if !imported.is_closed() {
             // The gate opened before the record arrived. The record knows who opened the connection: a local entry
             // in the other direction was created by a reply, and would survive the revocation of the real rule.

@@ -11,6 +11,7 @@ mod set_versions;
 mod tracking;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use addresses::AddressCheck;
 pub use addresses::is_identity_declared;
@@ -89,9 +90,9 @@ pub(crate) struct VmState {
 }
 
 impl VmState {
-    pub fn new(config: &ConnectionConfig) -> Self {
+    pub fn new(config: &ConnectionConfig, path: Option<&Path>) -> Self {
         Self {
-            connections: ConnectionStore::new(config),
+            connections: ConnectionStore::new(config, path),
             policies: PolicyTracker::default(),
             drop_log: DropLog::default(),
             fragments: FragmentTracker::default(),

@@ -3,6 +3,7 @@
 mod addresses;
 mod changes;
 mod control;
+mod crash;
 mod deltas;
 mod eviction;
 mod explain;

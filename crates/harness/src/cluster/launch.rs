@@ -199,6 +199,7 @@ pub(super) fn prepare_nodes(
         flags.extend(node.get_loopback_address().map(|address| ("--source-address", address.to_string())));
         if matches!(node.role, Role::Store | Role::Agent) {
             flags.push(("--data-directory", format_path(&node.data_directory)?));
+            flags.push(("--runtime-directory", format_path(&runtime_directory.join(node.id.as_str()))?));
         }
         if node.role != Role::Agent {
             flags.push(("--stores", stores.join(",")));
@@ -206,7 +207,6 @@ pub(super) fn prepare_nodes(
         }
         let extra_arguments: &[String] = match node.role {
             Role::Store => {
-                flags.push(("--runtime-directory", format_path(&runtime_directory.join(node.id.as_str()))?));
                 flags.push(("--api-listen", node.get_service_listen_address().to_string()));
                 flags.push(("--api-advertise", node.get_api_url()));
                 flags.push(("--witnesses", options.get_witness_count().to_string()));

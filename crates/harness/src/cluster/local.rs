@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use super::launch::{create_cluster, create_directory, create_init_command, ensure_empty, run_init_command};
-use super::process::{Processes, read_log_tail};
+use super::process::{Processes, StopMode, read_log_tail, stop_processes};
 use super::proxy::{Partition, Proxies};
 use super::readiness::wait_for_processes;
 use super::{ClusterConfig, Manifest, Node, Role};
@@ -156,6 +156,13 @@ impl LocalCluster {
     /// Sends SIGKILL and waits for the exit.
     pub fn kill_node(&self, id: &str) -> Result<()> {
         self.end_process(id, &[Signal::KILL])
+    }
+
+    /// Like [`Self::kill_node`], for an agent that may have been replaced in a takeover.
+    pub fn kill_node_and_successors(&self, id: &str) -> Result<()> {
+        self.allow_exit(id)?;
+        self.kill_node(id)?;
+        stop_processes(std::slice::from_ref(self.manifest.find_node(id)?), StopMode::Kill).map(drop)
     }
 
     /// Sends SIGTERM and waits for the exit.

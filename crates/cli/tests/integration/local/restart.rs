@@ -48,6 +48,56 @@ fn stop_and_start_keep_the_connections_of_an_unchanged_epoch() {
 }
 
 #[test]
+fn a_crash_keeps_the_connections_of_an_unchanged_epoch_under_the_current_rules() {
+    let fixture = Fixture::start();
+    let crash_agent = |commands: &[&str]| {
+        fixture.cluster.kill_node_and_successors("host-0").unwrap();
+        commands.iter().for_each(|command| drop(fixture.read_text("host-0", command)));
+        fixture.cluster.restart_node("host-0", RestartDisk::Current).unwrap();
+        fixture.cluster.wait_until_ready().unwrap();
+        fixture.read_json("host-0", "local wait vm");
+    };
+    let assert_answers_forwarded = |ports: &[u16]| {
+        let forwarded_ports: Vec<_> =
+            (4000..4005).filter(|&port| fixture.is_answer_forwarded("host-0", port)).collect();
+        assert_eq!(forwarded_ports, ports);
+    };
+    fixture.send_query("host-0", 4000);
+    crash_agent(&[]);
+    crash_agent(&[]);
+    assert_answers_forwarded(&[4000]);
+
+    fixture.read_json("host-0", "local restart");
+    fixture.send_query("host-0", 4001);
+    fixture.open_streams("host-0", 5000..5002);
+    let failed_takeover = fixture.create_agent_command("host-0").args(["--take-over", "--max-connections=1"]).output();
+    assert_failure(failed_takeover.unwrap(), 1, "cannot import");
+    fixture.send_query("host-0", 4002);
+    crash_agent(&[]);
+    assert_answers_forwarded(&[4000, 4001, 4002]);
+
+    // An abort gives the table a new epoch.
+    fixture.read_json("host-0", "vm migrate vm --to host-1 --prepare");
+    fixture.read_json("host-0", "vm migrate vm --abort");
+    fixture.send_query("host-0", 4003);
+    crash_agent(&[]);
+    assert_answers_forwarded(&[4000, 4001, 4002, 4003]);
+
+    crash_agent(&["vm update vm --policies"]);
+    assert_answers_forwarded(&[]);
+    fixture.read_json("host-0", "vm update vm --policies t.base");
+    assert_answers_forwarded(&[4000, 4001, 4002, 4003]);
+
+    fixture.cluster.kill_node("host-0").unwrap();
+    fixture.read_text("host-0", "vm delete vm");
+    fixture.read_text("host-0", "vm create vm --tenant t --policies t.base");
+    fixture.cluster.restart_node("host-0", RestartDisk::Current).unwrap();
+    fixture.cluster.wait_until_ready().unwrap();
+    fixture.read_json("host-0", "vm place vm --host host-0");
+    assert_answers_forwarded(&[]);
+}
+
+#[test]
 fn migration_survives_restarts_of_both_hosts_and_a_released_epoch_stays_closed() {
     let fixture = Fixture::start();
     fixture.send_query("host-0", 4000);

@@ -158,7 +158,10 @@ pub(super) fn release_mappings(mappings: impl IntoIterator<Item = SharedMapping>
     static RELEASER: LazyLock<SyncSender<SharedMapping>> = LazyLock::new(|| {
         let (sender, receiver) = sync_channel(MAX_QUEUED_RELEASES);
         let thread = std::thread::Builder::new().name("memory-releaser".into());
-        let _ = thread.spawn(move || receiver.into_iter().for_each(drop));
+        let _ = thread.spawn(move || {
+            crate::worker::use_main_thread_cpus();
+            receiver.into_iter().for_each(drop)
+        });
         sender
     });
     // If the thread is missing or behind, the error holds the mapping, and this thread drops it.
