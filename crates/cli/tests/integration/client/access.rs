@@ -11,7 +11,7 @@ pub fn list_requests(user: &User) -> Vec<String> {
     let paths = document["paths"].as_object().unwrap().iter().filter(|(path, _)| path.starts_with("/v1/"));
     let requests = paths.flat_map(|(path, item)| {
         let id = match path.split('/').nth(2).unwrap() {
-            "policies" => "owner.web",
+            "policies" | "address-sets" => "owner.web",
             "vms" => "owner-vm",
             "hosts" if path.ends_with("/cordon") => "host-9",
             "hosts" => "host-0",
@@ -68,6 +68,7 @@ fn each_operation_refuses_the_roles_that_it_is_not_for() {
     assert_eq!(
         list_permitted(&tenant),
         [
+            "GET /v1/address-sets 200",
             "GET /v1/audit 200",
             "GET /v1/changes/1 200",
             "GET /v1/identity 200",
