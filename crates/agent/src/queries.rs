@@ -43,6 +43,10 @@ impl AgentNode {
                 let sample = status.and_then(|status| self.sample_traffic(&core, &vm, status.is_open));
                 Box::new(move || encode(&sample.map(TrafficSample::describe_traffic)))
             }
+            HostQuery::Inventory { history, backup_revision } => {
+                let view = core.agent.find_final_view(history);
+                Box::new(move || encode(&view.map(|view| view.build_inventory(backup_revision))))
+            }
         }
     }
 }

@@ -59,6 +59,10 @@ impl Attempt<'_> {
         Ok(result?.map(|result| result.map_err(StoreError::from)))
     }
 
+    pub fn get_idempotency(&self) -> Option<Idempotency> {
+        self.idempotency
+    }
+
     pub fn build_request(&self, command: Command) -> Request {
         let Call { caller, parameters, .. } = self.call;
         let (name, is_tenant) = (caller.token.id.clone(), caller.get_tenant().is_some());

@@ -1,9 +1,12 @@
-//! The operations that say what has happened.
+//! The audit trail, drops, and reconciliation after a restore.
 
 use epochwall_policy::Id;
+use http::Method;
 
-use crate::types::{AuditPage, AuditQuery, VmTraffic};
-use crate::{Client, ClientError};
+use crate::types::{
+    AuditPage, AuditQuery, Reconciliation, ReconciliationPlan, ReconciliationQuery, ReconciliationResult, VmTraffic,
+};
+use crate::{Client, ClientError, WriteOptions};
 
 impl Client {
     pub async fn list_audit_records(&self, query: &AuditQuery) -> Result<AuditPage, ClientError> {
@@ -12,5 +15,13 @@ impl Client {
 
     pub async fn get_vm_drops(&self, vm: &Id) -> Result<VmTraffic, ClientError> {
         self.read(&format!("/v1/vms/{vm}/drops"), &()).await
+    }
+
+    pub async fn plan_reconciliation(&self, query: &ReconciliationQuery) -> Result<ReconciliationPlan, ClientError> {
+        self.read("/v1/reconciliation", query).await
+    }
+
+    pub async fn apply_reconciliation(&self, request: &Reconciliation) -> Result<ReconciliationResult, ClientError> {
+        self.write(Method::POST, "/v1/reconciliation", Some(request), &WriteOptions::default()).await
     }
 }

@@ -11,6 +11,7 @@ pub mod leader;
 pub mod lease;
 pub mod lineage;
 pub mod messages;
+pub mod reconciliation;
 pub mod relay;
 pub mod released;
 pub mod state;

@@ -14,6 +14,7 @@ mod hosts;
 mod leases;
 mod migrations;
 mod policies;
+mod reconciliation;
 mod suspension;
 mod traffic;
 mod vms;
@@ -66,6 +67,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(cluster::add_voter, cluster::remove_voter))
         .routes(routes!(cluster::transfer_leadership))
         .routes(routes!(cluster::download_backup))
+        .routes(routes!(reconciliation::plan_reconciliation, reconciliation::apply::apply_reconciliation))
         .routes(routes!(leases::set_lease))
         .routes(routes!(leases::fence_witness_set))
         .routes(routes!(access::get_identity))

@@ -196,7 +196,7 @@ fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm) -> Vm {
     }
 }
 
-fn convert_patch(patch: VmPatch) -> Result<VmEdit> {
+pub(super) fn convert_patch(patch: VmPatch) -> Result<VmEdit> {
     patch.tenant.iter().try_for_each(check_tenant_id)?;
     Ok(VmEdit {
         can_create: false,
@@ -215,7 +215,7 @@ fn convert_patch(patch: VmPatch) -> Result<VmEdit> {
 }
 
 /// Turns an edit into an operator's PUT. Omitting `operator_policies` must not lift a restriction, so it has no default.
-fn add_defaults(edit: VmEdit) -> VmEdit {
+pub(super) fn add_defaults(edit: VmEdit) -> VmEdit {
     let default = NicIdentity::default();
     VmEdit {
         can_create: true,

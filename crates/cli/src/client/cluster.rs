@@ -29,6 +29,8 @@ pub enum ClusterCommand {
     Wait { revision: u64 },
     /// Save a consistent copy of the store while it runs
     Backup { file: PathBuf },
+    /// After a restore, list the VMs that were created, moved, changed or deleted since the backup, and apply that
+    Reconcile(super::reconcile::ReconcileArgs),
     /// Make a running store node a voter
     AddVoter { node: Id },
     /// Remove a store node from the cluster
@@ -77,6 +79,7 @@ impl ClusterCommand {
                 let summary = format!("wrote {} to {}", indicatif::HumanBytes(size_bytes), file.display());
                 context.print(&json!({ "file": file.to_string_lossy(), "size_bytes": size_bytes }), |_| summary)
             }
+            Self::Reconcile(arguments) => arguments.run(context).await,
             Self::AddVoter { node } => context.print(&client.add_voter(&node).await?, format_voters),
             Self::RemoveVoter { node } => context.print(&client.remove_voter(&node).await?, format_voters),
             Self::TransferLeadership { node } => {

@@ -17,6 +17,7 @@ mod migrate_qemu;
 mod output;
 mod policy;
 mod progress;
+mod reconcile;
 mod rules;
 mod status;
 mod traffic;

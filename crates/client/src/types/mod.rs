@@ -9,6 +9,7 @@ mod changes;
 mod cluster;
 mod explanations;
 mod policies;
+mod reconciliation;
 mod traffic;
 mod vms;
 
@@ -23,6 +24,7 @@ pub use self::changes::*;
 pub use self::cluster::*;
 pub use self::explanations::*;
 pub use self::policies::*;
+pub use self::reconciliation::*;
 pub use self::traffic::*;
 pub use self::vms::*;
 

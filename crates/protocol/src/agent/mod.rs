@@ -10,6 +10,7 @@ mod fetches;
 mod gates;
 mod grants;
 mod hosted_vms;
+mod inventory;
 mod relay_ranking;
 mod report;
 mod restart;
@@ -27,6 +28,7 @@ use epochwall_policy::{Id, Reference, RuleDelta, RuleSet, VmIdentity};
 pub use self::builds::BuildPriority;
 pub use self::cache::{EditJob, EditResult};
 pub use self::grants::{Admission, ReleaseError, TABLE_DELIVERY_TIMEOUT};
+pub use self::inventory::FinalView;
 pub use self::restart::SavedAgent;
 use crate::command::SessionSecret;
 use crate::lease::{Datagram, Renewer, WitnessView};
@@ -151,6 +153,7 @@ pub struct Agent<I> {
     secrets: session::Secrets,
     /// The position and the lease duration of the last session that was abandoned.
     abandoned_session: Option<(crate::lineage::Position, std::time::Duration)>,
+    final_views: inventory::FinalViews,
     session: Option<session::Session>,
     /// When the request to open or end the session is next sent.
     request_at: Time,
@@ -192,6 +195,7 @@ impl<I: RuleIndex> Agent<I> {
             config,
             secrets: session::Secrets::new(secrets),
             abandoned_session: None,
+            final_views: Default::default(),
             session: None,
             request_at: Time::ZERO,
             is_stopping: false,

@@ -164,6 +164,7 @@ impl<I: RuleIndex> Agent<I> {
 
     /// The next request proves the session abandoned. It is sent only after the gates have closed.
     fn abandon_session(&mut self) {
+        self.record_final_view();
         self.discard_vms();
         self.abandoned_session = self.session.take().map(|session| {
             (session.get_position(), session.renewer.as_ref().map_or(Time::ZERO, Renewer::get_lease_duration))

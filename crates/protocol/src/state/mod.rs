@@ -17,6 +17,7 @@ mod preparations;
 mod records;
 mod references;
 mod requests;
+mod restore;
 mod sessions;
 mod snapshot;
 mod uploads;
@@ -41,6 +42,7 @@ pub use self::content::{Collection, Content, Delta, DependencyId, Difference, Ta
 pub use self::preparations::{Dependent, Preparation};
 pub use self::records::*;
 pub(crate) use self::requests::AcceptedRequest;
+pub use self::restore::Restore;
 pub(crate) use self::snapshot::Record;
 pub use self::snapshot::SnapshotError;
 pub use self::uploads::{AddressSetWrite, PolicyWrite, Upload, UploadChunk, UploadId, UploadPlan, Uploadable, Write};
@@ -89,6 +91,7 @@ pub struct Tables {
     pub certificates: OrdMap<String, NodeCertificate>,
     pub quotas: OrdMap<Id, Quota>,
     pub audit: AuditLog,
+    pub restore: Option<Restore>,
     /// Large writes that have not taken effect.
     #[serde(skip)]
     pub uploads: OrdMap<UploadId, Arc<Upload>>,
@@ -122,6 +125,7 @@ impl Tables {
             certificates: OrdMap::new(),
             quotas: OrdMap::new(),
             audit: AuditLog::default(),
+            restore: None,
             uploads: OrdMap::new(),
             recent_requests: Vector::new(),
             retained_requests: Default::default(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use epochwall_policy::Id;
 
-use super::{Host, Session, State, Tables, Vm};
+use super::{Host, Restore, Session, State, Tables, Vm};
 use crate::command::{Outcome, Refusal, SessionRequest};
 use crate::lease::{LeaseCommand, LeaseTable, Member, SetKind, SetStatus, WitnessSet};
 use crate::lineage::{Continuity, Lineage};
@@ -141,6 +141,7 @@ impl State {
     /// Starts a new history from restored tables. `history` also becomes the revision, so it must exceed every revision
     /// that the old history issued. The old store nodes must be stopped; the lease table waits out the old leases.
     pub fn start_history(mut self, history: HistoryId) -> Tables {
+        self.tables.restore = Some(Restore { backup_revision: self.revision, deleted_vms: Default::default() });
         (self.tables.history, self.tables.revision) = (history, history);
         let list_session = |host| Some((host, self.get_session_id(host)?));
         let sessions: Vec<_> = (0..self.hosts.len() as HostIndex).filter_map(list_session).collect();

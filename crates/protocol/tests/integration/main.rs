@@ -12,6 +12,7 @@ mod lineage;
 mod peer_values;
 mod placement;
 mod properties;
+mod reconciliation;
 mod relay;
 mod requests;
 mod store;

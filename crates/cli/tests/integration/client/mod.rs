@@ -12,6 +12,7 @@ pub mod fixture;
 mod large_policies;
 mod operations;
 mod pipelining;
+mod reconciliation;
 mod released_data;
 mod repeats;
 mod requests;

@@ -1,0 +1,142 @@
+//! Lists how a restored backup differs from what the hosts held.
+
+pub mod apply;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use axum::Extension;
+use axum::http::StatusCode;
+use axum::response::Response;
+use epochwall_client::types::{
+    DifferenceKind, Nic, ReconciliationPlan, ReconciliationQuery, UnreportedHost, VmDifference, VmSpec,
+};
+use epochwall_protocol::HostIndex;
+use epochwall_protocol::messages::{HostQuery, Inventory};
+use epochwall_protocol::reconciliation::{self, Comparison, Difference};
+use epochwall_protocol::state::{self, DependencyId, Restore, Tables};
+use futures_util::{StreamExt, stream};
+use tokio::time::timeout_at;
+
+use crate::call::{Call, CallExtension, encode_json};
+use crate::error::{ApiError, Result};
+use crate::parameters::parse_query;
+
+/// Each silent host holds one of these until its timeout.
+const CONCURRENT_QUERY_LIMIT: usize = 512;
+
+/// Asks every host what it held before the last restore, and lists the VMs that differ from the backup.
+#[utoipa::path(get, path = "/v1/reconciliation", tag = "cluster", params(ReconciliationQuery),
+    responses((status = 200, description = "The differences.", body = ReconciliationPlan)))]
+pub async fn plan_reconciliation(Extension(call): CallExtension) -> Result<Response> {
+    call.caller.require_operator()?;
+    let query: ReconciliationQuery = parse_query(call.get_query())?;
+    let (inventories, unreported_hosts) = collect_inventories(&call).await?;
+    // Asking the hosts may have taken seconds.
+    let tables = call.read_tables().await?;
+    call.run_blocking(move || {
+        let restore = require_restore(&tables)?;
+        let is_complete = unreported_hosts.is_empty() || query.ignore_unreported_hosts == Some(true);
+        let comparison = Comparison { tables: &tables, restore, inventories: &inventories, is_complete };
+        let differences = comparison.list_differences().into_iter();
+        let mut plan = ReconciliationPlan {
+            history_id: tables.history,
+            backup_revision: restore.backup_revision,
+            differences: differences.map(|difference| describe_difference(&tables, difference)).collect(),
+            outdated_policies: Vec::new(),
+            outdated_address_sets: Vec::new(),
+            unreported_hosts,
+        };
+        for dependency in comparison.list_outdated_dependencies() {
+            match dependency {
+                DependencyId::Policy(id) => plan.outdated_policies.push(id.clone()),
+                DependencyId::Set(id) => plan.outdated_address_sets.push(id.clone()),
+                DependencyId::Group { .. } => {}
+            }
+        }
+        Ok(encode_json(&plan))
+    })
+    .await
+}
+
+pub fn require_restore(tables: &Tables) -> Result<&Restore> {
+    tables.restore.as_ref().ok_or_else(|| {
+        ApiError::new(StatusCode::CONFLICT, "not-restored", "the store has had no recent restore to reconcile")
+    })
+}
+
+async fn collect_inventories(call: &Call) -> Result<(BTreeMap<HostIndex, Inventory>, Vec<UnreportedHost>)> {
+    let tables = call.read_tables().await?;
+    let query =
+        HostQuery::Inventory { history: tables.history, backup_revision: require_restore(&tables)?.backup_revision };
+    let hosts: Vec<_> = (0..).zip(tables.hosts.iter().cloned()).filter(|(_, host)| !host.is_removed).collect();
+    let mut answers = stream::iter(hosts)
+        .map(|(index, host): (HostIndex, _)| {
+            let (api, query) = (call.api.clone(), query.clone());
+            // Tasks spread the handshakes over the threads.
+            tokio::spawn(async move { (index, api.host_queries.query_host::<Inventory>(&host, &query).await) })
+        })
+        .buffer_unordered(CONCURRENT_QUERY_LIMIT);
+    let (mut inventories, mut unreported_hosts) = (BTreeMap::new(), Vec::new());
+    let describe_timeout = |_| ApiError::timeout("not every host was asked in time; raise timeout_ms");
+    while let Some(answer) = timeout_at(call.deadline, answers.next()).await.map_err(describe_timeout)? {
+        let (index, answer) =
+            answer.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", error))?;
+        let reason = match answer {
+            Ok(Some(inventory)) => {
+                inventories.insert(index, inventory);
+                continue;
+            }
+            Ok(None) => "its agent has started since the restore, or has not yet heard of it".to_owned(),
+            Err(error) => format!("it does not answer at {}: {error:#}", tables.get_host(index).handoff_address),
+        };
+        unreported_hosts.push(UnreportedHost { host: tables.get_host(index).id.clone(), reason });
+    }
+    unreported_hosts.sort_by(|left, right| left.host.cmp(&right.host));
+    Ok((inventories, unreported_hosts))
+}
+
+fn describe_difference(tables: &Tables, Difference { vm, kind, host, spec, obstacle }: Difference) -> VmDifference {
+    let restored = tables.get_vm(vm.as_str());
+    let get_host_id = |host| tables.get_host(host).id.clone();
+    let encode_spec = |spec: &state::VmSpec| serde_json::json!(describe_spec(spec));
+    let list_changed_fields = |spec: &state::VmSpec| {
+        let (policies, operator_policies, identity) = Default::default();
+        let default = state::VmSpec { tenant: spec.tenant.clone(), operator_policies, policies, identity };
+        let (old, new) = (encode_spec(restored.map_or(&default, |vm| &vm.spec)), encode_spec(spec));
+        let mut names: Vec<_> = [&old, &new].into_iter().flat_map(|spec| spec.as_object()).flatten().collect();
+        names.retain(|(name, _)| old[*name] != new[*name] || restored.is_none() && *name == "tenant");
+        Vec::from_iter(names.into_iter().map(|(name, _)| name.clone()).collect::<BTreeSet<_>>())
+    };
+    VmDifference {
+        kind: match kind {
+            reconciliation::DifferenceKind::Created => DifferenceKind::Created,
+            reconciliation::DifferenceKind::Moved => DifferenceKind::Moved,
+            reconciliation::DifferenceKind::Changed => DifferenceKind::Changed,
+            reconciliation::DifferenceKind::Deleted => DifferenceKind::Deleted,
+        },
+        host: host.map(get_host_id),
+        restored_host: restored.and_then(|vm| vm.get_placement()).map(|grant| get_host_id(grant.host)),
+        changed_fields: spec.as_ref().map(list_changed_fields).unwrap_or_default(),
+        spec: spec.as_ref().map(describe_spec),
+        blocked_reason: obstacle.map(|obstacle| obstacle.to_string()),
+        vm,
+    }
+}
+
+fn describe_spec(spec: &state::VmSpec) -> VmSpec {
+    let state::VmSpec { tenant, operator_policies, policies, identity } = spec.clone();
+    let nic = identity.primary_nic;
+    VmSpec {
+        tenant,
+        policies,
+        operator_policies: Some(operator_policies),
+        mac: nic.mac,
+        addresses: Some(nic.addresses),
+        source_check: Some(nic.source_check),
+        additional_macs: Some(nic.additional_macs),
+        dhcp_servers: Some(nic.dhcp_servers),
+        serves_dhcp: Some(nic.serves_dhcp),
+        advertises_routers: Some(nic.advertises_routers),
+        additional_nics: Some(identity.additional_nics.into_iter().map(Nic::from).collect()),
+    }
+}

@@ -1,0 +1,130 @@
+//! Reconciliation after a restore.
+
+use std::ffi::OsStr;
+use std::fs;
+
+use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
+use serde_json::{Value, json};
+
+use super::fixture::{TestCluster, User, assert_contains, create_rule, list_fields, wait_until};
+
+/// Restores the file `backup`, and waits until `live_host_count` hosts have new sessions.
+fn restore_backup(cluster: &TestCluster, live_host_count: usize) {
+    cluster.kill_node("store-0").unwrap();
+    let backup = cluster.get_directory().join("backup");
+    cluster.restore_store("store-0", &[OsStr::new("--from-backup"), backup.as_os_str()]).unwrap();
+    cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+    wait_until("the hosts have new sessions", || {
+        let run = cluster.get_operator().run("host list --state live --json");
+        serde_json::from_str::<Value>(&run.stdout).is_ok_and(|page| page["items"][live_host_count - 1].is_object())
+    });
+}
+
+fn list_differences(operator: &User, query: &str) -> Vec<String> {
+    let format_difference = |item: &Value| {
+        let state = if item["blocked_reason"].is_null() { "" } else { " blocked" };
+        format!("{} {} {} {}{state}", item["vm"], item["kind"], item["host"], item["changed_fields"]).replace('"', "")
+    };
+    let plan = operator.get(&format!("/v1/reconciliation?{query}"));
+    plan["differences"].as_array().unwrap().iter().map(format_difference).collect()
+}
+
+fn load_vms(operator: &User, vms: &[(&str, &str)], policy: &str) {
+    let vms = vms.iter().map(|(id, host)| json!({"id": id, "tenant": "acme", "policies": [policy], "host": host}));
+    let bulk = json!({"policies": [{"id": policy, "rules": [create_rule(80)]}], "vms": Vec::from_iter(vms)});
+    operator.send("POST /v1/bulk", bulk).expect(200);
+}
+
+#[test]
+fn one_command_applies_what_the_hosts_report_once_it_is_confirmed() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 2).with_lease_ms(1000));
+    let (operator, tenant) = (cluster.get_operator(), cluster.create_tenant("acme"));
+    load_vms(
+        &operator,
+        &["kept", "moved", "deleted", "changed", "staged", "open"].map(|id| (id, "host-0")),
+        "acme.web",
+    );
+    operator.send("PUT /v1/policies/guard", json!({"rules": []})).expect(200);
+    operator.run("vm migrate staged --to host-1 --prepare").expect(0, "");
+    operator.run("vm migrate open --to host-1 --prepare").expect(0, "");
+    operator.run("cluster reconcile --dry-run").expect(4, "no recent restore");
+    operator.run("cluster backup backup").expect(0, "wrote");
+    let seen_sequence = tenant.get("/v1/audit")["next"].clone();
+
+    operator.run("vm migrate moved --to host-1").expect(0, "");
+    operator.run("vm migrate staged --cutover").expect(0, "");
+    operator.run("vm delete deleted").expect(0, "");
+    operator.send("PATCH /v1/vms/changed", json!({"operator_policies": ["guard"]})).expect(200);
+    load_vms(&operator, &[("created", "host-1")], "acme.web");
+    load_vms(&operator, &[("orphan", "host-1")], "acme.new");
+    tenant.send("PATCH /v1/policies/acme.web", json!({"add": [create_rule(443)]})).expect(200);
+    restore_backup(&cluster, 2);
+
+    // The backup has the audit trail, and a reader learns that the later records are lost.
+    assert_contains(&tenant.run("audit list").expect(0, "POST /v1/bulk").stderr, "dropped by retention or a restore");
+    tenant.run(&format!("audit list --after {seen_sequence} --fail-on-gap")).expect(1, "dropped");
+    let expected = [
+        "changed changed host-0 [operator_policies]",
+        "created created host-1 [policies,tenant]",
+        "deleted deleted null []",
+        "moved moved host-1 []",
+        "orphan created host-1 [policies,tenant] blocked",
+        "staged moved host-1 []",
+    ];
+    assert_eq!(list_differences(&operator, ""), expected);
+    let dry_run = operator.run("cluster reconcile --dry-run");
+    dry_run.expect(0, "2 created, 2 moved, 1 changed, 1 deleted; 1 blocked").expect(0, "are lost: acme.new,acme.web");
+    dry_run.expect(0, "policy acme.new does not exist").expect(0, r#"operator_policies=["guard"]"#);
+    tenant.run("cluster reconcile --dry-run").expect(5, "operator");
+    operator.run("cluster reconcile").expect(1, "not confirmed");
+    let list_open_gates = |host| -> Vec<_> {
+        let vms = ["created", "deleted", "kept", "moved", "open", "orphan", "staged"];
+        vms.into_iter().filter(|vm| cluster.is_forwarded(host, vm, 80)).collect()
+    };
+    assert!(list_open_gates("host-1").is_empty(), "a host's claim has opened a gate");
+
+    operator.run_with_input("cluster reconcile", "yes\n").expect(1, "0 failed, 1 blocked");
+    assert_eq!(list_open_gates("host-1"), ["created", "moved", "staged"]);
+    wait_until("host-0 has its other VMs", || list_open_gates("host-0") == ["kept", "open"]);
+    assert_eq!(tenant.get("/v1/vms/changed")["operator_policies"], json!(["guard"]));
+    tenant.run("audit list --resource vms/moved").expect(0, "POST /v1/reconciliation  vms/moved");
+
+    // A later change is no difference.
+    operator.run("vm delete created").expect(0, "");
+    operator.run("vm migrate moved --to host-0").expect(0, "");
+    tenant.send("PUT /v1/policies/acme.new", json!({"rules": [create_rule(80)]})).expect(200);
+    operator.run_with_input("cluster reconcile", "yes\n").expect(0, "reconciled 1 VM");
+    assert_eq!(list_open_gates("host-1"), ["orphan", "staged"]);
+    assert_eq!(list_differences(&operator, ""), Vec::<String>::new());
+}
+
+#[test]
+fn unreported_host_blocks_deletions_and_a_plan_overrides_no_later_change() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 3).with_lease_ms(1000));
+    let operator = cluster.get_operator();
+    load_vms(&operator, &[("a", "host-0"), ("b", "host-0"), ("c", "host-0"), ("d", "host-2")], "acme.web");
+    operator.run("cluster backup backup").expect(0, "wrote");
+    for (vm, host) in [("a", "host-1"), ("b", "host-1"), ("c", "host-2")] {
+        operator.run(&format!("vm migrate {vm} --to {host}")).expect(0, "");
+    }
+    cluster.kill_node("host-2").unwrap();
+    restore_backup(&cluster, 2);
+    assert_eq!(list_differences(&operator, "")[2..], ["c deleted null [] blocked"]);
+    assert_eq!(list_differences(&operator, "ignore_unreported_hosts=true")[2..], ["c deleted null []"]);
+
+    let plan = operator.run("cluster reconcile --dry-run --json").expect_json();
+    assert_eq!(list_fields(&plan["unreported_hosts"], "host"), ["host-2"]);
+    let request = |history_id: &Value, range: std::ops::Range<usize>| json!({"history_id": history_id, "differences": plan["differences"].as_array().unwrap()[range]});
+    operator.send("POST /v1/reconciliation", request(&plan["history_id"], 0..3)).expect_problem(400, "blocked_reason");
+    operator.send("POST /v1/reconciliation", request(&json!(1), 0..1)).expect_problem(409, "make a new plan");
+    let keyed_operator = operator.with_header("idempotency-key", "once");
+    for _ in 0..2 {
+        let result = keyed_operator.send("POST /v1/reconciliation", request(&plan["history_id"], 0..1)).expect(200);
+        assert_eq!(result, json!({"enforced_count": 1, "failures": []}));
+    }
+    operator.run("vm migrate a --to host-0").expect(0, "");
+    fs::write(cluster.get_directory().join("plan.json"), plan.to_string()).unwrap();
+    let run = operator.run("cluster reconcile --plan plan.json");
+    assert_contains(&run.expect(1, "1 failed, 1 blocked").stdout, "VM a was placed after the restore");
+    assert_eq!(list_fields(&operator.get("/v1/vms")["items"], "host"), ["host-0", "host-1", "host-0", "host-2"]);
+}

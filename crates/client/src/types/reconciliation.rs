@@ -1,0 +1,90 @@
+//! The differences between a restored backup and what the hosts held.
+
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::VmSpec;
+use super::bounded::deserialize_list;
+
+/// The greatest number of differences in one [`Reconciliation`].
+pub const MAX_DIFFERENCE_COUNT: usize = 10_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ReconciliationQuery {
+    /// Asserts that no VM has moved to a host that does not report, so that a VM which left its host counts as deleted.
+    pub ignore_unreported_hosts: Option<bool>,
+}
+
+/// What the hosts report. None of it takes effect until an operator sends it back.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ReconciliationPlan {
+    pub history_id: u64,
+    pub backup_revision: u64,
+    /// In id order. Omits what a request has changed since the restore.
+    pub differences: Vec<VmDifference>,
+    /// The policies that had later rules than the backup's, and have not been written since. Hosts know only attached ones.
+    pub outdated_policies: Vec<Id>,
+    pub outdated_address_sets: Vec<Id>,
+    pub unreported_hosts: Vec<UnreportedHost>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct UnreportedHost {
+    pub host: Id,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VmDifference {
+    pub vm: Id,
+    pub kind: DifferenceKind,
+    /// The host that claims the VM. Null for a deleted one.
+    pub host: Option<Id>,
+    /// The VM's host in the store. It only informs.
+    pub restored_host: Option<Id>,
+    /// The specification that the host claims, unless the VM keeps its own.
+    pub spec: Option<VmSpec>,
+    /// The fields of `spec` that differ from the store's, or for a created VM from the defaults. They only inform.
+    #[serde(default)]
+    pub changed_fields: Vec<String>,
+    /// Why the difference cannot be applied as it is.
+    pub blocked_reason: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DifferenceKind {
+    Created,
+    /// The specification may differ too.
+    Moved,
+    /// Only the specification differs.
+    Changed,
+    Deleted,
+}
+
+/// The differences that an operator confirms.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Reconciliation {
+    /// That of the plan.
+    pub history_id: u64,
+    #[serde(deserialize_with = "deserialize_list::<_, _, MAX_DIFFERENCE_COUNT>")]
+    #[schema(max_items = 10000)]
+    pub differences: Vec<VmDifference>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct ReconciliationResult {
+    /// The number of differences that are applied and enforced.
+    pub enforced_count: usize,
+    pub failures: Vec<ReconciliationFailure>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ReconciliationFailure {
+    pub vm: Id,
+    pub detail: String,
+}
