@@ -32,9 +32,11 @@ pub fn create_tables(lease: Duration) -> Tables {
 pub struct RestoreOptions<'a> {
     /// Defaults to the lease of the restored tables.
     pub lease: Option<Duration>,
+    /// The new history's maximum lease is the longest of this, `lease` and the maximum of the restored tables.
+    pub max_lease: Option<Duration>,
     /// The new history's voters, whose addresses old store nodes may have taken since the backup.
     pub voters: &'a [(Id, String)],
-    /// The operator attests that the nodes whose machines do not answer are stopped.
+    /// The operator attests that every witness was stopped, and that the store nodes whose machines do not answer are.
     pub is_stop_confirmed: bool,
 }
 
@@ -42,11 +44,23 @@ pub struct RestoreOptions<'a> {
 ///
 /// Every store node of the old history must be stopped, which is checked for those whose addresses are known.
 pub fn restore_tables(tables: Tables, options: &RestoreOptions) -> anyhow::Result<Tables> {
+    let max_lease =
+        options.lease.into_iter().chain(options.max_lease).fold(tables.leases.get_max_lease(), Duration::max);
+    let [max_lease_ms, limit_ms] =
+        [max_lease, tables.leases.get_max_lease_of_any_history()].map(|lease| lease.as_millis());
+    ensure!(
+        max_lease_ms <= limit_ms,
+        "the lease would be up to {max_lease_ms} ms, and a restore of this cluster allows at most {limit_ms} ms"
+    );
     check_nodes_stopped(&tables, options)?;
     let history = choose_history_id(&tables, read_unix_time_us());
     let mut tables = State::from(tables).start_history(history);
+    tables.leases.set_max_lease(max_lease);
     if let Some(lease) = options.lease {
         tables.leases.apply(history, &LeaseCommand::SetLease(lease));
+    }
+    if let Some(set) = tables.leases.find_unlisted_set().map(|set| set.id).filter(|_| options.is_stop_confirmed) {
+        tables.leases.apply(history, &LeaseCommand::AttestStopped { set });
     }
     Ok(tables)
 }
@@ -88,8 +102,8 @@ fn check_nodes_stopped(tables: &Tables, options: &RestoreOptions) -> anyhow::Res
     }
     ensure!(
         silent_nodes.is_empty() || options.is_stop_confirmed,
-        "no answer from {}, which may be cut off and still renewing leases; make sure that each is stopped, and repeat \
-         the command with --confirm-stopped",
+        "no answer from {}, which may be cut off and still renewing leases; make sure that each is stopped, as well as \
+         every witness, and repeat the command with --confirm-stopped",
         silent_nodes.join(", ")
     );
     Ok(())

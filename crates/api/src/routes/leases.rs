@@ -11,7 +11,7 @@ use epochwall_client::types::{
     Change, LeaseDuration, LeaseSettings, Witness, WitnessSet, WitnessSetKind, WitnessSetState,
 };
 use epochwall_protocol::command::Command;
-use epochwall_protocol::lease::{self, LeaseCommand, MAX_LEASE, MIN_LEASE, SetId, SetKind, SetStatus, WitnessHealth};
+use epochwall_protocol::lease::{self, LeaseCommand, MIN_LEASE, SetId, SetKind, SetStatus, WitnessHealth};
 use epochwall_protocol::state::State;
 
 use super::access::commit_setting;
@@ -26,9 +26,12 @@ pub async fn set_lease(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
     let LeaseDuration { duration_ms } = call.parse_body().await?;
     let lease = Duration::from_millis(duration_ms);
-    if !(MIN_LEASE..=MAX_LEASE).contains(&lease) {
-        let [minimum, maximum] = [MIN_LEASE, MAX_LEASE].map(|lease| lease.as_millis());
-        return Err(ApiError::invalid(format!("duration_ms is {duration_ms}; use {minimum} to {maximum}")));
+    let max_lease = call.read_state(|state| Ok(state.leases.get_max_lease())).await?;
+    if !(MIN_LEASE..=max_lease).contains(&lease) {
+        let [minimum, maximum] = [MIN_LEASE, max_lease].map(|lease| lease.as_millis());
+        return Err(ApiError::invalid(format!(
+            "duration_ms is {duration_ms}; use {minimum} to {maximum}, the maximum that `store init --max-lease-ms` sets"
+        )));
     }
     commit_setting(&call, Command::Lease(LeaseCommand::SetLease(lease))).await
 }
@@ -78,6 +81,7 @@ pub fn describe_leases(state: &State, health: &[WitnessHealth]) -> LeaseSettings
             SetKind::Dedicated => WitnessSetKind::Dedicated,
             SetKind::Store => WitnessSetKind::Store,
             SetKind::Inherited => WitnessSetKind::Relay,
+            SetKind::Unlisted => WitnessSetKind::Unlisted,
         },
         state: match set.status {
             SetStatus::Current => WitnessSetState::Current,
@@ -93,6 +97,7 @@ pub fn describe_leases(state: &State, health: &[WitnessHealth]) -> LeaseSettings
     let view = state.leases.get_witness_view();
     LeaseSettings {
         duration_ms: state.leases.get_lease().as_millis() as u64,
+        max_duration_ms: state.leases.get_max_lease().as_millis() as u64,
         witnesses: view.sets.iter().take(1).flat_map(|set| &set.members).map(|member| member.id.clone()).collect(),
         witness_sets: state.leases.list_sets().iter().map(describe_set).collect(),
         probation_hosts,

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::Request;
-use axum::http::StatusCode;
+use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use epochwall_protocol::leader::Suspension;
+use epochwall_protocol::lineage::Continuity;
 use tokio::time::{Instant, sleep};
 
 use crate::call::CallExtension;
@@ -22,8 +23,10 @@ pub async fn wait_for_service(Extension(call): CallExtension, request: Request, 
     let get_suspension = || call.api.store.read_leader(|leader, _, _| leader.get_suspension().cloned());
     if !is_exempt && !matches!(get_suspension(), Ok(None)) {
         // A new leader may not have applied its log yet, and a deposed one takes a later era for a loss.
-        call.read_state(|_| Ok(())).await?;
-        while let Some(suspension) = get_suspension()? {
+        let is_restored = call.read_state(|state| Ok(state.lineage.continuity == Continuity::Restored)).await?;
+        // A restored log lacks no entry of its own history.
+        let is_safe_read = is_restored && request.method() == Method::GET;
+        while let Some(suspension) = get_suspension()?.filter(|_| !is_safe_read) {
             let (code, summary) = match suspension {
                 Suspension::Stopped(_) => ("history-stopped", "the store has stopped, and needs its operator"),
                 _ if Instant::now() >= call.deadline => ("history-unverified", "the store is still recovering"),

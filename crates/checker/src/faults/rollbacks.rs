@@ -23,9 +23,6 @@ use super::nodes::{get_cluster_status, list_ids};
 use super::{Injector, MIN_SNAPSHOT_AGE, retry_until_recovered};
 use crate::history::{Record, Restore};
 
-/// The running cluster's lease, in leases of the backup.
-const LONG_LEASE_COUNT: u32 = 4;
-
 pub struct Backup {
     path: PathBuf,
     revision: u64,
@@ -40,7 +37,8 @@ impl<'a> Injector<'a> {
         };
         let mut duration = plan.duration;
         if plan.action == Action::RestoreShorterLease {
-            duration = LONG_LEASE_COUNT * load.settings.lease;
+            let status = retry_until_recovered(load, async || get_cluster_status(load).await).await?;
+            duration = Duration::from_millis(status.lease.max_duration_ms);
             let set_lease = async || Ok(load.injector_client.set_lease(duration.as_millis() as u64).await?);
             retry_until_recovered(load, set_lease).await?;
             sleep(load.settings.lease).await;

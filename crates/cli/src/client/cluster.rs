@@ -7,6 +7,7 @@ use anyhow::{Context as _, Result};
 use clap::Subcommand;
 use epochwall_client::types::{CertificateFilter, Voters};
 use epochwall_policy::Id;
+use epochwall_protocol::lease::MAX_RAISED_LEASE;
 use serde_json::json;
 
 use super::output::{format_list, format_table, format_time};
@@ -88,9 +89,12 @@ impl ClusterCommand {
             Self::SetLease { duration_ms } => {
                 context.print(&client.set_lease(duration_ms).await?, |_| format!("lease: {duration_ms} ms"))
             }
-            Self::FenceWitnesses { set, .. } => context.print(&client.fence_witness_set(set).await?, |change| {
-                format!("witness set {set}: fenced at revision {}", change.revision)
-            }),
+            Self::FenceWitnesses { set, .. } => {
+                // The call waits out the set's leases.
+                let max_lease = Duration::from_millis(client.get_cluster().await?.lease.max_duration_ms);
+                let change = client.with_timeout(2 * max_lease.max(MAX_RAISED_LEASE)).fence_witness_set(set).await?;
+                context.print(&change, |change| format!("witness set {set}: fenced at revision {}", change.revision))
+            }
             Self::Certificates { overdue, page } => {
                 let filter = CertificateFilter { overdue: overdue.then_some(true) };
                 let page = page.fetch(async |query| client.list_certificates(&filter, query).await).await?;

@@ -107,7 +107,7 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
             "Waiting changes",
             format_optional(cluster.leader.as_ref().map(|_| format_count(cluster.waiting_change_count))),
         ),
-        ("Lease", format!("{} ms", cluster.lease.duration_ms)),
+        ("Lease", format!("{} ms (maximum {} ms)", cluster.lease.duration_ms, cluster.lease.max_duration_ms)),
         ("Hosts on probation", format_probation_hosts(&cluster.lease.probation_hosts)),
         ("Certificates", format_certificates(&cluster.certificates)),
         ("Authority expires", format_optional(cluster.certificates.authority_expires_unix_time_ms.map(format_time))),
@@ -183,6 +183,7 @@ fn format_witness_sets(cluster: &Cluster) -> String {
             WitnessSetKind::Dedicated => "dedicated",
             WitnessSetKind::Store => "store",
             WitnessSetKind::Relay => "relay",
+            WitnessSetKind::Unlisted => "unlisted",
         };
         let state = match set.state {
             WitnessSetState::Current => "current",

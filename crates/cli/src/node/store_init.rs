@@ -10,12 +10,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use epochwall_policy::Id;
+use epochwall_protocol::lease::{DEFAULT_LEASE, MAX_LEASE};
 use epochwall_protocol::state::{State, Tables, TokenRole};
 use epochwall_store::{RestoreOptions, create_tables, read_stopped_node, restore_tables};
 
 use super::parse_address;
 
-const DEFAULT_LEASE: Duration = Duration::from_secs(5);
+const LEASE_RANGE_MS: std::ops::RangeInclusive<u64> = 500..=MAX_LEASE.as_millis() as u64;
 
 /// Create a cluster, or restore one. Run this once, for one voter; the others start with empty data directories
 #[derive(Args)]
@@ -33,15 +34,19 @@ pub struct InitArgs {
     #[arg(long, value_name = "FILE", required_unless_present = "source")]
     token_file: Option<PathBuf>,
     /// How long a host may forward without contact, and so how long a silent host delays a change [default: 5000]
-    #[arg(long, value_parser = clap::value_parser!(u64).range(500..=600_000))]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(LEASE_RANGE_MS))]
     lease_ms: Option<u64>,
+    /// The longest lease that `cluster set-lease` accepts, and so how long a recovery or a restore takes. A restore can
+    /// raise it to 30000 [default: the lease, and at least 5000]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(LEASE_RANGE_MS))]
+    max_lease_ms: Option<u64>,
     /// Restore this backup as a new history. First stop every store node and witness of the old cluster
     #[arg(long, group = "source", value_name = "FILE")]
     from_backup: Option<PathBuf>,
     /// Like --from-backup, from the data directory of a stopped store node
     #[arg(long, group = "source", value_name = "DIRECTORY")]
     from_data_directory: Option<PathBuf>,
-    /// Attest that the old store nodes whose machines do not answer are stopped
+    /// Attest that every old store node and witness is stopped, so that neither they nor absent hosts need to answer
     #[arg(long, requires = "source")]
     confirm_stopped: bool,
 }
@@ -97,17 +102,28 @@ fn assign_new_files_to_owner(data_directory: &Path, existing_files: &BTreeSet<Pa
 
 fn load_tables(arguments: &InitArgs) -> Result<Tables> {
     let lease = arguments.lease_ms.map(Duration::from_millis);
+    let max_lease = arguments.max_lease_ms.map(Duration::from_millis);
     let tables = match (&arguments.from_backup, &arguments.from_data_directory) {
         (Some(path), _) => {
             let read_backup = || anyhow::Ok(Tables::read_snapshot(&mut File::open(path)?)?);
             read_backup().with_context(|| format!("cannot read the backup {}", path.display()))?
         }
         (_, Some(directory)) => read_stopped_node(directory)?,
-        (None, None) => return Ok(create_tables(lease.unwrap_or(DEFAULT_LEASE))),
+        (None, None) => {
+            let mut tables = create_tables(lease.unwrap_or(DEFAULT_LEASE));
+            let max_lease = max_lease.unwrap_or(tables.leases.get_max_lease());
+            let lease_ms = tables.leases.get_lease().as_millis();
+            ensure!(
+                max_lease.as_millis() >= lease_ms,
+                "--max-lease-ms must be at least the lease, which is {lease_ms} ms"
+            );
+            tables.leases.set_max_lease(max_lease);
+            return Ok(tables);
+        }
     };
     restore_tables(
         tables,
-        &RestoreOptions { lease, voters: &arguments.voters, is_stop_confirmed: arguments.confirm_stopped },
+        &RestoreOptions { lease, max_lease, voters: &arguments.voters, is_stop_confirmed: arguments.confirm_stopped },
     )
 }
 

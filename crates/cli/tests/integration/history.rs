@@ -99,6 +99,8 @@ fn a_host_alone_proves_a_loss_and_a_new_history_ends_the_stop() {
     fs::rename(cluster.get_directory().join("data/store-0"), cluster.get_directory().join("stopped")).unwrap();
     restore_store(&cluster, "data/store-0", "--from-data-directory stopped").expect(0, "Created history");
     cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+    wait_for_suspension(&cluster, "does not list: host-1;");
+    cluster.restart_node("host-1", RestartDisk::Current).unwrap();
     wait_until("the VM is open in the new history", || {
         cluster.is_forwarded("host-0", "acme-vm", 80) && !cluster.is_forwarded("host-0", "acme-vm", 22)
     });
@@ -155,27 +157,30 @@ fn wait_for_later_epoch(cluster: &TestCluster, previous_epoch: u64) -> u64 {
 }
 
 #[test]
-fn a_restore_outlasts_a_lease_that_is_longer_than_its_backups() {
+fn a_restore_waits_for_hosts_whose_lease_is_longer_than_its_backups() {
     let cluster = start_cluster(1, 0);
     cluster.get_operator().run("cluster backup backup").expect(0, "wrote");
-    let restore_with_longer_lease = || {
+    let restore = |flags: &str| {
         cluster.kill_node("store-0").unwrap();
-        restore_backup(&cluster, "restored", &format!("--lease-ms {}", 5 * LEASE_MS));
+        restore_backup(&cluster, "restored", flags);
         start_store_from(&cluster, "restored");
     };
     let epoch = wait_for_later_epoch(&cluster, 0);
-    restore_with_longer_lease();
+    restore_store(&cluster, "restored", "--from-backup backup --lease-ms 30001").expect(1, "at most 30000 ms");
+    restore(&format!("--lease-ms {}", 4 * LEASE_MS));
     wait_for_later_epoch(&cluster, epoch);
 
     // The paused hosts keep their leases, and cannot report their duration.
     ["host-0", "host-1"].iter().for_each(|host| cluster.pause_node(host).unwrap());
     cluster.kill_node("relay-0").unwrap();
-    restore_with_longer_lease();
-    let client = cluster.create_client().unwrap();
-    wait_until("the store serves", || RUNTIME.block_on(client.get_vm("acme-vm")).is_ok());
-    cluster.get_operator().send("PUT /v1/policies/acme.web", json!({"rules": []})).expect(200);
-    cluster.kill_node("store-0").unwrap();
-    cluster.resume_node("host-0").unwrap();
+    restore("");
+    ["host-0", "host-1"].iter().for_each(|host| wait_for_suspension(&cluster, host));
+    let operator = cluster.get_operator();
+    assert_eq!(operator.get("/v1/vms/acme-vm")["host"], "host-0");
+    let revoke = |query| operator.send(&format!("PUT /v1/policies/acme.web{query}"), json!({"rules": []}));
+    revoke("?timeout_ms=7000").expect_problem(503, "fence-witnesses");
+    ["host-0", "host-1"].iter().for_each(|host| cluster.resume_node(host).unwrap());
+    revoke("").expect(200);
     assert!(!cluster.is_forwarded("host-0", "acme-vm", 80));
 }
 

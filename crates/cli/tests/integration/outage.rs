@@ -12,6 +12,7 @@ const LEASE_MS: u64 = 2000;
 /// Starts one store, one relay and one host, which runs `acme-vm`.
 fn start_cluster(witness_count: usize) -> TestCluster {
     let mut config = ClusterConfig::new(1, 1, 1).with_lease_ms(LEASE_MS);
+    config.options.max_lease_ms = Some(600_000);
     config.options.witnesses = Some(witness_count);
     let cluster = TestCluster::start(&config);
 
@@ -70,9 +71,10 @@ fn the_lease_changes_on_a_running_cluster() {
     let cluster = start_cluster(0);
     let operator = cluster.get_operator();
     cluster.create_tenant("globex").send("PUT /v1/cluster/lease", json!({"duration_ms": 1000})).expect(403);
-    operator.run("cluster set-lease 99").expect(4, "use 100 to 3600000");
+    operator.run("cluster set-lease 99").expect(4, "use 100 to 600000");
+    operator.run("cluster set-lease 600001").expect(4, "--max-lease-ms");
     operator.run("cluster set-lease 600000").expect(0, "600000 ms");
-    operator.run("cluster status").expect(0, "600000 ms");
+    operator.run("cluster status").expect(0, "600000 ms (maximum 600000 ms)");
     wait_until("the host holds the longer lease", || {
         let status = operator.run("local --data-directory data/host-0 status --json").expect_json();
         status["lease_remaining_ms"].as_u64() > Some(LEASE_MS)

@@ -107,6 +107,9 @@ pub struct Relay {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LeaseSettings {
     pub duration_ms: u64,
+    /// The longest duration that can be set. Only a restore raises it.
+    #[serde(default)]
+    pub max_duration_ms: u64,
     /// The witnesses that hosts ask first: the dedicated ones, or without those the store voters.
     pub witnesses: Vec<Id>,
     /// A majority of any set renews a lease. Waiting out a host's lease needs a majority of every set.
@@ -118,7 +121,7 @@ pub struct LeaseSettings {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct LeaseDuration {
-    #[schema(minimum = 100, maximum = 3_600_000)]
+    #[schema(minimum = 100, maximum = 600_000)]
     pub duration_ms: u64,
 }
 
@@ -138,6 +141,8 @@ pub enum WitnessSetKind {
     Store,
     /// The relays of an earlier release.
     Relay,
+    /// After a restore, whichever witnesses joined after its source. It lists no members.
+    Unlisted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -51,7 +51,7 @@ const READ_BACK_POLICY_COUNT: usize = 200;
 pub struct BenchConfig {
     /// Drive the running cluster whose cluster.json is in this directory, instead of starting one
     #[arg(long, value_name = "DIRECTORY", conflicts_with_all = [
-        "directory", "stores", "relays", "lease_ms", "witnesses", "store_arguments", "relay_arguments", "agent_arguments"
+        "directory", "stores", "relays", "lease_ms", "max_lease_ms", "witnesses", "store_arguments", "relay_arguments", "agent_arguments"
     ])]
     pub cluster: Option<PathBuf>,
     /// Keep the data and logs of the started cluster in this new directory

@@ -21,6 +21,9 @@ pub struct NodeOptions {
     /// Lease duration in milliseconds [default: the store's]
     #[arg(long, value_name = "MILLISECONDS")]
     pub lease_ms: Option<u64>,
+    /// Longest lease that `cluster set-lease` accepts, in milliseconds [default: the store's]
+    #[arg(long, value_name = "MILLISECONDS")]
+    pub max_lease_ms: Option<u64>,
     /// Number of dedicated witnesses, which renew leases during a store outage: 0, 3 or 5 [default: 3]
     #[arg(long, value_name = "COUNT")]
     pub witnesses: Option<usize>,

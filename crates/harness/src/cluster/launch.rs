@@ -245,6 +245,7 @@ pub(super) fn initialize_store(
     let mut command = create_init_command(manifest, binary, &manifest.nodes[0], has_proxies);
     command.arg("--data-directory").arg(data_directory).arg("--token-file").arg(&token_file);
     command.args(manifest.options.lease_ms.map(|lease_ms| format!("--lease-ms={lease_ms}")));
+    command.args(manifest.options.max_lease_ms.map(|lease_ms| format!("--max-lease-ms={lease_ms}")));
     run_init_command(command)?;
     Ok(fs::read_to_string(token_file)?.trim().to_owned())
 }

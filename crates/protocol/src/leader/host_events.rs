@@ -81,6 +81,9 @@ impl Leader {
 
     fn handle_open(&mut self, state: &State, route: Route, request: SessionRequest, now: Time) {
         let Some(id) = self.routes.find_host_id(state, route).cloned() else { return };
+        if let Some(host) = self.routes.find_host(route) {
+            self.verification.record_open_request(host);
+        }
         if let Some(host) = self.routes.find_host(route)
             && let Some(live) = &state.get_host(host).session
             && !live.is_abandoned_by(&request)

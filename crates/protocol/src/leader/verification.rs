@@ -3,8 +3,11 @@
 //! After a recovery, that holds once every session has acknowledged the new era or is fenced, and a lease has passed
 //! since a majority of every witness set began to refuse divergent positions. The second condition ends the sessions that
 //! only the lost entries knew. A divergent position, from whichever node and however late, stops the history.
+//!
+//! The source of a restore may predate a witness set, which no fence can then cover. So the suspension lasts until every
+//! host has asked this history for a session, or an operator attests that the unlisted witnesses are stopped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use epochwall_policy::Id;
@@ -12,10 +15,10 @@ use epochwall_policy::Id;
 use super::acknowledgements::Acknowledgements;
 use super::proposals::ProposalTimer;
 use crate::command::Command;
-use crate::lease::{MAX_LEASE, SetKind, SetStatus, WitnessSet, WitnessStatus};
+use crate::lease::{LeaseCommand, SetId, SetKind, SetStatus, WitnessSet, WitnessStatus};
 use crate::lineage::{Continuity, Position, Proof};
 use crate::state::State;
-use crate::{Time, add_drift_margin};
+use crate::{HostIndex, Time, add_drift_margin};
 
 /// After a restore, the time for the agents and relays to connect and say what they hold.
 const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -40,6 +43,13 @@ pub enum Suspension {
     Witnesses(Vec<Id>),
     #[error("after a recovery, the store waits for hosts to report or lose their leases: {}", join_ids(.0))]
     Hosts(Vec<Id>),
+    #[error(
+        "after a restore, the store waits for hosts that may still renew at witnesses that its source does not list: {}; \
+         if they stay away, stop or restart every witness and old store node, and run `epochwall cluster \
+         fence-witnesses {set} --confirm-stopped`",
+        join_ids(.hosts)
+    )]
+    AbsentHosts { hosts: Vec<Id>, set: SetId },
     #[error("the store waits out the leases that were granted before its recovery or restore")]
     Leases,
 }
@@ -53,6 +63,8 @@ pub(crate) struct Verification {
     started_at: Time,
     /// When each witness, by its id and address, first reported a table of this era.
     witnesses: BTreeMap<(Id, String), Time>,
+    /// After a restore, the hosts that have not yet shown this leader that they hold no session.
+    absent_hosts: BTreeSet<HostIndex>,
     /// A lease that no witness accounts for may be valid until this time.
     lease_end: Time,
     /// The relay that last reached a store node of an earlier history, and when that node's leases end.
@@ -67,7 +79,10 @@ pub(crate) struct Verification {
 
 impl Verification {
     pub(super) fn new(state: &State, acknowledgements: &Acknowledgements, now: Time) -> Self {
+        let is_restored = state.leases.find_unlisted_set().is_some();
+        let hosts = (0..).zip(&state.hosts).filter(|(_, host)| is_restored && !host.is_removed);
         let mut verification = Self {
+            absent_hosts: hosts.map(|(index, _)| index).collect(),
             started_at: now,
             witnesses: BTreeMap::new(),
             lease_end: now,
@@ -97,14 +112,20 @@ impl Verification {
         }
     }
 
+    /// An agent asks for a session only while it has none, and its gates are closed.
+    pub fn record_open_request(&mut self, host: HostIndex) {
+        self.absent_hosts.remove(&host);
+    }
+
     /// `lease` is that of the host's last session, if it has ended.
     pub fn record_host_position(&mut self, state: &State, host: &Id, position: Position, lease: Duration) {
         if !state.lineage.is_host_credible(state.find_host(host.as_str())) {
             return;
         }
-        // The backup may predate this lease. The hosts that are cut off hold the same one.
-        if position.history < state.history && lease > state.leases.get_longest_lease() {
-            self.lease_end = self.lease_end.max(self.started_at + add_drift_margin(lease.min(MAX_LEASE)));
+        // The source may predate both this lease and a host that is cut off with it.
+        if position.history < state.history && lease > state.leases.get_max_lease() {
+            let lease = lease.min(state.leases.get_max_lease_of_any_history());
+            self.lease_end = self.lease_end.max(self.started_at + add_drift_margin(lease));
         }
         self.record_position(state, host, position);
     }
@@ -116,7 +137,8 @@ impl Verification {
                 self.witnesses.entry((id.clone(), status.address.clone())).or_insert(now);
                 // The backup may predate this witness's set.
                 if state.lineage.continuity == Continuity::Restored {
-                    self.lease_end = self.lease_end.max(now + status.inherited_wait.min(add_drift_margin(MAX_LEASE)));
+                    let limit = add_drift_margin(state.leases.get_max_lease_of_any_history());
+                    self.lease_end = self.lease_end.max(now + status.inherited_wait.min(limit));
                 }
             }
         }
@@ -131,7 +153,7 @@ impl Verification {
     }
 
     pub fn record_earlier_store(&mut self, state: &State, relay: Id, now: Time) {
-        self.earlier_store = Some((relay.clone(), now + add_drift_margin(state.leases.get_longest_lease())));
+        self.earlier_store = Some((relay.clone(), now + add_drift_margin(state.leases.get_max_lease())));
         self.suspension.get_or_insert(Suspension::EarlierStore(relay));
     }
 
@@ -155,12 +177,20 @@ impl Verification {
         match (&self.suspension, &state.lineage.continuity) {
             (_, Continuity::Stopped(_)) => None,
             (Some(Suspension::Stopping(proof)), _) => Some(Command::StopHistory { proof: proof.clone() }),
-            (Some(_), _) | (None, Continuity::Verified) => None,
+            (Some(_), _) => self.plan_unlisted_set_retirement(state, now),
+            (None, Continuity::Verified) => None,
             (None, _) => {
                 self.suspension = Some(Suspension::Leases);
                 Some(Command::VerifyHistory { era: state.lineage.get_era() })
             }
         }
+    }
+
+    /// The wait is for the hosts that the source does not list either.
+    fn plan_unlisted_set_retirement(&self, state: &State, now: Time) -> Option<Command> {
+        let set = state.leases.find_unlisted_set()?.id;
+        let is_due = now >= self.started_at + add_drift_margin(state.leases.get_max_lease());
+        (is_due && self.absent_hosts.is_empty()).then_some(Command::Lease(LeaseCommand::RetireSet { set }))
     }
 
     fn find_suspension(&self, state: &State, acknowledgements: &Acknowledgements, now: Time) -> Option<Suspension> {
@@ -182,10 +212,20 @@ impl Verification {
                 return Some(Suspension::Witnesses(missing));
             }
         }
+        let name_hosts = |hosts: &mut dyn Iterator<Item = HostIndex>| {
+            hosts.take(NAMED_HOST_LIMIT).map(|host| state.get_host(host).id.clone()).collect()
+        };
+        if let Some(set) = state.leases.find_unlisted_set().filter(|set| set.status != SetStatus::Stopped)
+            && !self.absent_hosts.is_empty()
+        {
+            return Some(Suspension::AbsentHosts {
+                hosts: name_hosts(&mut self.absent_hosts.iter().copied()),
+                set: set.id,
+            });
+        }
         if *continuity == Continuity::Recovered {
             if let Some((_, hosts)) = acknowledgements.list_awaited_hosts(state.lineage.get_first_revision()) {
-                let ids = hosts.into_iter().take(NAMED_HOST_LIMIT).map(|host| state.get_host(host).id.clone());
-                return Some(Suspension::Hosts(ids.collect()));
+                return Some(Suspension::Hosts(name_hosts(&mut hosts.into_iter())));
             }
             let cutoff = now.checked_sub(lease).filter(|cutoff| *cutoff >= self.started_at);
             is_waiting |= cutoff.is_none_or(|cutoff| !self.list_missing_witnesses(state, cutoff).is_empty());

@@ -25,5 +25,7 @@ pub use fencer::{
 };
 pub use renewer::{Renewer, RenewerAction};
 pub use sets::{Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
-pub use table::{ClusterSecret, Floor, LeaseCommand, LeaseTable, MAX_LEASE, MIN_LEASE};
+pub use table::{
+    ClusterSecret, DEFAULT_LEASE, Floor, LeaseCommand, LeaseTable, MAX_LEASE, MAX_RAISED_LEASE, MIN_LEASE,
+};
 pub use witness::{STATUS_INTERVAL, Witness, WitnessCounters, WitnessPhase};

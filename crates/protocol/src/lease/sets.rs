@@ -19,6 +19,8 @@ pub enum SetKind {
     Store,
     /// The relays of a release that renewed through relays. They answer no fence.
     Inherited,
+    /// Has no members, and stands for the sets that were installed after the source of a restore.
+    Unlisted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

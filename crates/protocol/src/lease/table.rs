@@ -10,11 +10,16 @@ use serde::{Deserialize, Serialize};
 use super::datagram::{Secret, SessionTerms};
 use super::feed::TableUpdate;
 use super::sets::{Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
-use crate::lineage::Lineage;
+use crate::lineage::{Continuity, Lineage};
 use crate::{HistoryId, HostIndex, Revision, SessionId};
 
 pub const MIN_LEASE: Duration = Duration::from_millis(100);
-pub const MAX_LEASE: Duration = Duration::from_secs(3600);
+pub const MAX_LEASE: Duration = Duration::from_secs(600);
+pub const DEFAULT_LEASE: Duration = Duration::from_secs(5);
+/// The maximum lease of a cluster that is created with a shorter lease.
+const DEFAULT_MAX_LEASE: Duration = Duration::from_secs(5);
+/// A restore raises the maximum lease no further, so that a restore of any earlier backup can outlast it.
+pub const MAX_RAISED_LEASE: Duration = Duration::from_secs(30);
 
 pub type ClusterSecret = [u8; 32];
 
@@ -41,7 +46,7 @@ impl Floor {
 pub enum LeaseCommand {
     /// Void if the table has a secret.
     InstallSecret(ClusterSecret),
-    /// Void outside `MIN_LEASE..=MAX_LEASE`.
+    /// Void below `MIN_LEASE`, and above the history's maximum lease.
     SetLease(Duration),
     /// An operator states that no majority of the set runs, and that none will before this entry is committed.
     AttestStopped {
@@ -81,13 +86,29 @@ pub(super) struct Registration {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Settings {
     pub lease: Duration,
-    /// The longest lease that was ever configured.
-    pub longest_lease: Duration,
+    /// The longest lease that the log has configured in this history.
+    longest_lease: Duration,
+    /// No entry changes it, so it also bounds the leases that lost entries configured.
+    max_lease: Duration,
+    /// Sets with a lower id belong to an earlier history.
+    first_set_id: SetId,
     /// The secret from which the session keys of this history derive.
     pub lease_secret: Option<Secret>,
     pub sets: Vec<WitnessSet>,
     pub registrations: OrdMap<Id, Registration>,
     pub lineage: Lineage,
+}
+
+impl Settings {
+    /// Returns the longest lease that a member of one of `sets` can have granted.
+    pub fn get_longest_lease(&self) -> Duration {
+        let is_log_complete = self.lineage.continuity == Continuity::Verified && !self.has_set_of_other_history();
+        if is_log_complete { self.longest_lease } else { self.max_lease }
+    }
+
+    fn has_set_of_other_history(&self) -> bool {
+        self.sets.iter().any(|set| set.id < self.first_set_id)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,8 +121,6 @@ pub(super) struct HostTerms {
 pub struct LeaseTable {
     history: HistoryId,
     revision: Revision,
-    /// Sets with a lower id belong to an earlier history.
-    first_set_id: SetId,
     secret: Option<Secret>,
     settings: Arc<Settings>,
     settings_revision: Revision,
@@ -119,6 +138,8 @@ impl LeaseTable {
         let settings = Settings {
             lease,
             longest_lease: lease,
+            max_lease: lease.max(DEFAULT_MAX_LEASE),
+            first_set_id: 0,
             lease_secret: None,
             sets: Vec::new(),
             registrations: OrdMap::new(),
@@ -127,7 +148,6 @@ impl LeaseTable {
         Self {
             history,
             revision: 0,
-            first_set_id: 0,
             secret: None,
             settings: Arc::new(settings),
             settings_revision: 0,
@@ -158,16 +178,21 @@ impl LeaseTable {
 
     /// Returns the table of a new history, whose revisions exceed `history`.
     ///
-    /// The old store nodes must be stopped. The old dedicated sets must confirm the new history.
+    /// The old store nodes must be stopped. The old dedicated sets must confirm the new history, and the unlisted set
+    /// stays until every host has done so, or an operator attests that it is stopped.
     pub fn start_history(&self, history: HistoryId) -> Self {
-        let mut table = Self { first_set_id: history, ..Self::new(history, self.settings.lease) };
+        let mut table = Self::new(history, self.settings.lease);
         let mut sets = self.settings.sets.clone();
+        sets.retain(|set| set.kind != SetKind::Unlisted);
         for set in &mut sets {
             let is_stopped = set.kind != SetKind::Dedicated || set.status == SetStatus::Stopped;
             set.status = if is_stopped { SetStatus::Stopped } else { SetStatus::OtherHistory };
         }
+        let status = SetStatus::OtherHistory;
+        sets.push(WitnessSet { id: history - 1, kind: SetKind::Unlisted, members: Vec::new(), status });
         let settings = table.edit_settings(history);
-        settings.longest_lease = self.settings.longest_lease;
+        settings.max_lease = self.settings.max_lease;
+        settings.first_set_id = history;
         settings.sets = sets;
         if let Some(secret) = self.secret {
             table.install_secret(history, secret);
@@ -181,7 +206,7 @@ impl LeaseTable {
             LeaseCommand::InstallSecret(secret) if self.secret.is_none() => {
                 self.install_secret(revision, Secret(secret))
             }
-            LeaseCommand::SetLease(lease) if (MIN_LEASE..=MAX_LEASE).contains(&lease) => {
+            LeaseCommand::SetLease(lease) if (MIN_LEASE..=self.settings.max_lease).contains(&lease) => {
                 let settings = self.edit_settings(revision);
                 settings.lease = lease;
                 settings.longest_lease = settings.longest_lease.max(lease);
@@ -236,13 +261,23 @@ impl LeaseTable {
         self.edit_settings(revision).lineage = lineage;
     }
 
+    /// Call this only before the history's first entry. A restore must not lower the maximum, or raise it beyond
+    /// [`Self::get_max_lease_of_any_history`].
+    pub fn set_max_lease(&mut self, max_lease: Duration) {
+        self.edit_settings(self.revision).max_lease = max_lease;
+    }
+
     pub fn has_secret(&self) -> bool {
         self.secret.is_some()
     }
 
     /// Returns whether a session of an earlier history may still hold a lease. Nothing may be acknowledged meanwhile.
     pub fn has_leases_of_other_history(&self) -> bool {
-        self.settings.sets.iter().any(|set| set.id < self.first_set_id)
+        self.settings.has_set_of_other_history()
+    }
+
+    pub fn find_unlisted_set(&self) -> Option<&WitnessSet> {
+        self.settings.sets.iter().find(|set| set.kind == SetKind::Unlisted)
     }
 
     pub fn get_history(&self) -> HistoryId {
@@ -258,8 +293,18 @@ impl LeaseTable {
         self.settings.lease
     }
 
+    /// Returns the longest lease that a listed witness can have granted.
     pub fn get_longest_lease(&self) -> Duration {
-        self.settings.longest_lease
+        self.settings.get_longest_lease()
+    }
+
+    pub fn get_max_lease(&self) -> Duration {
+        self.settings.max_lease
+    }
+
+    /// Returns the longest lease of this cluster's histories, including those that this table predates.
+    pub fn get_max_lease_of_any_history(&self) -> Duration {
+        self.settings.max_lease.max(MAX_RAISED_LEASE)
     }
 
     /// Returns what the agent of a committed session needs to renew, or `None` until a secret is installed.

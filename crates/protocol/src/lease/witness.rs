@@ -269,7 +269,8 @@ impl Witness {
             return;
         }
         // The predecessor may have approved every host just before this process started.
-        self.inherited_end_at = self.inherited_end_at.max(self.started_at + add_drift_margin(settings.longest_lease));
+        self.inherited_end_at =
+            self.inherited_end_at.max(self.started_at + add_drift_margin(settings.get_longest_lease()));
         self.phase = match is_registered {
             true => WitnessPhase::Active,
             false => WitnessPhase::Registering { replaces: registration.map(|registration| registration.revision) },

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use epochwall_protocol::command::{Command, Refusal};
+use epochwall_protocol::command::{Command, Refusal, SessionRequest};
 use epochwall_protocol::leader::{Condition, LeaderConfig, Suspension};
 use epochwall_protocol::lease::*;
 use epochwall_protocol::lineage::{Continuity, Position, Proof, TERMS_PER_ERA};
 use epochwall_protocol::messages::*;
 use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig};
-use epochwall_protocol::state::State;
+use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::store::{EFFECT_LOG_LIMIT_BYTES, EffectLog, StoreAction, StoreNode};
 use epochwall_protocol::timing::LEADER_TICK_INTERVAL;
 use epochwall_protocol::{HostIndex, LinkId, Location, Term, Time};
@@ -27,6 +27,8 @@ struct World {
     witnesses: Vec<Witness>,
     /// The first this many witnesses reach the store node.
     connected_count: usize,
+    /// Otherwise proposals are lost.
+    is_committing: bool,
     now: Time,
     is_watch_resolved: bool,
 }
@@ -43,6 +45,7 @@ impl World {
             term: TERM,
             witnesses: (0..3).map(create_witness).collect(),
             connected_count: 3,
+            is_committing: true,
             now: Time::ZERO,
             is_watch_resolved: false,
         };
@@ -144,7 +147,7 @@ impl World {
             self.node.handle_timeout(now);
             while let Some(action) = self.node.poll_action(now) {
                 match action {
-                    StoreAction::Propose(command) => self.commit(command),
+                    StoreAction::Propose(command) if self.is_committing => self.commit(command),
                     StoreAction::SendToWitness(link, message) => {
                         if let Some(reply) = self.witnesses[link as usize].handle_message(&message, now) {
                             self.node.handle_witness_message(link, &reply, now);
@@ -155,6 +158,12 @@ impl World {
                 }
             }
         }
+    }
+
+    fn request_sessions(&mut self, hosts: std::ops::Range<Slot>) {
+        let (abandoned_secrets, failure_domain, handoff_address) = Default::default();
+        let request = SessionRequest { nonce: [9; 32], abandoned_secrets, failure_domain, handoff_address };
+        hosts.for_each(|slot| self.send_event(slot, HostEvent::Open(request.clone())));
     }
 
     fn report_every_session(&mut self) {
@@ -249,10 +258,24 @@ fn a_host_with_a_lost_position_stops_the_history_for_every_later_leader_and_keep
 }
 
 #[test]
+fn a_stop_is_reported_only_once_it_is_committed() {
+    let mut world = World::start();
+    let lost = advance_position(world.recover());
+    world.is_committing = false;
+    world.report(0, lost);
+    world.run_for(LEASE);
+    assert!(matches!(world.get_suspension(), Some(Suspension::Stopping(_))) && !world.is_stopped());
+    assert!(!world.get_suspension().unwrap().to_string().contains("store init"));
+    world.is_committing = true;
+    world.run_for(LEASE / 5);
+    assert!(matches!(world.get_suspension(), Some(Suspension::Stopped(_))) && world.is_stopped());
+}
+
+#[test]
 fn a_witness_with_a_lost_table_stops_the_history() {
     let mut world = World::start();
     let old_state = world.get_state().clone();
-    world.commit(Command::Lease(LeaseCommand::SetLease(2 * LEASE)));
+    world.commit(Command::Lease(LeaseCommand::SetLease(LEASE / 2)));
     world.run_for(LEASE / 10);
     world.connected_count = 0;
     world.elect(old_state, RECOVERY_TERM);
@@ -312,7 +335,42 @@ fn restore_world() -> (World, Position) {
     let state = world.get_state().clone();
     let replaced = state.get_position();
     world.elect(state.start_history(1000).into(), RECOVERY_TERM);
+    world.request_sessions(0..3);
     (world, replaced)
+}
+
+#[test]
+fn a_restore_waits_for_an_absent_host_until_it_returns_or_every_lease_has_ended_after_an_attestation() {
+    for is_attested in [false, true] {
+        let mut world = World::start();
+        world.elect(world.get_state().clone().start_history(1000).into(), RECOVERY_TERM);
+        let set = world.get_state().leases.find_unlisted_set().unwrap().id;
+        // A recovery in between must not end the wait.
+        for term in [RECOVERY_TERM + 1, 2 * RECOVERY_TERM] {
+            world.elect(world.get_state().clone(), term);
+            world.request_sessions(0..2);
+            world.run_for(2 * MAX_RAISED_LEASE);
+            assert_eq!(world.get_suspension(), Some(&Suspension::AbsentHosts { hosts: vec![parse_id("host-2")], set }));
+        }
+        if is_attested {
+            world.commit(Command::Lease(LeaseCommand::AttestStopped { set }));
+            world.run_for(MAX_RAISED_LEASE);
+            assert!(!world.is_watch_resolved);
+        } else {
+            world.request_sessions(2..3);
+        }
+        world.run_for(LEASE / 5);
+        assert!(world.is_watch_resolved);
+    }
+}
+
+#[test]
+fn no_entry_raises_the_lease_above_the_maximum() {
+    let mut table = LeaseTable::new(1, LEASE / 5);
+    for (revision, lease) in [(1, LEASE), (2, LEASE + Duration::from_millis(1))] {
+        table.apply(revision, &LeaseCommand::SetLease(lease));
+        assert_eq!((table.get_lease(), table.start_history(1000).get_max_lease()), (LEASE, LEASE));
+    }
 }
 
 #[test]
@@ -329,10 +387,14 @@ fn a_restore_outlasts_the_longer_lease_that_a_host_reports() {
 #[test]
 fn a_restore_outlasts_the_approvals_of_witnesses_that_the_backup_lacks() {
     let mut world = World::start();
+    let mut tables = Tables::clone(world.get_state());
+    tables.leases.set_max_lease(3 * LEASE);
+    world.elect(tables.into(), TERM + 1);
     world.commit(Command::Lease(LeaseCommand::SetLease(3 * LEASE)));
     world.run_for(LEASE / 10);
     assert!(world.renew(0, world.get_state().get_session_id(0).unwrap(), world.get_state().get_position()));
     world.elect(Fixture::new().state.start_history(1000).into(), RECOVERY_TERM);
+    world.request_sessions(0..3);
     world.run_for(3 * LEASE);
     assert!(!world.is_watch_resolved);
     world.run_for(LEASE / 5);

@@ -243,7 +243,9 @@ fn a_restore_waits_until_the_old_witnesses_have_stopped_renewing() {
     world.hosts[0].is_cut_from_relays = true;
     world.witnesses[STORE_COUNT..].iter_mut().for_each(|witness| witness.is_cut_from_store = true);
     (0..STORE_COUNT).for_each(|index| world.restart_witness(index));
+    world.table.set_max_lease(Duration::from_millis(LEASE_MS));
     world.restore_table(world.table.start_history(1 << 40));
+    world.commit_command(&LeaseCommand::RetireSet { set: world.table.find_unlisted_set().unwrap().id });
     world.run_for(5 * LEASE_MS);
     assert!(world.has_lease(0) && world.table.has_leases_of_other_history());
     world.witnesses.iter_mut().for_each(|witness| witness.is_cut_from_store = false);

@@ -17,6 +17,8 @@ pub struct Config {
     pub has_zones: bool,
     /// The initial lease.
     pub lease: Duration,
+    /// The first history's.
+    pub max_lease: Duration,
     pub relay_capacity: u32,
     pub embedded_relay_capacity: u32,
     pub effect_log_limit_bytes: usize,
@@ -47,6 +49,7 @@ impl Default for Config {
             fencer: FencerConfig::default(),
             has_zones: false,
             lease: Duration::from_secs(5),
+            max_lease: Duration::from_secs(5),
             relay_capacity: DEDICATED_CAPACITY,
             embedded_relay_capacity: EMBEDDED_CAPACITY,
             effect_log_limit_bytes: EFFECT_LOG_LIMIT_BYTES,

@@ -106,7 +106,8 @@ impl Cluster {
         };
         let nodes: Vec<_> = names.map(create_node).collect();
         assert!(nodes.len() <= u64::BITS as usize, "{} nodes do not fit a bit mask", nodes.len());
-        let tables = Tables::new(1, config.lease);
+        let mut tables = Tables::new(1, config.lease);
+        tables.leases.set_max_lease(config.max_lease.max(config.lease));
         let mut cluster = Self {
             random,
             oracle: Oracle::default(),

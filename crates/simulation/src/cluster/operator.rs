@@ -1,6 +1,9 @@
 //! Forced expiries, backups, restores and lost disks.
 
+use std::time::Duration;
+
 use epochwall_protocol::Term;
+use epochwall_protocol::command::Command;
 use epochwall_protocol::lease::LeaseCommand;
 use epochwall_protocol::lineage::{Continuity, Position, TERMS_PER_ERA, get_era};
 use epochwall_protocol::state::{State, Tables};
@@ -35,20 +38,18 @@ impl Cluster {
         Backup(Tables::clone(self.get_state()), self.oracle.clone())
     }
 
-    /// Stops every store node, and starts a new history. Relays and hosts keep running.
-    ///
-    /// The backup lacks later witness sets and longer leases. The operator then stops every witness, or states the lease.
-    pub fn restore_backup(&mut self, Backup(tables, oracle): Backup) {
+    /// Stops every store node, and starts a new history. Relays, witnesses and hosts keep running.
+    pub fn restore_backup(&mut self, backup: Backup) {
+        let lease = backup.0.leases.get_lease();
+        self.restore_with_lease(backup, lease);
+    }
+
+    /// The same with another lease, which raises the maximum if necessary.
+    pub fn restore_with_lease(&mut self, Backup(tables, oracle): Backup, lease: Duration) {
         let history = (self.get_state().revision / HISTORY_SPACING + 1) * HISTORY_SPACING;
-        let leases = self.get_state().leases.clone();
-        let has_same_set = self.get_state().list_dedicated_witnesses().eq(tables.list_dedicated_witnesses());
-        if !has_same_set || self.get_count("disk losses") > 0 {
-            self.list_dedicated_witnesses().for_each(|witness| self.restart_node(witness, Exit::Crash));
-        }
         let mut tables = State::from(tables).start_history(history);
-        if leases.get_longest_lease() > tables.leases.get_longest_lease() {
-            tables.leases.apply(history, &LeaseCommand::SetLease(leases.get_longest_lease()));
-        }
+        tables.leases.set_max_lease(lease.max(tables.leases.get_max_lease()));
+        tables.leases.apply(history, &LeaseCommand::SetLease(lease));
         self.trace(0, format_args!("RESTORE {tables:?}"));
         self.count("restores");
         self.oracle.record_restore(oracle.ledger, &tables, self.now);
@@ -65,9 +66,12 @@ impl Cluster {
         self.replace_log(&tables, (era + 1) * TERMS_PER_ERA, Exit::PowerLoss);
     }
 
-    /// Returns whether the entries after `backup` made leases longer than any before. No log without them can outlast those.
-    pub fn has_longer_lease_than(&self, Backup(tables, _): &Backup) -> bool {
-        self.get_state().leases.get_longest_lease() > tables.leases.get_longest_lease()
+    /// Does what a restored store asks of its operator while a host is absent. Returns false if it has no unlisted set.
+    pub fn fence_unlisted_witnesses(&mut self) -> bool {
+        let Some(set) = self.get_state().leases.find_unlisted_set().map(|set| set.id) else { return false };
+        self.list_dedicated_witnesses().for_each(|witness| self.restart_node(witness, Exit::Crash));
+        self.submit(Command::Lease(LeaseCommand::AttestStopped { set }).into());
+        true
     }
 
     pub fn is_log_verified(&self) -> bool {

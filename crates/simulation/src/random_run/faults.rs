@@ -48,6 +48,8 @@ pub(super) enum Kind {
 }
 
 const EXITS: [Exit; 4] = [Exit::Crash, Exit::PowerLoss, Exit::Shutdown, Exit::Upgrade];
+/// Above the maximum lease of the runs that restore.
+const RAISED_LEASE: Duration = Duration::from_secs(10);
 /// The time that the tolerable profile leaves between the repair of one control-plane fault and the next fault.
 const QUIET_PERIOD: Duration = Duration::from_secs(7);
 /// The time that it leaves for a leadership transfer to complete.
@@ -162,16 +164,30 @@ impl Run {
             }
             Kind::ForceExpiry if cluster.is_host_stopped(host) => cluster.force_expiry(host),
             Kind::LoseDisks => match self.backup.take() {
-                Some(backup) if cluster.has_longer_lease_than(&backup) => cluster.restore_backup(backup),
                 Some(backup) => cluster.lose_disks(backup),
                 None if cluster.random.random_bool(0.2) => cluster.lose_disks(cluster.take_backup()),
                 None => self.backup = Some(cluster.take_backup()),
             },
-            Kind::Restore => match self.backup.take() {
-                Some(backup) => cluster.restore_backup(backup),
-                None => self.backup = Some(cluster.take_backup()),
-            },
+            Kind::Restore => self.advance_restore(),
             _ => {}
+        }
+    }
+
+    /// Takes a backup, restores one, or attests that the witnesses have been stopped since a restore.
+    fn advance_restore(&mut self) {
+        let cluster = &mut self.cluster;
+        if cluster.random.random() && cluster.fence_unlisted_witnesses() {
+            return;
+        }
+        let restored_backup = self.restored_backup.clone().filter(|_| cluster.random.random_bool(0.3));
+        let Some(backup) = self.backup.take().or(restored_backup) else {
+            self.backup = Some(cluster.take_backup());
+            return;
+        };
+        self.restored_backup = Some(backup.clone());
+        match cluster.random.random_bool(0.2) {
+            true => cluster.restore_with_lease(backup, RAISED_LEASE),
+            false => cluster.restore_backup(backup),
         }
     }
 

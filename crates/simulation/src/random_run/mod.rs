@@ -65,7 +65,10 @@ struct Run {
     reference_probability: f64,
     operation_count: u64,
     requests: Vec<Request>,
+    /// Of the current log.
     backup: Option<Backup>,
+    /// Of an earlier history.
+    restored_backup: Option<Backup>,
 }
 
 /// Fails with the first violation of a promise, or if the cluster does not recover.
@@ -88,6 +91,7 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Result<Summary, String> {
         operation_count: 0,
         requests: Vec::new(),
         backup: None,
+        restored_backup: None,
     };
     run.populate()?;
     run.run_faults(choose(&mut random, &[0.1, 0.3, 0.5]))?;
@@ -125,7 +129,11 @@ fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
         ..defaults
     };
     match profile {
-        Profile::Tolerable => Config { lease: Duration::from_secs(choose(random, &[2, 5, 5, 10])), ..config },
+        Profile::Tolerable => Config {
+            lease: Duration::from_secs(choose(random, &[2, 2, 5, 10])),
+            max_lease: Duration::from_secs(10),
+            ..config
+        },
         Profile::Unrestricted => Config {
             store_count: choose(random, &[1, 3, 3, 3, 3]),
             lease: Duration::from_millis(choose(random, &[1_000, 1_000, 2_000, 5_000])),
@@ -190,16 +198,27 @@ impl Run {
         Ok(())
     }
 
-    /// The operator's only task is to start a new history if entries were lost, and the store has found that out.
+    /// The operator starts a new history if entries were lost, and the store has found that out.
     fn converge(&mut self) -> Result<(), String> {
+        let result = self.finish_restore();
         let cluster = &mut self.cluster;
-        let result = cluster.run_until_converged(RECOVERY_TIMEOUT);
         if cluster.oracle.violation.is_some() || !cluster.is_history_stopped() || cluster.get_count("disk losses") == 0
         {
             return result;
         }
         cluster.restore_backup(cluster.take_backup());
-        cluster.run_until_converged(RECOVERY_TIMEOUT)
+        self.finish_restore()
+    }
+
+    /// Converges. After a restore, the operator attests that the witnesses were stopped only if a host is dead.
+    fn finish_restore(&mut self) -> Result<(), String> {
+        let cluster = &mut self.cluster;
+        let result = cluster.run_until_converged(RECOVERY_TIMEOUT);
+        let is_blocked = result.is_err() && cluster.oracle.violation.is_none() && !cluster.is_history_stopped();
+        match is_blocked && cluster.is_host_stopped(cluster.list_hosts().start) && cluster.fence_unlisted_witnesses() {
+            true => cluster.run_until_converged(RECOVERY_TIMEOUT),
+            false => result,
+        }
     }
 
     /// The cluster must converge with no help, often first with one host still dead, and then carry out a rule change and a migration of every VM.

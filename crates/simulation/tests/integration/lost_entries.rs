@@ -2,7 +2,7 @@
 
 use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Condition;
-use epochwall_protocol::lease::LeaseCommand;
+use epochwall_protocol::lease::{LeaseCommand, MAX_RAISED_LEASE};
 use epochwall_protocol::lineage::Continuity;
 use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::{Edit, put_vm};
@@ -103,13 +103,28 @@ fn restored_store_waits_for_the_witnesses_that_renew_the_old_history() {
 }
 
 #[test]
-fn restore_outlasts_a_longer_lease_than_its_backup_knows() {
+fn restore_outlasts_a_lease_that_a_later_history_raised_and_no_node_reports() {
     run_scenario(Config::default(), |scenario| {
+        let backup = scenario.take_backup();
+        scenario.restore_with_lease(backup.clone(), MAX_RAISED_LEASE);
+        scenario.converge();
+        scenario.list_hosts().for_each(|host| scenario.inject(Fault::Isolated(host)));
+        scenario.restore_backup(backup);
+        scenario.wait_for_event(TIMEOUT, "elections");
+        scenario.wait(millis(100));
+        assert!(scenario.fence_unlisted_witnesses());
+        scenario.enforce_change("web", TIMEOUT);
+    });
+}
+
+#[test]
+fn recovery_outlasts_a_lease_that_a_lost_entry_raised() {
+    run_scenario(Config { max_lease: LEASE * 4, witness_count: 0, relay_count: 0, ..Config::default() }, |scenario| {
         let (source, backup) = (scenario.source, scenario.take_backup());
         scenario.accept(Command::Lease(LeaseCommand::SetLease(LEASE * 4)));
         scenario.wait(LEASE);
         scenario.inject(Fault::Isolated(source));
-        scenario.restore_backup(backup);
+        scenario.lose_disks(backup);
         scenario.enforce_change("web", TIMEOUT);
     });
 }
@@ -124,9 +139,13 @@ fn restore_outlasts_the_leases_of_a_witness_set_that_is_newer_than_its_backup() 
         scenario.converge();
         let new_members = scenario.list_witness_members();
         assert!(new_members.iter().all(|member| !old_members.contains(member)));
-        scenario.inject_for(Fault::Partitioned(build_mask(new_members.into_iter().chain([source]))), LEASE * 4);
+        scenario.inject(Fault::Partitioned(build_mask(new_members.into_iter().chain([source]))));
         scenario.restore_backup(backup);
-        scenario.enforce_change("web", TIMEOUT);
+        let change = Condition::Acknowledged(scenario.change_policy("web", Edit::Patch));
+        scenario.wait(MAX_RAISED_LEASE * 2);
+        assert!(find_host(scenario, "vm") == Some(source) && !scenario.is_resolved(&change));
+        assert!(scenario.fence_unlisted_witnesses());
+        scenario.wait_for(TIMEOUT, change);
     });
 }
 
@@ -203,6 +222,7 @@ fn restored_store_outlasts_the_last_approvals_of_witnesses_that_reach_it_late() 
         scenario.wait(LEASE * 3);
         scenario.inject(Fault::Isolated(source));
         scenario.repair(partition);
-        scenario.enforce_change("web", LEASE * 3);
+        scenario.fence_unlisted_witnesses();
+        scenario.enforce_change("web", TIMEOUT);
     });
 }

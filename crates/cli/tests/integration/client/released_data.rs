@@ -62,7 +62,7 @@ fn check_responses(cluster: &TestCluster, expected: &Value, ignored_vm_fields: &
     let patch = &expected["keyed_patch"];
     let repeating = tenant.with_header("idempotency-key", patch["key"].as_str().unwrap());
     let body = patch["body"].as_str().unwrap().into();
-    let change = repeating.send_bytes("PATCH /v1/policies/acme.web?wait=false", body).expect(202);
+    let change = repeating.send_bytes("PATCH /v1/policies/acme.web?wait=false&timeout_ms=60000", body).expect(202);
     assert_eq!(tenant.get("/v1/policies/acme.web")["version"], version);
     change["revision"].clone()
 }

@@ -127,8 +127,7 @@ impl HostTracker {
         let Some(unmet) = &mut self.unmet else { return is_new };
         unmet.is_fenced = is_fenced;
         if floor.bars_session(session) {
-            let is_overruled =
-                self.is_forced && now >= unmet.seen_at + add_drift_margin(table.get_settings().longest_lease);
+            let is_overruled = self.is_forced && now >= unmet.seen_at + add_drift_margin(table.get_longest_lease());
             if (is_fenced || is_overruled) && claim_proposal(&mut self.proposed_at, now) {
                 context.actions.push_back(FencerAction::Expire { host, session });
             }

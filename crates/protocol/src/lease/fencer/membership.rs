@@ -235,9 +235,12 @@ impl Membership {
         let Context { table, sets, now, .. } = *context;
         self.retirements.retain(|id, _| table.list_sets().iter().any(|set| set.id == *id));
         for (set, tags) in table.list_sets().iter().zip(sets) {
-            let lease = add_drift_margin(table.get_settings().longest_lease);
+            let lease = add_drift_margin(table.get_longest_lease());
             let wait = match set.status {
                 SetStatus::Replaced { revision } if input.acknowledged_view_revision >= revision => lease,
+                SetStatus::Stopped if set.kind == SetKind::Unlisted => {
+                    add_drift_margin(table.get_max_lease_of_any_history())
+                }
                 SetStatus::Stopped => lease,
                 SetStatus::OtherHistory if self.has_left_other_history(table, set, tags) => Duration::ZERO,
                 _ => continue,
