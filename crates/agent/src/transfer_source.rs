@@ -12,7 +12,7 @@ use epochwall_datapath::ConnectionTable;
 use epochwall_policy::Id;
 use epochwall_protocol::agent::TABLE_DELIVERY_TIMEOUT;
 use epochwall_protocol::messages::{Handoff, Peer};
-use epochwall_protocol::{Epoch, HistoryId};
+use epochwall_protocol::{Epoch, HistoryId, Revision};
 use epochwall_transport::{Backoff, ExpectedPeer, Link, Role, Sender, services};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -62,6 +62,8 @@ pub(crate) enum TargetMessage {
     Merged,
     /// Some connections of the copy are missing. The target's log says why.
     MergeFailed,
+    /// The version at which a handoff would open the gate. It is sent whenever it changes.
+    Version(Option<Revision>),
     /// The gate is open.
     HandoffConfirmed,
 }
@@ -156,6 +158,9 @@ impl Channel {
                 match receiver.receive().await? {
                     TargetMessage::Merged => node.update(|agent, now| agent.handle_peer_contacted(vm, *epoch, now)),
                     TargetMessage::MergeFailed => bail!("the target cannot merge every connection; its log says why"),
+                    TargetMessage::Version(version) => {
+                        node.update(|agent, _| agent.handle_peer_version(vm, *epoch, version));
+                    }
                     TargetMessage::HandoffConfirmed => return Ok(()),
                 }
             }

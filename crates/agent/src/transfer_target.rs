@@ -1,5 +1,6 @@
 //! The target's side of a migration: it merges the connection table and passes the handoff to the state machine.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,9 +43,37 @@ impl AgentNode {
         source: &Id,
         sender: &Sender,
         mut receiver: Receiver,
-    ) -> anyhow::Result<std::convert::Infallible> {
+    ) -> anyhow::Result<Infallible> {
         let destination: Destination = timeout(ADMISSION_TIMEOUT, receiver.receive()).await??;
-        let Destination { history, vm, epoch } = &destination;
+        tokio::select! {
+            error = self.read_source_messages(link, source, &destination, sender, receiver) => error,
+            never = self.send_versions(source, &destination, sender) => match never {},
+        }
+    }
+
+    async fn send_versions(&self, source: &Id, destination: &Destination, sender: &Sender) -> Infallible {
+        let Destination { history, vm, epoch } = destination;
+        let mut sent_version = None;
+        loop {
+            let wait_for_change = self.wait_until(|agent, now| {
+                let is_admitted = agent.admit_sender(source, *history, vm, *epoch, now) == Admission::Accepted;
+                Some(agent.get_staged_version(vm, *epoch).filter(|_| is_admitted))
+                    .filter(|version| *version != sent_version)
+            });
+            sent_version = wait_for_change.await;
+            sender.send(&TargetMessage::Version(sent_version));
+        }
+    }
+
+    async fn read_source_messages(
+        self: &Arc<Self>,
+        link: LinkId,
+        source: &Id,
+        destination: &Destination,
+        sender: &Sender,
+        mut receiver: Receiver,
+    ) -> anyhow::Result<Infallible> {
+        let Destination { history, vm, epoch } = destination;
         let mut is_copy_whole = true;
         let mut has_handoff = false;
         loop {
@@ -69,7 +98,7 @@ impl AgentNode {
                 SourceMessage::CopyComplete if is_copy_whole => sender.send(&TargetMessage::Merged),
                 SourceMessage::CopyComplete => sender.send(&TargetMessage::MergeFailed),
                 SourceMessage::Handoff { last_chunk, handoff } => {
-                    ensure!(Destination::from(&handoff) == destination, "{handoff:?} is not for {destination:?}");
+                    ensure!(Destination::from(&handoff) == *destination, "{handoff:?} is not for {destination:?}");
                     // The VM is paused, so a chunk that cannot be merged must not hold up the handoff.
                     if let Some(chunk) = last_chunk {
                         self.merge_chunk(vm, &chunk);

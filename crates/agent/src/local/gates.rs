@@ -9,12 +9,15 @@ use epochwall_client::DEFAULT_TIMEOUT_MS;
 use epochwall_client::local::{AgentStatus, GateStatus, GrantState, OpenQuery};
 use epochwall_client::types::StagedEpoch;
 use epochwall_policy::Id;
-use epochwall_protocol::agent::Agent;
+use epochwall_protocol::agent::{Agent, ReleaseError};
 use epochwall_protocol::{Time, state};
 
 use super::NodeState;
 use super::problem::{LocalError, Result};
 use crate::{AgentNode, Index};
+
+/// How long a release waits for a target that is still receiving or indexing a change.
+const TARGET_VERSION_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl AgentNode {
     fn list_gates(&self, agent: &Agent<Index>, now: Time) -> impl Iterator<Item = GateStatus> {
@@ -71,7 +74,16 @@ pub(super) async fn release_vm(
     Path(vm): Path<Id>,
     Json(StagedEpoch { epoch }): Json<StagedEpoch>,
 ) -> Result<Json<GateStatus>> {
-    let release = node.update(|agent, now| agent.release_for_cutover(&vm, epoch, now));
+    let deadline = tokio::time::Instant::now() + TARGET_VERSION_TIMEOUT;
+    let is_behind = |error: Option<&ReleaseError>| matches!(error, Some(ReleaseError::TargetBehind { .. }));
+    let release = loop {
+        let release = node.update(|agent, now| agent.release_for_cutover(&vm, epoch, now));
+        let catch_up =
+            node.wait_until(|agent, _| (!is_behind(agent.check_release(&vm, epoch).as_ref().err())).then_some(()));
+        if !is_behind(release.as_ref().err()) || tokio::time::timeout_at(deadline, catch_up).await.is_err() {
+            break release;
+        }
+    };
     release.map_err(|error| LocalError::new(StatusCode::CONFLICT, error))?;
     node.find_gate(&vm)
 }

@@ -189,6 +189,9 @@ fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm) -> Vm {
             epoch: migration.epoch,
             state: vm.find_grant(GrantState::Active).map_or(MigrationState::SourceLost, |_| MigrationState::Staged),
         }),
+        recovered_migration_epoch: (vm.migration.as_deref())
+            .filter(|migration| migration.result.is_none() && vm.get_open_migration().is_none())
+            .map(|migration| migration.epoch),
         last_cutover: cutover.map(|migration| Cutover {
             epoch: migration.epoch,
             gap_us: migration.handoff.and_then(|handoff| handoff.gap_us),

@@ -34,7 +34,7 @@ pub struct MigrateArgs {
     /// Cancel the open migration
     #[arg(long, group = "step")]
     abort: bool,
-    /// The staged epoch to cut over or abort; defaults to that of the open migration
+    /// The staged epoch to cut over or abort; defaults to that of the undecided migration
     #[arg(long, conflicts_with = "to")]
     epoch: Option<u64>,
     /// A program to run between prepare and cutover, with the arguments VM TARGET EPOCH; its failure aborts the migration
@@ -58,7 +58,12 @@ impl MigrateArgs {
             None => {
                 let epoch = match self.epoch {
                     Some(epoch) => epoch,
-                    None => client.get_vm(vm).await?.migration.context(format!("VM {vm} has no open migration"))?.epoch,
+                    None => {
+                        let record = client.get_vm(vm).await?;
+                        let epoch =
+                            record.migration.map(|migration| migration.epoch).or(record.recovered_migration_epoch);
+                        epoch.context(format!("VM {vm} has no open migration"))?
+                    }
                 };
                 match self.abort {
                     true => (client.abort_migration(vm, epoch, options).await?, "open on its source".to_owned()),

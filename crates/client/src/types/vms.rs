@@ -186,6 +186,9 @@ pub struct Vm {
     pub migration: Option<Migration>,
     /// Set shortly after a cutover.
     pub last_cutover: Option<Cutover>,
+    /// The staged epoch of a migration that is undecided, but no longer open, because the VM returned to its restarted
+    /// source. A cutover or an abort of it still works.
+    pub recovered_migration_epoch: Option<u64>,
 }
 
 impl Vm {

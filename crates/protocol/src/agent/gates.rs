@@ -35,8 +35,10 @@ impl<I: RuleIndex> Agent<I> {
             let permitted_epoch = vm.grants.permitted_epoch;
             let mut rule_deadline = None;
             if let Some(enforced) = vm.versions.get_lag() {
-                // Holding an old version delays the VM's later changes. A closed gate does so only if it would starve otherwise.
+                // Holding an old version delays the VM's later changes. A closed gate does so only if its source relies
+                // on that version, or if it would starve otherwise.
                 let may_lag = vm.open_epoch.and(permitted_epoch).is_some()
+                    || vm.view.awaits_handoff() && vm.versions.get_ready_version().is_some()
                     || vm.dependencies.ids.iter().any(|id| self.cache.is_contended(id));
                 rule_deadline = closing_deadline.filter(|&(required, _)| enforced < required).map(|(_, time)| time);
                 if !may_lag || rule_deadline.is_some_and(|deadline| now >= deadline) {

@@ -34,6 +34,10 @@ pub enum ReleaseError {
     NotActive(Id),
     #[error("this host does not see epoch {epoch} of VM {vm} as staged")]
     NotStaged { vm: Id, epoch: Epoch },
+    #[error(
+        "{target} has not confirmed that it has version {version} of the rules of VM {vm}; the gate stays open here"
+    )]
+    TargetBehind { vm: Id, target: Id, version: Revision },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -65,6 +69,9 @@ pub(super) struct Transfer {
     pub epoch: Epoch,
     pub peer: Peer,
     pub is_contacted: bool,
+    /// The version at which the peer can open the gate, as last stated on the current link.
+    #[serde(skip)]
+    pub peer_version: Option<Revision>,
     pub released_at: Option<Time>,
     pub result: Option<HandoffResult>,
 }
@@ -76,6 +83,11 @@ impl VmView {
 
     pub(super) fn get_newest_own_grant(&self) -> Option<&GrantView> {
         self.grants.iter().rfind(|grant| grant.peer.is_none())
+    }
+
+    /// Returns whether this host is the next to forward.
+    pub(super) fn awaits_handoff(&self) -> bool {
+        self.find_successor().is_some_and(|grant| grant.peer.is_none())
     }
 
     /// Lists the other hosts that hold a grant before `epoch`.
@@ -135,24 +147,49 @@ impl GrantTracker {
 }
 
 impl<I: RuleIndex> Agent<I> {
-    /// The hypervisor has paused the VM for the cutover to `epoch`. This needs no store. A repeat succeeds.
+    /// The hypervisor has paused the VM for the cutover to `epoch`. This needs no store, so it is refused while the target
+    /// would need one to open its gate. A repeat succeeds.
     pub fn release_for_cutover(&mut self, id: &Id, epoch: Epoch, now: Time) -> Result<(), ReleaseError> {
+        if self.check_release(id, epoch)? {
+            self.measure_outage(now);
+            self.release_epoch(id, now);
+            self.reconcile(now);
+        }
+        Ok(())
+    }
+
+    /// Returns the error of [`Self::release_for_cutover`], or false if the VM is already released.
+    pub fn check_release(&self, id: &Id, epoch: Epoch) -> Result<bool, ReleaseError> {
         let vm = self.vms.get(id).ok_or_else(|| ReleaseError::NotActive(id.clone()))?;
-        if vm.grants.transfer.as_ref().is_some_and(|transfer| transfer.epoch == epoch && transfer.released_at.is_some())
-        {
-            return Ok(());
+        let transfer = vm.grants.transfer.as_ref().filter(|transfer| transfer.epoch == epoch);
+        if transfer.is_some_and(|transfer| transfer.released_at.is_some()) {
+            return Ok(false);
         }
         let own_grant = vm.grants.permitted_epoch.and_then(|epoch| vm.view.find_own_grant(epoch));
         if own_grant.is_none_or(|grant| grant.state != Active) {
             return Err(ReleaseError::NotActive(id.clone()));
         }
-        if !matches!(&vm.view.grants[..], [_, staged] if staged.state == Staged && staged.epoch == epoch) {
+        let is_staged = matches!(&vm.view.grants[..], [_, staged] if staged.state == Staged && staged.epoch == epoch);
+        let Some(Transfer { peer, peer_version, .. }) = transfer.filter(|_| is_staged) else {
             return Err(ReleaseError::NotStaged { vm: id.clone(), epoch });
+        };
+        let version = vm.grants.version_floor;
+        match *peer_version >= Some(version) {
+            true => Ok(true),
+            false => Err(ReleaseError::TargetBehind { vm: id.clone(), target: peer.host.clone(), version }),
         }
-        self.measure_outage(now);
-        self.release_epoch(id, now);
-        self.reconcile(now);
-        Ok(())
+    }
+
+    /// Returns the version at which a handoff for `epoch` would open the gate. Pass each value to the source's
+    /// [`Self::handle_peer_version`]. This host keeps that version until it has a newer one, or is below its floor.
+    pub fn get_staged_version(&self, vm: &Id, epoch: Epoch) -> Option<Revision> {
+        self.vms.get(vm).filter(|vm| vm.view.find_own_grant(epoch).is_some())?.versions.get_ready_version()
+    }
+
+    pub fn handle_peer_version(&mut self, vm: &Id, epoch: Epoch, version: Option<Revision>) {
+        if let Some(transfer) = self.find_transfer(vm, epoch) {
+            transfer.peer_version = version;
+        }
     }
 
     /// `sender` is the id in the certificate of the link's peer. It is admitted while it holds a grant before `epoch`.
@@ -199,6 +236,7 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     pub fn handle_peer_lost(&mut self, vm: &Id, epoch: Epoch, now: Time) {
+        self.handle_peer_version(vm, epoch, None);
         self.set_contact(vm, epoch, false, now);
     }
 
@@ -287,6 +325,6 @@ impl<I: RuleIndex> Agent<I> {
 
 impl Transfer {
     fn new(epoch: Epoch, peer: &Peer) -> Self {
-        Self { epoch, peer: peer.clone(), is_contacted: false, released_at: None, result: None }
+        Self { epoch, peer: peer.clone(), is_contacted: false, peer_version: None, released_at: None, result: None }
     }
 }

@@ -55,6 +55,7 @@ impl SavedAgent {
                 epoch: old.epoch,
                 peer: old.peer.into(),
                 is_contacted: old.is_contacted,
+                peer_version: None,
                 released_at: old.released_at.map(&convert_time),
                 result: old.result.map(Into::into),
             });

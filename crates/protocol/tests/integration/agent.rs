@@ -31,6 +31,7 @@ fn handoff_carries_the_version_of_the_last_edit() {
     changes.vms[0].1.grants.push(GrantView { epoch: 12, state: GrantState::Staged, peer: Some(target) });
     fixture.send_changes(changes);
     fixture.agent.handle_peer_contacted(&parse_id("vm"), 12, fixture.now);
+    fixture.agent.handle_peer_version(&parse_id("vm"), 12, Some(12));
     fixture.agent.release_for_cutover(&parse_id("vm"), 12, fixture.now).unwrap();
     let version = std::iter::from_fn(|| fixture.agent.poll_action()).find_map(|action| match action {
         AgentAction::SendHandoff { handoff, .. } => Some(handoff.version),

@@ -240,6 +240,7 @@ fn save_agent() -> SavedAgent {
     changes.vms[0].1.grants.push(GrantView { epoch: 11, state: GrantState::Staged, peer: Some(build_peer()) });
     fixture.send_changes(changes);
     fixture.agent.handle_peer_contacted(&vm, 11, fixture.now);
+    fixture.agent.handle_peer_version(&vm, 11, Some(11));
     fixture.agent.release_for_cutover(&vm, 11, fixture.now + Duration::from_millis(1)).unwrap();
     fixture.agent.handle_handoff_confirmed(&vm, 11, fixture.now + Duration::from_millis(2));
     fixture.agent.save()

@@ -102,6 +102,7 @@ impl Cluster {
         if !self.is_responsive(node) {
             return None;
         }
+        self.send_staged_version(node, vm, epoch);
         let now = self.read_clock(node);
         let result = self.get_process(node).agent.release_for_cutover(vm, epoch, now);
         self.trace(node, format_args!("RELEASE {vm} to epoch {epoch}: {result:?}"));
@@ -112,6 +113,14 @@ impl Cluster {
         }
         self.drive_agent(node, |_, _| {});
         Some(result)
+    }
+
+    /// The source keeps the last version that a target could send it.
+    pub fn send_staged_version(&mut self, source: NodeId, vm: &Id, epoch: Epoch) {
+        let targets = self.agents.keys().filter(|&&node| self.is_responsive(node) && self.can_send(node, source));
+        if let Some(version) = targets.filter_map(|&node| self.find_agent(node)?.get_staged_version(vm, epoch)).next() {
+            self.get_process(source).agent.handle_peer_version(vm, epoch, Some(version));
+        }
     }
 
     /// `None` means that the link has closed.

@@ -237,7 +237,9 @@ impl World {
             }),
             Step::Release { host: index } => {
                 let epoch = self.find_contacted_epoch(index).expect("the step was listed");
+                let version = self.hosts.iter().find_map(|host| host.agent.get_staged_version(&id, epoch));
                 self.update_host(index, |host, oracle| {
+                    host.agent.handle_peer_version(&id, epoch, version);
                     if host.agent.release_for_cutover(&id, epoch, host.now).is_ok() {
                         oracle.record_release(index, host.agent.get_session_key(), &id, epoch);
                     }

@@ -70,9 +70,15 @@ fn constant_changes_starve_neither_a_migration_nor_an_acknowledgement() {
             change_until(scenario, Condition::Staged { vm: vm.clone(), epoch });
             let revision = scenario.change_policy("web", edit);
             change_until(scenario, Condition::Acknowledged(revision));
-            if has_release {
-                scenario.release(source, epoch);
-            }
+            // A release waits up to 500 ms for the target's version.
+            let try_release = |elapsed_ms: u64| {
+                if elapsed_ms % 30 == 29 {
+                    scenario.change_policy("web", edit);
+                }
+                scenario.wait(millis(1));
+                scenario.release_vm(source, &vm, epoch).unwrap().is_ok()
+            };
+            assert!(!has_release || (0..500).any(try_release), "the release starves under {edit:?} changes");
             scenario.finish(epoch, Decision::Cutover);
             change_until(scenario, Condition::Open { vm, epoch });
         });
@@ -87,7 +93,7 @@ fn gate_stays_closed_while_one_staged_policy_is_missing() {
         let epoch = scenario.prepare(third);
         scenario.wait(LEASE);
         assert!(!scenario.is_resolved(&Condition::Staged { vm: parse_id("vm"), epoch }));
-        scenario.release(source, epoch);
+        assert!(scenario.release_vm(source, &parse_id("vm"), epoch).unwrap().is_err());
         scenario.finish(epoch, Decision::Cutover);
         scenario.wait(LEASE);
         assert_eq!(scenario.get_gate("vm"), None);
@@ -133,14 +139,14 @@ fn replaying_every_message_after_a_round_trip_changes_nothing() {
 #[test]
 fn rule_revoked_between_staging_and_cutover_holds_on_a_lagging_target() {
     run_scenario(Config::default(), |scenario| {
-        let (source, target) = (scenario.source, scenario.target);
+        let target = scenario.target;
         let epoch = scenario.stage(target);
         let relays = scenario.list_relays();
         scenario.block_senders(relays, target);
         let revision = scenario.change_policy("web", Edit::Patch);
         scenario.wait(millis(100));
         assert!(!scenario.is_resolved(&Condition::Acknowledged(revision)));
-        scenario.release(source, epoch);
+        scenario.finish(epoch, Decision::Cutover);
         scenario.wait(millis(100));
         assert_eq!(scenario.get_gate("vm"), None);
         scenario.repair_all();

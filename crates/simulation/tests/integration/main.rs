@@ -12,5 +12,6 @@ mod migrations;
 mod one_way_links;
 mod outages;
 mod random_runs;
+mod releases;
 mod scenario;
 mod sessions;

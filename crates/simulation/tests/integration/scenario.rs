@@ -148,6 +148,9 @@ impl Scenario {
     pub fn stage(&mut self, target: NodeId) -> Epoch {
         let epoch = self.prepare(target);
         self.wait_for(TIMEOUT, Condition::Staged { vm: parse_id("vm"), epoch });
+        if let Some(source) = find_host(self, "vm") {
+            self.send_staged_version(source, &parse_id("vm"), epoch);
+        }
         epoch
     }
 

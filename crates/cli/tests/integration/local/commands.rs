@@ -29,6 +29,25 @@ fn release_moves_the_gate_and_the_connections_while_the_store_is_down() {
 }
 
 #[test]
+fn release_is_refused_until_the_target_has_the_sources_rules() {
+    let fixture = Fixture::start();
+    let epoch = fixture.read_json("host-0", "vm migrate vm --to host-1 --prepare")["epoch"].clone();
+    let get_version = || fixture.read_json("host-0", "local status")["gates"][0]["version"].clone();
+    let version = get_version();
+    fixture.cluster.pause_node("host-1").unwrap();
+    fixture.run_command("host-0", "vm update vm --mac 02:00:00:00:00:01 --timeout-ms 100");
+    crate::client::fixture::wait_until("the source has the change", || get_version() != version);
+    let release = format!("local release vm --epoch {epoch}");
+    assert_failure(fixture.run_command("host-0", &release), 4, "host-1 has not confirmed that it has version");
+    assert_eq!(fixture.read_json("host-0", "local status")["gates"][0]["is_open"], true);
+    fixture.cluster.resume_node("host-1").unwrap();
+    crate::client::fixture::wait_until("the release succeeds", || {
+        fixture.run_command("host-0", &release).status.success()
+    });
+    assert_eq!(fixture.read_json("host-1", &format!("local wait vm --epoch {epoch}"))["epoch"], epoch);
+}
+
+#[test]
 fn counters_and_drops_name_the_rules() {
     let fixture = Fixture::start();
     // The second packet to port 80 belongs to the connection that the first one opened.

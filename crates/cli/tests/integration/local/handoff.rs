@@ -43,7 +43,8 @@ fn connections_return_to_a_source_that_crashed_while_staged_and_then_follow_the_
     wait_until("host-0 has the connections", || fixture.is_answer_forwarded("host-0", CONNECTION_PORTS.start));
     assert!(fixture.read_json("host-0", "vm get vm")["epoch"].as_u64().unwrap() > epoch);
 
-    fixture.read_json("host-0", &format!("vm migrate vm --cutover --epoch {epoch}"));
+    assert_eq!(fixture.read_json("host-0", "vm get vm")["recovered_migration_epoch"], epoch);
+    fixture.read_json("host-0", "vm migrate vm --cutover");
     for port in CONNECTION_PORTS {
         wait_until("host-1 has the connection", || fixture.is_answer_forwarded("host-1", port));
     }
@@ -105,8 +106,11 @@ fn undelivered_handoff_of_an_aborted_migration_takes_no_connections_from_the_nex
     let fixture = Fixture::start();
     let prepare_migration = || fixture.read_json("host-0", "vm migrate vm --to host-1 --prepare")["epoch"].clone();
     let aborted_epoch = prepare_migration();
-    fixture.cluster.stop_node("host-1").unwrap();
+    // The source refuses a release once its link to the target has closed, so the target exits only afterwards.
+    fixture.cluster.pause_node("host-1").unwrap();
     fixture.read_json("host-0", &format!("local release vm --epoch {aborted_epoch}"));
+    fixture.cluster.kill_node("host-1").unwrap();
+    fixture.read_json("host-0", "host fence host-1 --confirm-stopped");
     fixture.read_json("host-0", "vm migrate vm --abort");
     fixture.cluster.restart_node("host-1", RestartDisk::Current).unwrap();
     fixture.cluster.wait_until_ready().unwrap();
