@@ -15,6 +15,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::{DependencyId, Detachment, State, Tables, Versioned, Vm, VmSpec};
+use crate::Revision;
 use crate::command::Refusal;
 
 /// A policy and a tenant.
@@ -30,6 +31,19 @@ pub struct Group {
 }
 
 impl Group {
+    /// `addresses` has a shared address once for each use.
+    fn new(mut addresses: Vec<IpNet>, version: Revision) -> Self {
+        let members = AddressSet::from_prefixes(&addresses);
+        let mut shared_counts = OrdMap::new();
+        if members.len() < addresses.len() {
+            addresses.sort_unstable();
+            for pair in addresses.windows(2).filter(|pair| pair[0] == pair[1]) {
+                *shared_counts.entry(pair[0]).or_insert(1) += 1;
+            }
+        }
+        Self { members: Arc::new(Versioned::new(members, version, None)), shared_counts }
+    }
+
     /// Returns the edit of the members that `changes` amount to.
     fn count_uses(&mut self, changes: &BTreeMap<IpNet, i64>) -> AddressDelta {
         let mut delta = AddressDelta::default();
@@ -156,25 +170,34 @@ impl State {
         self.effects.prerequisites.extend(self.list_detachments(&id));
     }
 
-    /// Visits the VMs of the policy's hosts, and the unplaced VMs of its tenants.
-    fn start_tracking_groups(&mut self, policy: Id) {
-        let mut counts: BTreeMap<Id, BTreeMap<IpNet, i64>> = BTreeMap::new();
-        let placed = self.list_attachment_hosts(policy.as_str()).flat_map(|host| {
+    /// Returns each VM that has `policy` and an address once, among others: the VMs of the policy's tenants or, if those are
+    /// more, the VMs of its hosts and the unplaced ones of its tenants.
+    fn list_member_candidates(&self, policy: &Id) -> Vec<&Arc<Vm>> {
+        let tenants = self.list_group_sizes(policy).iter().map(|(tenant, _)| tenant);
+        let tenant_vms = tenants.clone().map(|tenant| &self.indexes.tenant_vms[tenant]);
+        let list_hosts = || self.list_attachment_hosts(policy.as_str());
+        let hosted_count: usize = list_hosts().map(|host| self.get_host_vms(host).len()).sum();
+        if tenant_vms.clone().map(|vms| vms.len()).sum::<usize>() < hosted_count {
+            return tenant_vms.flatten().map(|id| &self.vms[id]).collect();
+        }
+        let placed = list_hosts().flat_map(|host| {
             let vms = self.get_host_vms(host).iter().map(|id| &self.vms[id]);
             // A migrating VM is on several hosts.
             vms.filter(move |vm| vm.grants[0].host == host)
         });
-        let tenants = self.list_group_sizes(&policy).iter();
-        let unplaced = tenants.filter_map(|(tenant, _)| self.indexes.unplaced_vms.get(tenant)).flatten();
-        for vm in placed.chain(unplaced.map(|id| &self.vms[id])) {
-            for address in vm.spec.list_addresses().filter(|_| vm.spec.list_policies().any(|id| *id == policy)) {
-                *counts.entry(vm.spec.tenant.clone()).or_default().entry(address).or_default() += 1;
+        let unplaced = tenants.filter_map(|tenant| self.indexes.unplaced_vms.get(tenant)).flatten();
+        placed.chain(unplaced.map(|id| &self.vms[id])).collect()
+    }
+
+    fn start_tracking_groups(&mut self, policy: Id) {
+        let mut tenant_addresses: BTreeMap<Id, Vec<IpNet>> = BTreeMap::new();
+        for Vm { spec, .. } in self.list_member_candidates(&policy).into_iter().map(Arc::as_ref) {
+            if spec.list_policies().any(|id| *id == policy) && spec.list_addresses().next().is_some() {
+                tenant_addresses.entry(spec.tenant.clone()).or_default().extend(spec.list_addresses());
             }
         }
-        for (tenant, mut counts) in counts {
-            let members = Arc::new(Versioned::new(counts.keys().copied().collect(), self.revision, None));
-            counts.retain(|_, count| *count > 1);
-            self.tables.groups.insert((policy.clone(), tenant), Group { members, shared_counts: counts.into() });
+        for (tenant, addresses) in tenant_addresses {
+            self.tables.groups.insert((policy.clone(), tenant), Group::new(addresses, self.tables.revision));
         }
         self.tables.tracked_groups.insert(policy, self.tables.revision);
     }
