@@ -15,6 +15,16 @@ COMPLETION_FILES = {
     "fish": "usr/share/fish/vendor_completions.d/epochwall.fish",
     "zsh": "usr/share/zsh/vendor-completions/_epochwall",
 }
+# Symbol names and environment variables that only the feature test-tools adds.
+TEST_TOOL_MARKERS = (
+    "epochwall_checker",
+    "epochwall_harness",
+    "PipelineBenchmark",
+    "ProbePort",
+    "SyntheticPort",
+    "EPOCHWALL_PROBE_ADDRESS",
+    "EPOCHWALL_SYNTHETIC_RATE",
+)
 CONTROL_TEMPLATE = """\
 Package: epochwall
 Version: {version}
@@ -33,6 +43,19 @@ def write_file(path: Path, content: bytes, mode: int = 0o644) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(content)
     path.chmod(mode)
+
+
+def build_binary() -> Path:
+    """Uses a target directory of its own, so that target/release/epochwall keeps the test tools."""
+    options = ["--release", "--locked", "--package=epochwall", "--no-default-features"]
+    subprocess.run(["cargo", "build", *options, "--target-dir=target/production"], check=True, cwd=REPOSITORY)
+    return REPOSITORY / "target/production/release/epochwall"
+
+
+def check_test_tools_are_absent(binary: Path) -> None:
+    content = binary.read_bytes()
+    if markers := [marker for marker in TEST_TOOL_MARKERS if marker.encode() in content]:
+        raise SystemExit(f"{binary} contains test tools ({', '.join(markers)}); build it with --no-default-features")
 
 
 def find_library_dependencies(binary: Path) -> str:
@@ -84,8 +107,8 @@ def main() -> None:
     binary: Path | None = parser.parse_args().binary
     os.umask(0o022)
     if binary is None:
-        subprocess.run(["cargo", "build", "--release", "--locked", "-p", "epochwall"], check=True, cwd=REPOSITORY)
-        binary = REPOSITORY / "target/release/epochwall"
+        binary = build_binary()
+    check_test_tools_are_absent(binary)
     print(build_package(binary.resolve(), REPOSITORY / "target/debian"))
 
 

@@ -1,9 +1,12 @@
 //! The `epochwall` binary. Nothing here starts a runtime or a thread: each command starts only what it needs, because
 //! one machine may run thousands of agents.
 
+#[cfg(feature = "test-tools")]
 mod bench;
+#[cfg(feature = "test-tools")]
 mod check;
 mod client;
+#[cfg(feature = "test-tools")]
 mod dev;
 mod node;
 
@@ -23,18 +26,22 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     #[command(flatten)]
-    Client(client::ClientCommand),
+    Client(Box<client::ClientCommand>),
     #[command(flatten)]
     Node(node::NodeCommand),
     /// Run a benchmark
     #[command(subcommand)]
+    #[cfg(feature = "test-tools")]
     Bench(bench::BenchCommand),
     /// Record a cluster under load and faults, and judge the record against the promises
+    #[cfg(feature = "test-tools")]
     Check(check::CheckCommand),
     /// Start a small cluster, filter traffic, change a rule, migrate a VM and cut off a host
+    #[cfg(feature = "test-tools")]
     Demo,
     /// Start and stop clusters for development and benchmarks
     #[command(subcommand)]
+    #[cfg(feature = "test-tools")]
     Dev(dev::DevCommand),
     /// Create a certificate authority, and issue, rotate and inspect node certificates
     #[command(subcommand)]
@@ -49,9 +56,13 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Client(command) => command.run(),
         Command::Node(command) => command.run(),
+        #[cfg(feature = "test-tools")]
         Command::Bench(command) => bench::run_command(command),
+        #[cfg(feature = "test-tools")]
         Command::Check(command) => check::run_command(command),
+        #[cfg(feature = "test-tools")]
         Command::Demo => epochwall_harness::demo::run_demo(&std::env::current_exe()?),
+        #[cfg(feature = "test-tools")]
         Command::Dev(command) => dev::run(command),
         Command::Certificate(command) => epochwall_transport::certificates::run(command),
         Command::Openapi => Ok(writeln!(std::io::stdout(), "{}", epochwall_api::generate_openapi_json())?),

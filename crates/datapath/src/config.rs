@@ -1,7 +1,5 @@
 //! The datapath's command-line options.
 
-use std::net::SocketAddr;
-
 use clap::{Args, Command, FromArgMatches, value_parser};
 
 /// Thirty days. The transfer format stores a remaining time as 32 bits of milliseconds.
@@ -17,17 +15,21 @@ pub struct DatapathConfig {
     #[arg(long, env = "EPOCHWALL_WORKER_CPUS", value_delimiter = ',', value_name = "CPU,...")]
     pub worker_cpus: Vec<usize>,
     /// Open the probe port on this UDP address. It is unauthenticated and creates connections: use it only for tests
+    #[cfg(feature = "test-tools")]
     #[arg(long, env = "EPOCHWALL_PROBE_ADDRESS", value_name = "IP:PORT")]
-    pub probe_address: Option<SocketAddr>,
+    pub probe_address: Option<std::net::SocketAddr>,
     /// Send this many synthetic packets per second through each open gate, for load tests. They create connections
     /// with 198.19.0.0/16 and are never transmitted
+    #[cfg(feature = "test-tools")]
     #[arg(long, env = "EPOCHWALL_SYNTHETIC_RATE", value_parser = value_parser!(u32).range(1..))]
     pub synthetic_rate: Option<u32>,
     /// Number of flows in each VM's synthetic stream
+    #[cfg(feature = "test-tools")]
     #[arg(long, env = "EPOCHWALL_SYNTHETIC_FLOWS", default_value_t = 1000,
         value_parser = value_parser!(u32).range(1..=1 << 20))]
     pub synthetic_flows: u32,
     /// Reset each synthetic TCP connection after its handshake, so that the stream keeps changing the table
+    #[cfg(feature = "test-tools")]
     #[arg(long, env = "EPOCHWALL_SYNTHETIC_CHURN")]
     pub synthetic_churn: bool,
     #[command(flatten)]

@@ -1,10 +1,12 @@
 //! The agent's handle on the workers.
 
+#[cfg(feature = "test-tools")]
+mod test_ports;
+
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -14,9 +16,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::gate::Gates;
 use crate::pipeline::Pipeline;
-use crate::ports::probe::ProbePort;
 use crate::ports::replay::ReplayPort;
-use crate::ports::stream::StreamPort;
 use crate::ports::vm_port::VmPort;
 use crate::publication::Publisher;
 use crate::statistics::VerdictCounters;
@@ -25,8 +25,6 @@ use crate::{
     ConnectionTable, DatapathConfig, DropReason, Gate, IndexReplacement, PacketCounters, PortDevices, PortId,
     PortStatus, read_clock,
 };
-
-const PROBE_BUFFER_SIZE: usize = 4 << 20;
 
 /// The descriptors of a suspended datapath. Frames queue in the kernel while someone keeps them open.
 #[derive(Debug, Default)]
@@ -37,10 +35,9 @@ pub struct Descriptors {
 
 #[derive(Default)]
 struct Ports {
-    /// With one registration per worker.
-    probe: Option<(Arc<Mutex<ProbePort>>, Vec<Registration>)>,
     real: BTreeMap<PortId, (Arc<Mutex<VmPort>>, Registration)>,
-    synthetic: BTreeMap<Id, Registration>,
+    #[cfg(feature = "test-tools")]
+    test: test_ports::TestPorts,
 }
 
 /// The packet workers of one host. Dropping it stops them and closes the ports.
@@ -109,12 +106,13 @@ impl Datapath {
     }
 
     fn change_gates(&self, lease_deadline: Duration, change: impl Fn(&mut Gates) + Send + 'static) {
-        let (mut publisher, mut ports) = (self.publisher.lock(), self.ports.lock());
+        let (mut publisher, ports) = (self.publisher.lock(), self.ports.lock());
         publisher.publish(lease_deadline, change, |current_deadline, current, next| {
             ports.lock_opening_ports((current_deadline, current), (lease_deadline, next))
         });
         publisher.apply_pending_change();
-        publisher.inspect(|_, gates| self.update_synthetic_ports(&mut ports, gates));
+        #[cfg(feature = "test-tools")]
+        publisher.inspect(|_, gates| self.update_synthetic_ports(ports, gates));
     }
 
     /// Replaces the lease and keeps the gates. It does not wait for the workers, so use [`Self::publish`] to shorten
@@ -136,11 +134,6 @@ impl Datapath {
     /// Returns the published gate of `vm`, whether or not the lease is valid.
     pub fn get_gate(&self, vm: &str) -> Option<Gate> {
         self.publisher.lock().inspect(|_, gates| gates.find(vm).cloned())
-    }
-
-    /// Returns the bound address of the probe port.
-    pub fn get_probe_address(&self) -> Option<SocketAddr> {
-        self.ports.lock().probe.as_ref()?.0.lock().socket.as_ref()?.local_addr().ok()
     }
 
     /// Returns the counters of all VMs and ports since the start.
@@ -181,11 +174,10 @@ impl Datapath {
     /// Takes the probe socket and every port from the workers. No frame of theirs is processed after the call.
     pub fn suspend(&self) -> Descriptors {
         let mut ports = self.ports.lock();
-        let probe_socket = ports.probe.take().and_then(|(port, registrations)| {
-            let socket = port.lock().socket.take()?;
-            registrations.iter().for_each(|registration| registration.watcher.unwatch(socket.as_fd()));
-            Some(socket.into())
-        });
+        let probe_socket = cfg_select! {
+            feature = "test-tools" => ports.test.take_probe_socket(),
+            _ => None,
+        };
         let take_port =
             |(id, (port, registration)): (PortId, (Arc<_>, _))| Some((id, take_devices(&port, &registration)?));
         Descriptors { probe_socket, ports: std::mem::take(&mut ports.real).into_iter().filter_map(take_port).collect() }
@@ -197,23 +189,8 @@ impl Datapath {
         for (id, devices) in descriptors.ports {
             self.attach_port(id, devices)?;
         }
-        let Some(address) = self.config.probe_address else { return Ok(()) };
-        let is_configured = |bound: SocketAddr| bound == address || (address.port() == 0 && bound.ip() == address.ip());
-        let inherited = descriptors.probe_socket.map(UdpSocket::from);
-        let socket = match inherited.filter(|socket| socket.local_addr().is_ok_and(is_configured)) {
-            Some(socket) => socket,
-            None => UdpSocket::bind(address).map_err(|error| {
-                io::Error::new(error.kind(), format!("cannot bind --probe-address {address}: {error}"))
-            })?,
-        };
-        socket.set_nonblocking(true)?;
-        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, PROBE_BUFFER_SIZE)?;
-        let port = Arc::new(Mutex::new(ProbePort::new(socket)));
-        let registrations: Vec<_> = self.workers.iter().map(|worker| worker.add_port(port.clone())).collect();
-        for registration in &registrations {
-            port.lock().socket.iter().try_for_each(|socket| registration.watcher.watch(socket.as_fd()))?;
-        }
-        self.ports.lock().probe = Some((port, registrations));
+        #[cfg(feature = "test-tools")]
+        self.open_probe_port(descriptors.probe_socket)?;
         Ok(())
     }
 
@@ -235,16 +212,6 @@ impl Datapath {
     /// Returns the worker with the fewest ports. All of a port's frames go to one worker, which keeps their order.
     pub(crate) fn select_worker(&self) -> &Worker {
         self.workers.iter().min_by_key(|worker| worker.get_port_count()).expect("there is at least one worker")
-    }
-
-    fn update_synthetic_ports(&self, ports: &mut Ports, gates: &Gates) {
-        let Some(rate) = self.config.synthetic_rate else { return };
-        ports.synthetic.retain(|vm, _| gates.find(vm.as_str()).is_some());
-        for gate in gates.iter() {
-            ports.synthetic.entry(gate.vm.clone()).or_insert_with(|| {
-                self.select_worker().add_port(Arc::new(Mutex::new(StreamPort::new(gate, rate, &self.config))))
-            });
-        }
     }
 }
 

@@ -81,6 +81,7 @@ impl Gates {
         gate.policies[replacement.position].1 = replacement.index.clone();
     }
 
+    #[cfg(feature = "test-tools")]
     pub fn iter(&self) -> impl Iterator<Item = &Gate> {
         self.0.iter()
     }

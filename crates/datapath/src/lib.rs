@@ -4,6 +4,7 @@
 //! from ports, and pass each batch through the pipeline: gate, parser, address check, control protocols, connection
 //! table, policies, lease check. `docs/packets.md` describes the semantics.
 
+#[cfg(feature = "test-tools")]
 pub mod benchmark;
 mod clock;
 mod config;

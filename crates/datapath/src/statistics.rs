@@ -113,6 +113,7 @@ impl DropLog {
     }
 
     /// For the benchmark's reference measurement.
+    #[cfg(feature = "test-tools")]
     pub fn set_enabled(&mut self, is_enabled: bool) {
         self.interval_start = if is_enabled { 0 } else { u64::MAX / 2 };
         self.interval_record_count = Self::RECORDS_PER_SECOND;

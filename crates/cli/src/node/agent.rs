@@ -98,12 +98,16 @@ impl AgentArgs {
         let CommonArgs { listen, advertise, failure_domain, metrics_listen, .. } = &self.common;
         let format_address =
             |address: Option<SocketAddr>| address.map(|address| address.to_string()).unwrap_or_default();
+        let probe_address = cfg_select! {
+            feature = "test-tools" => self.datapath.probe_address,
+            _ => None,
+        };
         format!(
             "host={} listen={listen} advertise={} failure-domain={failure_domain} metrics-listen={} probe-address={}",
             endpoint.get_identity().id,
             advertise.as_deref().unwrap_or_default(),
             format_address(*metrics_listen),
-            format_address(self.datapath.probe_address),
+            format_address(probe_address),
         )
     }
 

@@ -5,9 +5,12 @@ mod held;
 pub(crate) mod kernel_device;
 mod offloads;
 pub(crate) mod port_id;
+#[cfg(feature = "test-tools")]
 pub(crate) mod probe;
 pub(crate) mod replay;
+#[cfg(feature = "test-tools")]
 pub(crate) mod stream;
+#[cfg(feature = "test-tools")]
 pub(crate) mod synthetic;
 pub(crate) mod vhost_user;
 pub(crate) mod vm_port;
