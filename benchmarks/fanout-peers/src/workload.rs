@@ -61,7 +61,7 @@ impl Workload {
             })
         };
         for vm in &fleet.vms {
-            for id in &vm.policies {
+            for id in fleet.fleet_policies.iter().chain(&vm.policies) {
                 let policy_index = intern_policy(id, &mut policies);
                 policies[policy_index].vm_count += 1;
                 policies[policy_index].host_indexes.insert(host_indexes[&vm.host]);

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Result;
 use epochwall_client::Client;
 use epochwall_policy::Id;
+use futures_util::StreamExt;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
@@ -14,14 +15,13 @@ use tokio::task::JoinSet;
 
 use super::BenchConfig;
 use super::faults::Faults;
-use super::fleet::Fleet;
+use super::fleet::{Fleet, Location};
 use super::history::{History, Operation, Sample, Status, WriteRecord};
-use super::load::get_tenant;
-use super::requests::{Commit, Request, Resource, WriteOutcome};
+use super::requests::{Commit, Request, WriteOutcome};
 use super::schedule::{Schedule, Step};
 use super::timer::sleep_precisely;
 use crate::probe::Prober;
-use crate::workload::{EventKind, Workload, is_wide_change};
+use crate::workload::{EventKind, Workload, get_tenant, is_wide_change};
 
 const WIDE_PROBE_FACTOR: usize = 16;
 /// Lets the replay task start before the first event is due.
@@ -127,10 +127,11 @@ impl Driver {
         }
         let create_call = |operation| Call { event_index, operation, scheduled_time };
         match &event.kind {
-            EventKind::AddRules { policy, .. }
-            | EventKind::RemoveRules { policy, .. }
-            | EventKind::ReplacePolicy { policy, .. } => {
-                self.change_policy(create_call(Operation::NarrowAck), policy).await;
+            EventKind::AddRules { policy: id, .. }
+            | EventKind::RemoveRules { policy: id, .. }
+            | EventKind::ReplacePolicy { policy: id, .. }
+            | EventKind::PatchAddressSet { set: id, .. } => {
+                self.change_collection(create_call(Operation::NarrowAck), id).await;
             }
             EventKind::SetVmPolicies { vm, policies } => {
                 self.set_vm_policies(create_call(Operation::NarrowAck), vm, policies).await
@@ -157,38 +158,17 @@ impl Driver {
         Ok(())
     }
 
-    async fn change_policy(&self, mut call: Call, policy: &Id) {
-        let (vm_count, fleet_vm_count) = {
-            let fleet = self.fleet.lock();
-            (fleet.count_attached_vms(policy), fleet.vm_count)
-        };
-        let mut probe_count = self.probes_per_change;
-        if is_wide_change(vm_count, fleet_vm_count) {
-            call.operation = Operation::WideAck;
-            probe_count *= WIDE_PROBE_FACTOR;
-        }
-        let client = get_tenant(policy).map_or(&self.operator_client, |tenant| &self.tenant_clients[&tenant]);
+    /// Changes the policy or address set `id`.
+    async fn change_collection(&self, call: Call, id: &Id) {
+        let client = get_tenant(id).map_or(&self.operator_client, |tenant| &self.tenant_clients[&tenant]);
         let outcome = self.send_ordered(call, client, self.get_request(call), |_| ()).await;
-        let mut sample = self.create_sample(call, &outcome);
-        sample.vm_count = vm_count;
-        let locations = {
-            let fleet = self.fleet.lock();
-            sample.touches_faulty_host = self.faults.is_any_faulty(fleet.iter_policy_hosts(policy));
-            fleet.sample_attached_vms(policy, if outcome.error.is_none() { probe_count } else { 0 })
-        };
-        self.history.lock().samples.push(sample);
-        let probes = locations.iter().map(|location| self.probe_host(call.event_index, location, &location.host));
-        futures_util::future::join_all(probes).await;
+        self.record_change(call, &outcome, None).await;
     }
 
-    async fn set_vm_policies(&self, mut call: Call, vm: &Id, policies: &[Id]) {
-        if is_wide_change(1, self.fleet.lock().vm_count) {
-            call.operation = Operation::WideAck;
-        }
+    async fn set_vm_policies(&self, call: Call, vm: &Id, policies: &[Id]) {
         let on_commit = |_| self.fleet.lock().set_policies(vm, policies);
         let outcome = self.send_ordered(call, &self.operator_client, self.get_request(call), on_commit).await;
-        self.record_vm_sample(self.create_sample(call, &outcome), vm);
-        self.probe_vm(call.event_index, vm).await;
+        tokio::join!(self.record_change(call, &outcome, Some(vm)), self.probe_vm(call.event_index, vm));
     }
 
     async fn create_vm(&self, call: Call, vm: &Id, host: &Id, policies: &[Id]) {
@@ -198,10 +178,10 @@ impl Driver {
             let request = Arc::new(Request::Place(vm.clone(), host.clone()));
             outcome = self.send_ordered(call, &self.operator_client, request, |_| ()).await;
         }
-        self.record_vm_sample(self.create_sample(call, &outcome), vm);
+        let probes = self.record_change(call, &outcome, Some(vm));
         if outcome.error.is_none() {
             self.fleet.lock().finish_move(vm, generation, host);
-            self.probe_vm(call.event_index, vm).await;
+            tokio::join!(probes, self.probe_vm(call.event_index, vm));
         }
     }
 
@@ -213,9 +193,36 @@ impl Driver {
             fleet.delete_vm(vm);
         }
         let outcome = self.send(call, self.get_request(call)).await;
-        self.record_vm_sample(self.create_sample(call, &outcome), vm);
+        let probes = self.record_change(call, &outcome, Some(vm));
         self.release_order(call.event_index);
-        self.probe_vm(call.event_index, vm).await;
+        tokio::join!(probes, self.probe_vm(call.event_index, vm));
+    }
+
+    /// Records a change that has just ended, and that wrote `vm` if there is one. Returns the probes of a sample of the VMs
+    /// that have an affected policy.
+    fn record_change(&self, call: Call, outcome: &WriteOutcome, vm: Option<&Id>) -> impl Future<Output = ()> + use<'_> {
+        let policies = &self.steps[call.event_index].affected_policies;
+        let mut sample = self.create_sample(call, outcome);
+        let mut probe_count = if outcome.error.is_none() { self.probes_per_change } else { 0 };
+        let fleet = self.fleet.lock();
+        sample.vm_count = fleet.count_attached_vms(policies).max(vm.is_some().into());
+        if is_wide_change(sample.vm_count, fleet.vm_count) {
+            probe_count *= WIDE_PROBE_FACTOR;
+            if sample.operation == Operation::NarrowAck {
+                sample.operation = Operation::WideAck;
+            }
+        }
+        let hosts = policies.iter().flat_map(|policy| fleet.iter_policy_hosts(policy));
+        sample.touches_faulty_host =
+            self.faults.is_any_faulty(hosts.chain(vm.into_iter().flat_map(|vm| fleet.iter_vm_hosts(vm))));
+        let sample_vms = |policy| fleet.sample_attached_vms(policy, probe_count.div_ceil(policies.len()));
+        let locations: Vec<_> = policies.iter().flat_map(sample_vms).take(probe_count).collect();
+        drop(fleet);
+        self.history.lock().samples.push(sample);
+        let send_probe = move |location: Location| async move {
+            self.probe_host(call.event_index, &location, &location.host).await;
+        };
+        futures_util::stream::iter(locations).for_each_concurrent(None, send_probe)
     }
 
     pub fn get_request(&self, call: Call) -> Arc<Request> {
@@ -253,7 +260,7 @@ impl Driver {
     ) -> WriteOutcome {
         let send_time = self.start_time.elapsed();
         let key = match request.get_changed_resource() {
-            Some(Resource::Policy(_)) => self.format_change_key(call.event_index),
+            Some(resource) if resource.is_pipelined() => self.format_change_key(call.event_index),
             // A VM's event may consist of several writes.
             _ => format!("{:032x}", rand::random::<u128>()),
         };
@@ -279,7 +286,7 @@ impl Driver {
         format!("{:016x}-{event_index}", self.run_id)
     }
 
-    /// Returns the key of the last earlier change to the event's policy that has not failed, unless it is committed.
+    /// Returns the key of the last earlier change to the event's policy or set that has not failed, unless it is committed.
     fn find_predecessor_key(&self, event_index: usize) -> Option<String> {
         let get_previous = |index: &usize| self.steps[*index].previous_change;
         let (index, is_committed) = std::iter::successors(get_previous(&event_index), get_previous)

@@ -39,13 +39,14 @@ pub struct Fleet {
     /// Keeps deleted VMs, so that a reused id continues its generation.
     vms: HashMap<Id, VmState>,
     vms_by_policy: HashMap<Id, IndexSet<Id>>,
+    fleet_policies: Vec<Id>,
     /// The number of VMs that are not deleted.
     pub vm_count: usize,
 }
 
 impl Fleet {
     pub fn new(workload: &Workload) -> Self {
-        let mut fleet = Self::default();
+        let mut fleet = Self { fleet_policies: workload.fleet_policies.clone(), ..Self::default() };
         for vm in &workload.vms {
             let generation = fleet.create_vm(&vm.id, &vm.host, &vm.policies);
             fleet.finish_move(&vm.id, generation, &vm.host);
@@ -58,12 +59,18 @@ impl Fleet {
         let location = Location { vm: vm.clone(), host: host.clone(), generation: 0, is_settled: false };
         self.vms.entry(vm.clone()).or_insert(VmState { location, migration: None, policies: Vec::new() });
         self.vm_count += 1;
+        for policy in &self.fleet_policies {
+            self.vms_by_policy.entry(policy.clone()).or_default().insert(vm.clone());
+        }
         self.set_policies(vm, policies);
         self.begin_move(vm)
     }
 
     pub fn delete_vm(&mut self, vm: &Id) {
         self.vm_count -= 1;
+        for policy in &self.fleet_policies {
+            self.vms_by_policy.entry(policy.clone()).or_default().swap_remove(vm);
+        }
         self.set_policies(vm, &[]);
         self.begin_move(vm);
     }
@@ -74,7 +81,9 @@ impl Fleet {
 
     pub fn set_policies(&mut self, vm: &Id, policies: &[Id]) {
         for policy in std::mem::replace(&mut self.get_vm(vm).policies, policies.to_vec()) {
-            self.vms_by_policy.entry(policy).or_default().swap_remove(vm);
+            if !self.fleet_policies.contains(&policy) {
+                self.vms_by_policy.entry(policy).or_default().swap_remove(vm);
+            }
         }
         for policy in policies {
             self.vms_by_policy.entry(policy.clone()).or_default().insert(vm.clone());
@@ -104,8 +113,14 @@ impl Fleet {
         Some(migration)
     }
 
-    pub fn count_attached_vms(&self, policy: &Id) -> usize {
-        self.vms_by_policy.get(policy).map_or(0, IndexSet::len)
+    /// Counts a VM once for each of `policies` that it has, up to the size of the fleet.
+    pub fn count_attached_vms(&self, policies: &[Id]) -> usize {
+        policies
+            .iter()
+            .filter_map(|policy| self.vms_by_policy.get(policy))
+            .map(IndexSet::len)
+            .sum::<usize>()
+            .min(self.vm_count)
     }
 
     /// Returns the locations of up to `count` random VMs that have `policy`.

@@ -7,19 +7,21 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use epochwall_client::types::{
-    BulkLoad, BulkPolicy, BulkVm, CreatedToken, NewToken, Placement, PolicyFilter, Role, VmFilter, VmSpec,
+    BulkLoad, BulkPolicy, BulkVm, CreatedToken, NewToken, Placement, PolicyFilter, Role, VmFilter,
 };
 use epochwall_client::{Client, ClientError, WriteOptions};
-use epochwall_policy::{Action, Direction, Id, Rule, RuleSet};
+use epochwall_policy::{Action, Direction, Id, Reference, Rule, RuleSet};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use super::BenchConfig;
 use super::packets::Packet;
+use super::requests::create_vm_spec;
 use crate::cluster::Manifest;
 use crate::probe::Prober;
-use crate::workload::{EventKind, Vm, Workload, format_id};
+pub use crate::workload::get_tenant;
+use crate::workload::{EventKind, FLEET_POLICY, NamedSet, Vm, Workload, format_id};
 
 /// About 2 MiB of JSON each.
 const RULES_PER_REQUEST: usize = 12_000;
@@ -50,11 +52,6 @@ pub struct LoadTimes {
     pub load_seconds: f64,
 }
 
-/// Returns the tenant that the policy `<tenant>.*` belongs to.
-pub fn get_tenant(policy: &Id) -> Option<Id> {
-    policy.as_str().split_once('.')?.0.parse().ok()
-}
-
 pub async fn load_fleet(
     manifest: &Manifest,
     workload: &Arc<Workload>,
@@ -63,7 +60,9 @@ pub async fn load_fleet(
     let client = manifest.create_client()?.with_timeout(LOAD_TIMEOUT);
     let marker_id = compute_marker_id(workload);
     let start_time = Instant::now();
+    load_address_sets(&client, workload).await.context("cannot load the address sets")?;
     let loaded_rule_count = load_policies(&client, workload, marker_id).await.context("cannot load the policies")?;
+    load_fleet_policies(&client, workload).await.context("cannot set the fleet policies")?;
     let policy_load_seconds = start_time.elapsed().as_secs_f64();
     let time_vm_load = async {
         load_vms(&client, workload).await.context("cannot load the VMs")?;
@@ -92,6 +91,46 @@ fn rank_host(host: &Id) -> u64 {
     compute_hash(host)
 }
 
+async fn load_address_sets(client: &Client, workload: &Workload) -> Result<()> {
+    let put_set = |NamedSet { id, addresses }| {
+        let (client, options) = (client.clone(), WriteOptions::default());
+        async move { retry_overload(|| client.put_address_set(&id, &addresses, &options)).await }
+    };
+    run_concurrently(workload.address_sets.clone(), CALL_CONCURRENCY, put_set).await.map(drop)
+}
+
+/// Removes from the list only what a scenario may have put there.
+async fn load_fleet_policies(client: &Client, workload: &Workload) -> Result<()> {
+    let current = client.get_fleet_policies().await?.policies;
+    for id in current.iter().filter(|id| id.as_str() != FLEET_POLICY) {
+        ensure!(
+            workload.fleet_policies.contains(id),
+            "the cluster has the fleet policy \"{id}\", which the workload lacks"
+        );
+    }
+    if current != workload.fleet_policies {
+        client.put_fleet_policies(&workload.fleet_policies, &WriteOptions::default()).await?;
+    }
+    Ok(())
+}
+
+/// Creates, without rules, the missing policies that others name, so that the policies can then be loaded in any order.
+async fn create_groups(client: &Client, workload: &Workload, mut existing: HashSet<Id>) -> Result<()> {
+    let mut policies = Vec::new();
+    for policy in &workload.policies {
+        for (_, reference) in policy.rules.get_references().iter() {
+            if let Reference::Group(id) = reference
+                && *id != policy.id
+                && existing.insert(id.clone())
+            {
+                policies.push(BulkPolicy { id: id.clone(), rules: RuleSet::default() });
+            }
+        }
+    }
+    let create_request = |policies: &[BulkPolicy]| BulkLoad { policies: policies.to_vec(), ..BulkLoad::default() };
+    send_bulk_loads(client, policies.chunks(RULES_PER_REQUEST).map(create_request).collect()).await
+}
+
 /// Returns the number of rules that it sent.
 async fn load_policies(client: &Client, workload: &Workload, marker_id: Id) -> Result<usize> {
     let loaded_revision = match client.get_policy(MARKER_POLICY).await {
@@ -100,6 +139,7 @@ async fn load_policies(client: &Client, workload: &Workload, marker_id: Id) -> R
         _ => 0,
     };
     let existing = client.list_all_policies(&PolicyFilter::default()).await?;
+    create_groups(client, workload, existing.iter().map(|policy| policy.id.clone()).collect()).await?;
     let unchanged: HashSet<_> =
         existing.iter().filter(|policy| policy.version < loaded_revision).map(|policy| &policy.id).collect();
     let mut requests = Vec::<BulkLoad>::new();
@@ -127,12 +167,13 @@ async fn load_vms(client: &Client, workload: &Workload) -> Result<()> {
         client.list_all_vms(&VmFilter::default()).await?.into_iter().map(|vm| (vm.id.clone(), vm)).collect();
     let (mut puts, mut moves) = (Vec::new(), Vec::new());
     for vm in &workload.vms {
-        let create_put = |host| BulkVm::new(vm.id.clone(), host, VmSpec::new(vm.tenant.clone(), vm.policies.clone()));
+        let create_put =
+            |host| BulkVm::new(vm.id.clone(), host, create_vm_spec(&vm.tenant, &vm.policies, &vm.addresses));
         let Some(current) = existing.remove(&vm.id) else {
             puts.push(create_put(Some(vm.host.clone())));
             continue;
         };
-        if (&current.tenant, &current.policies) != (&vm.tenant, &vm.policies) {
+        if (&current.tenant, &current.policies, &current.addresses) != (&vm.tenant, &vm.policies, &vm.addresses) {
             puts.push(create_put(None));
         }
         if current.host.as_ref() != Some(&vm.host) || current.migration.is_some() {
@@ -213,11 +254,13 @@ async fn wait_for_open_gates(manifest: &Manifest, workload: &Arc<Workload>) -> R
 async fn prepare_tenants(client: &Client, workload: &Workload, config: &BenchConfig) -> Result<TenantTokens> {
     let mut event_sizes = HashMap::<Id, (u64, u64)>::new();
     for event in &workload.events {
-        if let Some(tenant) = event.kind.get_policy().and_then(get_tenant) {
+        if let Some(tenant) = event.kind.get_policy().or(event.kind.get_address_set()).and_then(get_tenant) {
             let (policy_count, rule_count) = event_sizes.entry(tenant).or_default();
             if let EventKind::AddRules { rules, .. } | EventKind::ReplacePolicy { rules, .. } = &event.kind {
                 *policy_count += u64::from(matches!(event.kind, EventKind::ReplacePolicy { .. }));
                 *rule_count += rules.len() as u64;
+            } else if let EventKind::PatchAddressSet { add, .. } = &event.kind {
+                *rule_count += add.len() as u64;
             }
         }
     }

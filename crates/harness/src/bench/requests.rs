@@ -3,31 +3,52 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use epochwall_client::types::{Change, Placement, PolicyPatch, VmSpec};
+use epochwall_client::types::{AddressSetPatch, Change, Placement, PolicyPatch, VmSpec};
 use epochwall_client::{Client, ClientError, WriteOptions};
+use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, RuleSet};
 
 /// A write whose successor is due within this time is sent in two steps: commit, then wait.
 const TWO_STEP_HORIZON: Duration = Duration::from_millis(20);
 const HTTP_FAILED_DEPENDENCY: u16 = 424;
 
-/// What commit order is kept for.
+/// What a write changes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Resource {
     Policy(Id),
+    AddressSet(Id),
+    Group { policy: Id, tenant: Id },
     Vm(Id),
+}
+
+impl Resource {
+    /// Whether the store keeps the order of its writes, so that the driver need not wait for each commit.
+    pub fn is_pipelined(&self) -> bool {
+        matches!(self, Self::Policy(_) | Self::AddressSet(_))
+    }
 }
 
 #[derive(Debug)]
 pub enum Request {
     PatchPolicy(Id, PolicyPatch),
     PutPolicy(Id, RuleSet),
+    PatchAddressSet(Id, AddressSetPatch),
     PutVm(Id, VmSpec),
     DeleteVm(Id),
     Place(Id, Id),
     Prepare(Id, Id),
     CutOver(Id, u64),
     Abort(Id, u64),
+}
+
+/// Probes have any source address, so a VM with `addresses` gets no source check.
+pub fn create_vm_spec(tenant: &Id, policies: &[Id], addresses: &[IpNet]) -> VmSpec {
+    let spec = VmSpec::new(tenant.clone(), policies.to_vec());
+    if addresses.is_empty() {
+        spec
+    } else {
+        VmSpec { addresses: Some(addresses.to_vec()), source_check: Some(false), ..spec }
+    }
 }
 
 pub struct WriteOutcome {
@@ -70,10 +91,11 @@ impl WriteOutcome {
 }
 
 impl Request {
-    /// Returns the policy or VM whose rules the request changes.
+    /// Returns the policy, address set or VM specification that the request changes.
     pub fn get_changed_resource(&self) -> Option<Resource> {
         match self {
             Self::PatchPolicy(id, _) | Self::PutPolicy(id, _) => Some(Resource::Policy(id.clone())),
+            Self::PatchAddressSet(id, _) => Some(Resource::AddressSet(id.clone())),
             Self::PutVm(id, _) | Self::DeleteVm(id) => Some(Resource::Vm(id.clone())),
             _ => None,
         }
@@ -158,6 +180,7 @@ impl Request {
         let outcome = WriteOutcome::from_result(match self {
             Self::PatchPolicy(id, patch) => client.patch_policy(id, patch, options).await,
             Self::PutPolicy(id, rules) => client.put_policy(id, rules, options).await,
+            Self::PatchAddressSet(id, patch) => client.patch_address_set(id, patch, options).await,
             Self::PutVm(id, spec) => client.put_vm(id, spec, options).await,
             Self::DeleteVm(id) => client.delete_vm(id, options).await,
             Self::Place(id, host) => {

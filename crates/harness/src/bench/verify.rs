@@ -1,16 +1,20 @@
 //! Judges a history: every verdict against the reference matcher, and every version and epoch against what the driver
 //! had been told before it sent the probe.
 
+mod groups;
+
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use anyhow::Result;
 use epochwall_client::Client;
-use epochwall_policy::{Action, Id, RulePatch, RuleSet};
+use epochwall_policy::{Action, AddressDelta, AddressSet, Id, Reference, RulePatch, RuleSet, Tier, find_tiered_match};
 use rayon::prelude::*;
 use serde::Serialize;
 
+use self::groups::Groups;
 use super::history::{History, ProbeRecord, WriteRecord};
+use super::packets::Packet;
 use super::requests::{Request, Resource};
 use crate::workload::Workload;
 
@@ -33,7 +37,7 @@ pub enum ViolationKind {
     ClosedGate,
     /// The store's rules differ from the result of the changes that it committed, or a change has no revision of its own.
     LostChange,
-    /// A change to a policy was committed before the change of an earlier event.
+    /// A change to a policy or set was committed before the change of an earlier event.
     CommitOrder,
 }
 
@@ -95,18 +99,19 @@ pub fn verify_history(workload: &Workload, history: &History) -> Findings {
     findings
 }
 
-/// Checks that each policy's revisions follow the order of its events. A write that changes nothing repeats a revision.
+/// Checks that the revisions of each policy and set follow the order of its events. A write that changes nothing repeats a revision.
 fn verify_commit_order(writes: &[WriteRecord], findings: &mut Findings) {
     let mut writes: Vec<_> = writes.iter().collect();
     writes.sort_by_key(|write| write.event_index);
     let mut last_revisions = HashMap::new();
     for write in writes {
-        if let (Some(Resource::Policy(policy)), Some(revision)) = (write.request.get_changed_resource(), write.revision)
+        if let (Some(resource), Some(revision)) = (write.request.get_changed_resource(), write.revision)
+            && resource.is_pipelined()
             && let Some(previous) =
-                last_revisions.insert(policy.clone(), revision).filter(|&previous| previous > revision)
+                last_revisions.insert(resource.clone(), revision).filter(|&previous| previous > revision)
         {
             findings.record_violation(ViolationKind::CommitOrder, || {
-                format!("policy {policy} has revision {revision} for a later event than revision {previous}")
+                format!("{resource:?} has revision {revision} for a later event than revision {previous}")
             });
         }
     }
@@ -144,12 +149,38 @@ fn verify_progress(open_probes: &[&ProbeRecord], writes: &[WriteRecord], finding
     }
 }
 
+enum Edit<'a> {
+    /// Writes a policy or a VM.
+    Request(&'a Request),
+    Members(AddressDelta),
+}
+
+/// What one VM filters with at one version.
+#[derive(Default)]
+struct VmRules<'a> {
+    policies: Vec<(Tier, &'a Id, RuleSet)>,
+    members: HashMap<Reference, AddressSet>,
+}
+
+impl VmRules<'_> {
+    fn is_allowed(&self, packet: &Packet) -> bool {
+        let policies = self.policies.iter().map(|(tier, id, rules)| (*tier, *id, rules));
+        let is_member = |reference: &Reference, address| self.members[reference].contains_address(address);
+        let decision = find_tiered_match(policies, packet.direction, &packet.header, is_member).decision;
+        decision.is_some_and(|(_, decision)| decision.rule.action != Action::Deny)
+    }
+}
+
 /// The committed changes, replayed in order of revision.
 struct Model<'a> {
     policies: HashMap<&'a Id, RuleSet>,
-    vms: HashMap<&'a Id, &'a [Id]>,
+    fleet_policies: &'a [Id],
+    /// The address sets and groups.
+    members: HashMap<Resource, AddressSet>,
+    /// The tenant and the policies of each VM.
+    vms: HashMap<&'a Id, (&'a Id, &'a [Id])>,
     /// Not yet replayed, newest first.
-    pending: Vec<(u64, Resource, &'a Request)>,
+    pending: Vec<(u64, Resource, Edit<'a>)>,
     /// For each pending change of a resource, newest first: the earliest acknowledgement of it or a newer one.
     acknowledgement_times: HashMap<Resource, Vec<Duration>>,
     /// When the first write with an unknown outcome was sent.
@@ -162,9 +193,14 @@ struct Model<'a> {
 
 impl<'a> Model<'a> {
     fn new(workload: &'a Workload, writes: &'a [WriteRecord]) -> Self {
+        let mut groups = Groups::new(workload);
+        let sets =
+            workload.address_sets.iter().map(|set| (Resource::AddressSet(set.id.clone()), set.addresses.clone()));
         let mut model = Self {
+            fleet_policies: &workload.fleet_policies,
+            members: sets.chain(groups.iter_members()).collect(),
             policies: workload.policies.iter().map(|policy| (&policy.id, policy.rules.clone())).collect(),
-            vms: workload.vms.iter().map(|vm| (&vm.id, &vm.policies[..])).collect(),
+            vms: workload.vms.iter().map(|vm| (&vm.id, (&vm.tenant, &vm.policies[..]))).collect(),
             pending: Vec::new(),
             acknowledgement_times: HashMap::new(),
             uncertain_since: HashMap::new(),
@@ -175,8 +211,19 @@ impl<'a> Model<'a> {
         // A no-op has the revision of an earlier change, and is replayed after it. Pipelined writes are sent in any order, so
         // only the order of their events tells which of the two is the no-op.
         writes.sort_by_key(|write| (write.revision, write.event_index));
-        for write in writes.into_iter().rev() {
-            let Some(resource) = write.request.get_changed_resource() else { continue };
+        let mut edits = Vec::new();
+        for write in writes {
+            let deltas = groups.apply_write(write).into_iter();
+            edits.extend(deltas.map(|(group, delta)| (write, group, Edit::Members(delta))));
+            let edit = match &*write.request {
+                Request::PatchAddressSet(_, patch) => {
+                    Edit::Members(AddressDelta { removed: patch.remove.clone(), added: patch.add.clone() })
+                }
+                request => Edit::Request(request),
+            };
+            edits.extend(write.request.get_changed_resource().map(|resource| (write, resource, edit)));
+        }
+        for (write, resource, edit) in edits.into_iter().rev() {
             let Some(revision) = write.revision else {
                 let time = model.uncertain_since.entry(resource).or_insert(write.send_time);
                 *time = write.send_time.min(*time);
@@ -186,14 +233,22 @@ impl<'a> Model<'a> {
             times.push(
                 write.acknowledgement_time.into_iter().chain(times.last().copied()).min().unwrap_or(Duration::MAX),
             );
-            model.pending.push((revision, resource, &write.request));
+            model.pending.push((revision, resource, edit));
         }
         model
     }
 
     fn advance_to(&mut self, version: u64) {
-        while let Some((revision, resource, request)) = self.pending.pop_if(|change| change.0 <= version) {
+        while let Some((revision, resource, edit)) = self.pending.pop_if(|change| change.0 <= version) {
             self.acknowledgement_times.get_mut(&resource).and_then(Vec::pop);
+            let request = match edit {
+                Edit::Request(request) => request,
+                Edit::Members(delta) => {
+                    let members = self.members.entry(resource).or_default();
+                    *members = members.apply_delta(&delta);
+                    continue;
+                }
+            };
             match request {
                 Request::PatchPolicy(id, patch) => {
                     let patch = RulePatch { add: patch.add.clone(), remove: patch.remove.clone() };
@@ -203,7 +258,7 @@ impl<'a> Model<'a> {
                     }
                 }
                 Request::PutPolicy(id, rules) => self.set_rules(id, revision, rules.clone()),
-                Request::PutVm(id, spec) => drop(self.vms.insert(id, &spec.policies)),
+                Request::PutVm(id, spec) => drop(self.vms.insert(id, (&spec.tenant, &spec.policies))),
                 Request::DeleteVm(id) => drop(self.vms.remove(id)),
                 _ => unreachable!("only changes of rules are pending"),
             }
@@ -218,22 +273,39 @@ impl<'a> Model<'a> {
         self.policies.insert(policy, rules);
     }
 
-    /// Returns whether `probe` is stale, and unless they are uncertain, the rule sets at its version.
-    fn look_up(&mut self, probe: &ProbeRecord) -> (bool, Option<Vec<RuleSet>>) {
+    /// Returns whether `probe` is stale, and unless they are uncertain, the rules at its version.
+    fn look_up(&mut self, probe: &ProbeRecord) -> (bool, Option<VmRules<'a>>) {
         self.advance_to(probe.reply.version);
-        let policies = self.vms.get(&probe.vm).copied().unwrap_or_default();
-        let resources = || policies.iter().cloned().map(Resource::Policy).chain([Resource::Vm(probe.vm.clone())]);
         let is_uncertain =
-            |resource| self.uncertain_since.get(&resource).is_some_and(|time| *time < probe.receive_time);
-        let is_stale = |resource| {
-            self.acknowledgement_times
-                .get(&resource)
-                .and_then(|times| times.last())
-                .is_some_and(|time| *time < probe.send_time)
+            |resource: &Resource| self.uncertain_since.get(resource).is_some_and(|time| *time < probe.receive_time);
+        let is_stale = |resource: &Resource| {
+            let time = self.acknowledgement_times.get(resource).and_then(|times| times.last());
+            time.is_some_and(|time| *time < probe.send_time)
         };
-        let has_known_policies = !is_uncertain(Resource::Vm(probe.vm.clone()));
-        let rule_sets = policies.iter().map(|id| self.policies.get(id).cloned().unwrap_or_default());
-        (has_known_policies && resources().any(is_stale), (!resources().any(is_uncertain)).then(|| rule_sets.collect()))
+        let vm = Resource::Vm(probe.vm.clone());
+        if is_uncertain(&vm) {
+            return (false, None);
+        }
+        let (mut rules, mut has_stale, mut has_uncertain) = (VmRules::default(), is_stale(&vm), false);
+        let Some(&(tenant, policies)) = self.vms.get(&probe.vm) else { return (has_stale, Some(rules)) };
+        let tiers = [(Tier::Fleet, self.fleet_policies), (Tier::Tenant, policies)];
+        for (tier, id) in tiers.into_iter().flat_map(|(tier, ids)| ids.iter().map(move |id| (tier, id))) {
+            let (policy, rule_set) = (Resource::Policy(id.clone()), self.policies.get(id).cloned().unwrap_or_default());
+            has_stale |= is_stale(&policy);
+            has_uncertain |= is_uncertain(&policy);
+            for (_, reference) in rule_set.get_references().iter().filter(|_| !is_uncertain(&policy)) {
+                let resource = match reference {
+                    Reference::Set(id) => Resource::AddressSet(id.clone()),
+                    Reference::Group(id) => Resource::Group { policy: id.clone(), tenant: tenant.clone() },
+                };
+                // After an unknown write of one VM, another VM's write may have left the group as it was.
+                has_stale |= !is_uncertain(&resource) && is_stale(&resource);
+                has_uncertain |= is_uncertain(&resource);
+                rules.members.insert(reference.clone(), self.members.get(&resource).cloned().unwrap_or_default());
+            }
+            rules.policies.push((tier, id, rule_set));
+        }
+        (has_stale, (!has_uncertain).then_some(rules))
     }
 }
 
@@ -250,15 +322,13 @@ fn list_known_revisions(open_probes: &[&ProbeRecord], writes: &[WriteRecord]) ->
 fn verify_rules(workload: &Workload, open_probes: &[&ProbeRecord], writes: &[WriteRecord], findings: &mut Findings) {
     let mut model = Model::new(workload, writes);
     let cases = open_probes.iter().filter_map(|&probe| {
-        let (is_stale, rule_sets) = model.look_up(probe);
+        let (is_stale, rules) = model.look_up(probe);
         findings.check_probe(probe, is_stale, ViolationKind::StaleVersion);
-        findings.unverified_probe_count += usize::from(rule_sets.is_none());
-        Some((probe, rule_sets?))
+        findings.unverified_probe_count += usize::from(rules.is_none());
+        Some((probe, rules?))
     });
-    let has_wrong_verdict = |(probe, rule_sets): &(&ProbeRecord, Vec<RuleSet>)| {
-        let rule = rule_sets.iter().find_map(|rules| rules.find_match(probe.packet.direction, &probe.packet.header));
-        rule.is_some_and(|rule| rule.action != Action::Deny) != probe.reply.is_forwarded()
-    };
+    let has_wrong_verdict =
+        |(probe, rules): &(&ProbeRecord, VmRules)| rules.is_allowed(&probe.packet) != probe.reply.is_forwarded();
     let wrong_probes: Vec<_> = cases.par_bridge().filter(has_wrong_verdict).map(|(probe, _)| probe).collect();
     for probe in wrong_probes {
         findings.check_probe(probe, true, ViolationKind::WrongVerdict);

@@ -16,6 +16,13 @@ const HOSTS_FILE: &str = "hosts.jsonl";
 const POLICIES_FILE: &str = "policies.jsonl";
 const VMS_FILE: &str = "vms.jsonl";
 const EVENTS_FILE: &str = "events.jsonl";
+const ADDRESS_SETS_FILE: &str = "address_sets.jsonl";
+const FLEET_POLICIES_FILE: &str = "fleet_policies.jsonl";
+
+#[derive(Serialize, Deserialize)]
+struct FleetPolicyRecord {
+    id: Id,
+}
 
 #[derive(Serialize, Deserialize)]
 struct PolicyRecord {
@@ -30,6 +37,10 @@ impl Workload {
         let workload = Self {
             hosts: read_records(&directory.join(HOSTS_FILE), Ok)?,
             policies: read_records(&directory.join(POLICIES_FILE), pack_policy)?,
+            address_sets: read_optional_records(&directory.join(ADDRESS_SETS_FILE), Ok)?,
+            fleet_policies: read_optional_records(&directory.join(FLEET_POLICIES_FILE), |FleetPolicyRecord { id }| {
+                Ok(id)
+            })?,
             vms: read_records(&directory.join(VMS_FILE), Ok)?,
             events: read_records(&directory.join(EVENTS_FILE), Ok)?,
         };
@@ -37,16 +48,30 @@ impl Workload {
         Ok(workload)
     }
 
-    /// Writes the four files, and refuses to overwrite any of them.
+    /// Refuses to overwrite a file. Omits the optional files that would be empty.
     pub fn write_directory(&self, directory: &Path) -> Result<()> {
         fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let unpack_policy =
             |policy: &Policy| PolicyRecord { id: policy.id.clone(), rules: policy.rules.iter().collect() };
         write_records(&directory.join(HOSTS_FILE), &self.hosts)?;
         write_records(&directory.join(POLICIES_FILE), self.policies.iter().map(unpack_policy))?;
+        if !self.address_sets.is_empty() {
+            write_records(&directory.join(ADDRESS_SETS_FILE), &self.address_sets)?;
+        }
+        if !self.fleet_policies.is_empty() {
+            let records = self.fleet_policies.iter().map(|id| FleetPolicyRecord { id: id.clone() });
+            write_records(&directory.join(FLEET_POLICIES_FILE), records)?;
+        }
         write_records(&directory.join(VMS_FILE), &self.vms)?;
         write_records(&directory.join(EVENTS_FILE), &self.events)
     }
+}
+
+fn read_optional_records<Record: DeserializeOwned, Item: Send>(
+    path: &Path,
+    convert: impl Fn(Record) -> Result<Item> + Sync,
+) -> Result<Vec<Item>> {
+    if path.try_exists()? { read_records(path, convert) } else { Ok(Vec::new()) }
 }
 
 fn read_records<Record: DeserializeOwned, Item: Send>(

@@ -1,5 +1,7 @@
 //! The records of `events.jsonl`.
 
+use epochwall_policy::address_array::deserialize_prefixes;
+use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, Rule};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -33,11 +35,20 @@ pub enum EventKind {
         policy: Id,
         rule_ids: Vec<Id>,
     },
+    PatchAddressSet {
+        set: Id,
+        #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "deserialize_prefixes")]
+        add: Vec<IpNet>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "deserialize_prefixes")]
+        remove: Vec<IpNet>,
+    },
     CreateVm {
         vm: Id,
         tenant: Id,
         host: Id,
         policies: Vec<Id>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "deserialize_prefixes")]
+        addresses: Vec<IpNet>,
     },
     SetVmPolicies {
         vm: Id,
@@ -95,6 +106,13 @@ impl EventKind {
             Self::AddRules { policy, .. } | Self::ReplacePolicy { policy, .. } | Self::RemoveRules { policy, .. } => {
                 Some(policy)
             }
+            _ => None,
+        }
+    }
+
+    pub fn get_address_set(&self) -> Option<&Id> {
+        match self {
+            Self::PatchAddressSet { set, .. } => Some(set),
             _ => None,
         }
     }

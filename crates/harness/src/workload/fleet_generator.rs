@@ -134,7 +134,13 @@ pub fn generate_fleet(profile: &FleetProfile, host_count: usize, seed: u64) -> (
             let (vm_index, host_index) = (vms.len(), host_slots[vms.len()]);
             layout.vms_by_host[host_index].push(vm_index);
             let id = format_id(format_args!("vm-{vm_index}"));
-            vms.push(Vm { id, tenant: tenant.clone(), host: hosts[host_index].id.clone(), policies });
+            vms.push(Vm {
+                id,
+                tenant: tenant.clone(),
+                host: hosts[host_index].id.clone(),
+                policies,
+                addresses: Vec::new(),
+            });
         }
         for (id, usage) in policy_ids.iter().zip(&mut layout.policy_usage).skip(first_policy_index + common_count) {
             let width = choose_weighted(&mut random, DEDICATED_POLICY_WIDTHS);
@@ -157,7 +163,7 @@ pub fn generate_fleet(profile: &FleetProfile, host_count: usize, seed: u64) -> (
             Policy { id, rules: RuleSet::from_rules(rules).expect("generated rules are valid") }
         })
         .collect();
-    (Workload { hosts, policies, vms, events: Vec::new() }, layout)
+    (Workload { hosts, policies, vms, ..Workload::default() }, layout)
 }
 
 pub fn generate_hosts(host_count: usize) -> Vec<Host> {

@@ -9,11 +9,13 @@ mod rule_generator;
 mod scenario;
 mod validation;
 
-use epochwall_policy::{Id, RuleSet};
+use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{AddressSet, Id, RuleSet, address_array};
 use serde::{Deserialize, Serialize};
 
 pub use events::{Disk, Event, EventKind, FaultSelector, FaultTarget, PartitionDirection};
 pub use fleet_generator::generate_hosts;
+pub(crate) use production::FLEET_POLICY;
 pub(crate) use rule_generator::{ICMP_ECHO_REQUEST, ICMPV6_ECHO_REQUEST};
 pub use scenario::{Scenario, ScenarioConfig};
 
@@ -39,6 +41,16 @@ pub struct Vm {
     pub tenant: Id,
     pub host: Id,
     pub policies: Vec<Id>,
+    /// What the VM adds to the groups of its policies.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "address_array::deserialize_prefixes")]
+    pub addresses: Vec<IpNet>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedSet {
+    pub id: Id,
+    #[serde(with = "address_array")]
+    pub addresses: AddressSet,
 }
 
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -46,6 +58,8 @@ pub struct Workload {
     pub hosts: Vec<Host>,
     /// Rules stay packed: 32 million of them take about 1 GB.
     pub policies: Vec<Policy>,
+    pub address_sets: Vec<NamedSet>,
+    pub fleet_policies: Vec<Id>,
     pub vms: Vec<Vm>,
     /// Sorted by `time_ms`.
     pub events: Vec<Event>,
@@ -75,6 +89,11 @@ impl Workload {
 
 pub fn is_wide_change(affected_vm_count: usize, fleet_vm_count: usize) -> bool {
     affected_vm_count > 0 && affected_vm_count * WIDE_CHANGE_DIVISOR >= fleet_vm_count
+}
+
+/// Returns the tenant that the policy or address set `<tenant>.*` belongs to.
+pub fn get_tenant(id: &Id) -> Option<Id> {
+    id.as_str().split_once('.')?.0.parse().ok()
 }
 
 /// Formats an id from parts that are known to be valid.

@@ -81,7 +81,7 @@ fn generate_ports(random: &mut impl Rng) -> PortRange {
     }
 }
 
-fn generate_prefix(random: &mut impl Rng, is_ipv6: bool, is_private: bool) -> IpNet {
+pub fn generate_prefix(random: &mut impl Rng, is_ipv6: bool, is_private: bool) -> IpNet {
     let (address, prefix_lengths): (IpAddr, _) = if is_ipv6 {
         let network: u128 = if is_private { 0xfd00_0000 } else { 0x2001_0db8 };
         (Ipv6Addr::from(network << 96 | random.random::<u128>() >> 32).into(), IPV6_PREFIX_LENGTHS)

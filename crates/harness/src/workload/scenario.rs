@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use super::Workload;
 use super::event_generator::EventGenerator;
 use super::fleet_generator::{PRODUCTION_FLEET, STORM_FLEET, generate_fleet};
-use super::production::add_production_events;
+use super::production::{SetPlan, add_production_events, add_sets};
 
 const DEFAULT_CHANGES_PER_SECOND: u32 = 300;
 const MAX_EVENT_COUNT: u64 = 20_000_000;
@@ -18,7 +18,7 @@ pub enum Scenario {
     Steady,
     /// Adds an evacuation of 2,000 VMs per five minutes, and a change on one VM in twelve every 2 s.
     Storm,
-    /// The storm with edits of every size and width, bursts, whole replacements, VM churn, aborts and races.
+    /// The storm with edits of every size and width, bursts, whole replacements, VM churn, aborts, races and sets.
     Production,
 }
 
@@ -33,9 +33,12 @@ pub struct ScenarioConfig {
     /// Rate of narrow rule changes, besides the production scenario's bursts and replacements.
     #[arg(long, default_value_t = DEFAULT_CHANGES_PER_SECOND)]
     pub changes_per_second: u32,
-    /// Only add and remove rules in the production scenario: no replacements, VM events or migrations.
+    /// Only add and remove rules in the production scenario: no replacements, VM events, migrations or sets.
     #[arg(long = "edits-only", conflicts_with = "migrations_per_hour")]
     pub is_edits_only: bool,
+    /// Omit the production scenario's groups, address sets and fleet policy.
+    #[arg(long = "without-sets")]
+    pub is_without_sets: bool,
     /// Rate of migrations besides the evacuation [default: 8,000 per 30,000 hosts].
     #[arg(long, value_parser = clap::value_parser!(u32).range(..=3_600_000))]
     pub migrations_per_hour: Option<u32>,
@@ -57,6 +60,7 @@ impl ScenarioConfig {
             duration: Some(duration),
             changes_per_second: DEFAULT_CHANGES_PER_SECOND,
             is_edits_only: false,
+            is_without_sets: false,
             migrations_per_hour: None,
             abusive_changes_per_second: 0,
             seed: 1,
@@ -74,6 +78,7 @@ impl Scenario {
             "{change_rate} changes per second for {duration_seconds} s exceed the limit of {MAX_EVENT_COUNT} events"
         );
         ensure!(self == Self::Production || !config.is_edits_only, "--edits-only needs --scenario production");
+        ensure!(self == Self::Production || !config.is_without_sets, "--without-sets needs --scenario production");
         ensure!(
             self != Self::Production || duration_seconds <= MAX_PRODUCTION_SECONDS,
             "--duration {duration_seconds} exceeds the production scenario's limit of {MAX_PRODUCTION_SECONDS} s"
@@ -95,8 +100,13 @@ impl Scenario {
             Self::Storm => generator.add_wide_changes(),
             Self::Production => add_production_events(&mut generator, &narrow_policies, config)?,
         }
+        let has_sets = self == Self::Production && !config.is_edits_only && !config.is_without_sets;
+        let set_plan = has_sets.then(|| SetPlan::new(&mut generator, &narrow_policies));
         workload.events = generator.events;
         workload.events.sort_by_key(|event| event.time_ms);
+        if let Some(plan) = set_plan {
+            add_sets(&mut workload, plan, config.seed)?;
+        }
         Ok(workload)
     }
 

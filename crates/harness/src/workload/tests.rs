@@ -36,6 +36,7 @@ fn a_bad_event_is_refused_with_its_cause() {
         (r#"{"id": 1, "time_ms": 0, "type": "delete_vm", "vm": "absent"}"#, "unknown VM \"absent\""),
         (r#"{"id": 1, "time_ms": 0, "type": "kill", "target": "rack", "name": "absent"}"#, "unknown rack \"absent\""),
         (r#"{"id": 1, "time_ms": 0, "type": "restart", "kill": 7}"#, "kill \"7\" is not an earlier kill event"),
+        (r#"{"id": 1, "time_ms": 0, "type": "patch_address_set", "set": "absent"}"#, "unknown address set \"absent\""),
         (r#"{"id": 1, "time_ms": -0.5, "type": "delete_vm", "vm": "a"}"#, "-0.5 ms is negative"),
         (r#"{"id": 1, "time_ms": 0.5, "type": "explode"}"#, "events.jsonl:1"),
     ];

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use epochwall_policy::Id;
+use epochwall_policy::{Id, Reference};
 
 use super::{Disk, Event, EventKind, FaultTarget, Workload};
 
@@ -12,6 +12,7 @@ struct KnownNames<'a> {
     hosts: HashSet<&'a str>,
     racks: HashSet<&'a str>,
     policies: HashSet<&'a Id>,
+    address_sets: HashSet<&'a Id>,
     vms: HashSet<&'a Id>,
     events: HashMap<&'a str, &'a Event>,
 }
@@ -26,6 +27,14 @@ impl Workload {
         for policy in &self.policies {
             ensure!(names.policies.insert(&policy.id), "duplicate policy id \"{}\"", policy.id);
         }
+        for set in &self.address_sets {
+            ensure!(names.address_sets.insert(&set.id), "duplicate address set id \"{}\"", set.id);
+        }
+        for policy in &self.policies {
+            let references = policy.rules.get_references().iter().map(|(_, reference)| reference);
+            names.check_references(references).with_context(|| format!("policy \"{}\"", policy.id))?;
+        }
+        names.check_policies(&self.fleet_policies).context("fleet policies")?;
         for vm in &self.vms {
             names
                 .add_vm(&vm.id, &vm.host)
@@ -54,6 +63,14 @@ impl<'a> KnownNames<'a> {
         }
     }
 
+    fn check_references<'b>(&self, references: impl IntoIterator<Item = &'b Reference>) -> Result<()> {
+        for reference in references {
+            let ids = if matches!(reference, Reference::Set(_)) { &self.address_sets } else { &self.policies };
+            ensure!(ids.contains(reference.get_id()), "unknown {reference}");
+        }
+        Ok(())
+    }
+
     fn add_vm(&mut self, vm: &'a Id, host: &Id) -> Result<()> {
         ensure!(self.vms.insert(vm), "VM \"{vm}\" already exists");
         self.check_host(host.as_str())
@@ -67,6 +84,7 @@ impl<'a> KnownNames<'a> {
             EventKind::AddRules { policy, .. } | EventKind::RemoveRules { policy, .. } => {
                 self.check_policies(std::slice::from_ref(policy))?;
             }
+            EventKind::PatchAddressSet { set, .. } => self.check_references([&Reference::Set(set.clone())])?,
             EventKind::CreateVm { vm, host, .. } => self.add_vm(vm, host)?,
             EventKind::Migrate { target_host, .. } => self.check_host(target_host.as_str())?,
             EventKind::AbortMigration { vm, migration } => {
@@ -84,6 +102,9 @@ impl<'a> KnownNames<'a> {
                 );
             }
             _ => {}
+        }
+        for rule in event.kind.get_rules() {
+            self.check_references(rule.iter_references())?;
         }
         // An abort that follows a delete has nothing left to do, which is no error.
         if let Some(vm) = event.kind.get_vm().filter(|_| !matches!(event.kind, EventKind::AbortMigration { .. })) {

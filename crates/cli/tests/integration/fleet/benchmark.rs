@@ -90,13 +90,15 @@ fn a_short_production_run_has_no_violation_and_records_revisions() {
     let samples = tempfile::NamedTempFile::new().unwrap();
     let options = "--scenario production --hosts 8 --duration 4 --changes-per-second 50 --samples";
     let report = run_clean_benchmark(options, &[samples.path()]);
-    for label in ["wide_edit", "burst_edit", "large_replace_few", "create_vm", "attachment", "cutover_race"] {
+    let labels =
+        "wide_edit burst_edit large_replace_few create_vm attachment cutover_race membership set_edit fleet_edit";
+    for label in labels.split(' ') {
         assert!(report["labels"][label].is_object(), "{label} in {report}");
     }
     assert!(report["hops"]["narrow_ack_ms"]["median"]["hops_ms"]["commit"].as_f64().unwrap() > 0.0, "{report}");
     let get_count = |summary: &Value| summary["count"].as_u64().unwrap();
     let widths = report["widths"].as_array().unwrap();
-    assert_eq!(widths.iter().map(|class| &class["max_vm_count"]).collect::<Vec<_>>(), [1, 10, 100], "{report}");
+    assert_eq!(widths.iter().map(|class| &class["max_vm_count"]).collect::<Vec<_>>(), [1, 10, 100, 1000], "{report}");
     assert_eq!(
         widths.iter().map(|class| get_count(&class["ack_ms"])).sum::<u64>(),
         get_count(&report["narrow_ack_ms"]) + get_count(&report["wide_ack_ms"])

@@ -1,11 +1,11 @@
 use std::sync::Arc;
 
-use epochwall_client::types::PolicyPatch;
+use epochwall_client::types::{AddressSetPatch, PolicyPatch};
 use epochwall_policy::{Direction, Rule};
 
 use super::ViolationKind::*;
 use super::*;
-use crate::bench::packets::Packet;
+use crate::bench::requests::create_vm_spec;
 use crate::probe::ProbeReply;
 use crate::workload::{Policy, Vm};
 
@@ -43,14 +43,21 @@ fn create_probe(host: &str, send_ms: u64, verdict: u8, epoch: u64, version: u64)
     }
 }
 
+fn create_vm() -> Vm {
+    Vm {
+        id: parse_id("vm"),
+        tenant: parse_id("t"),
+        host: parse_id("a"),
+        policies: vec![parse_id("p")],
+        addresses: Vec::new(),
+    }
+}
+
 /// Judges a history of one VM whose one policy starts with a rule that allows all ingress.
 fn verify(writes: Vec<WriteRecord>, probes: &[ProbeRecord]) -> Findings {
     let rules = RuleSet::from_rules(vec![Rule::new(parse_id("allow"), 1, Direction::Ingress, Action::Allow)]).unwrap();
-    let workload = Workload {
-        policies: vec![Policy { id: parse_id("p"), rules }],
-        vms: vec![Vm { id: parse_id("vm"), tenant: parse_id("t"), host: parse_id("a"), policies: vec![parse_id("p")] }],
-        ..Workload::default()
-    };
+    let workload =
+        Workload { policies: vec![Policy { id: parse_id("p"), rules }], vms: vec![create_vm()], ..Workload::default() };
     verify_history(&workload, &History { writes, probes: probes.to_vec(), ..History::default() })
 }
 
@@ -214,4 +221,64 @@ fn a_write_with_an_unknown_outcome_excuses_only_revisions_that_it_can_precede() 
     assert_eq!(count_lost_changes(30, None, &[create_probe("a", 20, FORWARDED, 1, 9)]), 0);
     assert_eq!(count_lost_changes(30, Some(20), &[]), 1);
     assert_eq!(count_lost_changes(30, None, &[create_probe("a", 20, FORWARDED, 1, 10)]), 1);
+}
+
+/// Judges one probe after `requests`, which have the revisions from 10 on. The VM's policy allows `reference`, and the fleet
+/// policy denies the set "blocked".
+fn judge_reference(reference: &Reference, requests: Vec<Request>, verdict: u8, version: u64) -> Vec<ViolationKind> {
+    let create_policy = |id, action, reference| {
+        let rule =
+            Rule { source_reference: Some(reference), ..Rule::new(parse_id("r"), 1, Direction::Ingress, action) };
+        Policy { id: parse_id(id), rules: RuleSet::from_rules(vec![rule]).unwrap() }
+    };
+    let workload = Workload {
+        policies: vec![
+            create_policy("p", Action::Allow, reference.clone()),
+            create_policy("fleet", Action::Deny, Reference::Set(parse_id("blocked"))),
+        ],
+        fleet_policies: vec![parse_id("fleet")],
+        vms: vec![create_vm()],
+        ..Workload::default()
+    };
+    let writes = requests
+        .into_iter()
+        .zip(10..)
+        .map(|(request, revision)| create_write(request, Some(revision), revision, Some(20)));
+    let history = History {
+        writes: writes.collect(),
+        probes: vec![create_probe("a", 25, verdict, 1, version)],
+        ..History::default()
+    };
+    verify_history(&workload, &history).violation_counts.into_keys().collect()
+}
+
+#[test]
+fn verdicts_and_versions_follow_sets_and_fleet_policies() {
+    let patch = AddressSetPatch { add: vec![Packet::create_default().header.source.into()], remove: Vec::new() };
+    let judge = |sets: &[&str], verdict, version| {
+        let requests = sets.iter().map(|set| Request::PatchAddressSet(parse_id(set), patch.clone()));
+        judge_reference(&Reference::Set(parse_id("s")), requests.collect(), verdict, version)
+    };
+    assert_eq!(judge(&["s"], FORWARDED, 10), []);
+    assert_eq!(judge(&["s"], DROPPED, 10), [WrongVerdict]);
+    assert_eq!(judge(&["s"], DROPPED, 5), [StaleVersion]);
+    assert_eq!(judge(&["s", "blocked"], DROPPED, 11), []);
+    assert_eq!(judge(&["s", "blocked"], FORWARDED, 11), [WrongVerdict]);
+    assert_eq!(judge(&["s", "blocked"], FORWARDED, 10), [StaleVersion]);
+}
+
+#[test]
+fn verdicts_and_versions_follow_the_groups_of_the_own_tenant() {
+    let addresses = [Packet::create_default().header.source.into()];
+    let put =
+        |vm, tenant| Request::PutVm(parse_id(vm), create_vm_spec(&parse_id(tenant), &[parse_id("g")], &addresses));
+    let delete = |vm| Request::DeleteVm(parse_id(vm));
+    let judge =
+        |requests, verdict, version| judge_reference(&Reference::Group(parse_id("g")), requests, verdict, version);
+    assert_eq!(judge(vec![put("a", "t")], FORWARDED, 10), []);
+    assert_eq!(judge(vec![put("a", "t")], DROPPED, 5), [StaleVersion]);
+    assert_eq!(judge(vec![put("a", "other")], DROPPED, 5), []);
+    assert_eq!(judge(vec![put("a", "t"), delete("a")], FORWARDED, 10), [StaleVersion]);
+    assert_eq!(judge(vec![put("a", "t"), delete("a")], FORWARDED, 11), [WrongVerdict]);
+    assert_eq!(judge(vec![put("a", "t"), put("b", "t"), delete("a")], FORWARDED, 10), []);
 }

@@ -1,13 +1,15 @@
 //! The `production` scenario.
 //!
 //! `schedule` decides when each action happens. `state` then turns the actions into events in order of time, so that every
-//! event is valid for the rules and VMs that the earlier ones leave.
+//! event is valid for the rules and VMs that the earlier ones leave. `sets` adds to the result.
 
 mod schedule;
+mod sets;
 mod state;
 
 use anyhow::Result;
 
+pub use self::sets::{FLEET_POLICY, SetPlan, add_sets};
 use super::event_generator::EventGenerator;
 use super::fleet_generator::PRODUCTION_FLEET;
 use super::{ScenarioConfig, event_generator};

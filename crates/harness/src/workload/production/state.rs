@@ -147,7 +147,13 @@ impl FleetState<'_, '_> {
         let vm = format_id(format_args!("vm-created-{}", events.len()));
         self.created_vms.push((time_ms, vm.clone()));
         let host = fleet.hosts.choose(random).expect("the fleet has hosts").id.clone();
-        EventKind::CreateVm { vm, tenant: template.tenant.clone(), host, policies: template.policies.clone() }
+        EventKind::CreateVm {
+            vm,
+            tenant: template.tenant.clone(),
+            host,
+            policies: template.policies.clone(),
+            addresses: Vec::new(),
+        }
     }
 
     /// Most VMs are short-lived, so three in four deletions are of a created VM.

@@ -49,7 +49,7 @@ fn replay_changes(workload: &Workload) -> Vec<(&Event, usize, usize)> {
 
 #[test]
 fn the_default_schedule_has_every_kind_of_event_and_100_wide_changes() {
-    let workload = generate_workload(|_| ());
+    let workload = generate_workload(|config| config.is_without_sets = true);
     assert_eq!((workload.vms.len(), workload.count_rules(), count_wide_changes(&workload)), (6000, 400 * 800, 100));
     let labels: BTreeSet<_> = workload.events.iter().map(|event| event.label.as_str()).collect();
     let expected = "abort attachment burst_edit burst_replace create_policy create_vm cutover_race delete_vm edit_1 \
@@ -67,6 +67,32 @@ fn the_default_schedule_has_every_kind_of_event_and_100_wide_changes() {
     let widths = changes.iter().filter_map(|(event, ..)| vm_counts.get(event.kind.get_policy()?));
     let width_exponents: BTreeSet<_> = widths.map(|width| width.ilog2()).collect();
     assert_eq!(width_exponents, (0..=(6000 / 12_usize).ilog2()).collect());
+}
+
+#[test]
+fn sets_add_to_the_schedule_and_survive_its_replacements() {
+    let generate = |is_without_sets| {
+        generate_workload(|config| *config = ScenarioConfig { is_without_sets, ..ScenarioConfig::new(50, 20) })
+    };
+    let (workload, plain) = (generate(false), generate(true));
+    let (added, kept): (Vec<_>, Vec<_>) = workload.events.iter().partition(|event| event.id.starts_with('s'));
+    let summarize =
+        |event: &Event| (event.id.clone(), event.time_ms, event.kind.get_policy().or(event.kind.get_vm()).cloned());
+    assert!(kept.into_iter().map(summarize).eq(plain.events.iter().map(summarize)));
+    let labels: BTreeSet<_> = added.iter().map(|event| event.label.as_str()).collect();
+    assert_eq!(
+        labels,
+        "fleet_edit fleet_set_edit membership one_rule set_edit wide_membership wide_one_rule".split(' ').collect()
+    );
+    replay_changes(&workload);
+    let reference_counts: HashMap<_, _> =
+        workload.policies.iter().map(|policy| (&policy.id, policy.rules.get_references().len())).collect();
+    for event in &workload.events {
+        if let EventKind::ReplacePolicy { policy, rules } = &event.kind {
+            let reference_count = rules.iter().flat_map(|rule| rule.iter_references()).count();
+            assert_eq!(reference_count, reference_counts.get(policy).copied().unwrap_or(0), "{policy}");
+        }
+    }
 }
 
 #[test]
@@ -104,7 +130,12 @@ fn a_schedule_depends_only_on_its_options_and_reads_back_equal() {
     };
     let (workload, other) = (generate_with_seed(None), generate_with_seed(Some(2)));
     assert!(workload == generate_with_seed(None));
-    assert!(workload.policies == other.policies && workload.vms == other.vms && workload.events != other.events);
+    assert!(
+        workload.policies == other.policies
+            && workload.vms == other.vms
+            && workload.address_sets == other.address_sets
+            && workload.events != other.events
+    );
     let directory = tempfile::tempdir().unwrap();
     workload.write_directory(directory.path()).unwrap();
     assert!(Workload::read_directory(directory.path()).unwrap() == workload);
