@@ -131,7 +131,7 @@ impl AgentNode {
             handoff_address,
         };
         let datapath = Datapath::start(&config.datapath).context("cannot start the datapath")?;
-        let node = Self::assemble(config, endpoint, agent, datapath, resources)?;
+        let node = Self::assemble_agent(config, endpoint, agent, datapath, resources)?;
         node.core.lock().saved_tables = SavedTables::take(&node.data_directory, node.resources.lock.get_boot_id());
         node.core.lock().own_table_files(&node.datapath);
         node.update(|_, _| ());
@@ -142,7 +142,7 @@ impl AgentNode {
         Ok(node)
     }
 
-    fn assemble(
+    fn assemble_agent(
         config: &AgentNodeConfig,
         endpoint: Endpoint,
         agent: Agent<Index>,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use epochwall_policy::Id;
-use epochwall_protocol::agent::Admission;
+use epochwall_protocol::agent::TransferAdmission;
 use epochwall_protocol::{LinkId, Time};
 use epochwall_transport::{Link, Listener, Receiver, Sender, services};
 use tokio::time::timeout;
@@ -56,7 +56,7 @@ impl AgentNode {
         let mut sent_version = None;
         loop {
             let wait_for_change = self.wait_until(|agent, now| {
-                let is_admitted = agent.admit_sender(source, *history, vm, *epoch, now) == Admission::Accepted;
+                let is_admitted = agent.admit_sender(source, *history, vm, *epoch, now) == TransferAdmission::Accepted;
                 Some(agent.get_staged_version(vm, *epoch).filter(|_| is_admitted))
                     .filter(|version| *version != sent_version)
             });
@@ -89,10 +89,14 @@ impl AgentNode {
                 message => message,
             };
             let wait_for_view = self.wait_until(|agent, now| {
-                Some(agent.admit_sender(source, *history, vm, *epoch, now)).filter(|result| *result != Admission::Early)
+                Some(agent.admit_sender(source, *history, vm, *epoch, now))
+                    .filter(|result| *result != TransferAdmission::Early)
             });
             let admission = timeout(ADMISSION_TIMEOUT, wait_for_view).await?;
-            ensure!(admission == Admission::Accepted, "the source holds no grant before epoch {epoch} of VM {vm}");
+            ensure!(
+                admission == TransferAdmission::Accepted,
+                "the source holds no grant before epoch {epoch} of VM {vm}"
+            );
             match message {
                 SourceMessage::Chunk(chunk) => is_copy_whole &= self.merge_chunk(vm, &chunk),
                 SourceMessage::CopyComplete if is_copy_whole => sender.send(&TargetMessage::Merged),
@@ -104,7 +108,10 @@ impl AgentNode {
                         self.merge_chunk(vm, &chunk);
                     }
                     let admission = self.update(|agent, now| agent.handle_handoff(link, source, &handoff, now));
-                    ensure!(admission == Admission::Accepted, "epoch {epoch} of VM {vm} is revoked or released");
+                    ensure!(
+                        admission == TransferAdmission::Accepted,
+                        "epoch {epoch} of VM {vm} is revoked or released"
+                    );
                     has_handoff = true;
                 }
                 SourceMessage::Traffic(_) => bail!("the traffic of VM {vm} precedes its handoff"),

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::Api;
 use crate::access::Caller;
 use crate::error::{ApiError, Result};
-use crate::limits::Admission;
+use crate::limits::TenantPermit;
 use crate::parameters::CommonParameters;
 
 /// A larger body is parsed and hashed on a job thread.
@@ -31,7 +31,7 @@ pub struct Call {
     pub api: Arc<Api>,
     pub caller: Caller,
     /// `None` for the roles that have no limits.
-    pub admission: Option<Admission>,
+    pub admission: Option<TenantPermit>,
     pub parameters: CommonParameters,
     pub deadline: Instant,
     pub method: Method,

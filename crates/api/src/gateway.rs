@@ -20,7 +20,7 @@ use crate::access::{Caller, read_token_digest};
 use crate::call::Call;
 use crate::dispatch::{self, dispatch_call};
 use crate::error::{ApiError, Result};
-use crate::limits::Admission;
+use crate::limits::TenantPermit;
 use crate::openapi::Operation;
 use crate::parameters::CommonParameters;
 use crate::responses::charge_response;
@@ -104,7 +104,7 @@ fn describe_body_timeout() -> ApiError {
 }
 
 /// Reserves a declared length before reading any of it, and a chunked body as it arrives.
-async fn read_body(body: &mut Body, mut admission: Option<&mut Admission>) -> Result<Bytes> {
+async fn read_body(body: &mut Body, mut admission: Option<&mut TenantPermit>) -> Result<Bytes> {
     let mut reserve_bytes = |size_bytes: usize| {
         if size_bytes > MAX_BODY_BYTES {
             let detail = format!("the request body exceeds the limit of {MAX_BODY_BYTES} bytes");

@@ -8,7 +8,7 @@ use epochwall_protocol::HostIndex;
 use epochwall_protocol::state::{State, Vm};
 
 use crate::error::Result;
-use crate::limits::Admission;
+use crate::limits::TenantPermit;
 use crate::rate_limiter::RateLimiter;
 
 /// A tenant may spend this much of its `indexed_rules_per_second` at once: by default, its whole quota of rules.
@@ -81,7 +81,7 @@ impl IndexBudget {
     }
 }
 
-impl Admission {
+impl TenantPermit {
     pub fn charge_index_work(&self, work: &IndexWork) -> Result<()> {
         let rate = self.quota.indexed_rules_per_second;
         let result = self.tenant.index_budget.lock().acquire(work, rate, Instant::now());

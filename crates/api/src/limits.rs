@@ -54,14 +54,14 @@ pub struct TenantLimits {
 }
 
 /// Held by a tenant's request until its response is sent.
-pub struct Admission {
+pub struct TenantPermit {
     pub tenant: Arc<TenantLimits>,
     pub quota: Quota,
     request_bytes: OwnedSemaphorePermit,
     response_bytes: Mutex<Vec<OwnedSemaphorePermit>>,
 }
 
-impl Admission {
+impl TenantPermit {
     /// Grows the request's reservation to `body_bytes`, which is at most [`MAX_BODY_BYTES`].
     pub fn reserve_body(&mut self, body_bytes: usize) -> Result<()> {
         let extra_bytes = body_bytes.saturating_sub(self.request_bytes.num_permits());
@@ -143,7 +143,7 @@ impl TenantLimits {
 }
 
 impl Limits {
-    pub fn admit(&self, tenant: &Id, quota: Quota, is_write: bool) -> Result<Admission> {
+    pub fn admit(&self, tenant: &Id, quota: Quota, is_write: bool) -> Result<TenantPermit> {
         let now = Instant::now();
         let create_limits = || Arc::new(TenantLimits::new(tenant.clone(), now));
         let tenant = self.0.lock().entry(tenant.clone()).or_insert_with(create_limits).clone();
@@ -155,7 +155,7 @@ impl Limits {
         let result = limiter.lock().acquire(Duration::from_secs(1) / rate.max(1), BURST, now);
         result.map_err(|delay| tenant.describe_limit(delay, rate, unit))?;
         let request_bytes = tenant.reserve_request_bytes(MIN_REQUEST_BYTES)?;
-        Ok(Admission { tenant, quota, request_bytes, response_bytes: Mutex::default() })
+        Ok(TenantPermit { tenant, quota, request_bytes, response_bytes: Mutex::default() })
     }
 }
 

@@ -103,7 +103,7 @@ impl Attempt<'_> {
 
     pub fn finish(&self, result: LogResult) -> Result<Outcome> {
         let outcome = result?;
-        // A no-op can depend on a revision before a restore, which `/v1/changes` no longer vouches for.
+        // A no-op can depend on a revision before a restore, which `/v1/changes` no longer reports as enforced.
         let first_revision = self.call.api.store.read_state(|state| get_first_revision(state)).unwrap_or_default();
         Ok(Outcome { revision: outcome.revision.max(first_revision), ..outcome })
     }

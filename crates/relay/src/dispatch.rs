@@ -24,7 +24,7 @@ enum AgentMessage {
     Body(Bytes),
 }
 
-pub(crate) struct Core {
+pub(crate) struct RelayCore {
     pub relay: Relay,
     pub timer_deadline: Option<Time>,
     senders: HashMap<LinkId, Sender>,
@@ -38,7 +38,7 @@ pub(crate) struct Core {
     idle_workers: IdleWorkers,
 }
 
-impl Core {
+impl RelayCore {
     pub fn new(relay: Relay, worker_count: usize) -> Self {
         Self {
             relay,
@@ -113,7 +113,7 @@ impl RelayNode {
         (result, waiting_count > 0)
     }
 
-    fn start_action(&self, core: &mut Core, action: RelayAction) {
+    fn start_action(&self, core: &mut RelayCore, action: RelayAction) {
         match action {
             RelayAction::SendToAgent(link, message) => core.queue_agent_message(link, AgentMessage::Control(message)),
             RelayAction::SendBodyToAgent(link, encoded) => {

@@ -22,7 +22,7 @@ use self::workers::{WORKERS_PER_READER, Worker};
 pub struct RelayNode {
     endpoint: Endpoint,
     runtime: Handle,
-    core: Mutex<dispatch::Core>,
+    core: Mutex<dispatch::RelayCore>,
     timer: Timer,
     workers: Vec<Worker>,
     store_addresses: Mutex<HashSet<String>>,
@@ -38,7 +38,7 @@ impl RelayNode {
         let readers =
             workers.iter().take(worker_count.div_ceil(WORKERS_PER_READER)).map(|worker| worker.runtime.clone());
         endpoint.set_service_runtimes(services::AGENT, readers.collect());
-        let core = Mutex::new(dispatch::Core::new(Relay::new(config), worker_count));
+        let core = Mutex::new(dispatch::RelayCore::new(Relay::new(config), worker_count));
         let timer = Timer::new()?;
         let node = Arc::new(Self { endpoint, runtime, core, timer, workers, store_addresses: Mutex::default() });
         for (index, runtime) in worker_runtimes.into_iter().enumerate() {

@@ -53,7 +53,7 @@ struct Shared {
     relay: Arc<RelayNode>,
     witness: WitnessNode,
     registry: Mutex<Registry>,
-    admission: requests::Admission,
+    write_limits: requests::WriteLimits,
     renewals: renewals::Renewals,
 }
 
@@ -89,7 +89,7 @@ impl Store {
             relay,
             witness,
             registry: Mutex::new(registry),
-            admission: requests::Admission::default(),
+            write_limits: requests::WriteLimits::default(),
             renewals: renewals::Renewals::new(endpoint.clone()),
         }));
         tokio::spawn(store.clone().follow_raft_status());

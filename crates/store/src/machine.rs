@@ -25,7 +25,7 @@ use tokio::sync::{Semaphore, oneshot};
 const BODY_THREAD_LIMIT: usize = 4;
 
 pub struct Machine {
-    pub(crate) core: Mutex<Core>,
+    pub(crate) core: Mutex<StoreCore>,
     consensus: OnceLock<Consensus<Self>>,
     /// Set at the first entry that this release cannot decode. Skipping it would make the replicas diverge.
     pub(crate) has_undecodable_entry: AtomicBool,
@@ -34,7 +34,7 @@ pub struct Machine {
     runtime: Handle,
 }
 
-pub(crate) struct Core {
+pub(crate) struct StoreCore {
     pub node: StoreNode,
     /// The links from relays and witnesses.
     pub senders: HashMap<LinkId, Sender>,
@@ -52,7 +52,7 @@ enum PeerMessage {
     Witness(StoreToWitness),
 }
 
-impl Core {
+impl StoreCore {
     pub fn allocate_id(&mut self) -> u64 {
         self.next_id += 1;
         self.next_id
@@ -67,7 +67,7 @@ impl Core {
 
 impl Machine {
     pub(crate) fn new(config: LeaderConfig) -> io::Result<Self> {
-        let core = Core {
+        let core = StoreCore {
             node: StoreNode::new(config, EFFECT_LOG_LIMIT_BYTES),
             senders: HashMap::new(),
             watchers: HashMap::new(),
@@ -90,7 +90,7 @@ impl Machine {
     }
 
     /// Passes an event to the state machine, and carries out what it decides.
-    pub(crate) fn update<T>(&self, handle_event: impl FnOnce(&mut Core, Time) -> T) -> T {
+    pub(crate) fn update<T>(&self, handle_event: impl FnOnce(&mut StoreCore, Time) -> T) -> T {
         let mut core = self.core.lock();
         let now = read_authority_clock();
         let result = handle_event(&mut core, now);
@@ -114,7 +114,7 @@ impl Machine {
         }
     }
 
-    fn start_action(&self, core: &mut Core, action: StoreAction) {
+    fn start_action(&self, core: &mut StoreCore, action: StoreAction) {
         match action {
             StoreAction::SendToRelay(link, message) => core.queue_message(link, PeerMessage::Relay(message)),
             StoreAction::SendToWitness(link, message) => core.queue_message(link, PeerMessage::Witness(message)),

@@ -29,13 +29,13 @@ pub enum StoreError {
     Refused(#[from] Refusal),
 }
 
-pub(crate) struct Admission {
+pub(crate) struct WriteLimits {
     writes: Semaphore,
     large_writes: Semaphore,
     pub(crate) uploads: crate::uploads::Uploads,
 }
 
-impl Default for Admission {
+impl Default for WriteLimits {
     fn default() -> Self {
         Self {
             writes: Semaphore::new(UNCOMMITTED_WRITE_LIMIT),
@@ -68,7 +68,7 @@ impl Store {
         if is_tenant && self.read_leader(|leader, _, _| leader.is_overloaded()).unwrap_or(false) {
             return Err(StoreError::Overloaded);
         }
-        let admission = &self.0.admission;
+        let admission = &self.0.write_limits;
         let _permit = admission.writes.try_acquire().map_err(|_| StoreError::Overloaded)?;
         let is_chunk = matches!(request.command, Command::ExtendUpload { .. });
         let data = request.encode();

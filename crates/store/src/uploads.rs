@@ -33,7 +33,7 @@ impl Default for Uploads {
 impl Store {
     /// A small write holds this lock shared, and an upload exclusively, so that small writes cannot keep moving its base.
     pub fn get_write_lock(&self, id: &DependencyId) -> Arc<RwLock<()>> {
-        self.0.admission.uploads.write_locks.get(id)
+        self.0.write_limits.uploads.write_locks.get(id)
     }
 
     /// Like [`Self::submit`] for the write that `plan` describes. `build_request` adds the author and the conditions to a
@@ -84,7 +84,7 @@ impl Store {
         chunks: Vec<UploadChunk>,
         tenant: Option<Id>,
     ) -> Result<UploadGuard, StoreError> {
-        let uploads = &self.0.admission.uploads;
+        let uploads = &self.0.write_limits.uploads;
         // Tasks complete their proposals even if this future is dropped, so no upload is left without a guard, and no
         // uncommitted chunk without a permit.
         let store = self.clone();

@@ -76,7 +76,7 @@ impl AgentNode {
             handoff_address,
         };
         let datapath = Datapath::start_suspended(&config.datapath).context("cannot start the datapath")?;
-        let node = Self::assemble(config, endpoint.clone(), agent, datapath, resources)?;
+        let node = Self::assemble_agent(config, endpoint.clone(), agent, datapath, resources)?;
         node.import_tables(tables)?;
         {
             let mut core = node.core.lock();

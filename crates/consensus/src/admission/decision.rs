@@ -38,7 +38,7 @@ pub enum Decision {
     },
     /// Every voter has reported: resume a voter's id.
     Recover(Recovery),
-    Wait(Obstacle),
+    Wait(WaitReason),
     /// A majority once held `lost`, and no voter holds it now.
     RefuseLoss {
         lost: LogId,
@@ -56,7 +56,7 @@ pub struct Recovery {
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub enum Obstacle {
+pub enum WaitReason {
     #[error("no reachable store holds a cluster's data; start the others, or run `epochwall store init` once")]
     NoCluster,
     #[error("the reachable stores belong to different clusters: {0:?}")]
@@ -72,12 +72,12 @@ pub enum Obstacle {
 }
 
 /// The cluster that a node with an empty disk belongs to.
-pub fn find_cluster_id(reports: &[Report]) -> Result<u64, Obstacle> {
+pub fn find_cluster_id(reports: &[Report]) -> Result<u64, WaitReason> {
     let cluster_ids: BTreeSet<_> = reports.iter().filter_map(|report| report.cluster_id).collect();
     match (cluster_ids.first(), cluster_ids.len()) {
-        (None, _) => Err(Obstacle::NoCluster),
+        (None, _) => Err(WaitReason::NoCluster),
         (Some(cluster_id), 1) => Ok(*cluster_id),
-        _ => Err(Obstacle::SeveralClusters(cluster_ids)),
+        _ => Err(WaitReason::SeveralClusters(cluster_ids)),
     }
 }
 
@@ -110,18 +110,18 @@ pub fn decide_admission(
     if !missing.is_empty()
         && let Some((report, _)) = newest
     {
-        return Decision::Wait(Obstacle::MissingVoters { missing, most_advanced: report.peer.name.clone() });
+        return Decision::Wait(WaitReason::MissingVoters { missing, most_advanced: report.peer.name.clone() });
     }
-    let Some((winner, membership)) = winner else { return Decision::Wait(Obstacle::NoCluster) };
+    let Some((winner, membership)) = winner else { return Decision::Wait(WaitReason::NoCluster) };
     // No other voter can tell a single voter that its disk predates the cluster's growth.
     if voter_names.len() == 1 && !silent_addresses.is_empty() {
-        return Decision::Wait(Obstacle::MissingPeers(silent_addresses.to_vec()));
+        return Decision::Wait(WaitReason::MissingPeers(silent_addresses.to_vec()));
     }
-    let Some(raft_id) = find_voter_id(membership, own_name) else { return Decision::Wait(Obstacle::NotVoter) };
+    let Some(raft_id) = find_voter_id(membership, own_name) else { return Decision::Wait(WaitReason::NotVoter) };
 
     // The reports are taken at different times. Two equal rounds show that they all held at one instant.
     if reports != previous_reports {
-        return Decision::Wait(Obstacle::ChangingReports);
+        return Decision::Wait(WaitReason::ChangingReports);
     }
 
     let get_loss = |raft_id: RaftId| {

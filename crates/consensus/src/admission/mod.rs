@@ -7,7 +7,7 @@
 //!    (see [`TERMS_PER_ERA`](crate::TERMS_PER_ERA)).
 
 mod decision;
-mod survey;
+mod peer_query;
 #[cfg(test)]
 mod tests;
 
@@ -20,8 +20,8 @@ use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::decision::Report;
-use self::decision::{Decision, Obstacle, Recovery, decide_admission, find_cluster_id};
-use self::survey::{Answers, Survey};
+use self::decision::{Decision, Recovery, WaitReason, decide_admission, find_cluster_id};
+use self::peer_query::{Answers, PeerQuery};
 use crate::network::{ClientFactory, Request};
 use crate::node::{Instance, Node};
 use crate::types::{LogId, Membership, Peer, Raft, RaftId, find_voter_id, generate_raft_id, is_voter};
@@ -39,20 +39,20 @@ pub(crate) async fn run_admission(node: Arc<Node>) -> anyhow::Result<()> {
         tracing::info!(raft_id, "the high-water mark proves that the disk is current");
         start_instance(&node, cluster_id, raft_id, None).await?;
     }
-    let mut admission = Admission { node, survey: Survey::default(), previous_reports: Vec::new() };
+    let mut admission = AdmissionTask { node, peer_query: PeerQuery::default(), previous_reports: Vec::new() };
     let mut next_warning = Instant::now() + FIRST_WARNING_DELAY;
     loop {
         admission.finish_recovery().await?;
-        if admission.is_settled() {
-            admission.survey = Survey::default();
+        if admission.is_established_voter() {
+            admission.peer_query = PeerQuery::default();
             admission.previous_reports.clear();
             next_warning = Instant::now() + FIRST_WARNING_DELAY;
-        } else if let Some(obstacle) = admission.run_round().await? {
+        } else if let Some(reason) = admission.run_round().await? {
             if Instant::now() >= next_warning {
-                tracing::warn!("{obstacle}");
+                tracing::warn!("{reason}");
                 next_warning = Instant::now() + WARNING_INTERVAL;
             }
-            if obstacle == Obstacle::NotVoter {
+            if reason == WaitReason::NotVoter {
                 sleep(IDLE_POLL_DELAY).await;
             }
         }
@@ -60,15 +60,15 @@ pub(crate) async fn run_admission(node: Arc<Node>) -> anyhow::Result<()> {
     }
 }
 
-struct Admission {
+struct AdmissionTask {
     node: Arc<Node>,
-    survey: Survey,
+    peer_query: PeerQuery,
     previous_reports: Vec<Report>,
 }
 
-impl Admission {
+impl AdmissionTask {
     /// Whether the node is a voter with a leader, listed under one id and its current addresses.
-    fn is_settled(&self) -> bool {
+    fn is_established_voter(&self) -> bool {
         let has_leader = matches!(&*self.node.status.borrow(), status if status.is_admitted && status.leader.is_some());
         let is_listed = |instance: Arc<Instance>| {
             let (membership, own_peer) = (instance.get_membership(), &self.node.own_peer);
@@ -87,12 +87,12 @@ impl Admission {
         Ok(())
     }
 
-    async fn run_round(&mut self) -> anyhow::Result<Option<Obstacle>> {
+    async fn run_round(&mut self) -> anyhow::Result<Option<WaitReason>> {
         let node = Arc::clone(&self.node);
-        let Answers { reports, silent_addresses } = self.survey.collect_reports(&node).await;
+        let Answers { reports, silent_addresses } = self.peer_query.collect_reports(&node).await;
         let cluster_id = match find_cluster_id(&reports) {
             Ok(cluster_id) => cluster_id,
-            Err(obstacle) => return Ok(Some(obstacle)),
+            Err(reason) => return Ok(Some(reason)),
         };
         let decision = decide_admission(&node.own_peer.name, &reports, &self.previous_reports, &silent_addresses);
 
@@ -100,9 +100,9 @@ impl Admission {
         match decision {
             Decision::Join { leader, membership } => {
                 self.join_leader(cluster_id, &leader, &membership).await?;
-                return Ok(find_voter_id(&membership, &node.own_peer.name).is_none().then_some(Obstacle::NotVoter));
+                return Ok(find_voter_id(&membership, &node.own_peer.name).is_none().then_some(WaitReason::NotVoter));
             }
-            Decision::Wait(obstacle) => return Ok(Some(obstacle)),
+            Decision::Wait(reason) => return Ok(Some(reason)),
             Decision::Recover(recovery) => self.recover(cluster_id, recovery).await?,
             Decision::RefuseLoss { lost, most_advanced } => bail!(
                 "a majority of the voters has lost the log through index {}; restore their disks, or accept the loss \
@@ -131,7 +131,7 @@ impl Admission {
         let outcome = if leader.name == node.own_peer.name {
             node.handle_join(raft_id, node.own_peer.clone()).await.map_err(Into::into)
         } else {
-            self.survey.call_leader(node, leader, &request).await
+            self.peer_query.call_leader(node, leader, &request).await
         };
         if let Err(error) = outcome {
             tracing::debug!(leader = %leader.name, "the join request failed and will be repeated: {error:#}");

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::decision::{Decision, Obstacle, Recovery, Report, decide_admission, find_cluster_id};
+use super::decision::{Decision, Recovery, Report, WaitReason, decide_admission, find_cluster_id};
 use crate::TERMS_PER_ERA;
 use crate::types::{Membership, NO_CANDIDATE, Peer, RaftId, Vote, create_log_id};
 
@@ -43,8 +43,8 @@ fn voters_are_counted_by_name_in_the_most_advanced_log() {
         create_report(2, (2, 50), &[&[1, 2, 3, 4], &[11, 2, 3, 4]]),
         create_report(3, (1, 10), &[&[1, 2, 3]]),
     ];
-    let obstacle = Obstacle::MissingVoters { missing: vec!["store-4".to_owned()], most_advanced: create_peer(2).name };
-    assert_eq!(decide(1, &reports), Decision::Wait(obstacle));
+    let reason = WaitReason::MissingVoters { missing: vec!["store-4".to_owned()], most_advanced: create_peer(2).name };
+    assert_eq!(decide(1, &reports), Decision::Wait(reason));
     reports.push(Report { vote: None, last_log_id: None, membership: None, ..create_report(4, (0, 0), &[&[4]]) });
     assert_eq!(decide(1, &reports), create_recovery(11, 3, (2, 50)));
     assert_eq!(decide(4, &reports), create_recovery(4, 3, (2, 50)));
@@ -84,7 +84,7 @@ fn recovery_starts_a_new_era_unless_a_majority_is_proven() {
 fn a_learners_log_is_not_the_required_one() {
     let reports = [create_report(1, (1, 10), &[&[1]]), create_report(2, (1, 20), &[&[1]])];
     assert_eq!(decide(1, &reports), create_recovery(1, 2, (1, 10)));
-    assert_eq!(decide(2, &reports), Decision::Wait(Obstacle::NotVoter));
+    assert_eq!(decide(2, &reports), Decision::Wait(WaitReason::NotVoter));
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn a_loss_is_refused_only_if_a_majority_held_what_no_voter_holds() {
 fn an_empty_node_joins_no_cluster_if_it_reaches_two() {
     let reports = [Some(1), None, Some(2)].map(|cluster_id| Report { cluster_id, ..create_report(1, (1, 1), &[&[1]]) });
     assert_eq!(find_cluster_id(&reports[..2]), Ok(1));
-    assert_eq!(find_cluster_id(&reports), Err(Obstacle::SeveralClusters([1, 2].into())));
+    assert_eq!(find_cluster_id(&reports), Err(WaitReason::SeveralClusters([1, 2].into())));
 }
 
 #[test]
@@ -113,5 +113,5 @@ fn recovery_needs_two_equal_rounds() {
     let mut previous_reports = reports.clone();
     previous_reports[2].process_nonce += 1;
     let decision = decide_admission(&reports[0].peer.name, &reports, &previous_reports, &[]);
-    assert_eq!(decision, Decision::Wait(Obstacle::ChangingReports));
+    assert_eq!(decision, Decision::Wait(WaitReason::ChangingReports));
 }

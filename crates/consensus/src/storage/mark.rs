@@ -18,7 +18,7 @@ const MARK_BYTES: usize = 128;
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct HighWaterMark {
     pub cluster_id: u64,
     pub raft_id: RaftId,
     pub vote: Option<Vote>,
@@ -56,14 +56,14 @@ impl MarkFile {
     }
 
     /// Returns `None` unless the file holds an intact mark of this boot.
-    pub fn read(&mut self) -> io::Result<Option<Mark>> {
+    pub fn read(&mut self) -> io::Result<Option<HighWaterMark>> {
         let mut bytes = Vec::new();
         self.file.read_to_end(&mut bytes).map_err(|error| add_path(error, &self.path))?;
         let intact = bytes.split_last_chunk().filter(|(body, checksum)| self.compute_checksum(body) == **checksum);
         Ok(intact.and_then(|(body, _)| postcard::from_bytes(body).ok()?))
     }
 
-    pub fn write(&self, mark: Option<Mark>) -> io::Result<()> {
+    pub fn write(&self, mark: Option<HighWaterMark>) -> io::Result<()> {
         let mut bytes = [0; MARK_BYTES];
         let (body, checksum) = bytes.split_at_mut(MARK_BYTES - 4);
         postcard::to_slice(&mark, body).map_err(io::Error::other)?;
@@ -87,7 +87,7 @@ mod tests {
     fn a_mark_of_another_boot_is_void() {
         let directory = tempfile::tempdir().unwrap();
         let open = || MarkFile::open(Some(directory.path()), directory.path(), &"store".parse().unwrap()).unwrap();
-        let mark = Some(Mark { cluster_id: 1, raft_id: 2, vote: None, last_log_id: None });
+        let mark = Some(HighWaterMark { cluster_id: 1, raft_id: 2, vote: None, last_log_id: None });
         open().write(mark).unwrap();
         assert_eq!(open().read().unwrap(), mark);
         assert_eq!(MarkFile { boot_id: b"another".to_vec(), ..open() }.read().unwrap(), None);

@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 
 use self::file::{open_locked, sync_directory};
 pub(crate) use self::log::{EntryReference, Log};
-use self::mark::{Mark, MarkFile};
+use self::mark::{HighWaterMark, MarkFile};
 pub use self::offline::{create_cluster, read_stopped_node};
 pub(crate) use self::record::Location;
 use self::replay::{Replay, replay_segments};
@@ -97,7 +97,7 @@ pub(crate) struct Storage {
     /// The id for which the mark proves that the disk has lost nothing.
     pub proven_raft_id: Option<RaftId>,
     /// The mark that the node found, if the disk is older.
-    newer_mark: Option<Mark>,
+    newer_mark: Option<HighWaterMark>,
     lost_log_id: Option<LogId>,
     writer: Mutex<WriterState>,
     lock: Mutex<Option<File>>,
@@ -128,7 +128,7 @@ impl Storage {
         let (log, queue) = Log::new(vote, snapshot_log_id, std::mem::take(&mut replay.entries), failure)?;
 
         let mark = mark_file.read()?;
-        let is_covered = |mark: &Mark| {
+        let is_covered = |mark: &HighWaterMark| {
             snapshot.as_ref().is_some_and(|snapshot| snapshot.cluster_id == mark.cluster_id)
                 && replay.vote >= mark.vote
                 && mark.last_log_id.is_none_or(|log_id| log.contains(log_id))

@@ -11,7 +11,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::file::sync_directory;
 use super::log::SharedLog;
-use super::mark::{Mark, MarkFile};
+use super::mark::{HighWaterMark, MarkFile};
 use super::record::{HEADER_BYTES, Header, Kind, Location};
 use super::replay::Replay;
 use super::segment::{Segment, SegmentAllocator};
@@ -57,7 +57,7 @@ pub struct Writer {
     last_log_id: Option<LogId>,
     mark_file: MarkFile,
     /// What `mark_file` holds, once this writer has set an owner.
-    mark: Option<Mark>,
+    mark: Option<HighWaterMark>,
 }
 
 impl Writer {
@@ -168,7 +168,7 @@ impl Writer {
             Operation::TruncateAfter(last_log_id) => {
                 // The mark is lowered first, or a crash in between would look like an old disk.
                 if let Some(mark) = self.mark.filter(|mark| mark.last_log_id.index() > last_log_id.index()) {
-                    self.write_mark(Some(Mark { last_log_id, ..mark }))?;
+                    self.write_mark(Some(HighWaterMark { last_log_id, ..mark }))?;
                 }
                 self.last_log_id = last_log_id;
                 self.write_position_record(Kind::Truncation, &[])?;
@@ -189,7 +189,12 @@ impl Writer {
             Operation::SetMarkOwner(owner) => {
                 self.sync_batch()?;
                 let (vote, last_log_id) = (self.vote, self.last_log_id);
-                self.write_mark(owner.map(|(cluster_id, raft_id)| Mark { cluster_id, raft_id, vote, last_log_id }))?;
+                self.write_mark(owner.map(|(cluster_id, raft_id)| HighWaterMark {
+                    cluster_id,
+                    raft_id,
+                    vote,
+                    last_log_id,
+                }))?;
             }
             Operation::Flush | Operation::Stop => {}
         }
@@ -276,11 +281,11 @@ impl Writer {
             self.shared.sync_seconds.observe(start.elapsed().as_secs_f64());
             self.unsynced_bytes = 0;
         }
-        let mark = self.mark.map(|mark| Mark { vote: self.vote, last_log_id: self.last_log_id, ..mark });
+        let mark = self.mark.map(|mark| HighWaterMark { vote: self.vote, last_log_id: self.last_log_id, ..mark });
         if mark == self.mark { Ok(()) } else { self.write_mark(mark) }
     }
 
-    fn write_mark(&mut self, mark: Option<Mark>) -> io::Result<()> {
+    fn write_mark(&mut self, mark: Option<HighWaterMark>) -> io::Result<()> {
         self.mark = mark;
         self.mark_file.write(mark)
     }

@@ -302,7 +302,7 @@ impl Cluster {
 
     /// Checks that the stores become admitted, agree, and have every acknowledged entry at its position.
     pub async fn check_histories(&mut self, indexes: &[usize]) {
-        let is_settled = |index: &usize| {
+        let is_established_voter = |index: &usize| {
             let node = &self.get_consensus(*index).node;
             let is_membership_final = node.get_instance().is_some_and(|instance| {
                 let stored = instance.get_membership();
@@ -311,7 +311,7 @@ impl Cluster {
             });
             self.get_status(*index).is_admitted && is_membership_final
         };
-        wait_until("the stores are admitted", || indexes.iter().all(is_settled)).await;
+        wait_until("the stores are admitted", || indexes.iter().all(is_established_voter)).await;
         self.write_entry(0).await;
         let length = self.acknowledged.last().unwrap().0 + 1;
         let mut histories = Vec::new();

@@ -28,9 +28,9 @@ struct TimedPort {
 impl Port for TimedPort {
     fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn {
         let start = pipeline.now;
-        let next_turn = self.port.run_turn(pipeline, buffers);
+        let next_poll = self.port.run_turn(pipeline, buffers);
         self.worker_time += read_clock() - start;
-        next_turn
+        next_poll
     }
 }
 

@@ -41,7 +41,10 @@ impl VmState {
             stale |= u64::from(!self.policies.is_current(entry)) << index;
         }
         if stale != 0 {
-            self.judge_entries(context, iter_bits(stale).map(|index| (&packets[index].flow.key, entry_indexes[index])));
+            self.reclassify_entries(
+                context,
+                iter_bits(stale).map(|index| (&packets[index].flow.key, entry_indexes[index])),
+            );
         }
         let mut stateless = 0u64;
         for index in iter_bits(!untracked & ((1u128 << packets.len()) - 1) as u64) {
@@ -64,7 +67,7 @@ impl VmState {
     }
 
     /// Searches the policies for the first packet of each connection.
-    fn judge_entries<'a>(&mut self, context: &Context<'_>, entries: impl Iterator<Item = (&'a FlowKey, u32)>) {
+    fn reclassify_entries<'a>(&mut self, context: &Context<'_>, entries: impl Iterator<Item = (&'a FlowKey, u32)>) {
         let (mut queries, mut entry_indexes) = (ArrayVec::<_, BATCH_SIZE>::new(), ArrayVec::<_, BATCH_SIZE>::new());
         for (key, entry_index) in entries {
             queries.push(Query::from_entry(key, self.connections.get(entry_index)));
@@ -149,7 +152,7 @@ impl VmState {
         let entry = self.connections.get(entry_index);
         if !self.policies.is_current(entry) {
             let key = entry.key;
-            self.judge_entries(context, std::iter::once((&key, entry_index)));
+            self.reclassify_entries(context, std::iter::once((&key, entry_index)));
         }
         self.connections.get(entry_index).has_action(Action::Allow)
     }

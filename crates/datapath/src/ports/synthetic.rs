@@ -152,7 +152,7 @@ pub(crate) struct SyntheticPort {
     frame_limit: usize,
     /// Zero submits frames as fast as the worker takes them.
     frame_interval: Duration,
-    next_turn: Duration,
+    next_poll: Duration,
     /// How often the whole trace has been submitted.
     pub pass_count: u64,
     /// The frames whose verdict differed from the trace's expectation.
@@ -168,7 +168,7 @@ impl SyntheticPort {
             submitted_count: 0,
             frame_limit: BATCH_SIZE,
             frame_interval,
-            next_turn: Duration::ZERO,
+            next_poll: Duration::ZERO,
             pass_count: 0,
             unexpected_count: 0,
         }
@@ -222,7 +222,7 @@ impl Port for SyntheticPort {
         }
         // A worker that was late catches up on at most this much.
         let earliest = pipeline.now.saturating_sub(Duration::from_millis(10));
-        self.next_turn = self.next_turn.max(earliest) + self.frame_interval * frames.len() as u32;
-        if self.next_turn <= pipeline.now { NextTurn::Immediately } else { NextTurn::At(self.next_turn) }
+        self.next_poll = self.next_poll.max(earliest) + self.frame_interval * frames.len() as u32;
+        if self.next_poll <= pipeline.now { NextTurn::Immediately } else { NextTurn::At(self.next_poll) }
     }
 }

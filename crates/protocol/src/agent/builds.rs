@@ -149,7 +149,7 @@ impl<I: RuleIndex> Agent<I> {
         if !self.cache.take_has_work() {
             return;
         }
-        let blocked_vms = self.vms.list_unsettled().filter(|(_, vm)| !vm.is_routine());
+        let blocked_vms = self.vms.list_unsettled().filter(|(_, vm)| !vm.is_active_and_open());
         let urgent_ids: BTreeSet<_> = blocked_vms.flat_map(|(_, vm)| &vm.dependencies.ids).collect();
         // The keys of the bodies arrive with the session's terms.
         if self.get_renewer().is_some() {

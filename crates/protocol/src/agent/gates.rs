@@ -31,7 +31,7 @@ impl<I: RuleIndex> Agent<I> {
         }
         let has_lease = self.has_lease(now);
         let mut closed_count = 0;
-        self.vms.settle(|id, vm| {
+        self.vms.visit_unsettled_vms(|id, vm| {
             let permitted_epoch = vm.grants.permitted_epoch;
             let mut rule_deadline = None;
             if let Some(enforced) = vm.versions.get_lag() {
@@ -64,7 +64,7 @@ impl<I: RuleIndex> Agent<I> {
             }
             let handoff_deadline = vm.grants.expire_handoff(now);
             self.vm_deadline = [self.vm_deadline, rule_deadline, handoff_deadline].into_iter().flatten().min();
-            is_forwarding && vm.is_routine() && vm.versions.get_lag().is_none() && handoff_deadline.is_none()
+            is_forwarding && vm.is_active_and_open() && vm.versions.get_lag().is_none() && handoff_deadline.is_none()
         });
         let open_count = self.vms.len() - closed_count;
         self.outage.count_gates(self.residents.values().filter(|resident| resident.is_running).count(), open_count);

@@ -21,7 +21,7 @@ pub const TABLE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Whether a peer may send the connection table or the handoff for an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Admission {
+pub enum TransferAdmission {
     Accepted,
     /// The view is older than the epoch. Ask again after the next update.
     Early,
@@ -196,7 +196,7 @@ impl<I: RuleIndex> Agent<I> {
     ///
     /// The log does not wait for a table that is slow to arrive. So a sender whose grant is removed after the cutover is
     /// still admitted, until its handoff ends the table or [`TABLE_DELIVERY_TIMEOUT`] has passed.
-    pub fn admit_sender(&self, sender: &Id, history: HistoryId, vm: &Id, epoch: Epoch, now: Time) -> Admission {
+    pub fn admit_sender(&self, sender: &Id, history: HistoryId, vm: &Id, epoch: Epoch, now: Time) -> TransferAdmission {
         let is_admitted = |vm: &HostedVm<I>| {
             let late_deadline = vm.grants.predecessors.get(sender).copied().flatten();
             vm.view.get_newest_own_grant().is_some_and(|own| own.epoch == epoch)
@@ -204,23 +204,23 @@ impl<I: RuleIndex> Agent<I> {
                     || late_deadline.is_some_and(|deadline| now < deadline))
         };
         match &self.session {
-            Some(session) if session.key.history != history => Admission::Refused,
+            Some(session) if session.key.history != history => TransferAdmission::Refused,
             Some(session) if session.received >= epoch => match self.vms.get(vm) {
-                Some(vm) if is_admitted(vm) => Admission::Accepted,
-                _ => Admission::Refused,
+                Some(vm) if is_admitted(vm) => TransferAdmission::Accepted,
+                _ => TransferAdmission::Refused,
             },
-            _ => Admission::Early,
+            _ => TransferAdmission::Early,
         }
     }
 
-    pub fn handle_handoff(&mut self, link: LinkId, sender: &Id, handoff: &Handoff, now: Time) -> Admission {
+    pub fn handle_handoff(&mut self, link: LinkId, sender: &Id, handoff: &Handoff, now: Time) -> TransferAdmission {
         let admission = self.admit_sender(sender, handoff.history, &handoff.vm, handoff.epoch, now);
-        let Some(vm) = self.vms.get_mut(&handoff.vm).filter(|_| admission == Admission::Accepted) else {
+        let Some(vm) = self.vms.get_mut(&handoff.vm).filter(|_| admission == TransferAdmission::Accepted) else {
             return admission;
         };
         let is_revoked = vm.view.find_own_grant(handoff.epoch).is_none_or(|grant| grant.state == Revoked);
         if is_revoked || handoff.epoch <= vm.grants.released_epoch {
-            return Admission::Refused;
+            return TransferAdmission::Refused;
         }
         if vm.grants.permitted_epoch.replace(handoff.epoch) != Some(handoff.epoch) {
             vm.grants.version_floor = vm.grants.version_floor.max(handoff.version);
@@ -228,7 +228,7 @@ impl<I: RuleIndex> Agent<I> {
         vm.grants.handoff_link = Some(link);
         vm.grants.predecessors.remove(sender);
         self.reconcile(now);
-        Admission::Accepted
+        TransferAdmission::Accepted
     }
 
     pub fn handle_peer_contacted(&mut self, vm: &Id, epoch: Epoch, now: Time) {

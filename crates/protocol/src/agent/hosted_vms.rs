@@ -154,7 +154,7 @@ impl<I> HostedVms<I> {
     }
 
     /// Visits each unsettled VM. `visit` returns whether it has settled.
-    pub fn settle(&mut self, mut visit: impl FnMut(&Id, &mut HostedVm<I>) -> bool) {
+    pub fn visit_unsettled_vms(&mut self, mut visit: impl FnMut(&Id, &mut HostedVm<I>) -> bool) {
         self.unsettled_ids.retain(|id| !visit(id, self.vms.get_mut(id).expect("an unsettled VM is hosted")));
     }
 }

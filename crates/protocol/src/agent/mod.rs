@@ -27,7 +27,7 @@ use epochwall_policy::{Id, Reference, RuleDelta, RuleSet, VmIdentity};
 
 pub use self::builds::BuildPriority;
 pub use self::cache::{EditJob, EditResult};
-pub use self::grants::{Admission, ReleaseError, TABLE_DELIVERY_TIMEOUT};
+pub use self::grants::{ReleaseError, TABLE_DELIVERY_TIMEOUT, TransferAdmission};
 pub use self::inventory::FinalView;
 pub use self::restart::SavedAgent;
 use crate::command::SessionSecret;
@@ -278,7 +278,7 @@ impl<I: RuleIndex> Agent<I> {
 
     fn supply_index(&mut self, id: &DependencyId, version: Revision, index: &cache::Index<I>) {
         self.vms.mark_users(id);
-        self.vms.settle(|_, vm| {
+        self.vms.visit_unsettled_vms(|_, vm| {
             vm.versions.supply_index(id, version, index);
             false
         });

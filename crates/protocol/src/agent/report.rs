@@ -70,11 +70,11 @@ impl<I: RuleIndex> Agent<I> {
 
     pub fn list_vm_statuses(&self, now: Time) -> impl Iterator<Item = VmStatus> {
         let has_lease = self.has_lease(now);
-        self.vms.iter().map(move |(id, vm)| vm.describe(id, has_lease))
+        self.vms.iter().map(move |(id, vm)| vm.build_status(id, has_lease))
     }
 
     pub fn find_vm_status(&self, vm: &Id, now: Time) -> Option<VmStatus> {
-        Some(self.vms.get(vm)?.describe(vm, self.has_lease(now)))
+        Some(self.vms.get(vm)?.build_status(vm, self.has_lease(now)))
     }
 
     /// Returns the state of this host's newest grant on `vm`.
@@ -111,9 +111,13 @@ impl<I: RuleIndex> Agent<I> {
             merge_ranges(self.vms.list_unsettled().flat_map(|(_, vm)| vm.versions.list_lagging_ranges()).collect());
         let preparing = self.fetches.list_unfinished_preparations(&self.cache);
         let statuses: Vec<_> = if has_lease {
-            self.vms.list_unsettled().filter(|(_, vm)| !vm.is_routine()).map(|(id, vm)| vm.describe(id, true)).collect()
+            self.vms
+                .list_unsettled()
+                .filter(|(_, vm)| !vm.is_active_and_open())
+                .map(|(id, vm)| vm.build_status(id, true))
+                .collect()
         } else {
-            self.vms.iter().map(|(id, vm)| vm.describe(id, false)).collect()
+            self.vms.iter().map(|(id, vm)| vm.build_status(id, false)).collect()
         };
         let dropped_vm_ms = self.outage.total.as_millis() as u64;
         let outage_step_ms = OUTAGE_REPORT_STEP_MS * u64::from(self.outage.running_count.max(1));
@@ -158,11 +162,11 @@ fn merge_ranges(mut ranges: Vec<RangeInclusive<Revision>>) -> Vec<RangeInclusive
 }
 
 impl<I: RuleIndex> HostedVm<I> {
-    pub(super) fn is_routine(&self) -> bool {
+    pub(super) fn is_active_and_open(&self) -> bool {
         matches!(&self.view.grants[..], [grant] if grant.state == GrantState::Active && self.open_epoch == Some(grant.epoch))
     }
 
-    fn describe(&self, id: &Id, has_lease: bool) -> VmStatus {
+    fn build_status(&self, id: &Id, has_lease: bool) -> VmStatus {
         let epoch = self.view.get_newest_own_grant().map_or(0, |grant| grant.epoch);
         let transfer = self.grants.transfer.as_ref();
         let is_staged = self.view.find_own_grant(epoch).is_some_and(|grant| grant.state == GrantState::Staged);

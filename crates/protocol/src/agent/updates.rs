@@ -123,7 +123,7 @@ impl<I: RuleIndex> Agent<I> {
         }
         // The users of every other changed dependency are unsettled by now: a gate gets all of an effect or none.
         indexed_policies.into_iter().for_each(|policy| self.replace_index(policy));
-        self.vms.settle(|_, vm| {
+        self.vms.visit_unsettled_vms(|_, vm| {
             vm.versions.add_version(&vm.view.identity, &vm.dependencies, &self.cache, previous_revision);
             false
         });

@@ -244,11 +244,11 @@ impl Relay {
             return;
         }
         let previous = self.fanout.replace_report(slot, link, report.clone());
-        let is_routine = (report.session.history, report.era) == self.stores.get_era()
+        let is_confirmation_only = (report.session.history, report.era) == self.stores.get_era()
             && report.lagging.is_empty()
             && report.preparing.is_empty()
             && previous.is_some_and(|old| (old.session, old.sequence) == (report.session, report.sequence));
-        match is_routine {
+        match is_confirmation_only {
             true => self.batcher.add_confirmation(slot, report.received, is_urgent, now),
             false => self.batcher.add_event(slot, HostEvent::Report(report), is_urgent, now),
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochwall_policy::{Id, RuleSet};
-use epochwall_protocol::agent::{Admission, Agent, AgentAction, AgentConfig, ReleaseError};
+use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, ReleaseError, TransferAdmission};
 use epochwall_protocol::command::SessionSecret;
 use epochwall_protocol::lease::Datagram;
 use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent};
@@ -168,9 +168,9 @@ impl Cluster {
         let (sender, handoff, table) = self.get_process(node).handoffs[index].clone();
         let (sender, now) = (self.get_identity(sender).clone(), self.read_clock(node));
         match self.get_process(node).agent.admit_sender(&sender, handoff.history, &handoff.vm, handoff.epoch, now) {
-            Admission::Early => return self.get_process(node).early_handoffs.push(index),
-            Admission::Refused => return self.count("refused handoffs"),
-            Admission::Accepted => self.count("admitted handoffs"),
+            TransferAdmission::Early => return self.get_process(node).early_handoffs.push(index),
+            TransferAdmission::Refused => return self.count("refused handoffs"),
+            TransferAdmission::Accepted => self.count("admitted handoffs"),
         }
         self.oracle.get_tables(node).entry(handoff.vm.clone()).and_modify(|own| own.extend(table));
         self.drive_agent(node, |agent, now| _ = agent.handle_handoff(index as LinkId, &sender, &handoff, now));

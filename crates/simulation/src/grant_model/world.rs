@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_policy::Id;
-use epochwall_protocol::agent::Admission;
+use epochwall_protocol::agent::TransferAdmission;
 use epochwall_protocol::command::{Command, Request};
 use epochwall_protocol::leader::{Condition, LeaderConfig};
 use epochwall_protocol::lease::{FencerConfig, Floor, LeaseTable};
@@ -294,7 +294,7 @@ impl World {
         let target = self.hosts.iter().position(|host| host.id == target).expect("the target is a host");
         let (sender, now) = (self.hosts[source].id.clone(), self.hosts[target].now);
         if self.hosts[target].agent.admit_sender(&sender, handoff.history, &handoff.vm, handoff.epoch, now)
-            == Admission::Accepted
+            == TransferAdmission::Accepted
         {
             self.oracle.get_tables(target).entry(handoff.vm.clone()).and_modify(|own| own.extend(table));
             self.update_host(target, |host, _| {

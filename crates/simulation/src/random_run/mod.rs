@@ -93,7 +93,7 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Result<Summary, String> {
         backup: None,
         restored_backup: None,
     };
-    run.populate()?;
+    run.populate_cluster()?;
     run.run_faults(choose(&mut random, &[0.1, 0.3, 0.5]))?;
     run.recover()?;
     Ok(Summary { simulated_time: run.cluster.get_time(), counts: run.cluster.counts })
@@ -147,7 +147,7 @@ fn generate_config(random: &mut SmallRng, profile: Profile) -> Config {
 }
 
 impl Run {
-    fn populate(&mut self) -> Result<(), String> {
+    fn populate_cluster(&mut self) -> Result<(), String> {
         let cluster = &mut self.cluster;
         if self.profile == Profile::Tolerable {
             let hosts = cluster.list_hosts().skip(1).map(|node| cluster.get_identity(node).clone()).collect();
@@ -199,7 +199,7 @@ impl Run {
     }
 
     /// The operator starts a new history if entries were lost, and the store has found that out.
-    fn converge(&mut self) -> Result<(), String> {
+    fn wait_for_convergence(&mut self) -> Result<(), String> {
         let result = self.finish_restore();
         let cluster = &mut self.cluster;
         if cluster.oracle.violation.is_some() || !cluster.is_history_stopped() || cluster.get_count("disk losses") == 0
@@ -229,17 +229,17 @@ impl Run {
         if self.cluster.random.random_bool(0.3) {
             let dead_host = Fault::Stopped(self.cluster.list_hosts().start, Exit::PowerLoss);
             self.cluster.inject(dead_host);
-            self.converge()?;
+            self.wait_for_convergence()?;
             self.cluster.repair(dead_host);
         }
         self.cluster.run_for(self.cluster.config.long_latency)?;
-        self.converge()?;
+        self.wait_for_convergence()?;
         for list_commands in [Self::list_cutovers, Self::list_final_commands, Self::list_cutovers] {
             for command in list_commands(self) {
                 let result = self.cluster.execute(command.clone(), RECOVERY_TIMEOUT)?;
                 result.map_err(|refusal| format!("liveness: {command:?} is refused after recovery: {refusal}"))?;
             }
-            self.converge()?;
+            self.wait_for_convergence()?;
         }
         Ok(())
     }

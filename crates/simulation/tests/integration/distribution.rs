@@ -122,7 +122,7 @@ fn followers_serve_the_bodies_and_the_leader_serves_those_that_they_lack() {
     run_scenario(Config { body_cache_limit_bytes: 0, ..Config::default() }, |scenario| {
         let (leader, leader_count) = (scenario.get_leader().unwrap(), scenario.get_count("bodies from leaders"));
         scenario.accept(put_vm("vm", &["shared", "web", "db"]));
-        scenario.converge();
+        scenario.wait_for_convergence();
         assert_eq!(scenario.get_count("bodies from leaders"), leader_count);
         (1..3).for_each(|offset| scenario.inject(Fault::StalledApply((leader + offset) % 3)));
         let revision = scenario.change_policy("web", Edit::Fetch);

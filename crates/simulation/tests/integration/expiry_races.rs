@@ -178,7 +178,7 @@ fn retired_witness_set_cannot_renew() {
         let old_members = scenario.list_witness_members();
         scenario.inject(Fault::Partitioned(build_mask(old_members.clone())));
         scenario.wait(LEASE * 3);
-        scenario.converge();
+        scenario.wait_for_convergence();
         fence_source(scenario);
         let source = scenario.source;
         scenario.inject(Fault::Partitioned(build_mask(old_members.clone()) | 1 << source));

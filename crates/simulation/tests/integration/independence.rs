@@ -19,7 +19,7 @@ fn change_is_acknowledged_while_another_vm_of_its_host_waits_for_a_build_that_ne
             scenario.change_policy("other.db", Edit::Patch);
             scenario.accept(put_vm("bystander", &["other.db"]));
             scenario.place("bystander", source);
-            scenario.converge();
+            scenario.wait_for_convergence();
             scenario.inject(Fault::StalledLargeBuilds(source));
             let stalled = Condition::Acknowledged(scenario.change_policy("web", Edit::Fetch));
             if has_election {

@@ -175,7 +175,7 @@ fn resynchronization_misses_no_deletion() {
             let source = scenario.source;
             scenario.accept(put_vm("doomed", &["db"]));
             scenario.place("doomed", source);
-            scenario.converge();
+            scenario.wait_for_convergence();
             let state_count = scenario.get_count("whole states");
             scenario.inject(Fault::Isolated(source));
             scenario.break_links(source, millis(1));
@@ -189,7 +189,7 @@ fn resynchronization_misses_no_deletion() {
                 }
                 scenario.change_policy("shared", Edit::Patch);
             }
-            scenario.converge();
+            scenario.wait_for_convergence();
             assert!(scenario.get_count("whole states") > state_count);
             assert_eq!(["shared", "web", "db"].map(|policy| scenario.has_policy(source, policy)), [true, false, false]);
             assert_eq!(scenario.find_agent(source).unwrap().list_vm_statuses(scenario.get_time()).count(), 1);

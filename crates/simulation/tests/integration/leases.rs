@@ -115,7 +115,7 @@ fn host_that_still_renews_at_the_pace_of_a_longer_lease_is_not_silent() {
         let (source, target) = (scenario.source, scenario.target);
         scenario.accept(put_vm("moved", &[]));
         scenario.place("moved", source);
-        scenario.converge();
+        scenario.wait_for_convergence();
         scenario.require_full_availability();
         scenario.accept(Command::Lease(LeaseCommand::SetLease(LEASE / 10)));
         scenario.inject(Fault::Blocked(source, target));

@@ -107,7 +107,7 @@ fn restore_outlasts_a_lease_that_a_later_history_raised_and_no_node_reports() {
     run_scenario(Config::default(), |scenario| {
         let backup = scenario.take_backup();
         scenario.restore_with_lease(backup.clone(), MAX_RAISED_LEASE);
-        scenario.converge();
+        scenario.wait_for_convergence();
         scenario.list_hosts().for_each(|host| scenario.inject(Fault::Isolated(host)));
         scenario.restore_backup(backup);
         scenario.wait_for_event(TIMEOUT, "elections");
@@ -136,7 +136,7 @@ fn restore_outlasts_the_leases_of_a_witness_set_that_is_newer_than_its_backup() 
         scenario.stop_nodes(old_members.clone(), Exit::Crash);
         scenario.wait(LEASE * 3);
         scenario.repair_all();
-        scenario.converge();
+        scenario.wait_for_convergence();
         let new_members = scenario.list_witness_members();
         assert!(new_members.iter().all(|member| !old_members.contains(member)));
         scenario.inject(Fault::Partitioned(build_mask(new_members.into_iter().chain([source]))));

@@ -1,7 +1,7 @@
 //! Migrations under failures.
 
 use epochwall_protocol::Epoch;
-use epochwall_protocol::agent::{Admission, ReleaseError, TABLE_DELIVERY_TIMEOUT};
+use epochwall_protocol::agent::{ReleaseError, TABLE_DELIVERY_TIMEOUT, TransferAdmission};
 use epochwall_protocol::leader::Condition;
 use epochwall_protocol::state::Decision::{self, Abort, Cutover};
 use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
@@ -43,7 +43,7 @@ fn run_failing_migration(
         }
     }
     scenario.wait(LEASE * 2);
-    scenario.converge();
+    scenario.wait_for_convergence();
     let (winner, loser) = if decision == Cutover { (target, source) } else { (source, target) };
     assert_eq!(find_host(scenario, "vm"), Some(winner));
     scenario
@@ -104,7 +104,7 @@ fn cutover_by_the_log_hands_off_before_the_source_is_retired() {
         scenario.finish(epoch, Cutover);
         scenario.wait_for_gate(millis(10), target);
         assert!(!scenario.get_state().vms["vm"].is_settled());
-        scenario.converge();
+        scenario.wait_for_convergence();
         let handoff = scenario.get_state().vms["vm"].migration.as_ref().unwrap().handoff.unwrap();
         assert!(handoff.gap_us.is_some_and(|gap_us| gap_us < 10_000), "{handoff:?}");
     });
@@ -119,7 +119,7 @@ fn lost_handoff_falls_back_to_the_log() {
         scenario.inject(Fault::Blocked(source, target));
         scenario.finish(epoch, Cutover);
         assert!(scenario.wait_for_gate(millis(500), target) > millis(200));
-        scenario.converge();
+        scenario.wait_for_convergence();
         scenario.repair_all();
         assert!(scenario.oracle.get_tables(target)["vm"].contains(&first_epoch), "the late table is not merged");
     });
@@ -147,7 +147,7 @@ fn release_is_refused_unless_the_view_shows_the_staged_epoch() {
         let aborted = scenario.stage(target);
         assert!(matches!(scenario.release_vm(target, &vm, aborted), Some(Err(ReleaseError::NotActive(_)))));
         scenario.finish(aborted, Abort);
-        scenario.converge();
+        scenario.wait_for_convergence();
         scenario.stage(target);
         assert!(matches!(scenario.release_vm(source, &vm, aborted), Some(Err(ReleaseError::NotStaged { .. }))));
     });
@@ -201,15 +201,15 @@ fn target_admits_the_source_only_for_the_staged_epoch() {
         let target = scenario.target;
         let aborted_epoch = scenario.stage(target);
         scenario.finish(aborted_epoch, Decision::Abort);
-        scenario.converge();
+        scenario.wait_for_convergence();
         let staged_epoch = scenario.stage(target);
         let admit = |epoch| admit_source(scenario, epoch);
-        assert_eq!([aborted_epoch, staged_epoch].map(admit), [Admission::Refused, Admission::Accepted]);
+        assert_eq!([aborted_epoch, staged_epoch].map(admit), [TransferAdmission::Refused, TransferAdmission::Accepted]);
     });
 }
 
 /// Returns whether the target would merge table entries from the source now.
-fn admit_source(scenario: &Scenario, epoch: Epoch) -> Admission {
+fn admit_source(scenario: &Scenario, epoch: Epoch) -> TransferAdmission {
     let (source, history) = (scenario.get_identity(scenario.source), scenario.get_state().history);
     let agent = scenario.find_agent(scenario.target).unwrap();
     agent.admit_sender(source, history, &parse_id("vm"), epoch, scenario.read_clock(scenario.target))
@@ -222,7 +222,7 @@ fn retired_source_that_delivered_its_handoff_is_refused() {
         scenario.migrate(source, target);
         scenario.wait(millis(100));
         let (epoch, _) = scenario.get_gate("vm").unwrap();
-        assert_eq!(admit_source(scenario, epoch), Admission::Refused);
+        assert_eq!(admit_source(scenario, epoch), TransferAdmission::Refused);
     });
 }
 
@@ -235,9 +235,9 @@ fn retired_source_whose_handoff_is_late_is_admitted_only_for_the_delivery_timeou
         scenario.finish(epoch, Cutover);
         scenario.wait_for_gate(millis(500), target);
         scenario.wait(TABLE_DELIVERY_TIMEOUT - millis(500));
-        assert_eq!(admit_source(scenario, epoch), Admission::Accepted);
+        assert_eq!(admit_source(scenario, epoch), TransferAdmission::Accepted);
         scenario.wait(millis(1_000));
-        assert_eq!(admit_source(scenario, epoch), Admission::Refused);
+        assert_eq!(admit_source(scenario, epoch), TransferAdmission::Refused);
     });
 }
 
@@ -249,7 +249,7 @@ fn source_that_is_fenced_before_the_cutover_is_refused() {
         scenario.inject(Fault::Isolated(source));
         scenario.enforce_change("web", LEASE * 2);
         scenario.wait(millis(100));
-        assert_eq!(admit_source(scenario, epoch), Admission::Refused);
+        assert_eq!(admit_source(scenario, epoch), TransferAdmission::Refused);
     });
 }
 
@@ -268,9 +268,9 @@ fn source_that_restarts_during_the_precopy_forwards_again_and_either_decision_st
                 scenario.wait_for_gate(LEASE * 2, source);
                 assert!(scenario.get_gate("vm").unwrap().0 > epoch);
                 scenario.repair_all();
-                scenario.converge();
+                scenario.wait_for_convergence();
                 let outcome = scenario.finish(epoch, decision);
-                scenario.converge();
+                scenario.wait_for_convergence();
                 assert_eq!(find_host(scenario, "vm"), Some(if decision == Cutover { target } else { source }));
                 assert_eq!(scenario.get_gate("vm").map(|(epoch, _)| epoch), outcome.epoch);
                 assert_eq!(scenario.finish(epoch, decision), outcome);
@@ -311,7 +311,7 @@ fn late_handoff_does_not_reopen_an_epoch_that_the_target_has_released() {
         let first_epoch = scenario.stage(target);
         scenario.inject(Fault::Blocked(source, target));
         scenario.finish(first_epoch, Cutover);
-        scenario.converge();
+        scenario.wait_for_convergence();
         let epoch = scenario.stage(third);
         scenario.release(target, epoch);
         scenario.repair_all();
@@ -346,6 +346,6 @@ fn target_admits_a_revoked_source_only_for_its_own_newest_epoch() {
         let newest_epoch = scenario.place("vm", target).epoch.unwrap();
         scenario.wait(millis(100));
         let admit = |epoch| admit_source(scenario, epoch);
-        assert_eq!([revoked_epoch, newest_epoch].map(admit), [Admission::Refused, Admission::Accepted]);
+        assert_eq!([revoked_epoch, newest_epoch].map(admit), [TransferAdmission::Refused, TransferAdmission::Accepted]);
     });
 }

@@ -153,7 +153,7 @@ fn rules_from_an_earlier_history_are_ignored() {
     run_scenario(Config::default(), |scenario| {
         let (source, backup) = (scenario.source, scenario.take_backup());
         scenario.change_policy("web", Edit::Fetch);
-        scenario.converge();
+        scenario.wait_for_convergence();
         let message_count = scenario.count_replayable_messages();
         scenario.restore_backup(backup);
         scenario.wait(TIMEOUT);

@@ -21,7 +21,7 @@ fn release_to_a_target_that_lacks_the_sources_version_is_refused_and_drops_nothi
         scenario.wait(LEASE * 2);
         assert_eq!(find_host(scenario, "vm"), Some(source));
         scenario.repair_all();
-        scenario.converge();
+        scenario.wait_for_convergence();
         scenario.release(source, epoch);
         scenario.wait_for_gate(millis(5), target);
     });

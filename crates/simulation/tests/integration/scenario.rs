@@ -58,7 +58,7 @@ pub fn run_scenario_once(config: Config, seed: u64, script: impl FnOnce(&mut Sce
     let mut scenario = Scenario::create(config, seed);
     script(&mut scenario);
     scenario.repair_all();
-    scenario.converge();
+    scenario.wait_for_convergence();
 }
 
 impl Scenario {
@@ -75,7 +75,7 @@ impl Scenario {
             scenario.accept(put_vm(vm, &["shared", policy]));
             scenario.place(vm, host);
         }
-        scenario.converge();
+        scenario.wait_for_convergence();
         scenario.wait(Duration::from_secs(3));
         scenario
     }
@@ -86,7 +86,7 @@ impl Scenario {
     }
 
     #[track_caller]
-    pub fn converge(&mut self) {
+    pub fn wait_for_convergence(&mut self) {
         self.run_until_converged(TIMEOUT).unwrap();
     }
 
@@ -134,7 +134,7 @@ impl Scenario {
             self.accept(put_vm(&vm, &["shared"]));
             self.place(&vm, host);
         }
-        self.converge();
+        self.wait_for_convergence();
     }
 
     /// Returns the staged epoch once it is committed.
@@ -169,7 +169,7 @@ impl Scenario {
         self.release(source, epoch);
         self.wait_for_gate(millis(5), target);
         self.finish(epoch, Decision::Cutover);
-        self.converge();
+        self.wait_for_convergence();
     }
 
     /// Delivers the first `message_count` messages of the run again.

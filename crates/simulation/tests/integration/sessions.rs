@@ -52,7 +52,7 @@ fn stalled_build_closes_only_its_own_gate_once_the_floor_requires_it() {
     run_scenario(Config::default(), |scenario| {
         let source = scenario.source;
         scenario.place("bystander", source);
-        scenario.converge();
+        scenario.wait_for_convergence();
         let dropped_time = scenario.find_agent(source).unwrap().get_dropped_vm_time();
         scenario.inject(Fault::StalledBuilds(source));
         let revision = scenario.change_policy("web", Edit::Build);

@@ -35,7 +35,7 @@ fn run_with_references(script: impl Fn(&mut Scenario)) {
         scenario.accept(put_member("member", &["db"], ADDRESS));
         let (set, group) = (Reference::Set(parse_id("office")), Reference::Group(parse_id("db")));
         scenario.accept(add_reference(put_policy("web", Edit::Patch, 100), Action::Allow, set, Some(group)));
-        scenario.converge();
+        scenario.wait_for_convergence();
         assert_eq!(count_gate_addresses(scenario), Some(2));
         script(scenario);
     });
@@ -113,7 +113,7 @@ fn change_waits_for_a_host_that_missed_the_end_of_its_reference() {
                 if *is_fleet_policy {
                     scenario.accept(set_fleet_policies(&["web"]));
                     scenario.accept(put_vm("vm", &[]));
-                    scenario.converge();
+                    scenario.wait_for_convergence();
                 }
                 assert_waits_for_isolated_host(scenario, &[removal, revocation]);
             });
@@ -138,7 +138,7 @@ fn member_with_a_shared_address_waits_for_it_and_keeps_it_in_the_group() {
         scenario.repair_all();
         for (id, expected_count) in [("first", 3), ("second", 2)] {
             scenario.accept(delete_vm(id));
-            scenario.converge();
+            scenario.wait_for_convergence();
             assert_eq!(count_gate_addresses(scenario), Some(expected_count));
         }
     });
@@ -185,7 +185,7 @@ fn successor_process_reopens_a_gate_with_its_sets_while_the_store_is_down() {
         let (source, relays) = (scenario.source, scenario.list_relays());
         scenario.accept(set_fleet_policies(&["db"]));
         scenario.accept(put_member("new", &["db"], "fd00::1/128"));
-        scenario.converge();
+        scenario.wait_for_convergence();
         scenario.stop_nodes(relays, Exit::Crash);
         scenario.inject_for(Fault::Stopped(source, Exit::Upgrade), millis(10));
         scenario.wait_for_gate(millis(500), source);

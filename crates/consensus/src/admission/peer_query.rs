@@ -23,7 +23,7 @@ pub struct Answers {
 }
 
 #[derive(Default)]
-pub struct Survey {
+pub struct PeerQuery {
     /// Idle links by address.
     links: HashMap<String, Link>,
     /// The members that peers have listed. An old disk and the configuration may both lack some.
@@ -31,7 +31,7 @@ pub struct Survey {
     last_foreign_warning: Option<Instant>,
 }
 
-impl Survey {
+impl PeerQuery {
     /// Waits for every store's answer or timeout, or for the first answer from a leader.
     pub async fn collect_reports(&mut self, node: &Node) -> Answers {
         let own_report = node.create_report();
