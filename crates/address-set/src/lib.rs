@@ -1,6 +1,7 @@
 //! Immutable sets of IPv4 and IPv6 prefixes. The store keeps them, and the hosts match packets against the same form.
 
 mod encoding;
+mod lanes;
 mod lineage;
 mod node;
 mod range;

@@ -1,153 +1,174 @@
 //! The nodes of a persistent B+ tree of ranges.
 //!
-//! A branch knows how far the ranges before each child extend. A search for an address therefore follows one path,
-//! however the prefixes are nested.
+//! Take the first range that ends at or after an address. If it starts after the address, so do all later ones. A search
+//! therefore needs only that range, however the prefixes are nested. It finds the range by the *limits* of each node:
+//! the highest address of a part of the node and all earlier parts. The last part's limit is the highest possible address.
 
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
+use fearless_simd::Simd;
 
+use crate::lanes::{AddressLanes, LANE_COUNT};
 use crate::range::{Address, Range};
 
-pub(crate) const LEAF_CAPACITY: usize = 16;
-pub(crate) const BRANCH_CAPACITY: usize = 32;
+pub(crate) const LEAF_CAPACITY: usize = LANE_COUNT * LANE_COUNT;
+pub(crate) const BRANCH_CAPACITY: usize = 2 * LANE_COUNT;
 
 #[derive(Clone)]
-pub(crate) enum Node<A> {
-    Leaf(Arc<Leaf<A>>),
+pub(crate) enum Node<A: Address> {
+    Leaf(Leaf<A>),
     Branch(Arc<Branch<A>>),
 }
 
-/// At least one range, in order. Unused lanes repeat the last one.
-#[repr(C, align(64))]
-pub(crate) struct Leaf<A> {
-    pub firsts: [A; LEAF_CAPACITY],
-    pub lasts: [A; LEAF_CAPACITY],
+/// At least one range, in order, in rows of 16. Unused lanes repeat the last range.
+#[derive(Clone)]
+pub(crate) struct Leaf<A: Address> {
+    /// The limit of each row; each row's first addresses; and, unless all ranges are hosts, each row's last addresses.
+    vectors: Arc<[A::Lanes]>,
+    range_count: u16,
+    /// From a row's first addresses to its last addresses in `vectors`.
+    last_offset: u16,
 }
+
+/// The first and last addresses of one row of a leaf.
+#[derive(Clone, Copy)]
+pub(crate) struct Row<'a, A: Address>(pub [&'a A::Lanes; 2]);
 
 /// At least one child. All children have the same height.
-#[repr(C, align(64))]
-pub(crate) struct Branch<A> {
-    /// The lowest address of each child; the highest address of the family in unused lanes.
-    pub firsts: [A; BRANCH_CAPACITY],
-    pub children: ArrayVec<Child<A>, BRANCH_CAPACITY>,
+#[repr(C)]
+pub(crate) struct Branch<A: Address> {
+    limits: [A::Lanes; BRANCH_CAPACITY / LANE_COUNT],
+    pub children: ArrayVec<Node<A>, BRANCH_CAPACITY>,
+    bounds: ArrayVec<Bounds<A>, BRANCH_CAPACITY>,
 }
 
-pub(crate) struct Child<A> {
-    /// The highest address of this child's ranges.
-    pub last: A,
-    /// The highest address of this child and all earlier ones.
-    pub cumulative_last: A,
-    pub node: Node<A>,
+/// What a parent knows about a child, so that copying a branch does not read its children.
+#[derive(Clone, Copy)]
+struct Bounds<A> {
+    first_range: Range<A>,
+    highest_address: A,
 }
 
-/// A node with the bounds that its parent needs, so that copying a branch does not read its children.
-#[derive(Clone)]
-pub(crate) struct Subtree<A> {
-    pub first: A,
-    pub last: A,
+pub(crate) struct Subtree<A: Address> {
     pub node: Node<A>,
+    bounds: Bounds<A>,
+}
+
+/// Returns the limits of at most `N` parts, and the highest address of all.
+fn compute_limits<A: Address, const N: usize>(highest_addresses: impl ExactSizeIterator<Item = A>) -> ([A; N], A) {
+    let (mut limits, last_part) = ([A::MAX; N], highest_addresses.len() - 1);
+    for (part, address) in highest_addresses.enumerate() {
+        limits[part] = limits[..part].last().map_or(address, |&previous| previous.max(address));
+    }
+    let highest_address = std::mem::replace(&mut limits[last_part], A::MAX);
+    (limits, highest_address)
 }
 
 impl<A: Address> Leaf<A> {
     /// `ranges` are sorted, and fit one leaf.
     pub fn create(ranges: &[Range<A>]) -> Subtree<A> {
-        let get_range = |lane: usize| ranges[lane.min(ranges.len() - 1)];
-        let firsts = std::array::from_fn(|lane| get_range(lane).first);
-        let lasts = std::array::from_fn(|lane| get_range(lane).last);
-        let last = lasts.into_iter().fold(firsts[0], A::max);
-        Subtree { first: firsts[0], last, node: Node::Leaf(Arc::new(Self { firsts, lasts })) }
+        let rows = ranges.chunks(LANE_COUNT);
+        let get_highest_address = |row: &[Range<A>]| row.iter().map(|range| range.last).fold(row[0].last, A::max);
+        let (limits, highest_address) = compute_limits(rows.clone().map(get_highest_address));
+        let create_vector = |row: &[Range<A>], get_address: fn(Range<A>) -> A| {
+            A::Lanes::new(std::array::from_fn(|lane| get_address(row[lane.min(row.len() - 1)])))
+        };
+        let last_offset = if ranges.iter().all(|range| range.first == range.last) { 0 } else { rows.len() };
+        let firsts = rows.clone().map(|row| create_vector(row, |range| range.first));
+        let lasts = rows.take(last_offset).map(|row| create_vector(row, |range| range.last));
+        let vectors = std::iter::once(A::Lanes::new(limits)).chain(firsts).chain(lasts).collect();
+        let leaf = Self { vectors, range_count: ranges.len() as u16, last_offset: last_offset as u16 };
+        Subtree { node: Node::Leaf(leaf), bounds: Bounds { first_range: ranges[0], highest_address } }
     }
 
-    pub fn get_range(&self, lane: usize) -> Range<A> {
-        Range { first: self.firsts[lane], last: self.lasts[lane] }
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = Range<A>> {
-        let is_used = |&lane: &usize| lane == 0 || self.get_range(lane) != self.get_range(lane - 1);
-        (0..LEAF_CAPACITY).take_while(is_used).map(|lane| self.get_range(lane))
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Range<A>> {
+        (0..self.range_count.into()).map(|index| self.get_range(index))
     }
 
     #[inline(always)]
-    pub fn contains_address(&self, address: A) -> bool {
-        let lanes = self.firsts.iter().zip(&self.lasts);
-        lanes.fold(false, |is_covered, (&first, &last)| is_covered | (first <= address) & (address <= last))
+    pub fn get_limits(&self) -> &A::Lanes {
+        &self.vectors[0]
+    }
+
+    /// Returns the only row that a search for `address` needs.
+    #[inline(always)]
+    pub fn find_row<S: Simd>(&self, simd: S, address: A) -> Row<'_, A> {
+        self.get_row(self.get_limits().count_below(simd, address))
+    }
+
+    #[inline(always)]
+    fn get_row(&self, row: usize) -> Row<'_, A> {
+        Row([&self.vectors[1 + row], &self.vectors[1 + row + usize::from(self.last_offset)]])
+    }
+
+    fn get_range(&self, index: usize) -> Range<A> {
+        let [first, last] = self.get_row(index / LANE_COUNT).0.map(|vector| vector.get(index % LANE_COUNT));
+        Range { first, last }
+    }
+
+    fn contains_range(&self, range: Range<A>) -> bool {
+        let mut index = 0;
+        for step in (0..LEAF_CAPACITY.ilog2()).rev().map(|bit| 1 << bit) {
+            if index + step < self.range_count.into() && self.get_range(index + step) <= range {
+                index += step;
+            }
+        }
+        self.get_range(index) == range
+    }
+}
+
+impl<A: Address> Row<'_, A> {
+    #[inline(always)]
+    pub fn contains_address<S: Simd>(self, simd: S, address: A) -> bool {
+        let [firsts, lasts] = self.0;
+        firsts.find_above(simd, address) | lasts.find_below(simd, address) != (1 << LANE_COUNT) - 1
     }
 }
 
 impl<A: Address> Branch<A> {
     /// `subtrees` are sorted, and fit one branch.
     pub fn create(subtrees: impl Iterator<Item = Subtree<A>>) -> Subtree<A> {
-        let mut branch = Self { firsts: [A::MAX; _], children: ArrayVec::new() };
-        for Subtree { first, last, node } in subtrees {
-            let cumulative_last = branch.children.last().map_or(last, |child| child.cumulative_last.max(last));
-            branch.firsts[branch.children.len()] = first;
-            branch.children.push(Child { last, cumulative_last, node });
+        let (children, bounds): (ArrayVec<_, _>, ArrayVec<_, _>) =
+            subtrees.map(|child| (child.node, child.bounds)).unzip();
+        let (limits, highest_address) =
+            compute_limits::<A, BRANCH_CAPACITY>(bounds.iter().map(|child| child.highest_address));
+        let limits = std::array::from_fn(|vector| A::Lanes::new(limits.as_chunks().0[vector]));
+        Subtree {
+            bounds: Bounds { first_range: bounds[0].first_range, highest_address },
+            node: Node::Branch(Arc::new(Self { limits, children, bounds })),
         }
-        let last = branch.children.last().expect("a branch has a child").cumulative_last;
-        Subtree { first: branch.firsts[0], last, node: Node::Branch(Arc::new(branch)) }
     }
 
     pub fn clone_subtree(&self, index: usize) -> Subtree<A> {
-        let child = &self.children[index];
-        Subtree { first: self.firsts[index], last: child.last, node: child.node.clone() }
+        Subtree { node: self.children[index].clone(), bounds: self.bounds[index] }
     }
 
     /// Returns the index of the child that has `range`, or would have it.
-    pub fn find_child(&self, range: Range<A>) -> usize {
-        let mut index = self.find_last_child(range.first);
-        while index > 0 && self.firsts[index] == range.first && self.children[index].node.get_first_range() > range {
-            index -= 1;
-        }
-        index
+    pub fn locate_range(&self, range: Range<A>) -> usize {
+        self.bounds.partition_point(|child| child.first_range <= range).saturating_sub(1)
     }
 
-    /// Returns the index of the last child that starts at or before `address`, or 0 if there is none.
+    /// Returns the only child that a search for `address` needs.
     #[inline(always)]
-    pub fn find_last_child(&self, address: A) -> usize {
-        let count = self.firsts.iter().map(|&first| u32::from(first <= address)).sum::<u32>() as usize;
-        count.min(self.children.len()).saturating_sub(1)
-    }
-
-    /// Whether a range before child number `index`, the result of [`Self::find_last_child`], has `address`.
-    #[inline(always)]
-    pub fn is_covered_before(&self, index: usize, address: A) -> bool {
-        (index > 0) & (self.children[index.saturating_sub(1)].cumulative_last >= address)
+    pub fn find_child<S: Simd>(&self, simd: S, address: A) -> &Node<A> {
+        let [low, high] = &self.limits;
+        &self.children[low.count_below(simd, address) + high.count_below(simd, address)]
     }
 }
 
 impl<A: Address> Node<A> {
-    #[inline(always)]
-    pub fn as_leaf(&self) -> Option<&Leaf<A>> {
-        if let Self::Leaf(leaf) = self { Some(leaf) } else { None }
-    }
-
-    #[inline(always)]
-    pub fn as_branch(&self) -> Option<&Branch<A>> {
-        if let Self::Branch(branch) = self { Some(branch) } else { None }
-    }
-
-    pub fn get_first_range(&self) -> Range<A> {
-        match self {
-            Self::Leaf(leaf) => leaf.get_range(0),
-            Self::Branch(branch) => branch.children[0].node.get_first_range(),
-        }
-    }
-
     pub fn contains_range(&self, range: Range<A>) -> bool {
         match self {
-            Self::Leaf(leaf) => leaf.iter().any(|other| other == range),
-            Self::Branch(branch) => branch.children[branch.find_child(range)].node.contains_range(range),
+            Self::Leaf(leaf) => leaf.contains_range(range),
+            Self::Branch(branch) => branch.children[branch.locate_range(range)].contains_range(range),
         }
     }
 
-    pub fn contains_address(&self, address: A) -> bool {
+    pub fn contains_address<S: Simd>(&self, simd: S, address: A) -> bool {
         match self {
-            Self::Leaf(leaf) => leaf.contains_address(address),
-            Self::Branch(branch) => {
-                let index = branch.find_last_child(address);
-                branch.is_covered_before(index, address) || branch.children[index].node.contains_address(address)
-            }
+            Self::Leaf(leaf) => leaf.find_row(simd, address).contains_address(simd, address),
+            Self::Branch(branch) => branch.find_child(simd, address).contains_address(simd, address),
         }
     }
 }

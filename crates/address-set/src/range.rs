@@ -6,10 +6,13 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use ipnet::IpNet;
 
 use crate::AddressSet;
+use crate::lanes::{AddressLanes, Ipv4Lanes, Ipv6Lanes};
 use crate::tree::Tree;
 
 /// An IPv4 (`u32`) or IPv6 (`u128`) address in host order.
 pub trait Address: Copy + Ord + Into<u128> + TryFrom<u128> + 'static {
+    #[doc(hidden)]
+    type Lanes: AddressLanes<Self>;
     const BITS: u8;
     const MAX: Self;
 
@@ -20,6 +23,7 @@ pub trait Address: Copy + Ord + Into<u128> + TryFrom<u128> + 'static {
 }
 
 impl Address for u32 {
+    type Lanes = Ipv4Lanes;
     const BITS: u8 = 32;
     const MAX: Self = Self::MAX;
 
@@ -34,6 +38,7 @@ impl Address for u32 {
 }
 
 impl Address for u128 {
+    type Lanes = Ipv6Lanes;
     const BITS: u8 = 128;
     const MAX: Self = Self::MAX;
 

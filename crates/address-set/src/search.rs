@@ -1,69 +1,53 @@
-//! Searches many sets at once. Each level of the trees is read for all queries before the next, and no branch depends
-//! on an address, so the cache misses overlap.
+//! Searches many sets at once. Each level of the trees is read for all queries before the next, so the cache misses
+//! overlap.
+
+use fearless_simd::Simd;
 
 use crate::AddressSet;
-use crate::node::{Branch, Leaf, Node};
+use crate::lanes::AddressLanes;
+use crate::node::Node;
 use crate::range::Address;
 
 /// One per bit of a `u64` mask.
 pub const MAX_QUERIES: usize = 64;
 
-/// The nodes that queries read next, each with the index of its query.
-struct NodeList<'a, N> {
-    nodes: [Option<&'a N>; MAX_QUERIES],
-    queries: [u8; MAX_QUERIES],
-    length: usize,
-}
-
-impl<'a, N> NodeList<'a, N> {
-    const EMPTY: Self = Self { nodes: [None; _], queries: [0; _], length: 0 };
-
-    /// Appends `node` if it is present and `is_needed`.
-    #[inline(always)]
-    fn push(&mut self, query: u8, node: Option<&'a N>, is_needed: bool) {
-        self.nodes[self.length % MAX_QUERIES] = node;
-        self.queries[self.length % MAX_QUERIES] = query;
-        self.length += usize::from(node.is_some() & is_needed);
-    }
-
-    #[inline(always)]
-    fn get(&self, index: usize) -> (u8, &'a N) {
-        (self.queries[index % MAX_QUERIES], self.nodes[index % MAX_QUERIES].expect("`push` counts only nodes"))
-    }
-}
-
-/// Returns one bit per query, set if `get_set(query)` contains `addresses[query]`. Queries are numbered from 0 to
-/// `query_count`, which is at most [`MAX_QUERIES`].
-///
-/// It is inlined so that it uses the caller's vector instructions.
+/// Returns one bit per query, set if its set contains its address. There are at most [`MAX_QUERIES`] `addresses`, and
+/// `get_set` takes an index of them.
 #[inline(always)]
-pub fn find_members<'a, A: Address>(
-    query_count: usize,
-    addresses: &[A; MAX_QUERIES],
+pub fn find_members<'a, S: Simd, A: Address>(
+    simd: S,
+    addresses: &[A],
     get_set: impl Fn(usize) -> &'a AddressSet,
 ) -> u64 {
-    let (mut branches, mut leaves) = (NodeList::<Branch<A>>::EMPTY, NodeList::<Leaf<A>>::EMPTY);
-    for query in 0..query_count.min(MAX_QUERIES) {
-        let root = A::get_tree(get_set(query)).root.as_ref();
-        branches.push(query as u8, root.and_then(Node::as_branch), true);
-        leaves.push(query as u8, root.and_then(Node::as_leaf), true);
+    let mut nodes = [None; MAX_QUERIES];
+    let nodes = &mut nodes[..addresses.len()];
+    for (query, node) in nodes.iter_mut().enumerate() {
+        *node = A::get_tree(get_set(query)).root.as_ref();
     }
-    let mut members = 0;
-    while branches.length > 0 {
-        for index in 0..std::mem::take(&mut branches.length) {
-            let (query, branch) = branches.get(index);
-            let address = addresses[usize::from(query) % MAX_QUERIES];
-            let child_index = branch.find_last_child(address);
-            members |= u64::from(branch.is_covered_before(child_index, address)) << query;
-            let child = &branch.children[child_index];
-            let is_inside = (branch.firsts[0] <= address) & (address <= child.last);
-            branches.push(query, child.node.as_branch(), is_inside);
-            leaves.push(query, child.node.as_leaf(), is_inside);
+    let mut has_branch = true;
+    while std::mem::take(&mut has_branch) {
+        for (node, &address) in nodes.iter_mut().zip(addresses) {
+            match node {
+                Some(Node::Branch(branch)) => {
+                    *node = Some(branch.find_child(simd, address));
+                    has_branch = true;
+                }
+                Some(Node::Leaf(leaf)) => leaf.get_limits().prefetch(),
+                None => {}
+            }
         }
     }
-    for index in 0..leaves.length {
-        let (query, leaf) = leaves.get(index);
-        members |= u64::from(leaf.contains_address(addresses[usize::from(query) % MAX_QUERIES])) << query;
+    let mut rows = [None; MAX_QUERIES];
+    for ((row, node), &address) in rows.iter_mut().zip(nodes).zip(addresses) {
+        if let Some(Node::Leaf(leaf)) = node {
+            row.insert(leaf.find_row(simd, address)).0.into_iter().for_each(AddressLanes::prefetch);
+        }
+    }
+    let mut members = 0;
+    for (query, (row, &address)) in rows.iter().zip(addresses).enumerate() {
+        if let Some(row) = row {
+            members |= u64::from(row.contains_address(simd, address)) << query;
+        }
     }
     members
 }

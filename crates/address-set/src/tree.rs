@@ -1,5 +1,8 @@
 //! The prefixes of one address family. A change copies only the paths to the changed leaves.
 
+use fearless_simd::{Level, dispatch};
+
+use crate::lanes::LANE_COUNT;
 use crate::node::{BRANCH_CAPACITY, Branch, LEAF_CAPACITY, Leaf, Node, Subtree};
 use crate::range::{Address, Range};
 
@@ -7,12 +10,12 @@ use crate::range::{Address, Range};
 const MIN_FILL_DIVISOR: usize = 2;
 
 #[derive(Clone)]
-pub struct Tree<A> {
+pub struct Tree<A: Address> {
     pub(crate) root: Option<Node<A>>,
     pub(crate) range_count: usize,
 }
 
-impl<A> Default for Tree<A> {
+impl<A: Address> Default for Tree<A> {
     fn default() -> Self {
         Self { root: None, range_count: 0 }
     }
@@ -29,7 +32,7 @@ impl<A: Address> Tree<A> {
     }
 
     pub(crate) fn contains_address(&self, address: A) -> bool {
-        self.root.as_ref().is_some_and(|root| root.contains_address(address))
+        dispatch!(Level::baseline(), simd => self.root.as_ref().is_some_and(|root| root.contains_address(simd, address)))
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = Range<A>> {
@@ -38,7 +41,7 @@ impl<A: Address> Tree<A> {
             loop {
                 match stack.pop()? {
                     Node::Leaf(leaf) => return Some(leaf),
-                    Node::Branch(branch) => stack.extend(branch.children.iter().rev().map(|child| &child.node)),
+                    Node::Branch(branch) => stack.extend(branch.children.iter().rev()),
                 }
             }
         });
@@ -57,12 +60,9 @@ impl<A: Address> Tree<A> {
         }
     }
 
-    /// Assumes nodes that are three quarters full. A node's reference counts take one unit of its alignment.
+    /// Assumes two addresses per range, and a quarter more for limits, branches and reference counts.
     pub(crate) fn estimate_size_bytes(&self) -> usize {
-        let leaf_count = self.range_count.div_ceil(LEAF_CAPACITY * 3 / 4);
-        let branch_count = leaf_count / (BRANCH_CAPACITY * 3 / 4 - 1);
-        leaf_count * (align_of::<Leaf<A>>() + size_of::<Leaf<A>>())
-            + branch_count * (align_of::<Branch<A>>() + size_of::<Branch<A>>())
+        self.range_count.next_multiple_of(LANE_COUNT) * size_of::<Range<A>>() * 5 / 4
     }
 }
 
@@ -80,13 +80,13 @@ fn change_node<A: Address>(node: &Node<A>, mut removed: &[Range<A>], mut added: 
     let mut children = Siblings::default();
     let mut copied_count = 0;
     while let Some(&next_range) = removed.first().into_iter().chain(added.first()).min() {
-        let index = branch.find_child(next_range);
+        let index = branch.locate_range(next_range);
         (copied_count..index).for_each(|index| children.push(branch.clone_subtree(index)));
         copied_count = index + 1;
-        let count_in_child = |ranges: &[Range<A>]| ranges.partition_point(|&range| branch.find_child(range) == index);
+        let count_in_child = |ranges: &[Range<A>]| ranges.partition_point(|&range| branch.locate_range(range) == index);
         let child_removed = removed.split_off(..count_in_child(removed)).unwrap_or_default();
         let child_added = added.split_off(..count_in_child(added)).unwrap_or_default();
-        for subtree in change_node(&branch.children[index].node, child_removed, child_added) {
+        for subtree in change_node(&branch.children[index], child_removed, child_added) {
             children.push_changed(subtree);
         }
     }
@@ -95,12 +95,12 @@ fn change_node<A: Address>(node: &Node<A>, mut removed: &[Range<A>], mut added: 
 }
 
 /// Consecutive nodes of one height. None is underfull, unless it is the only one.
-struct Siblings<A> {
+struct Siblings<A: Address> {
     subtrees: Vec<Subtree<A>>,
     needs_merge: bool,
 }
 
-impl<A> Default for Siblings<A> {
+impl<A: Address> Default for Siblings<A> {
     fn default() -> Self {
         Self { subtrees: Vec::with_capacity(BRANCH_CAPACITY + 1), needs_merge: false }
     }
@@ -127,7 +127,7 @@ impl<A: Address> Siblings<A> {
 
 fn is_underfull<A: Address>(node: &Node<A>) -> bool {
     match node {
-        Node::Leaf(leaf) => leaf.iter().count() < LEAF_CAPACITY / MIN_FILL_DIVISOR,
+        Node::Leaf(leaf) => leaf.iter().len() < LEAF_CAPACITY / MIN_FILL_DIVISOR,
         Node::Branch(branch) => branch.children.len() < BRANCH_CAPACITY / MIN_FILL_DIVISOR,
     }
 }
@@ -173,7 +173,7 @@ fn create_root<A: Address>(mut level: Vec<Subtree<A>>) -> Option<Node<A>> {
     while let Node::Branch(branch) = &root
         && let [only] = &branch.children[..]
     {
-        root = only.node.clone();
+        root = only.clone();
     }
     Some(root)
 }
@@ -187,8 +187,8 @@ mod tests {
     /// Returns the height.
     fn check_balance(node: &Node<u32>) -> usize {
         let Node::Branch(branch) = node else { return 0 };
-        assert!(branch.children.len() > 1 && !branch.children.iter().any(|child| is_underfull(&child.node)));
-        let heights: Vec<_> = branch.children.iter().map(|child| check_balance(&child.node)).collect();
+        assert!(branch.children.len() > 1 && !branch.children.iter().any(is_underfull));
+        let heights: Vec<_> = branch.children.iter().map(check_balance).collect();
         assert!(heights.iter().all(|&height| height == heights[0]));
         heights[0] + 1
     }
@@ -198,9 +198,9 @@ mod tests {
     fn every_node_but_the_root_stays_half_full() {
         let random = &mut StdRng::seed_from_u64(1);
         let mut tree = Tree::<u32>::default();
-        for _ in 0..300 {
-            let first = random.random_range(0..60_000u32);
-            let window = (first..first + (1 << random.random_range(0..16))).map(|first| Range { first, last: first });
+        for _ in 0..100 {
+            let first = random.random_range(0..200_000u32);
+            let window = (first..first + (1 << random.random_range(0..18))).map(|first| Range { first, last: first });
             let density = [0.0, 0.001, 0.05, 0.5, 1.0][random.random_range(0..5)];
             let changed = window.filter(|&range| random.random_bool(density) != tree.contains_range(range));
             let (removed, added): (Vec<_>, Vec<_>) = changed.partition(|&range| tree.contains_range(range));

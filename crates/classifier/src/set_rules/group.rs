@@ -124,7 +124,8 @@ impl Group {
             if query_count == 0 {
                 return;
             }
-            let mut matches = find_members(query_count, &addresses, |query| sets.get(conditions[query].reference));
+            let mut matches =
+                find_members(simd, &addresses[..query_count], |query| sets.get(conditions[query].reference));
             if self.has_two_conditions {
                 let (mut queries, mut second_count) = ([0; BATCH_SIZE], 0);
                 for query in iter_bits(matches).filter(|&query| self.candidates[positions[query]].has_two_conditions())
@@ -134,8 +135,9 @@ impl Group {
                     queries[second_count] = query;
                     second_count += 1;
                 }
-                let members =
-                    find_members(second_count, &addresses, |index| sets.get(conditions[queries[index]].reference));
+                let members = find_members(simd, &addresses[..second_count], |index| {
+                    sets.get(conditions[queries[index]].reference)
+                });
                 for (index, query) in queries[..second_count].iter().enumerate() {
                     matches &= !((!members >> index & 1) << query);
                 }
