@@ -39,7 +39,8 @@ pub(crate) struct Row<'a, A: Address>(pub [&'a A::Lanes; 2]);
 #[repr(C)]
 pub(crate) struct Branch<A: Address> {
     limits: [A::Lanes; BRANCH_CAPACITY / LANE_COUNT],
-    pub children: ArrayVec<Node<A>, BRANCH_CAPACITY>,
+    /// One for each of `bounds`, and then `None`.
+    children: [Option<Node<A>>; BRANCH_CAPACITY],
     bounds: ArrayVec<Bounds<A>, BRANCH_CAPACITY>,
 }
 
@@ -129,8 +130,11 @@ impl<A: Address> Row<'_, A> {
 impl<A: Address> Branch<A> {
     /// `subtrees` are sorted, and fit one branch.
     pub fn create(subtrees: impl Iterator<Item = Subtree<A>>) -> Subtree<A> {
-        let (children, bounds): (ArrayVec<_, _>, ArrayVec<_, _>) =
-            subtrees.map(|child| (child.node, child.bounds)).unzip();
+        let (mut children, mut bounds) = ([const { None }; _], ArrayVec::new());
+        for subtree in subtrees {
+            children[bounds.len()] = Some(subtree.node);
+            bounds.push(subtree.bounds);
+        }
         let (limits, highest_address) =
             compute_limits::<A, BRANCH_CAPACITY>(bounds.iter().map(|child| child.highest_address));
         let limits = std::array::from_fn(|vector| A::Lanes::new(limits.as_chunks().0[vector]));
@@ -140,8 +144,20 @@ impl<A: Address> Branch<A> {
         }
     }
 
+    pub fn count_children(&self) -> usize {
+        self.bounds.len()
+    }
+
+    pub fn get_child(&self, index: usize) -> &Node<A> {
+        self.children[index].as_ref().expect("`index` is below the number of children")
+    }
+
+    pub fn iter_children(&self) -> impl DoubleEndedIterator<Item = &Node<A>> {
+        self.children.iter().flatten()
+    }
+
     pub fn clone_subtree(&self, index: usize) -> Subtree<A> {
-        Subtree { node: self.children[index].clone(), bounds: self.bounds[index] }
+        Subtree { node: self.get_child(index).clone(), bounds: self.bounds[index] }
     }
 
     /// Returns the index of the child that has `range`, or would have it.
@@ -149,11 +165,17 @@ impl<A: Address> Branch<A> {
         self.bounds.partition_point(|child| child.first_range <= range).saturating_sub(1)
     }
 
-    /// Returns the only child that a search for `address` needs.
     #[inline(always)]
-    pub fn find_child<S: Simd>(&self, simd: S, address: A) -> &Node<A> {
+    pub fn prefetch_limits(&self) {
+        self.limits.iter().for_each(AddressLanes::prefetch);
+    }
+
+    /// Returns the only child that a search for `address` needs. It always exists.
+    #[inline(always)]
+    pub fn find_child<S: Simd>(&self, simd: S, address: A) -> Option<&Node<A>> {
         let [low, high] = &self.limits;
-        &self.children[low.count_below(simd, address) + high.count_below(simd, address)]
+        let earlier_children = low.find_below(simd, address) | high.find_below(simd, address) << LANE_COUNT;
+        self.children[earlier_children.count_ones() as usize % BRANCH_CAPACITY].as_ref()
     }
 }
 
@@ -161,14 +183,16 @@ impl<A: Address> Node<A> {
     pub fn contains_range(&self, range: Range<A>) -> bool {
         match self {
             Self::Leaf(leaf) => leaf.contains_range(range),
-            Self::Branch(branch) => branch.children[branch.locate_range(range)].contains_range(range),
+            Self::Branch(branch) => branch.get_child(branch.locate_range(range)).contains_range(range),
         }
     }
 
     pub fn contains_address<S: Simd>(&self, simd: S, address: A) -> bool {
         match self {
             Self::Leaf(leaf) => leaf.find_row(simd, address).contains_address(simd, address),
-            Self::Branch(branch) => branch.find_child(simd, address).contains_address(simd, address),
+            Self::Branch(branch) => {
+                branch.find_child(simd, address).is_some_and(|child| child.contains_address(simd, address))
+            }
         }
     }
 }

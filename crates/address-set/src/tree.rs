@@ -41,7 +41,7 @@ impl<A: Address> Tree<A> {
             loop {
                 match stack.pop()? {
                     Node::Leaf(leaf) => return Some(leaf),
-                    Node::Branch(branch) => stack.extend(branch.children.iter().rev()),
+                    Node::Branch(branch) => stack.extend(branch.iter_children().rev()),
                 }
             }
         });
@@ -86,11 +86,11 @@ fn change_node<A: Address>(node: &Node<A>, mut removed: &[Range<A>], mut added: 
         let count_in_child = |ranges: &[Range<A>]| ranges.partition_point(|&range| branch.locate_range(range) == index);
         let child_removed = removed.split_off(..count_in_child(removed)).unwrap_or_default();
         let child_added = added.split_off(..count_in_child(added)).unwrap_or_default();
-        for subtree in change_node(&branch.children[index], child_removed, child_added) {
+        for subtree in change_node(branch.get_child(index), child_removed, child_added) {
             children.push_changed(subtree);
         }
     }
-    (copied_count..branch.children.len()).for_each(|index| children.push(branch.clone_subtree(index)));
+    (copied_count..branch.count_children()).for_each(|index| children.push(branch.clone_subtree(index)));
     create_branches(children.subtrees)
 }
 
@@ -128,7 +128,7 @@ impl<A: Address> Siblings<A> {
 fn is_underfull<A: Address>(node: &Node<A>) -> bool {
     match node {
         Node::Leaf(leaf) => leaf.iter().len() < LEAF_CAPACITY / MIN_FILL_DIVISOR,
-        Node::Branch(branch) => branch.children.len() < BRANCH_CAPACITY / MIN_FILL_DIVISOR,
+        Node::Branch(branch) => branch.count_children() < BRANCH_CAPACITY / MIN_FILL_DIVISOR,
     }
 }
 
@@ -139,7 +139,7 @@ fn merge_nodes<A: Address>(left: &Node<A>, right: &Node<A>) -> Vec<Subtree<A>> {
         (Node::Branch(left), Node::Branch(right)) => {
             let mut children = Siblings::default();
             for branch in [left, right] {
-                (0..branch.children.len()).for_each(|index| children.push_changed(branch.clone_subtree(index)));
+                (0..branch.count_children()).for_each(|index| children.push_changed(branch.clone_subtree(index)));
             }
             create_branches(children.subtrees)
         }
@@ -171,9 +171,9 @@ fn create_root<A: Address>(mut level: Vec<Subtree<A>>) -> Option<Node<A>> {
     }
     let mut root = level.pop()?.node;
     while let Node::Branch(branch) = &root
-        && let [only] = &branch.children[..]
+        && branch.count_children() == 1
     {
-        root = only.clone();
+        root = branch.get_child(0).clone();
     }
     Some(root)
 }
@@ -187,8 +187,8 @@ mod tests {
     /// Returns the height.
     fn check_balance(node: &Node<u32>) -> usize {
         let Node::Branch(branch) = node else { return 0 };
-        assert!(branch.children.len() > 1 && !branch.children.iter().any(is_underfull));
-        let heights: Vec<_> = branch.children.iter().map(check_balance).collect();
+        assert!(branch.count_children() > 1 && !branch.iter_children().any(is_underfull));
+        let heights: Vec<_> = branch.iter_children().map(check_balance).collect();
         assert!(heights.iter().all(|&height| height == heights[0]));
         heights[0] + 1
     }

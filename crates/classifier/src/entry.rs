@@ -32,6 +32,12 @@ pub(crate) fn encode_protocol(number: u8) -> u32 {
     (u32::from(number) | number.count_zeros() << 8) << PROTOCOL_SHIFT
 }
 
+/// Returns the bits of [`PRECEDENCE_MASK`].
+#[inline(always)]
+pub(crate) fn encode_precedence(rule: &RuleFields) -> u64 {
+    u64::from(rule.priority & !0xff) << 32 | u64::from(rule.priority << 24 | (rule.action as u32) << ACTION_SHIFT)
+}
+
 #[inline]
 pub(crate) fn decode_priority(attributes: u64) -> u32 {
     (attributes >> 40 << 8 | attributes >> 24 & 0xff) as u32
@@ -62,16 +68,13 @@ impl<const W: usize> Entry<W> {
         let split_prefix = |prefix: PrefixBits| (prefix.bits >> (128 - Self::ADDRESS_BITS), u32::from(prefix.length));
         let (source, source_length) = split_prefix(rule.source);
         let (destination, destination_length) = split_prefix(rule.destination);
-        let low_attributes = (Self::ADDRESS_BITS - source_length)
-            | rule.protocol.map_or(0, encode_protocol)
-            | (rule.action as u32) << ACTION_SHIFT
-            | rule.priority << 24;
-        let high_attributes = (Self::ADDRESS_BITS - destination_length) | rule.priority & !0xff;
+        let low_attributes = (Self::ADDRESS_BITS - source_length) | rule.protocol.map_or(0, encode_protocol);
+        let high_attributes = Self::ADDRESS_BITS - destination_length;
         Some(Self {
             addresses: split_addresses([source, destination]),
             first_ports: pack_ports(rule.source_ports.first, rule.destination_ports.first),
             last_ports: pack_ports(rule.source_ports.last, rule.destination_ports.last),
-            attributes: u64::from(high_attributes) << 32 | u64::from(low_attributes),
+            attributes: u64::from(high_attributes) << 32 | u64::from(low_attributes) | encode_precedence(rule),
         })
     }
 

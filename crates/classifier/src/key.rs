@@ -57,6 +57,11 @@ impl<const W: usize> PacketKey<W> {
         words.fold(0, |address, word| address << 32 | u128::from(word)).try_into().unwrap_or(A::MAX)
     }
 
+    #[inline(always)]
+    pub(crate) fn get_protocol(&self) -> u8 {
+        !(self.protocol >> PROTOCOL_SHIFT) as u8
+    }
+
     /// Words are numbered: the addresses, the ports, the protocol.
     #[inline(always)]
     pub(crate) fn get_word(&self, word: usize) -> u32 {

@@ -16,7 +16,7 @@ use crate::part::Part;
 use crate::probes::ProbeScratch;
 use crate::remainder::RemainderScratch;
 use crate::selection::Selection;
-use crate::set_rules::Row;
+use crate::set_rules::SetScratch;
 
 /// At least this many consecutive lookups with one index and direction form a batch of their own.
 const MIN_RUN_LENGTH: usize = 8;
@@ -147,7 +147,7 @@ impl Family for Ipv4Key {
         outcomes: &mut [Outcome],
     ) {
         SCRATCH.with_borrow_mut(|scratch| {
-            dispatch!(level, simd => index.set_rules.search::<_, u32, _>(simd, direction, keys, outcomes, &mut scratch.rows, sets));
+            dispatch!(level, simd => index.set_rules.search::<_, u32, _>(simd, direction, keys, outcomes, &mut scratch.sets, sets));
         });
     }
 }
@@ -169,7 +169,7 @@ impl Family for Ipv6Key {
         outcomes: &mut [Outcome],
     ) {
         SCRATCH.with_borrow_mut(|scratch| {
-            dispatch!(level, simd => index.set_rules.search::<_, u128, _>(simd, direction, keys, outcomes, &mut scratch.rows, sets));
+            dispatch!(level, simd => index.set_rules.search::<_, u128, _>(simd, direction, keys, outcomes, &mut scratch.sets, sets));
         });
     }
 }
@@ -220,7 +220,7 @@ struct Scratch {
     ipv4_batch: (Keys<2>, [Selection<2>; 2]),
     ipv6_batch: (Keys<8>, [Selection<8>; 2]),
     stages: Stages,
-    rows: [Row; BATCH_SIZE],
+    sets: SetScratch,
 }
 
 struct Stages {
@@ -233,7 +233,7 @@ thread_local! {
         ipv4_batch: ([PacketKey::ZERO; _], [Selection::EMPTY; _]),
         ipv6_batch: ([PacketKey::ZERO; _], [Selection::EMPTY; _]),
         stages: Stages { probes: ProbeScratch::new(), remainder: RemainderScratch::new() },
-        rows: [Row::EMPTY; _],
+        sets: SetScratch::EMPTY,
     }));
 }
 

@@ -1,67 +1,122 @@
-//! An exact bitmap index of one field of a group's rules.
+//! Exact bitmap indexes of one field of a group's rules.
 
 use fearless_simd::{prelude::*, u64x8};
 
 use super::GROUP_RULES;
-use crate::lanes::{LANE_COUNT, Lanes};
 
 const ROW_WORDS: usize = GROUP_RULES / 64;
 
 /// One bit per rule of a group.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 #[repr(C, align(64))]
-pub(crate) struct Row([u64; ROW_WORDS]);
+pub(crate) struct Row([[u64; 8]; ROW_WORDS / 8]);
 
 impl Row {
-    pub const EMPTY: Self = Self([0; _]);
+    pub const EMPTY: Self = Self([[0; _]; _]);
 
     pub fn toggle_rule(&mut self, rule: usize) {
-        self.0[rule / 64] ^= 1 << (rule % 64);
+        self.0.as_flattened_mut()[rule / 64] ^= 1 << (rule % 64);
     }
 
     #[inline(always)]
-    pub fn intersect(&mut self, other: &Self) {
-        self.0 = std::array::from_fn(|word| self.0[word] & other.0[word]);
+    pub fn intersect<S: Simd>(mut self, simd: S, other: &Self) -> Self {
+        for (words, other) in self.0.iter_mut().zip(&other.0) {
+            *words = (u64x8::load_array_ref(simd, words) & u64x8::load_array_ref(simd, other)).to_array();
+        }
+        self
     }
 
     #[inline(always)]
-    pub fn subtract(&mut self, other: &Self) {
-        self.0 = std::array::from_fn(|word| self.0[word] & !other.0[word]);
+    pub fn subtract<S: Simd>(mut self, simd: S, other: &Self) -> Self {
+        for (words, other) in self.0.iter_mut().zip(&other.0) {
+            *words = (u64x8::load_array_ref(simd, words) & !u64x8::load_array_ref(simd, other)).to_array();
+        }
+        self
     }
 
     /// Returns at least [`GROUP_RULES`] if the row is empty.
     #[inline(always)]
     pub fn find_first_rule<S: Simd>(&self, simd: S) -> usize {
         let mut used_words = 0;
-        for (vector, words) in self.0.as_chunks().0.iter().enumerate() {
+        for (vector, words) in self.0.iter().enumerate() {
             used_words |= u64x8::load_array_ref(simd, words).simd_ne(0).to_bitmask() << (8 * vector);
         }
         let word = used_words.trailing_zeros() as usize;
-        64 * word + self.0[word % ROW_WORDS].trailing_zeros() as usize
+        64 * word + self.0.as_flattened()[word % ROW_WORDS].trailing_zeros() as usize
     }
 }
 
-/// The field's values are cut into cells at every end of a rule's range.
-pub(super) struct Column {
-    /// A search tree, root first. The last level has the highest value of each cell, and each other level has that of
-    /// each node below it. Unused lanes have `u32::MAX`.
-    levels: Vec<Vec<Lanes>>,
+/// A field's values are cut into cells at every end of a rule's range. `C` finds the cell of a value.
+pub(super) struct Column<C> {
+    cuts: C,
     /// For each cell, the rules that match its values.
     rows: Vec<Row>,
     /// The most rules in one row.
     pub max_overlap: usize,
 }
 
-impl Column {
-    /// `ranges` has the lowest and highest value of each rule. Returns `None` if every rule matches every value.
-    pub fn build(ranges: impl Iterator<Item = (u32, u32)> + Clone, max_value: u32) -> Option<Self> {
-        if ranges.clone().all(|range| range == (0, max_value)) {
-            return None;
+pub(super) trait Cuts {
+    /// `values` are sorted. Each is the last of its cell, and one more cell follows them.
+    fn new(values: Vec<u32>) -> Self;
+
+    /// Counts the cuts below `value`.
+    fn find_cell(&self, value: u32) -> usize;
+
+    fn get_size_bytes(&self) -> usize;
+}
+
+/// For a word of an address.
+pub(super) struct SortedCuts(Vec<u32>);
+
+impl Cuts for SortedCuts {
+    fn new(values: Vec<u32>) -> Self {
+        Self(values)
+    }
+
+    #[inline(always)]
+    fn find_cell(&self, value: u32) -> usize {
+        self.0.partition_point(|&cut| cut < value)
+    }
+
+    fn get_size_bytes(&self) -> usize {
+        size_of_val(&*self.0)
+    }
+}
+
+/// For a port or the protocol. Each element covers 32 values: a bit for each cut, and the number of earlier cuts. The
+/// last one has no cuts, and covers all higher values.
+pub(super) struct BitmapCuts(Vec<[u32; 2]>);
+
+impl Cuts for BitmapCuts {
+    fn new(values: Vec<u32>) -> Self {
+        let mut words = vec![[0u32; 2]; values.last().map_or(1, |&value| value as usize / 32 + 2)];
+        values.into_iter().for_each(|value| words[value as usize / 32][0] |= 1 << (value % 32));
+        let mut cut_count = 0;
+        for [bits, earlier_count] in &mut words {
+            *earlier_count = cut_count;
+            cut_count += bits.count_ones();
         }
+        Self(words)
+    }
+
+    #[inline(always)]
+    fn find_cell(&self, value: u32) -> usize {
+        let [bits, earlier_count] = self.0[(value as usize / 32).min(self.0.len() - 1)];
+        (earlier_count + (bits & ((1 << (value % 32)) - 1)).count_ones()) as usize
+    }
+
+    fn get_size_bytes(&self) -> usize {
+        size_of_val(&*self.0)
+    }
+}
+
+impl<C: Cuts> Column<C> {
+    /// `ranges` has the lowest and highest value of each rule, or `None` if it matches no value.
+    pub fn build(ranges: impl Iterator<Item = Option<(u32, u32)>>, max_value: u32) -> Self {
         // After each of these values, one rule starts or stops matching.
         let mut changes = Vec::new();
         let (mut row, mut overlap) = (Row::EMPTY, 0);
-        for (rule, (first, last)) in (0u16..).zip(ranges) {
+        for (rule, (first, last)) in (0u16..).zip(ranges).filter_map(|(rule, range)| Some((rule, range?))) {
             if let Some(previous) = first.checked_sub(1) {
                 changes.push((previous, rule, 1i16));
             } else {
@@ -72,8 +127,8 @@ impl Column {
         }
         radsort::sort_by_key(&mut changes, |&(value, ..)| value);
         let cells = changes.chunk_by(|left, right| left.0 == right.0);
-        let mut lasts: Vec<_> = cells.clone().map(|changes| changes[0].0).chain([u32::MAX]).collect();
-        let (mut rows, mut max_overlap) = (Vec::with_capacity(lasts.len()), overlap);
+        let cuts: Vec<_> = cells.clone().map(|changes| changes[0].0).collect();
+        let (mut rows, mut max_overlap) = (Vec::with_capacity(cuts.len() + 1), overlap);
         rows.push(row);
         for changes in cells {
             for &(_, rule, step) in changes {
@@ -83,31 +138,20 @@ impl Column {
             rows.push(row);
             max_overlap = max_overlap.max(overlap);
         }
-        let mut levels = Vec::new();
-        while lasts.len() > 1 {
-            let create_node = |lasts: &[u32]| Lanes(std::array::from_fn(|lane| *lasts.get(lane).unwrap_or(&u32::MAX)));
-            let nodes: Vec<_> = lasts.chunks(LANE_COUNT).map(create_node).collect();
-            lasts = nodes.iter().map(|node| node.0[LANE_COUNT - 1]).collect();
-            levels.insert(0, nodes);
-        }
-        Some(Self { levels, rows, max_overlap: max_overlap as usize })
+        Self { cuts: C::new(cuts), rows, max_overlap: max_overlap as usize }
     }
 
-    /// Keeps in each of `candidates` the rules that match the value with the same index.
+    /// Whether some values match other rules than others.
+    pub fn has_cuts(&self) -> bool {
+        self.rows.len() > 1
+    }
+
     #[inline(always)]
-    pub fn intersect_rows<S: Simd>(&self, simd: S, values: &[u32], candidates: &mut [Row]) {
-        let mut cells = [0; crate::batch::BATCH_SIZE];
-        for nodes in &self.levels {
-            for (cell, &value) in cells.iter_mut().zip(values) {
-                *cell = *cell * LANE_COUNT + nodes[*cell].load(simd).simd_lt(value).to_bitmask().count_ones() as usize;
-            }
-        }
-        for (candidates, cell) in candidates.iter_mut().zip(cells) {
-            candidates.intersect(&self.rows[cell]);
-        }
+    pub fn find_row(&self, value: u32) -> &Row {
+        &self.rows[self.cuts.find_cell(value)]
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        size_of_val(&*self.rows) + self.levels.iter().map(|nodes| size_of_val(&**nodes)).sum::<usize>()
+        size_of_val(&*self.rows) + self.cuts.get_size_bytes()
     }
 }

@@ -1,29 +1,24 @@
 //! Consecutive rules with references, and their search.
 
-use std::sync::Arc;
-
 use epochwall_address_set::{Address, find_members};
-use epochwall_policy::{PrefixBits, ReferenceNumber, RuleFields};
+use epochwall_policy::{PortRange, ReferenceNumber, RuleFields};
 use fearless_simd::prelude::*;
 
-use super::column::{Column, Row};
+use super::column::{BitmapCuts, Column, Row, SortedCuts};
 use crate::batch::{BATCH_SIZE, iter_bits};
 use crate::bindings::BoundSets;
-use crate::entry::Entry;
+use crate::entry::{Entry, encode_precedence};
+use crate::instruction_set::call_separately;
 use crate::key::{Field, PacketKey};
 use crate::outcome::Outcome;
-
-/// The ports and the protocol, whose columns both address families share.
-const TRANSPORT_FIELDS: usize = 3;
 
 /// The requirement that one address of a packet is in one set.
 #[derive(Clone, Copy)]
 struct Condition {
     reference: ReferenceNumber,
-    /// 0 for the source and 1 for the destination.
-    address_index: u8,
-    /// An index of [`Group::condition_rules`].
-    row: u16,
+    /// An index of [`Group::condition_rules`] in the high 15 bits. The low bit is 0 for the source and 1 for the
+    /// destination.
+    code: u16,
 }
 
 struct Candidate {
@@ -33,58 +28,71 @@ struct Candidate {
     conditions: [Condition; 2],
 }
 
+/// The columns that depend on the address family.
 struct FamilyColumns {
-    rules: Row,
-    /// For each [`Field`]; `None` if no rule restricts it.
-    columns: Vec<Option<Arc<Column>>>,
+    /// Has no rule that is limited to the other family.
+    protocol: Column<BitmapCuts>,
+    /// For the words that a rule restricts.
+    addresses: Vec<(Field, Column<SortedCuts>)>,
 }
 
 pub(super) struct Group {
-    /// In order of precedence.
+    /// In order of precedence. The last stands for no rule, and overrides nothing.
     candidates: Vec<Candidate>,
     /// For each distinct condition, the rules that have it.
     condition_rules: Vec<Row>,
     has_two_conditions: bool,
+    source_ports: Column<BitmapCuts>,
+    destination_ports: Column<BitmapCuts>,
     /// IPv4, then IPv6.
     families: [FamilyColumns; 2],
 }
 
+/// The state of each packet of a batch.
+pub(crate) struct SetScratch {
+    /// The rules that may still match.
+    rows: [Row; BATCH_SIZE],
+    /// The first of them.
+    positions: [u16; BATCH_SIZE],
+}
+
+impl SetScratch {
+    pub const EMPTY: Self = Self { rows: [Row::EMPTY; _], positions: [0; _] };
+}
+
 impl Group {
-    /// `rules` are in order of precedence.
+    /// `rules` are in order of precedence. There is at least one.
     pub fn build(rules: &[RuleFields]) -> Self {
-        let clear_prefixes = |rule: &RuleFields| {
-            let any_address = PrefixBits::default();
-            Entry::<2>::from_rule(&RuleFields { is_ipv6: None, source: any_address, destination: any_address, ..*rule })
-        };
-        let entries: Vec<_> = rules.iter().filter_map(clear_prefixes).collect();
-        let (mut condition_rules, mut rows) = (Vec::new(), Vec::<[Option<u16>; 2]>::new());
-        let mut candidates = Vec::with_capacity(rules.len());
-        for (position, (rule, entry)) in rules.iter().zip(&entries).enumerate() {
-            let mut add_condition = |address_index: u8, reference: Option<ReferenceNumber>| {
+        let (mut condition_rules, mut codes) = (Vec::new(), Vec::<[Option<u16>; 2]>::new());
+        let mut candidates = Vec::with_capacity(rules.len() + 1);
+        for (position, rule) in rules.iter().enumerate() {
+            let mut add_condition = |address_index: u16, reference: Option<ReferenceNumber>| {
                 let reference = reference?;
-                rows.resize(rows.len().max(reference.as_index() + 1), [None; 2]);
-                let row = *rows[reference.as_index()][usize::from(address_index)].get_or_insert_with(|| {
+                codes.resize(codes.len().max(reference.as_index() + 1), [None; 2]);
+                let code = *codes[reference.as_index()][usize::from(address_index)].get_or_insert_with(|| {
                     condition_rules.push(Row::EMPTY);
-                    condition_rules.len() as u16 - 1
+                    (condition_rules.len() as u16 - 1) << 1 | address_index
                 });
-                condition_rules[usize::from(row)].toggle_rule(position);
-                Some(Condition { reference, address_index, row })
+                condition_rules[usize::from(code >> 1)].toggle_rule(position);
+                Some(Condition { reference, code })
             };
             let source = add_condition(0, rule.source_reference);
             let destination = add_condition(1, rule.destination_reference);
             let conditions = [source.or(destination), destination.or(source)].map(|found| found.expect("a reference"));
-            candidates.push(Candidate { precedence: entry.get_precedence(), conditions });
+            candidates.push(Candidate { precedence: encode_precedence(rule), conditions });
         }
-        let transport_columns: Vec<_> =
-            Field::iter_all::<2>().skip(2).map(|field| build_column(&entries, field)).collect();
+        candidates.push(Candidate { precedence: u64::MAX, ..candidates[0] });
+        let build_port_column = |get_ports: fn(&RuleFields) -> PortRange| {
+            let ranges = rules.iter().map(get_ports).map(|ports| Some((ports.first.into(), ports.last.into())));
+            Column::build(ranges, u16::MAX.into())
+        };
         Self {
             has_two_conditions: candidates.iter().any(Candidate::has_two_conditions),
             candidates,
             condition_rules,
-            families: [
-                FamilyColumns::build::<2>(rules, &transport_columns),
-                FamilyColumns::build::<8>(rules, &transport_columns),
-            ],
+            source_ports: build_port_column(|rule| rule.source_ports),
+            destination_ports: build_port_column(|rule| rule.destination_ports),
+            families: [FamilyColumns::build::<2>(rules), FamilyColumns::build::<8>(rules)],
         }
     }
 
@@ -98,120 +106,137 @@ impl Group {
         simd: S,
         keys: &[PacketKey<W>],
         outcomes: &mut [Outcome],
-        rows: &mut [Row; BATCH_SIZE],
+        scratch: &mut SetScratch,
         sets: BoundSets<'_>,
         first_token: u32,
     ) {
-        self.families[usize::from(W == 8)].find_candidates(simd, keys, &mut rows[..keys.len()]);
+        let SetScratch { rows, positions } = scratch;
+        call_separately(
+            simd,
+            #[inline(always)]
+            || self.find_candidates(simd, keys, rows),
+        );
         let mut unresolved = u64::MAX >> (BATCH_SIZE - keys.len());
-        let (mut packets, mut positions) = ([0; BATCH_SIZE], [0; BATCH_SIZE]);
-        let mut conditions = [self.candidates[0].conditions[0]; BATCH_SIZE];
-        let mut addresses = [A::MAX; BATCH_SIZE];
-        while unresolved != 0 {
-            let mut query_count = 0;
-            for packet in iter_bits(unresolved) {
-                let position = rows[packet].find_first_rule(simd);
-                let candidate = &self.candidates[position.min(self.candidates.len() - 1)];
-                let query = query_count % BATCH_SIZE;
-                packets[query] = packet;
-                positions[query] = position;
-                conditions[query] = candidate.conditions[0];
-                addresses[query] = keys[packet].get_address(candidate.conditions[0].address_index);
-                query_count += usize::from(
-                    (position < self.candidates.len()) & outcomes[packet].is_overridden_by(candidate.precedence),
-                );
+        let (mut conditions, mut addresses) = ([self.candidates[0].conditions[0]; BATCH_SIZE], [A::MAX; BATCH_SIZE]);
+        let (candidates, outcomes) = (&self.candidates[..], &mut outcomes[..keys.len()]);
+        loop {
+            for packet in iter_bits(std::mem::take(&mut unresolved)) {
+                let position = rows[packet].find_first_rule(simd).min(candidates.len() - 1);
+                let Candidate { precedence, conditions: [condition, _] } = candidates[position];
+                positions[packet] = position as u16;
+                conditions[packet] = condition;
+                addresses[packet] = keys[packet].get_address(condition.code as u8 % 2);
+                unresolved |= u64::from(outcomes[packet].is_overridden_by(precedence)) << packet;
             }
-            if query_count == 0 {
+            if unresolved == 0 {
                 return;
             }
-            let mut matches =
-                find_members(simd, &addresses[..query_count], |query| sets.get(conditions[query].reference));
+            let mut matches = check_conditions(simd, unresolved, &conditions, &addresses, sets);
             if self.has_two_conditions {
-                let (mut queries, mut second_count) = ([0; BATCH_SIZE], 0);
-                for query in iter_bits(matches).filter(|&query| self.candidates[positions[query]].has_two_conditions())
-                {
-                    conditions[query] = self.candidates[positions[query]].conditions[1];
-                    addresses[second_count] = keys[packets[query]].get_address(1);
-                    queries[second_count] = query;
-                    second_count += 1;
+                let mut unchecked = 0;
+                for packet in iter_bits(matches) {
+                    let candidate = &candidates[usize::from(positions[packet])];
+                    conditions[packet] = candidate.conditions[1];
+                    addresses[packet] = keys[packet].get_address(1);
+                    unchecked |= u64::from(candidate.has_two_conditions()) << packet;
                 }
-                let members = find_members(simd, &addresses[..second_count], |index| {
-                    sets.get(conditions[queries[index]].reference)
-                });
-                for (index, query) in queries[..second_count].iter().enumerate() {
-                    matches &= !((!members >> index & 1) << query);
-                }
+                matches = matches & !unchecked | check_conditions(simd, unchecked, &conditions, &addresses, sets);
             }
-            for query in iter_bits(matches) {
-                let position = positions[query];
-                outcomes[packets[query]] =
-                    Outcome::from_set_rule(self.candidates[position].precedence, first_token + position as u32);
+            for packet in iter_bits(matches) {
+                let position = positions[packet];
+                let precedence = candidates[usize::from(position)].precedence;
+                outcomes[packet] = Outcome::from_set_rule(precedence, first_token + u32::from(position));
             }
-            unresolved = 0;
-            for query in iter_bits(!matches & u64::MAX >> (BATCH_SIZE - query_count)) {
-                rows[packets[query]].subtract(&self.condition_rules[usize::from(conditions[query].row)]);
-                unresolved |= 1 << packets[query];
+            unresolved &= !matches;
+            for packet in iter_bits(unresolved) {
+                rows[packet] =
+                    rows[packet].subtract(simd, &self.condition_rules[usize::from(conditions[packet].code >> 1)]);
+            }
+        }
+    }
+
+    /// Writes for each key the rules that match it apart from their references.
+    #[inline(always)]
+    fn find_candidates<S: Simd, const W: usize>(&self, simd: S, keys: &[PacketKey<W>], rows: &mut [Row; BATCH_SIZE]) {
+        let family = &self.families[usize::from(W == 8)];
+        for (row, key) in rows.iter_mut().zip(keys) {
+            let protocol_row = family.protocol.find_row(key.get_protocol().into());
+            *row = self.destination_ports.find_row(key.ports >> 16).intersect(simd, protocol_row);
+        }
+        if self.source_ports.has_cuts() {
+            for (row, key) in rows.iter_mut().zip(keys) {
+                *row = row.intersect(simd, self.source_ports.find_row(key.ports & 0xffff));
+            }
+        }
+        for (field, column) in &family.addresses {
+            for (row, key) in rows.iter_mut().zip(keys) {
+                *row = row.intersect(simd, column.find_row(field.get_value(key)));
             }
         }
     }
 
     /// Returns an upper bound of the columns that one packet reads, and of the sets that it searches.
     pub fn get_read_bounds(&self, is_ipv6: bool) -> (usize, usize) {
-        let columns = self.families[usize::from(is_ipv6)].columns.iter().flatten();
-        let overlaps = columns.clone().map(|column| column.max_overlap);
-        let round_count = overlaps.fold(self.condition_rules.len().min(self.candidates.len()), usize::min);
-        (columns.count(), round_count << usize::from(self.has_two_conditions))
+        let family = &self.families[usize::from(is_ipv6)];
+        let overlaps = [&family.protocol, &self.source_ports, &self.destination_ports].map(|column| column.max_overlap);
+        let overlaps = overlaps.into_iter().chain(family.addresses.iter().map(|(_, column)| column.max_overlap));
+        let round_count = overlaps.clone().fold(self.condition_rules.len(), usize::min);
+        (overlaps.count(), round_count << usize::from(self.has_two_conditions))
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        let [ipv4, ipv6] = &self.families;
-        let columns = ipv4.columns.iter().chain(&ipv6.columns[..ipv6.columns.len() - TRANSPORT_FIELDS]).flatten();
+        let get_family_size = |family: &FamilyColumns| {
+            family.protocol.get_size_bytes()
+                + family.addresses.iter().map(|(_, column)| column.get_size_bytes()).sum::<usize>()
+        };
         size_of::<Self>()
             + size_of_val(&*self.candidates)
             + size_of_val(&*self.condition_rules)
-            + columns.map(|column| column.get_size_bytes()).sum::<usize>()
+            + self.source_ports.get_size_bytes()
+            + self.destination_ports.get_size_bytes()
+            + self.families.iter().map(get_family_size).sum::<usize>()
     }
+}
+
+/// Returns the bits of `packets` whose address meets their condition.
+#[inline(always)]
+fn check_conditions<S: Simd, A: Address>(
+    simd: S,
+    packets: u64,
+    conditions: &[Condition; BATCH_SIZE],
+    addresses: &[A; BATCH_SIZE],
+    sets: BoundSets<'_>,
+) -> u64 {
+    call_separately(
+        simd,
+        #[inline(always)]
+        move || find_members(simd, packets, addresses, |packet| sets.get(conditions[packet].reference)),
+    )
 }
 
 impl Candidate {
     #[inline(always)]
     fn has_two_conditions(&self) -> bool {
-        self.conditions[0].row != self.conditions[1].row
+        self.conditions[0].code != self.conditions[1].code
     }
 }
 
 impl FamilyColumns {
-    fn build<const W: usize>(rules: &[RuleFields], transport_columns: &[Option<Arc<Column>>]) -> Self {
-        let (mut family_rules, mut entries) = (Row::EMPTY, Vec::new());
-        let has_prefixes = rules.iter().any(|rule| rule.is_ipv6 == Some(W == 8));
-        for (position, rule) in rules.iter().enumerate() {
-            if rule.is_ipv6 != Some(W != 8) {
-                family_rules.toggle_rule(position);
-            }
-            if has_prefixes {
-                entries.push(Entry::<W>::from_rule(rule).unwrap_or(Entry::VACANT.widen_to_ports(u32::MAX)));
-            }
-        }
-        let address_columns = Field::iter_all::<W>().take(W).map(|field| build_column(&entries, field));
-        Self { rules: family_rules, columns: address_columns.chain(transport_columns.iter().cloned()).collect() }
-    }
-
-    /// Writes for each key the rules that match it apart from their references.
-    #[inline(always)]
-    fn find_candidates<S: Simd, const W: usize>(&self, simd: S, keys: &[PacketKey<W>], rows: &mut [Row]) {
-        rows.fill(self.rules);
-        for (field, column) in Field::iter_all::<W>().zip(&self.columns) {
-            if let Some(column) = column {
-                let mut values = [0; BATCH_SIZE];
-                for (value, key) in values.iter_mut().zip(keys) {
-                    *value = field.get_value(key);
-                }
-                column.intersect_rows(simd, &values[..keys.len()], rows);
+    fn build<const W: usize>(rules: &[RuleFields]) -> Self {
+        let get_protocols = |rule: &RuleFields| {
+            let range = rule.protocol.map_or((0, u8::MAX.into()), |number| (number.into(), number.into()));
+            (rule.is_ipv6 != Some(W != 8)).then_some(range)
+        };
+        let mut addresses = Vec::new();
+        if rules.iter().any(|rule| rule.is_ipv6 == Some(W == 8)) {
+            let entries: Vec<_> = rules.iter().map(Entry::<W>::from_rule).collect();
+            for field in Field::iter_all::<W>().take(W) {
+                let ranges = entries.iter().map(|entry| entry.map(|entry| entry.get_range(field)));
+                addresses.extend(
+                    Some((field, Column::build(ranges, field.max_value))).filter(|(_, column)| column.has_cuts()),
+                );
             }
         }
+        Self { protocol: Column::build(rules.iter().map(get_protocols), u8::MAX.into()), addresses }
     }
-}
-
-fn build_column<const W: usize>(entries: &[Entry<W>], field: Field) -> Option<Arc<Column>> {
-    Column::build(entries.iter().map(|entry| entry.get_range(field)), field.max_value).map(Arc::new)
 }

@@ -14,8 +14,8 @@ use crate::batch::BATCH_SIZE;
 use crate::bindings::BoundSets;
 use crate::key::PacketKey;
 use crate::outcome::{Outcome, TOKEN_EGRESS, TOKEN_IPV6};
-pub(crate) use column::Row;
 use group::Group;
+pub(crate) use group::SetScratch;
 
 const GROUP_RULES: usize = 1024;
 /// Estimates for [`SetRules::get_lookup_cost`], with a set that is not in the core's caches.
@@ -102,14 +102,14 @@ impl SetRules {
         direction: Direction,
         keys: &[PacketKey<W>],
         outcomes: &mut [Outcome],
-        rows: &mut [Row; BATCH_SIZE],
+        scratch: &mut SetScratch,
         sets: BoundSets<'_>,
     ) {
         let Some(part) = &self.parts[direction as usize] else { return };
         let part_token = (direction as u32 * TOKEN_EGRESS) | (u32::from(W == 8) * TOKEN_IPV6);
         for (keys, outcomes) in keys.chunks(BATCH_SIZE).zip(outcomes.chunks_mut(BATCH_SIZE)) {
             for (first_rule, group) in (0..).step_by(GROUP_RULES).zip(&part.groups) {
-                group.search::<S, A, W>(simd, keys, outcomes, rows, sets, part_token | first_rule);
+                group.search::<S, A, W>(simd, keys, outcomes, scratch, sets, part_token | first_rule);
             }
         }
     }
