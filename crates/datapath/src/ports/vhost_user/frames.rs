@@ -2,6 +2,7 @@
 //! change a frame after its verdict.
 
 use arrayvec::ArrayVec;
+use vm_memory::{VolatileMemory, VolatileSlice};
 
 use super::features::{self, Features};
 use super::ring::{MAX_FRAME_DESCRIPTORS, Ring};
@@ -28,19 +29,17 @@ pub(super) fn read_frames<'a>(
     error_count: &mut u64,
 ) -> ArrayVec<&'a [u8], BATCH_SIZE> {
     let (header_length, mut frames) = (get_header_length(features), ArrayVec::new());
-    ring.prefetch_buffers(count, false);
-    for offset in 0..count {
-        let (head, buffer, mut length) = (ring.read_head(offset), &mut buffers[..FRAME_CAPACITY], 0);
-        let result = ring.walk_chain(head, false, &mut { MAX_FRAME_DESCRIPTORS }, |address, part_length| {
-            ring.memory.read_bytes(address, buffer.get_mut(length..length + part_length)?)?;
-            length += part_length;
-            Some(())
-        });
-        ring.write_used(offset, head, 0);
-        if result.is_none() || length < header_length {
+    for (offset, entry) in ring.read_entries(count, false).iter().enumerate() {
+        let output = &mut buffers[..FRAME_CAPACITY];
+        let length = match entry.buffer {
+            Some(buffer) => output.get_mut(..buffer.len()).map(|output| buffer.copy_to(output)),
+            None => read_chain(ring, entry.head, output),
+        };
+        ring.write_used(offset, entry.head, 0);
+        let Some(length) = length.filter(|&length| length >= header_length) else {
             *error_count += 1;
             continue;
-        }
+        };
         let (buffer, remainder) = std::mem::take(&mut buffers).split_at_mut(length.next_multiple_of(CACHE_LINE_SIZE));
         buffers = remainder;
         let mut header = [0; HEADER_LENGTH];
@@ -57,6 +56,18 @@ pub(super) fn read_frames<'a>(
     frames
 }
 
+/// Copies a chain to `output`, and returns its length.
+#[inline(never)]
+fn read_chain(ring: &Ring<'_>, head: u16, output: &mut [u8]) -> Option<usize> {
+    let mut length = 0;
+    ring.walk_chain(head, false, &mut { MAX_FRAME_DESCRIPTORS }, |address, part_length| {
+        ring.memory.read_bytes(address, output.get_mut(length..length + part_length)?)?;
+        length += part_length;
+        Some(())
+    })?;
+    Some(length)
+}
+
 /// Returns every entry of the driver's transmit queue unread, and their number.
 pub(super) fn discard_frames(ring: &mut Ring<'_>) -> usize {
     let count = ring.count_available();
@@ -70,8 +81,15 @@ pub(super) fn discard_frames(ring: &mut Ring<'_>) -> usize {
 pub(super) fn write_frames(ring: &mut Ring<'_>, features: Features, frames: &[&[u8]]) -> usize {
     ring.set_kicks_enabled(false);
     let (available_count, mut used_count, mut refused_count) = (ring.count_available(), 0, 0);
-    ring.prefetch_buffers(available_count.min(frames.len()), true);
-    for frame in frames {
+    let entries = ring.read_entries(available_count.min(frames.len()), true);
+    if !ring.memory.is_logging && get_header_length(features) == LONG_HEADER_LENGTH {
+        for (entry, frame) in entries.iter().zip(frames) {
+            let Some(length) = entry.buffer.and_then(|buffer| write_to_buffer(buffer, features, frame)) else { break };
+            ring.write_used(used_count, entry.head, length);
+            used_count += 1;
+        }
+    }
+    for frame in &frames[used_count..] {
         match write_frame(ring, features, frame, used_count..available_count) {
             Some(entry_count) => used_count += entry_count,
             None => refused_count += 1,
@@ -81,15 +99,32 @@ pub(super) fn write_frames(ring: &mut Ring<'_>, features: Features, frames: &[&[
     refused_count
 }
 
-/// Uses the first of the available entries at `offsets`, or several with merged buffers. Returns their number.
+/// Returns the driver's header for `frame` in one entry, and the rest of `frame`.
 #[inline(always)]
-fn write_frame(ring: &Ring<'_>, features: Features, frame: &[u8], offsets: std::ops::Range<usize>) -> Option<usize> {
-    let (short_header, mut payload) = frame.split_first_chunk::<HEADER_LENGTH>()?;
+fn convert_header(features: Features, frame: &[u8]) -> Option<([u8; LONG_HEADER_LENGTH], &[u8])> {
+    let (short_header, payload) = frame.split_first_chunk::<HEADER_LENGTH>()?;
     let mut header = [0; LONG_HEADER_LENGTH];
     if features.has_any(features::DRIVER_CHECKSUM) {
         header[..HEADER_LENGTH].copy_from_slice(short_header);
     }
     header[HEADER_LENGTH] = 1;
+    Some((header, payload))
+}
+
+/// The common case of [`write_frame`], with a long header and without the dirty-page log. Returns the written length,
+/// or `None` if `buffer` is too short.
+#[inline(always)]
+fn write_to_buffer(buffer: VolatileSlice<'_>, features: Features, frame: &[u8]) -> Option<usize> {
+    let (header, payload) = convert_header(features, frame)?;
+    buffer.subslice(LONG_HEADER_LENGTH, payload.len()).ok()?.copy_from(payload);
+    buffer.get_ref::<[u32; 3]>(0).ok()?.store(bytemuck::cast(header));
+    Some(LONG_HEADER_LENGTH + payload.len())
+}
+
+/// Uses the first of the available entries at `offsets`, or several with merged buffers. Returns their number.
+#[inline(never)]
+fn write_frame(ring: &Ring<'_>, features: Features, frame: &[u8], offsets: std::ops::Range<usize>) -> Option<usize> {
+    let (header, mut payload) = convert_header(features, frame)?;
     let mut header = &header[..get_header_length(features)];
     let (mut descriptor_budget, mut count_address) = (MAX_FRAME_DESCRIPTORS, None);
     for (entry_count, offset) in (1..).zip(offsets) {

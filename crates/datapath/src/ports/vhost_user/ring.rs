@@ -6,10 +6,12 @@
 use std::fs::File;
 use std::sync::atomic::{AtomicU16, Ordering, fence};
 
+use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 use vm_memory::{VolatileMemory, VolatileSlice};
 
 use super::memory::GuestMemory;
+use crate::filter::BATCH_SIZE;
 use crate::memory::prefetch_address;
 
 pub(super) const MAX_QUEUE_SIZE: u32 = 32_768;
@@ -76,6 +78,12 @@ impl Descriptor {
     }
 }
 
+pub(super) struct AvailableEntry<'a> {
+    pub head: u16,
+    /// Present if the chain is one valid descriptor within one region, as most are.
+    pub buffer: Option<VolatileSlice<'a>>,
+}
+
 /// A started queue whose parts are inside the guest's memory, for one batch.
 pub(super) struct Ring<'a> {
     pub memory: &'a GuestMemory,
@@ -127,16 +135,21 @@ impl<'a> Ring<'a> {
         Some(Descriptor::decode(self.descriptors.get_ref(usize::from(index) * DESCRIPTOR_LENGTH).ok()?.load()))
     }
 
-    /// Starts to load the first two cache lines of the next `count` entries, which the driver's core has.
-    #[inline]
-    pub fn prefetch_buffers(&self, count: usize, is_writable: bool) {
-        for offset in 0..count {
-            let descriptor = self.read_descriptor(self.read_head(offset));
-            if let Some(bytes) = descriptor.and_then(|descriptor| self.memory.find_bytes(descriptor.address)) {
+    /// Returns the next `count` entries, at most one batch, and starts to load the first two cache lines of each.
+    #[inline(always)]
+    pub fn read_entries(&self, count: usize, is_writable: bool) -> ArrayVec<AvailableEntry<'a>, BATCH_SIZE> {
+        let read_entry = |offset| {
+            let head = self.read_head(offset);
+            let buffer = self.read_descriptor(head).and_then(|descriptor| {
+                let bytes = self.memory.find_bytes(descriptor.address)?;
                 let start = bytes.ptr_guard().as_ptr();
                 [start, start.wrapping_add(64)].into_iter().for_each(|address| prefetch_address(address, is_writable));
-            }
-        }
+                let is_whole_chain = descriptor.flags == if is_writable { IS_WRITABLE } else { 0 };
+                bytes.subslice(0, descriptor.length as usize).ok().filter(|_| is_whole_chain)
+            });
+            AvailableEntry { head, buffer }
+        };
+        (0..count).map(read_entry).collect()
     }
 
     /// Calls `visit(address, length)` for each buffer of a chain, and takes one from `descriptor_budget` for each

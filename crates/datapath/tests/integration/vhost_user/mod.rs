@@ -118,6 +118,18 @@ fn an_offloaded_frame_crosses_whole_in_merged_buffers_or_not_at_all() {
 }
 
 #[test]
+fn a_batch_stays_in_order_when_only_some_frames_fit_one_buffer() {
+    let mut link = Link::new(MERGED_BUFFERS, 0);
+    let frames = [99, 100, 101, 98, 400, 100].map(|length| build_frame(Ingress, 53, &vec![length as u8; length]));
+    link.take_over(|link| {
+        link.guest.add_receive_buffers(9, 12 + frames[1].len() as u32);
+        frames.iter().for_each(|frame| link.uplink.send_frame(frame));
+    });
+    frames.iter().for_each(|frame| link.guest.assert_next_frame(frame));
+    assert_eq!(link.guest.get_used_index(RECEIVE), 9);
+}
+
+#[test]
 fn a_driver_without_offloads_gets_segments_with_complete_checksums() {
     let mut link = Link::new(0, OFFLOADS);
     link.guest.add_receive_buffers(50, 1536);
