@@ -5,6 +5,7 @@ Needs root.
 """
 
 import argparse
+import json
 import os
 import socket
 import time
@@ -12,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from testbed.cluster import Cluster, Host, add_binary_option, create_rule
-from testbed.namespaces import CheckError, Namespace, check_condition, open_testbed
+from testbed.namespaces import CheckError, Namespace, check_condition, open_testbed, wait_until
 
 APP_PORT, DATABASE_PORT = 8080, 5432
 # Shorter than TCP's first retransmission of a SYN, so a connection succeeds only if its first packet passes.
@@ -59,6 +60,17 @@ class Connection:
         return all(self.list_deliveries(DELIVERY_TIMEOUT_S))
 
 
+def wait_for_bridges(*namespaces: Namespace) -> None:
+    """The kernel may take a second to notice a new link, and until then its bridge port drops frames."""
+
+    def list_states() -> set[str]:
+        return {
+            port["state"] for item in namespaces for port in json.loads(item.run_command("bridge", "-json", "link"))
+        }
+
+    wait_until(lambda: list_states() == {"forwarding"}, "every bridge port forwards")
+
+
 class Application:
     """Every VM has a port on both hosts. The bridges do not learn, so a migration needs no announcement."""
 
@@ -82,6 +94,7 @@ class Application:
             other.namespace.connect_namespace(f"tap-{vm_id}", namespace, other.id, bridge="eth0")
             other.namespace.connect_namespace(f"up-{vm_id}", self.network, f"{vm_id}-{other.id}", bridge="network")
             other.run_local_command("port", "attach", vm_id, "--tap", f"tap-{vm_id}", "--uplink", f"up-{vm_id}")
+        wait_for_bridges(namespace, self.network)
         specification = {"tenant": "shop", "policies": [f"shop.{tier}"], "mac": mac, "addresses": [address]}
         self.cluster.call_api("PUT", f"vms/{vm_id}", specification)
         self.cluster.call_api("POST", f"vms/{vm_id}/place", {"host": host.id})
@@ -92,6 +105,7 @@ class Application:
         vm.host.run_local_command("port", "detach", vm.id)
         self.network.connect_namespace(f"{vm.id}-direct", vm.namespace, "direct", bridge="eth0")
         self.network.run_ip(f"link set {vm.id}-direct master network")
+        wait_for_bridges(vm.namespace, self.network)
 
     def connect(self, source: Vm, destination: Vm, port: int) -> Connection | None:
         with destination.namespace.create_socket(socket.AF_INET, socket.SOCK_STREAM) as listener:

@@ -27,16 +27,16 @@ fn convert_prints_policies_and_keeps_warnings_apart() {
 }
 
 #[test]
-fn convert_prints_no_policy_until_members_are_supplied() {
+fn convert_keeps_a_reference_unless_members_are_supplied() {
     let directory = tempfile::tempdir().unwrap();
     let permission = json!({"IpProtocol": "-1", "UserIdGroupPairs": [{"GroupId": "sg-2"}]});
     let export = json!({"SecurityGroups": [{"GroupId": "sg-1", "IpPermissions": [permission]}]});
     std::fs::write(directory.path().join("aws.json"), export.to_string()).unwrap();
     std::fs::write(directory.path().join("members.json"), r#"{"sg-2": ["10.0.0.5"]}"#).unwrap();
-    let refusal = run_binary(directory.path(), "policy convert --from aws aws.json");
-    assert!(!refusal.status.success() && refusal.stdout.is_empty());
-    let message = String::from_utf8_lossy(&refusal.stderr);
-    assert!(message.contains("aws.json") && message.contains("sg-2"), "{message}");
+    let output = run_binary(directory.path(), "policy convert --from aws aws.json");
+    assert_eq!(parse_output(&output)["policies"][0]["rules"][0]["source_group"], "sg-2");
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(message.contains("warning") && message.contains("sg-2"), "{message}");
     let output = run_binary(directory.path(), "policy convert --from aws --members members.json aws.json");
     assert_eq!(parse_output(&output)["policies"][0]["rules"][0]["source"], "10.0.0.5/32");
 }
