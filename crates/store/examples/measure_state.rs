@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use epochwall_harness::workload::{EventKind, Scenario, ScenarioConfig, Workload};
-use epochwall_policy::{Digest, Id, RulePatch, RuleSet};
+use epochwall_harness::workload::{EventKind, NamedSet, Scenario, ScenarioConfig, Workload};
+use epochwall_policy::{Digest, Id, NicIdentity, RulePatch, RuleSet};
 use epochwall_protocol::command::{Author, BulkVm, Command, Idempotency, Request, SessionRequest};
 use epochwall_protocol::compute_digest;
 use epochwall_protocol::state::{Decision, State, Tables, VmSpec};
@@ -22,6 +22,9 @@ const LARGE_POLICY_RULE_COUNT: usize = 10_000;
 struct Options {
     #[command(flatten)]
     scenario: ScenarioConfig,
+    /// Load the production fleet, with its groups and sets, instead of the storm's. Applies no events.
+    #[arg(long = "production-fleet")]
+    is_production_fleet: bool,
     /// Read this many bytes before each entry, as a node's other work evicts the state from the CPU's caches.
     #[arg(long, default_value_t = 0)]
     eviction_bytes: usize,
@@ -37,10 +40,11 @@ struct Benchmark {
 }
 
 impl Benchmark {
-    /// Times decoding `command` as a tenant's request, and applying it.
+    /// Times decoding `command` as a request, and applying it.
     fn apply_command(&mut self, label: &'static str, command: Command) -> anyhow::Result<()> {
         let key = u128::from_le_bytes(compute_digest(&self.state.revision.to_le_bytes())[..16].try_into()?);
-        let author = Author { name: "tenant-token".parse()?, is_tenant: true, unix_time_ms: self.state.revision };
+        let is_tenant = matches!(command, Command::PatchPolicy { .. });
+        let author = Author { name: "tenant-token".parse()?, is_tenant, unix_time_ms: self.state.revision };
         let idempotency = Some(Idempotency { key, fingerprint: 0 });
         let entry = Request { author: Some(author), idempotency, ..command.into() }.encode();
         black_box(self.eviction_buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
@@ -56,14 +60,27 @@ impl Benchmark {
             let request = SessionRequest { nonce: [0; 32], abandoned_secrets: vec![], failure_domain, handoff_address };
             self.apply_command("open a session", Command::OpenSession { host: host.id.clone(), request })?;
         }
-        for policies in workload.policies.chunks(100) {
+        for NamedSet { id, addresses } in workload.address_sets.iter().cloned() {
+            self.apply_command("load a set", Command::PutAddressSet { id, addresses })?;
+        }
+        // The policies that others name have no rules.
+        let mut policies = Vec::from_iter(&workload.policies);
+        policies.sort_by_key(|policy| !policy.rules.is_empty());
+        for policies in policies.chunks(100) {
             let policies = policies.iter().map(|policy| (policy.id.clone(), policy.rules.clone())).collect();
             self.apply_command("load 100 policies", Command::BulkLoad { policies, vms: Vec::new() })?;
+        }
+        if !workload.fleet_policies.is_empty() {
+            self.apply_command(
+                "set fleet policies",
+                Command::SetFleetPolicies { policies: workload.fleet_policies.clone() },
+            )?;
         }
         for vms in workload.vms.chunks(5000) {
             let vms = vms.iter().map(|vm| {
                 let (tenant, policies) = (vm.tenant.clone(), vm.policies.clone());
-                let spec = VmSpec { tenant, operator_policies: Vec::new(), policies, identity: Default::default() };
+                let identity = NicIdentity { addresses: vm.addresses.clone(), ..NicIdentity::default() }.into();
+                let spec = VmSpec { tenant, operator_policies: Vec::new(), policies, identity };
                 BulkVm { id: vm.id.clone(), spec, host: Some(vm.host.clone()) }
             });
             self.apply_command("load 5,000 VMs", Command::BulkLoad { policies: Vec::new(), vms: vms.collect() })?;
@@ -125,7 +142,10 @@ fn time_step<T>(label: &str, step: impl FnOnce() -> T) -> T {
 
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
-    let workload = Scenario::Storm.generate_workload(&options.scenario)?;
+    let workload = match options.is_production_fleet {
+        true => Workload { events: Vec::new(), ..Scenario::Production.generate_workload(&options.scenario)? },
+        false => Scenario::Storm.generate_workload(&options.scenario)?,
+    };
     let state = Tables::new(1, Duration::from_secs(5)).into();
     let mut benchmark = Benchmark { state, eviction_buffer: Vec::new(), durations: BTreeMap::new() };
     benchmark.load_fleet(&workload)?;

@@ -131,12 +131,12 @@ fn a_restore_is_refused_while_an_old_store_node_runs() {
 }
 
 /// Restores the file `backup` into `directory`, while the cluster's only store node is stopped.
-fn restore_backup(cluster: &TestCluster, directory: &str, flags: &str) {
+pub fn restore_backup(cluster: &TestCluster, directory: &str, flags: &str) {
     restore_store(cluster, directory, &format!("--from-backup backup {flags}")).expect(0, "Created history");
 }
 
 /// Starts `store-0` with `directory` as its data directory.
-fn start_store_from(cluster: &TestCluster, directory: &str) {
+pub fn start_store_from(cluster: &TestCluster, directory: &str) {
     let data_directory = cluster.get_directory().join("data/store-0");
     fs::remove_dir_all(&data_directory).unwrap();
     fs::rename(cluster.get_directory().join(directory), data_directory).unwrap();

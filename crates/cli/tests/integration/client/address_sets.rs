@@ -7,7 +7,8 @@ use epochwall_harness::probe::{Prober, create_tcp_header};
 use epochwall_policy::Direction;
 use serde_json::{Value, json};
 
-use super::fixture::{RUNTIME, SHARED, TestCluster, create_rule, list_fields};
+use super::fixture::{RUNTIME, SHARED, TestCluster, create_rule, list_fields, wait_until};
+use crate::history::{restore_backup, start_store_from};
 
 /// Returns the rule `port-<port>` with further `fields`.
 fn create_rule_with(port: u16, fields: Value) -> Value {
@@ -216,6 +217,66 @@ fn fleet_policies_come_first_on_present_and_future_vms() {
     operator.with_header("if-match", "\"1\"").send("PUT /v1/fleet-policies", json!({"policies": []})).expect(412);
     operator.run("fleet-policies clear").expect(0, "enforced");
     assert_eq!(probe("host-0", "early-vm"), [true, true, false]);
+}
+
+#[test]
+fn a_named_group_is_limited_to_50_000_vms() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 1, 1));
+    cluster.create_vm("acme", "host-0");
+    let operator = cluster.get_operator();
+    operator.send("PUT /v1/policies/acme.client", json!({"rules": []})).expect(200);
+    let addition = json!({"add": [create_rule_with(22, json!({"source_group": "acme.client"}))]});
+    operator.send("PATCH /v1/policies/acme.web", addition.clone()).expect(200);
+    let load_vms = |indexes: std::ops::Range<u32>| {
+        let create_vm = |index| {
+            json!({"id": format!("vm-{index}"), "tenant": "acme", "policies": ["acme.client"],
+                "addresses": [format!("10.1.{}.{}", index / 250, index % 250)]})
+        };
+        operator.send("POST /v1/bulk", json!({"vms": Vec::from_iter(indexes.map(create_vm))}))
+    };
+    for first_index in (0..50_000).step_by(10_000) {
+        load_vms(first_index..first_index + 10_000).expect(200);
+    }
+    load_vms(50_000..50_001).expect_problem(422, "50000");
+    let verdicts =
+        [[10, 1, 199, 249], [10, 1, 200, 0]].map(|source| cluster.is_forwarded_from("host-0", "acme-vm", source, 22));
+    assert_eq!(verdicts, [true, false]);
+    operator.send("PATCH /v1/policies/acme.web", json!({"remove": ["port-22"]})).expect(200);
+    load_vms(50_000..50_001).expect(200);
+    operator.send("PATCH /v1/policies/acme.web", addition).expect_problem(422, "50000");
+}
+
+#[test]
+fn a_restored_backup_enforces_its_sets_groups_and_fleet_policies() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(2000));
+    cluster.create_vm("acme", "host-0");
+    let operator = cluster.get_operator();
+    let bulk = json!({
+        "address_sets": [{"id": "office", "addresses": ["10.1.0.1"]}],
+        "policies": [{"id": "acme.client", "rules": []}, {"id": "fleet", "rules": [
+            create_rule_with(22, json!({"source_set": "office"})),
+            create_rule_with(23, json!({"source_group": "acme.client"})),
+        ]}],
+        "vms": [{"id": "member", "tenant": "acme", "policies": ["acme.client"], "addresses": ["10.1.0.1"]}],
+    });
+    operator.send("POST /v1/bulk", bulk).expect(200);
+    operator.run("fleet-policies set fleet").expect(0, "enforced");
+    operator.run("cluster backup backup").expect(0, "wrote");
+    let probe_ports =
+        |number| [22, 23].map(|port| cluster.is_forwarded_from("host-0", "acme-vm", [10, 1, 0, number], port));
+    let replace_members = || {
+        for request in ["PUT /v1/address-sets/office", "PATCH /v1/vms/member"] {
+            operator.send(request, json!({"addresses": ["10.1.0.2"]})).expect(200);
+        }
+        assert_eq!([1, 2].map(probe_ports), [[false; 2], [true; 2]]);
+    };
+    replace_members();
+
+    cluster.kill_node("store-0").unwrap();
+    restore_backup(&cluster, "restored", "");
+    start_store_from(&cluster, "restored");
+    wait_until("the backup's members are enforced", || [1, 2].map(probe_ports) == [[true; 2], [false; 2]]);
+    replace_members();
 }
 
 #[test]
