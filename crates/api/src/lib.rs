@@ -5,6 +5,8 @@
 //! change; a handler in [`routes`] checks permissions and builds the command; [`write`] commits it and awaits the hosts.
 //! Long computations run as [`jobs`], large policy writes become uploads in [`policy_writes`], and large [`responses`] stream.
 
+#![forbid(unsafe_code)]
+
 mod access;
 mod audit;
 mod call;

@@ -3,6 +3,8 @@
 //! A run records every API call and probe on one clock while nodes fail. The judge then works from that history alone.
 //! This crate sees nodes only through their public interfaces, and shares no matching or protocol code with them.
 
+#![forbid(unsafe_code)]
+
 mod faults;
 mod history;
 mod judge;

@@ -1,6 +1,8 @@
 //! The `epochwall` binary. Nothing here starts a runtime or a thread: each command starts only what it needs, because
 //! one machine may run thousands of agents.
 
+#![forbid(unsafe_code)]
+
 #[cfg(feature = "test-tools")]
 mod bench;
 #[cfg(feature = "test-tools")]

@@ -1,5 +1,7 @@
 //! The JSON types of the Epochwall API, and a typed HTTPS client that fails over between store nodes.
 
+#![forbid(unsafe_code)]
+
 mod address_sets;
 mod connector;
 mod endpoints;

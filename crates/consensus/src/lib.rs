@@ -4,6 +4,8 @@
 //! may have lost; see `admission`. Raft runs on a thread of its own, which never waits for the disk or for the state
 //! machine, so heartbeats and [`Consensus::confirm_leadership`] do not either.
 
+#![forbid(unsafe_code)]
+
 mod admission;
 mod config;
 mod consensus;

@@ -1,5 +1,7 @@
 //! Drives a QEMU live migration together with the VM's firewall.
 
+#![forbid(unsafe_code)]
+
 mod driver;
 mod firewall;
 mod qemu;

@@ -3,6 +3,8 @@
 //! [`Rule`] serializes as the public JSON form. [`RuleSet`] serializes as the compact binary form;
 //! use [`rule_array`] where a set appears in JSON.
 
+#![forbid(unsafe_code)]
+
 pub mod address_array;
 pub mod classbench;
 #[cfg(feature = "files")]

@@ -4,6 +4,8 @@
 //! [`state`]; each [`store`] node derives its effects; the [`leader`] sends them through a [`relay`] to each affected [`agent`];
 //! the agent enforces them and reports back; the leader acknowledges the change. A [`lease`] bounds the wait for a silent host.
 
+#![forbid(unsafe_code)]
+
 pub mod agent;
 pub mod budget;
 pub mod command;

@@ -1,5 +1,7 @@
 //! Model checks and a deterministic simulation of the control plane.
 
+#![forbid(unsafe_code)]
+
 pub mod cluster;
 pub mod grant_model;
 pub mod lease_model;

@@ -2,6 +2,8 @@
 //!
 //! Datagrams and links each have a thread of their own, so a witness inside a store node waits for none of its work.
 
+#![forbid(unsafe_code)]
+
 mod datagrams;
 mod lease_socket;
 mod store_links;
