@@ -40,7 +40,9 @@ impl AgentNode {
             }
             AgentAction::Disconnect(link) => drop(core.relay_links.remove(&link)),
             AgentAction::Send(link, message) => {
-                core.relay_links.get(&link).into_iter().for_each(|to| to.send(&message))
+                if let Some(to) = core.relay_links.get(&link) {
+                    to.send(&message);
+                }
             }
             AgentAction::SendToWitness { address, datagram } => self.lease_socket.send(&address, &datagram),
             AgentAction::SetWitnesses(view) => self.lease_socket.set_view(&view),
@@ -78,16 +80,24 @@ impl AgentNode {
                 let history = core.agent.get_session_key().map_or(0, |session| session.history);
                 let destination = Destination { history, vm: vm.clone(), epoch };
                 let transfer = Transfer::start(self, peer, destination, core.tables[&vm].clone());
-                core.transfers.insert(vm, transfer).into_iter().for_each(Transfer::cancel);
+                if let Some(transfer) = core.transfers.insert(vm, transfer) {
+                    transfer.cancel();
+                }
             }
-            AgentAction::CancelTransfer(vm) => core.transfers.remove(&vm).into_iter().for_each(Transfer::cancel),
+            AgentAction::CancelTransfer(vm) => {
+                if let Some(transfer) = core.transfers.remove(&vm) {
+                    transfer.cancel();
+                }
+            }
             AgentAction::SendHandoff { peer, handoff } => {
                 core.saved_tables.wait_for_restore(&handoff.vm);
                 let destination = Destination::from(&handoff);
                 let transfer = match core.transfers.remove(&handoff.vm) {
                     Some(transfer) if transfer.leads_to(&peer, &destination) => transfer,
                     other => {
-                        other.into_iter().for_each(Transfer::cancel);
+                        if let Some(transfer) = other {
+                            transfer.cancel();
+                        }
                         Transfer::start(self, peer, destination, core.tables[&handoff.vm].clone())
                     }
                 };

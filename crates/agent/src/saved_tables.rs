@@ -158,7 +158,8 @@ fn decode_tables<'a>(mut bytes: &'a [u8], boot_id: &str) -> (Tables<'a>, Time) {
     while let Ok((record, remainder)) = postcard::take_from_bytes::<Record>(bytes)
         && (record.format_version, record.boot_id) == (FORMAT_VERSION, boot_id)
     {
-        (bytes, deadline) = (remainder, deadline.min(record.saved_at.saturating_add(MAX_AGE)));
+        bytes = remainder;
+        deadline = deadline.min(record.saved_at.saturating_add(MAX_AGE));
         record.tables.into_iter().for_each(|(key, chunks)| tables.entry(key).or_default().extend(chunks));
     }
     (tables, deadline)

@@ -90,7 +90,9 @@ impl ApiError {
     /// Copies what `earlier`, a failed attempt at the same write, knew about its effect.
     pub fn with_state_of(mut self, earlier: &Self) -> Self {
         if self.0.revision.is_none() && earlier.0.state.is_some() {
-            (self.0.state, self.0.revision, self.0.epoch) = (earlier.0.state, earlier.0.revision, earlier.0.epoch);
+            self.0.state = earlier.0.state;
+            self.0.revision = earlier.0.revision;
+            self.0.epoch = earlier.0.epoch;
         }
         self
     }

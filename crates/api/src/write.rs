@@ -86,11 +86,15 @@ impl Attempt<'_> {
     }
 
     pub fn mark_queued(&self) {
-        self.slot.iter().for_each(Slot::mark_queued);
+        if let Some(slot) = &self.slot {
+            slot.mark_queued();
+        }
     }
 
     pub fn mark_uploading(&self) {
-        self.slot.iter().for_each(Slot::mark_uploading);
+        if let Some(slot) = &self.slot {
+            slot.mark_uploading();
+        }
     }
 
     /// Runs a future that may propose the write.

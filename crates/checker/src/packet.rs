@@ -59,7 +59,8 @@ impl Packet {
         let (mut addresses, mut ports) = (self.get_addresses(), (self.source_port, self.destination_port));
         let mut direction = self.direction;
         if self.is_reply {
-            (addresses, ports) = ((addresses.1, addresses.0), (ports.1, ports.0));
+            addresses = (addresses.1, addresses.0);
+            ports = (ports.1, ports.0);
             direction = if direction == Direction::Ingress { Direction::Egress } else { Direction::Ingress };
         }
         let ethernet = PacketBuilder::ethernet2([2, 0, 0, 0, 0, 1], [2, 0, 0, 0, 0, 2]);

@@ -131,7 +131,8 @@ impl<'a, const W: usize> Builder<'a, W> {
             self.table_costs.push((if is_scanned { estimate_table_cycles(0.0) } else { added_cycles }, held_fraction));
             if table_cycles + remainder_cycles < best_cycles {
                 best_cycles = table_cycles + remainder_cycles;
-                (best_directory, best_count) = (self.part.directory.clone(), self.part.table_count);
+                best_directory = self.part.directory.clone();
+                best_count = self.part.table_count;
             }
             // Later tables hold no more rules than this one. Stop if even such tables could not win.
             let needed_tables = unassigned.len() as f32 / (earlier_count - unassigned.len()) as f32;
@@ -143,7 +144,8 @@ impl<'a, const W: usize> Builder<'a, W> {
         self.table_costs.truncate(best_count);
         self.part.slots.truncate(self.slot_ends.last().copied().unwrap_or(RESERVED_SLOTS));
         self.part.slots.shrink_to_fit();
-        (self.part.directory, self.part.table_count) = (best_directory, best_count);
+        self.part.directory = best_directory;
+        self.part.table_count = best_count;
         for slot_index in &mut self.slot_indexes[indexes] {
             *slot_index = if (*slot_index as usize) < self.part.slots.len() { *slot_index } else { UNASSIGNED };
         }

@@ -46,7 +46,8 @@ pub(crate) fn choose_first_deferred_table(tables: &[(f32, f32)]) -> Option<usize
         deferred_cycles -= cycles;
         held_fraction += fraction;
         if held_fraction * deferred_cycles > best_saving {
-            (best_table, best_saving) = (Some(next_table), held_fraction * deferred_cycles);
+            best_table = Some(next_table);
+            best_saving = held_fraction * deferred_cycles;
         }
     }
     best_table

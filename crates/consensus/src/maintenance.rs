@@ -49,7 +49,8 @@ pub(crate) async fn run_leader_checks(node: Arc<Node>) -> anyhow::Result<()> {
     loop {
         sleep(node.config.get_heartbeat_interval()).await;
         let Some(instance) = node.get_leading_instance() else {
-            (intervals_without_quorum, unwritten_commit) = (0, None);
+            intervals_without_quorum = 0;
+            unwritten_commit = None;
             continue;
         };
         let has_quorum = instance.get_quorum_age().is_some_and(|age| age < node.config.get_election_timeout());

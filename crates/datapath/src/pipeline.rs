@@ -84,7 +84,8 @@ impl Pipeline {
             );
             if let Some((gate, mut state)) = open_gate {
                 if is_lease_valid {
-                    (result.epoch, result.version) = (gate.epoch, gate.version);
+                    result.epoch = gate.epoch;
+                    result.version = gate.version;
                     result.forwarded = select_bits(&result.verdicts, |verdict| matches!(verdict, Verdict::Forward));
                 } else {
                     result.verdicts.fill(Verdict::Drop(DropReason::LeaseExpired));

@@ -107,7 +107,8 @@ impl DropLog {
     #[inline]
     pub fn has_budget(&mut self, now: u64) -> bool {
         if now >= self.interval_start + 1000 {
-            (self.interval_start, self.interval_record_count) = (now, 0);
+            self.interval_start = now;
+            self.interval_record_count = 0;
         }
         self.interval_record_count < Self::RECORDS_PER_SECOND
     }

@@ -112,7 +112,9 @@ impl Model {
                     continue;
                 }
                 Event::Recovery(vm_id, time) => {
-                    model.vms.get_mut(vm_id).into_iter().for_each(|vm| vm.recover_source(revision, time));
+                    if let Some(vm) = model.vms.get_mut(vm_id) {
+                        vm.recover_source(revision, time);
+                    }
                     continue;
                 }
             };

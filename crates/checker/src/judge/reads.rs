@@ -23,7 +23,8 @@ struct Validity {
 
 impl Validity {
     fn start_at(&mut self, revision: u64, sent: Time) {
-        (self.start, self.sent) = (self.start.max(revision), self.sent.max(sent));
+        self.start = self.start.max(revision);
+        self.sent = self.sent.max(sent);
     }
 
     fn end_at(&mut self, revision: Option<u64>) {

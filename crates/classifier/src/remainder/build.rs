@@ -111,7 +111,8 @@ impl<const W: usize> Remainder<W> {
         }
         let mut row_bytes = aligned_row_bytes;
         if min_row_bytes < row_bytes && row_count * (row_bytes + CUT_BYTES) > cell_budget_bytes {
-            (shared_lines, row_bytes) = (pack_rows(lines, min_row_bytes), min_row_bytes);
+            shared_lines = pack_rows(lines, min_row_bytes);
+            row_bytes = min_row_bytes;
         }
         let first_block = first_position / BLOCK_LANES;
         let exact_outcomes =
@@ -278,7 +279,8 @@ fn summarize_pair<S: Simd>(
         let cell_count = rows.len() / group_count;
         let shift = cell_count.div_ceil(max_side).next_power_of_two().ilog2();
         if let Some(ranked) = pair.get_mut(side) {
-            (ranked.summary_shift, ranked.summary_stride) = (shift, stride as u32);
+            ranked.summary_shift = shift;
+            ranked.summary_stride = stride as u32;
         }
         stride = cell_count.div_ceil(1 << shift);
         *merged = vec![Line::ZERO; stride * group_count];

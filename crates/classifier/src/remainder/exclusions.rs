@@ -51,7 +51,8 @@ impl InnerEndpoints {
             let index = next_indexes[cell];
             next_indexes[cell] += 1;
             let vector = &mut vectors[index / LANE_COUNT];
-            (vector.values[index % LANE_COUNT], vector.positions[index % LANE_COUNT]) = (value, position);
+            vector.values[index % LANE_COUNT] = value;
+            vector.positions[index % LANE_COUNT] = position;
         };
         for (&[first, last, first_cell, last_cell], position) in ranges.iter().zip(0..) {
             let (first_cell, last_cell) = (first_cell as usize, last_cell as usize);

@@ -138,7 +138,8 @@ fn measure_lookups<K: Key>(
                     continue;
                 }
                 for ((lookup, &key), &index) in lookups.iter_mut().zip(keys).zip(&policies[start..]) {
-                    (lookup.key, lookup.index) = (key, index);
+                    lookup.key = key;
+                    lookup.index = index;
                 }
                 instruction_set.classify_batch(black_box(&lookups[..outcomes.len()]), outcomes);
             }

@@ -79,7 +79,9 @@ impl Replay {
             if offset == 0 {
                 self.segments.push_back((segment.clone(), header.index));
             }
-            (offset, self.end_offset, self.next_sequence) = (end_offset, end_offset, header.sequence + 1);
+            offset = end_offset;
+            self.end_offset = end_offset;
+            self.next_sequence = header.sequence + 1;
         }
         Ok(offset)
     }

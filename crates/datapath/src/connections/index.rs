@@ -114,7 +114,8 @@ impl HashIndex {
             let bucket = &mut self.buckets[bucket_index];
             let slot = bucket.match_tag(0).trailing_zeros() as usize;
             if slot < SLOT_COUNT {
-                (bucket.tags[slot], bucket.entry_indexes[slot]) = (get_tag(hash), entry_index);
+                bucket.tags[slot] = get_tag(hash);
+                bucket.entry_indexes[slot] = entry_index;
                 return;
             }
             bucket.overflow_count += 1;

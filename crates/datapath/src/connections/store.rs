@@ -271,7 +271,9 @@ impl ConnectionStore {
     fn sweep(&mut self, entry_count: u32, now: u64) {
         for _ in 0..entry_count.min(self.used_count) {
             self.sweep_cursor = if self.sweep_cursor + 1 < self.used_count { self.sweep_cursor + 1 } else { 0 };
-            self.entries.get(self.sweep_cursor as usize + 2 * PREFETCH_DISTANCE).into_iter().for_each(prefetch);
+            if let Some(upcoming) = self.entries.get(self.sweep_cursor as usize + 2 * PREFETCH_DISTANCE) {
+                prefetch(upcoming);
+            }
             if (1..=now).contains(&self.get(self.sweep_cursor).expiry) {
                 self.remove(self.sweep_cursor);
             }

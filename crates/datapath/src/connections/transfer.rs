@@ -4,7 +4,7 @@
 //! bits), the state flags (8), the expected TCP sequence number (32), the remaining milliseconds (32; zero removes the
 //! entry), and the local and remote addresses (32 or 128 each).
 
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 
 use bytes::{Buf, BufMut};
 use epochwall_policy::protocol;
@@ -106,8 +106,11 @@ impl ConnectionStore {
     /// A worker calls this after each batch.
     #[inline]
     pub fn wake_exporter(&mut self) {
-        if self.export_waker.is_some() && self.has_backlog() {
-            self.export_waker.take().into_iter().for_each(Waker::wake);
+        if self.export_waker.is_some()
+            && self.has_backlog()
+            && let Some(waker) = self.export_waker.take()
+        {
+            waker.wake();
         }
     }
 

@@ -112,7 +112,7 @@ impl FirstPackets {
         let mut candidates = Candidates::new();
         dispatch!(Level::new(), simd => {
             'lines: for (line_index, line) in first_column.iter().enumerate() {
-                first_column.get(line_index + PREFETCH_DISTANCE).into_iter().for_each(prefetch);
+                if let Some(upcoming) = first_column.get(line_index + PREFETCH_DISTANCE) { prefetch(upcoming); }
                 let mut lanes = line.match_range(simd, first_lowest, first_span);
                 for &(column, lowest, span) in later_conditions {
                     if lanes == 0 {

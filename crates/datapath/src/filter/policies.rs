@@ -214,7 +214,8 @@ impl PolicyTracker {
             self.first_packets.set_row(entry_index, entry);
         }
         let action = query.get_entry_action();
-        (entry.action, entry.generation) = (action as u8, self.generation);
+        entry.action = action as u8;
+        entry.generation = self.generation;
         entry.policy_position = if action == Action::Allow { query.policy_position } else { NO_POLICY };
     }
 

@@ -131,7 +131,8 @@ impl KernelDevice {
         let parts = vectors.iter_mut().zip(&mut controls).zip(buffers.chunks_exact_mut(FRAME_CAPACITY));
         for (message, ((vector, control), buffer)) in messages.iter_mut().zip(parts) {
             *vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
-            (message.msg_hdr.msg_iov, message.msg_hdr.msg_iovlen) = (vector, 1);
+            message.msg_hdr.msg_iov = vector;
+            message.msg_hdr.msg_iovlen = 1;
             message.msg_hdr.msg_controllen = size_of_val(control) as _;
             message.msg_hdr.msg_control = ptr::from_mut(control).cast();
         }
@@ -175,7 +176,8 @@ impl KernelDevice {
         let create_message = |vector: &mut libc::iovec| {
             // SAFETY: all zeros is a valid `mmsghdr`.
             let mut message: libc::mmsghdr = unsafe { zeroed() };
-            (message.msg_hdr.msg_iov, message.msg_hdr.msg_iovlen) = (vector, 1);
+            message.msg_hdr.msg_iov = vector;
+            message.msg_hdr.msg_iovlen = 1;
             message
         };
         let mut messages: ArrayVec<_, BATCH_SIZE> = vectors.iter_mut().map(create_message).collect();

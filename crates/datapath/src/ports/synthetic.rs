@@ -181,7 +181,9 @@ impl SyntheticPort {
 
     /// Continues with `trace`, at the same rate.
     pub fn replace_trace(&mut self, trace: Trace) {
-        (self.trace, self.next_batch, self.submitted_count) = (trace, 0, 0);
+        self.trace = trace;
+        self.next_batch = 0;
+        self.submitted_count = 0;
     }
 }
 
@@ -215,7 +217,8 @@ impl Port for SyntheticPort {
         self.submitted_count = (self.submitted_count + frames.len()) % batch.frame_lengths.len();
         self.next_batch += usize::from(self.submitted_count == 0);
         if self.next_batch == self.trace.batches.len() {
-            (self.next_batch, self.pass_count) = (self.trace.loop_start, self.pass_count + 1);
+            self.next_batch = self.trace.loop_start;
+            self.pass_count += 1;
         }
         if self.frame_interval.is_zero() {
             return NextTurn::Immediately;

@@ -80,7 +80,8 @@ impl LocalCluster {
                 _ => {}
             }
         }
-        (node.probe_address, node.data_directory) = (Some(address), data_directory.path().to_owned());
+        node.probe_address = Some(address);
+        node.data_directory = data_directory.path().to_owned();
         node.log_file.set_extension("duplicate.log");
         Ok(DuplicateAgent { child: spawn_process(&node)?, node, _data_directory: data_directory })
     }

@@ -121,7 +121,8 @@ fn convert_row(row: Row, ambiguous_icmp: Option<Reading>, warnings: &mut Vec<Str
             None => bail!("{ambiguity}; convert the API's response instead, or choose with --ambiguous-icmp any|zero"),
             Some(Reading::Any) => "any",
             Some(Reading::Zero) => {
-                (port_range_min, port_range_max) = (port_range_min.or(Some(0)), Some(0));
+                port_range_min = port_range_min.or(Some(0));
+                port_range_max = Some(0);
                 "0"
             }
         };

@@ -109,8 +109,12 @@ impl RuleSet {
         }
         let (mut removed, mut added) = (ChunkBuilder::default(), ChunkBuilder::default());
         self.apply_edits(patch.list_removals(), &patch.add, |old, new| {
-            old.into_iter().for_each(|record| removed.push_record(record));
-            new.into_iter().for_each(|record| added.push_record(record));
+            if let Some(record) = old {
+                removed.push_record(record);
+            }
+            if let Some(record) = new {
+                added.push_record(record);
+            }
         })?;
         Ok(RuleDelta { removed: removed.finish(), added: added.finish() })
     }

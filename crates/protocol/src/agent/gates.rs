@@ -48,7 +48,9 @@ impl<I: RuleIndex> Agent<I> {
             }
             if vm.versions.take_has_changed() || vm.open_epoch != permitted_epoch {
                 let gate = permitted_epoch.and_then(|epoch| vm.versions.build_gate(epoch, vm.grants.version_floor));
-                gate.iter().for_each(|gate| vm.grants.version_floor = gate.version);
+                if let Some(gate) = &gate {
+                    vm.grants.version_floor = gate.version;
+                }
                 let previous_epoch = std::mem::replace(&mut vm.open_epoch, gate.as_ref().map(|gate| gate.epoch));
                 if previous_epoch.is_some() || gate.is_some() {
                     self.gate_changes.push((id.clone(), gate));

@@ -305,7 +305,9 @@ impl<I: RuleIndex> Agent<I> {
         let (Some(session), Some(vm)) = (&self.session, self.vms.get_mut(id)) else { return };
         let grants = &mut vm.grants;
         let Some(released_epoch) = grants.permitted_epoch.take() else { return };
-        (grants.released_epoch, grants.has_forwarded, grants.handoff_link) = (released_epoch, false, None);
+        grants.released_epoch = released_epoch;
+        grants.has_forwarded = false;
+        grants.handoff_link = None;
         self.residents.entry(id.clone()).and_modify(|resident| resident.is_running = false);
         // A grant that has left the view was fenced, and the right to forward has passed on without this host.
         let successor = vm.view.find_own_grant(released_epoch).and(vm.view.find_successor());

@@ -32,7 +32,9 @@ pub(super) struct Dependencies {
 
 impl DependencyGraph {
     pub fn apply_changes(&mut self, changes: &RuleChanges) {
-        changes.fleet.iter().for_each(|fleet| self.fleet = fleet.clone());
+        if let Some(fleet) = &changes.fleet {
+            self.fleet = fleet.clone();
+        }
         self.references.extend(changes.references.iter().cloned());
     }
 

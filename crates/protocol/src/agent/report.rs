@@ -35,7 +35,8 @@ impl OutageMeter {
     }
 
     pub fn count_gates(&mut self, running_count: usize, open_count: usize) {
-        (self.running_count, self.open_count) = (running_count as u32, open_count.min(running_count) as u32);
+        self.running_count = running_count as u32;
+        self.open_count = open_count.min(running_count) as u32;
     }
 }
 

@@ -47,7 +47,9 @@ impl Session {
         if std::mem::replace(&mut self.era, era) != era {
             self.early_effects.clear();
         }
-        self.renewer.iter_mut().for_each(|renewer| renewer.set_era(era));
+        if let Some(renewer) = &mut self.renewer {
+            renewer.set_era(era);
+        }
     }
 
     pub fn take_next_early_effect(&mut self) -> Option<ChainedEffect> {

@@ -10,7 +10,8 @@ use crate::{Epoch, HostIndex, Revision};
 impl Grant {
     pub(super) fn revoke(&mut self, revision: Revision) {
         if self.state != Revoked {
-            (self.state, self.since) = (Revoked, revision);
+            self.state = Revoked;
+            self.since = revision;
         }
     }
 }
@@ -138,7 +139,8 @@ impl State {
     pub(super) fn settle_grants(&self, vm: &mut Vm) {
         vm.grants.retain(|grant| grant.state != Revoked || self.get_session_id(grant.host).is_some());
         if let [grant @ Grant { state: Pending, .. }] = &mut vm.grants[..] {
-            (grant.state, grant.since) = (Active, self.revision);
+            grant.state = Active;
+            grant.since = self.revision;
         }
     }
 

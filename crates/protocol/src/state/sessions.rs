@@ -142,7 +142,8 @@ impl State {
     /// that the old history issued. The old store nodes must be stopped; the lease table waits out the old leases.
     pub fn start_history(mut self, history: HistoryId) -> Tables {
         self.tables.restore = Some(Restore { backup_revision: self.revision, deleted_vms: Default::default() });
-        (self.tables.history, self.tables.revision) = (history, history);
+        self.tables.history = history;
+        self.tables.revision = history;
         let list_session = |host| Some((host, self.get_session_id(host)?));
         let sessions: Vec<_> = (0..self.hosts.len() as HostIndex).filter_map(list_session).collect();
         self.end_sessions(&sessions).expect("end_sessions refuses nothing");
@@ -159,7 +160,9 @@ impl State {
                 (grant.epoch, grant.since, vm.latest_epoch) = (history - age, history, history);
             }
             vm.migration = vm.get_open_migration().cloned().map(Box::new);
-            vm.migration.iter_mut().for_each(|migration| migration.epoch = history);
+            if let Some(migration) = &mut vm.migration {
+                migration.epoch = history;
+            }
             self.tables.vms.insert(id, Arc::new(vm));
         }
         self.tables

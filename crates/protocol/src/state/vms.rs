@@ -148,7 +148,9 @@ impl State {
         let old = self.tables.vms.get(&id).cloned();
         if old.as_ref().is_none_or(|old| old.spec_version != vm.spec_version) {
             self.collect_member_changes(old.as_ref().map(|old| &old.spec), &vm);
-            old.iter().for_each(|old| self.collect_detachments(&old.spec, &vm.spec));
+            if let Some(old) = &old {
+                self.collect_detachments(&old.spec, &vm.spec);
+            }
         }
         self.indexes.update_vm_lists(&id, old.as_deref(), &vm);
         // Adding before removing keeps an unchanged host in its policies' sorted lists, which can hold the whole fleet.

@@ -160,7 +160,9 @@ impl Cluster {
         if node >= self.list_hosts().start {
             self.stop_agent(node, exit);
         }
-        self.stores.get_mut(node).into_iter().for_each(|store| store.stop());
+        if let Some(store) = self.stores.get_mut(node) {
+            store.stop();
+        }
         self.close_links(node, exit == Exit::PowerLoss);
         let machine = &mut self.nodes[node];
         machine.is_running = false;

@@ -208,7 +208,9 @@ impl Cluster {
         if limit == self.raft.supervise_at {
             self.supervise_raft();
         } else if limit == repair_at {
-            self.repairs.pop_first().into_iter().for_each(|(_, fault)| self.repair(fault));
+            if let Some((_, fault)) = self.repairs.pop_first() {
+                self.repair(fault);
+            }
         } else {
             return false;
         }

@@ -82,7 +82,9 @@ impl Cluster {
             self.commit_entries(leader);
         } else if self.now >= self.raft.elect_at {
             let candidates: Vec<_> = self.list_stores().filter(|&node| self.has_quorum(node)).collect();
-            candidates.choose(&mut self.random).into_iter().for_each(|&node| self.elect_leader(node));
+            if let Some(&node) = candidates.choose(&mut self.random) {
+                self.elect_leader(node);
+            }
         }
     }
 
@@ -123,7 +125,9 @@ impl Cluster {
             let (result, _) = self.raft.state.apply(entry.term, request.clone());
             self.trace(leader, format_args!("COMMIT {}: {request:?} {result:?}", self.raft.state.revision));
             self.raft.committed.push(entry);
-            request.into_iter().for_each(|request| self.record_commit(&request, &result));
+            if let Some(request) = request {
+                self.record_commit(&request, &result);
+            }
         }
         for node in self.list_stores() {
             let is_behind = self.stores[node].get_revision().is_some_and(|applied| applied < self.raft.state.revision);

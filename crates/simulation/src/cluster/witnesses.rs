@@ -40,7 +40,9 @@ impl Cluster {
         if is_refused {
             self.count("refused renewals");
         }
-        reply.into_iter().for_each(|reply| self.send_unlinked(node, sender, Message::LeaseReply(reply)));
+        if let Some(reply) = reply {
+            self.send_unlinked(node, sender, Message::LeaseReply(reply));
+        }
     }
 
     fn get_witness(&mut self, node: NodeId) -> &mut Witness {

@@ -193,7 +193,8 @@ impl Oracle {
         for IndexReplacement { vm, version, position, index } in replacements {
             let published = gates.get(&vm).expect("an index is replaced only in an open gate");
             let gate = changed_gates.entry(vm).or_insert_with(|| published.gate.clone());
-            (gate.version, gate.policies[position].1) = (version, index);
+            gate.version = version;
+            gate.policies[position].1 = index;
         }
         let gates = changed_gates.into_iter().map(|(vm, gate)| (vm, Some(gate))).collect();
         self.record_gates(process, session, *lease_deadline, gates, now);

@@ -224,7 +224,8 @@ impl Run {
     /// The cluster must converge with no help, often first with one host still dead, and then carry out a rule change and a migration of every VM.
     fn recover(&mut self) -> Result<(), String> {
         let config = &mut self.cluster.config;
-        (config.long_latency_probability, config.loss_probability) = (0.0, 0.0);
+        config.long_latency_probability = 0.0;
+        config.loss_probability = 0.0;
         self.cluster.repair_all();
         if self.cluster.random.random_bool(0.3) {
             let dead_host = Fault::Stopped(self.cluster.list_hosts().start, Exit::PowerLoss);

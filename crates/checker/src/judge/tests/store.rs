@@ -78,7 +78,9 @@ fn an_epoch_is_never_reused() {
 fn a_refused_write_changes_nothing() {
     assert_doctored(&[Linearizability], |history| {
         let write = history.get_write(8);
-        (write.commit, write.acknowledged, write.refusal) = (None, None, Some("conflict".into()));
+        write.commit = None;
+        write.acknowledged = None;
+        write.refusal = Some("conflict".into());
         history.add_read(5100, ReadValue::NoVm);
     });
     assert_doctored(&[Durability], |history| history.get_write(8).refusal = Some("not-found".into()));

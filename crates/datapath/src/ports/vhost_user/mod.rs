@@ -119,7 +119,9 @@ impl VhostUserDevice {
     fn unwatch_descriptors(&self) {
         let (Some(watcher), Some(connection)) = (&self.watcher, &self.connection) else { return };
         watcher.unwatch(connection.get_socket());
-        connection.lock_backend().get_transmit_kick().into_iter().for_each(|kick| watcher.unwatch(kick));
+        if let Some(kick) = connection.lock_backend().get_transmit_kick() {
+            watcher.unwatch(kick);
+        }
     }
 
     /// Connects, and handles queued requests. `has_event` says that a descriptor of the port has become readable.

@@ -168,7 +168,9 @@ impl SetGenerator<'_> {
         self.workload.policies.push(Policy { id: id.clone(), rules: RuleSet::from_rules(rules)? });
         self.workload.fleet_policies.push(id.clone());
         let rule = self.add_referrer(id, Vec::new(), BLOCK_LIST_SIZE);
-        (rule.action, rule.protocol, rule.destination_ports) = (Action::Deny, None, PortRange::ANY);
+        rule.action = Action::Deny;
+        rule.protocol = None;
+        rule.destination_ports = PortRange::ANY;
         Ok(())
     }
 

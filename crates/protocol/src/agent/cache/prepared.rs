@@ -75,7 +75,9 @@ impl<I: RuleIndex> DependencyCache<I> {
         let cached = self.entries.get_mut(id).expect("an announced policy is cached");
         let Some(PreparedBody { content: Some(content), index }) = body else {
             let fetch = self.fetches.iter_mut().find(|(task, _)| task.id == *id && task.key == Some(key));
-            fetch.into_iter().for_each(|(_, announced)| *announced = Some(version));
+            if let Some((_, announced)) = fetch {
+                *announced = Some(version);
+            }
             return false;
         };
         cached.replace_content(version, content);
