@@ -20,7 +20,7 @@ use crate::session::Session;
 /// Plaintext bytes per write system call. It bounds the time for which a caller of `send` waits for the lock.
 const WRITE_BATCH_BYTES: usize = 64 << 10;
 const READ_BUFFER_BYTES: usize = 128 << 10;
-/// The default queue limit is this plus twice the largest message.
+/// The queue limit is this plus twice the largest message.
 const BASE_QUEUE_LIMIT_BYTES: usize = 64 << 20;
 
 // I/O buffers belong to threads rather than links, and are never borrowed across an await.
@@ -83,10 +83,6 @@ impl Connection {
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
         self.state.lock().get_queued_bytes()
-    }
-
-    pub(crate) fn set_queue_limit(&self, limit_bytes: usize) {
-        self.state.lock().queue_limit = limit_bytes;
     }
 
     pub(crate) fn set_flush_runtime(&self, runtime: Handle) {

@@ -75,11 +75,6 @@ impl Sender {
         self.0.get_queued_bytes()
     }
 
-    /// Replaces the queue limit. The default is 64 MiB plus twice the service's limit for this side's messages.
-    pub fn set_queue_limit(&self, limit_bytes: usize) {
-        self.0.set_queue_limit(limit_bytes);
-    }
-
     /// Makes `runtime` encrypt and write what the sending thread leaves queued. The default is the one that polls the socket.
     pub fn set_flush_runtime(&self, runtime: Handle) {
         self.0.set_flush_runtime(runtime);

@@ -85,16 +85,16 @@ async fn a_cancelled_receive_loses_nothing() {
 
 #[tokio::test]
 async fn a_slow_reader_overflows_the_queue_and_loses_its_link() {
-    let (mut client, _server) = create_link_pair(SERVICE).await;
-    client.sender.set_queue_limit(1 << 20);
-    for _ in 0..1000 {
-        client.sender.send_encoded(create_payload(3, 10_000));
-        assert!(client.sender.get_queued_bytes() <= (1 << 20) + 100);
+    let payload = create_payload(3, 10_000);
+    let (_client, mut server) = create_link_pair(Service { max_server_message_bytes: payload.len(), ..SERVICE }).await;
+    for _ in 0..10_000 {
+        server.sender.send_encoded(payload.clone());
+        assert!(server.sender.get_queued_bytes() <= (64 << 20) + 2 * payload.len() + 100);
         tokio::task::yield_now().await;
     }
-    assert_eq!(client.sender.get_queued_bytes(), 0);
-    assert!(matches!(client.sender.wait_until_drained().await, Err(TransportError::QueueFull { .. })));
-    assert!(matches!(client.receiver.receive::<()>().await, Err(TransportError::QueueFull { .. })));
+    assert_eq!(server.sender.get_queued_bytes(), 0);
+    assert!(matches!(server.sender.wait_until_drained().await, Err(TransportError::QueueFull { .. })));
+    assert!(matches!(server.receiver.receive::<()>().await, Err(TransportError::QueueFull { .. })));
 }
 
 #[tokio::test]
