@@ -3,6 +3,8 @@
 use epochwall_classifier::{PolicyIndex, iter_fingerprints};
 use epochwall_policy::{Id, MAX_RULES_PER_POLICY, RuleSet};
 
+use crate::memory::prefetch;
+
 /// A rule has up to two fingerprints, so a map this large holds mostly removed rules. It then starts again.
 const MAX_FINGERPRINTS: usize = 4 * MAX_RULES_PER_POLICY;
 
@@ -28,6 +30,14 @@ impl RuleHits {
     pub fn adopt_index(&mut self, index: &PolicyIndex) {
         if std::mem::replace(&mut self.index_id, index.get_id()) != index.get_id() {
             self.flush_counts();
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_count(&self, token: u32) {
+        let (row, column) = split_token(token);
+        if let Some(count) = self.token_counts.get(row).and_then(|counts| counts.get(column)) {
+            prefetch(count);
         }
     }
 

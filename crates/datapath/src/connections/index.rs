@@ -71,13 +71,18 @@ impl HashIndex {
         prefetch(&self.buckets[self.get_bucket_index(hash, 0)]);
     }
 
-    /// Returns the entry that most probably has `hash`, or else entry 0, which stays cached. It has no data-dependent branch.
+    /// Returns the entry that most probably has `hash`, or else entry 0, which stays cached.
     #[inline(always)]
     pub fn guess_entry(&self, hash: u32) -> u32 {
         let bucket = &self.buckets[self.get_bucket_index(hash, 0)];
         let slots = bucket.match_tag(get_tag(hash));
-        let entry_index = bucket.entry_indexes[(slots | 1 << (SLOT_COUNT - 1)).trailing_zeros() as usize];
-        std::hint::select_unpredictable(slots == 0, 0, entry_index)
+        if slots == 0 {
+            // The search for `hash` or its insertion may continue in the next bucket.
+            let needs_next_bucket = (bucket.overflow_count != 0) | (bucket.match_tag(0) == 0);
+            prefetch(&self.buckets[self.get_bucket_index(hash, needs_next_bucket.into())]);
+            return 0;
+        }
+        bucket.entry_indexes[slots.trailing_zeros() as usize]
     }
 
     #[inline]

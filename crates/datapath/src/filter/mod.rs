@@ -191,7 +191,10 @@ impl VmState {
         let flow = parse_flow(&datagram, context.direction)?;
         let [local, _] = orient_pair(context.direction, datagram.addresses);
         context.addresses.check_packet_address(context.direction, local, datagram.is_ipv6, local_mac)?;
-        packets.push(Packet { flow, hash: self.connections.hash_key(&flow.key), frame_index });
+        let hash = self.connections.hash_key(&flow.key);
+        // The bucket loads while the later frames are parsed.
+        self.connections.prefetch_bucket(hash);
+        packets.push(Packet { flow, hash, frame_index });
         Ok(true)
     }
 

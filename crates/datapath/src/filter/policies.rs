@@ -305,6 +305,13 @@ impl PolicyTracker {
     }
 
     #[inline(always)]
+    pub(super) fn prefetch_hit_count(&self, query: &Query<'_>) {
+        if let Some(token) = query.outcome.get_token() {
+            self.policies[usize::from(query.policy_position)].hits.prefetch_count(token);
+        }
+    }
+
+    #[inline(always)]
     pub(super) fn count_hits(&mut self, gate: &Gate, queries: &[Query<'_>], passes: &[PassHit]) {
         for query in queries {
             if let Some(token) = query.outcome.get_token() {

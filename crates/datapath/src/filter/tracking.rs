@@ -22,12 +22,11 @@ pub(super) struct Packet {
 impl VmState {
     /// Writes the verdict of each of at most [`BATCH_SIZE`] packets.
     pub(super) fn track_packets(&mut self, context: &Context<'_>, packets: &[Packet], verdicts: &mut [Verdict]) {
-        packets.iter().for_each(|packet| self.connections.prefetch_bucket(packet.hash));
         let mut entry_indexes = [0; BATCH_SIZE];
         for (packet, entry_index) in packets.iter().zip(&mut entry_indexes) {
             *entry_index = self.connections.guess_entry(packet.hash);
+            self.connections.prefetch_entry(*entry_index);
         }
-        entry_indexes[..packets.len()].iter().for_each(|&index| self.connections.prefetch_entry(index));
         let (mut stale, mut untracked) = (0u64, 0u64);
         for (index, (packet, entry_index)) in packets.iter().zip(&mut entry_indexes).enumerate() {
             let found = self.connections.find_with_hint(&packet.flow.key, packet.hash, *entry_index, context.now);
@@ -102,8 +101,8 @@ impl VmState {
         let mut queries = ArrayVec::<_, BATCH_SIZE>::new();
         queries.extend(iter_bits(selected).map(|index| Query::new(&packets[index].flow.key, direction)));
         let passes = self.policies.classify(gate, &mut queries);
-        self.policies.count_hits(gate, &queries, &passes);
         for (index, query) in iter_bits(selected).zip(&queries) {
+            self.policies.prefetch_hit_count(query);
             let Packet { flow, hash, frame_index } = &packets[index];
             verdicts[usize::from(*frame_index)] = match query.get_action() {
                 None | Some(Action::Pass) => Verdict::Drop(DropReason::NoMatchingRule),
@@ -124,6 +123,7 @@ impl VmState {
                 Some(Action::Allow | Action::AllowStateless) => Verdict::Forward,
             };
         }
+        self.policies.count_hits(gate, &queries, &passes);
     }
 
     /// A full table first gives up a revoked entry. Entries are otherwise judged only at their next packet, which
