@@ -7,6 +7,7 @@ mod independence;
 mod known_faults;
 mod lease_model;
 mod leases;
+mod link_cuts;
 mod lost_entries;
 mod migrations;
 mod one_way_links;
