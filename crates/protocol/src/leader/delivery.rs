@@ -12,7 +12,9 @@ use crate::lineage::Position;
 use crate::messages::{Delivery, Effect, EffectKind, HostState, RuleChanges};
 use crate::state::State;
 use crate::store::{EffectLog, Replica, build_host_state};
-use crate::timing::{LEADER_MESSAGE_COST, RETRANSMISSION_BURST, RETRANSMISSION_COST, RETRANSMISSION_DELAY_LIMIT};
+use crate::timing::{
+    LEADER_MESSAGE_COST, RELAY_SUSPICION_TIMEOUT, RETRANSMISSION_BURST, RETRANSMISSION_COST, RETRANSMISSION_DELAY_LIMIT,
+};
 use crate::{HostIndex, Revision, Time};
 
 /// The number of whole host states, of about 80 µs each, that are built between two other events.
@@ -135,6 +137,18 @@ impl Deliveries {
     pub fn resume_host(&mut self, replica: &Replica, routes: &mut Routes, host: HostIndex, now: Time) {
         self.retransmissions[host as usize].attempt_count = 0;
         self.retransmit_effects(replica, routes, host, now);
+    }
+
+    /// Resumes the host unless its primary relay shows first that it is current. A new leader gets each relay's last
+    /// report, and that of a secondary relay is as old as the last effect that it carried.
+    pub fn schedule_resumption(&mut self, replica: &Replica, host: HostIndex, now: Time) {
+        if !self.is_current(replica, host) {
+            let retransmission = &mut self.retransmissions[host as usize];
+            retransmission.attempt_count = 0;
+            if retransmission.due_at.is_none_or(|due_at| due_at > now + RELAY_SUSPICION_TIMEOUT) {
+                self.start_timer(host, now + RELAY_SUSPICION_TIMEOUT);
+            }
+        }
     }
 
     /// Like [`Self::resume_host`], for a host or a relay that is merely late.

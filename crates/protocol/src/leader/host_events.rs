@@ -113,7 +113,10 @@ impl Leader {
         self.preparations.confirm_host(host, report.received, &report.preparing);
         self.deliveries.record_received(&replica.effects, host, report.received, now);
         if self.routes.record_session(host, route, report.session.id) {
-            self.deliveries.resume_host(replica, &mut self.routes, host, now);
+            match self.routes.is_primary(host, route) {
+                true => self.deliveries.resume_host(replica, &mut self.routes, host, now),
+                false => self.deliveries.schedule_resumption(replica, host, now),
+            }
         }
         if self.reports.record_report(host, report) {
             self.watches.check_host(state, &self.reports, host);

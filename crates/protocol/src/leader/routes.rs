@@ -223,6 +223,10 @@ impl Routes {
         true
     }
 
+    pub fn is_primary(&self, host: HostIndex, route: Route) -> bool {
+        self.candidates[host as usize].iter().any(|candidate| candidate.route == route && candidate.is_primary)
+    }
+
     pub fn list_routes(&self, host: HostIndex) -> impl Iterator<Item = Route> {
         self.candidates.get(host as usize).into_iter().flatten().map(|candidate| candidate.route)
     }

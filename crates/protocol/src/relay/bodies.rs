@@ -165,7 +165,7 @@ impl BodyCache {
             };
             let get_rank = |&(link, id): &(LinkId, &Id)| {
                 let is_leader = stores.get_leader_link() == Some(link);
-                (miss.asked.contains(&link), is_leader == miss.asked.is_empty(), id.clone())
+                (miss.asked.contains(&link), stores.is_suspect(link), is_leader == miss.asked.is_empty(), id.clone())
             };
             let Some((link, _)) = stores.list_connected_links(now).filter(has_room).min_by_key(get_rank) else { break };
             miss.asked.push(link);

@@ -6,7 +6,7 @@ use epochwall_policy::Id;
 
 use crate::lineage::{Era, Position, get_era};
 use crate::messages::RelayToStore;
-use crate::timing::RELAY_DISCONNECT_TIMEOUT;
+use crate::timing::{RELAY_DISCONNECT_TIMEOUT, RELAY_STALL_TIMEOUT};
 use crate::{HistoryId, LinkId, Term, Time};
 
 #[derive(Clone, Debug)]
@@ -92,6 +92,12 @@ impl StoreLinks {
     /// Returns the links on which a store node has pinged recently, each with its id.
     pub fn list_connected_links(&self, now: Time) -> impl Iterator<Item = (LinkId, &Id)> {
         self.list_connected(now).map(|(&link, store)| (link, &store.id))
+    }
+
+    /// Returns whether the store node on `link` has been silent while another has pinged.
+    pub fn is_suspect(&self, link: LinkId) -> bool {
+        let Some(store) = self.links.get(&link) else { return true };
+        self.links.values().any(|other| other.pinged_at >= store.pinged_at + RELAY_STALL_TIMEOUT)
     }
 
     /// Returns the store node that reaches the most dedicated relays, with their number.

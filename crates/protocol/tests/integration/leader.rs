@@ -72,6 +72,23 @@ fn retransmission_has_every_effect_that_the_host_lacks_and_no_other() {
 }
 
 #[test]
+fn new_leader_waits_for_the_primary_relay_before_it_retransmits_on_a_stale_report() {
+    for has_primary_report in [true, false] {
+        let mut fixture = LeaderFixture::new();
+        let (previous, revision) = change_narrow_policy(&mut fixture);
+        fixture.elect();
+        fixture.take_sent();
+        fixture.report(SECONDARY, 2, previous);
+        fixture.run_for(20);
+        if has_primary_report {
+            fixture.report(PRIMARY, 2, revision);
+        }
+        fixture.run_for(25);
+        assert_eq!(fixture.take_sent().len(), usize::from(!has_primary_report));
+    }
+}
+
+#[test]
 fn failed_route_is_replaced_without_waiting_for_the_hedge_delay() {
     let fail_route: [fn(&mut LeaderFixture); 2] = [
         |fixture| fixture.node.handle_link_closed(PRIMARY, fixture.now),
