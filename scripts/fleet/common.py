@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -20,13 +21,21 @@ Record = dict[str, Any]
 PROBE_FRAME = build_frame("02:00:00:00:00:02", (0xCB007109, 0x0A000005), (50_000, 443), TCP)
 
 
-def run_json(*command: str | Path) -> Record:
+def run_json(*command: str | Path, on_replay_start: Callable[[], None] = lambda: None) -> Record:
     """Returns the output of `command --json`. A benchmark that found violations exits with 1 but still has a report."""
-    result = subprocess.run([*command, "--json"], capture_output=True, text=True, check=False)
-    if result.returncode != 0:
-        print(result.stderr[-500:], file=sys.stderr)
-    check_condition(bool(result.stdout), f"{command} printed no report")
-    return dict(json.loads(result.stdout))
+    with tempfile.TemporaryFile() as output:
+        with subprocess.Popen([*command, "--json"], stdout=output, stderr=subprocess.PIPE, text=True) as process:
+            progress = ""
+            for line in process.stderr or []:
+                progress += line
+                if "Replaying" in line:
+                    on_replay_start()
+        if process.returncode != 0:
+            print(progress[-500:], file=sys.stderr)
+        output.seek(0)
+        report = output.read()
+    check_condition(bool(report), f"{command} printed no report")
+    return dict(json.loads(report))
 
 
 def read_records(path: Path) -> list[Record]:

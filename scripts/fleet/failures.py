@@ -6,6 +6,7 @@ import tempfile
 from pathlib import Path
 
 from .common import Record, format_percentiles, read_records, run_json, write_records
+from .link_cuts import apply_link_cuts, create_link_cut, restart_in_network_namespace
 from .storm import HOST_COUNT, Period, create_kill, create_pause, format_outcome
 
 # The length of a stall and of the time between two, in milliseconds.
@@ -23,27 +24,29 @@ def format_latencies(samples: list[Record]) -> str:
     return f"{format_percentiles(latencies)}/{max(latencies):.0f} ({len(latencies)})" if latencies else "-"
 
 
-def describe_losses(log_file: Path) -> str:
-    """Reads the agent's JSON log, which gives the length of a lapse only if the session survived it."""
-    log = log_file.read_text()
-    lapses = re.findall(r'"outage":"([0-9.]+)(m?s)"', log)
-    seconds = sum(float(value) / (1000 if unit == "ms" else 1) for value, unit in lapses)
-    return f"lost its session {log.count('session ended')} times, and besides had no lease for {seconds:.1f} s"
+def describe_store_logs(cluster: Path) -> str:
+    logs = "".join(path.read_text() for path in cluster.glob("logs/store-*.log"))
+    hosts = sorted(set(re.findall(r"host is on probation.* host=(\S+)", logs)))
+    return f"leaders {logs.count('INFO leading ')}; on probation: {', '.join(hosts) or 'none'}"
 
 
-def replay_failures(binary: Path, arguments: list[str], periods: list[Period], ill_hosts: list[str]) -> None:
+def replay_failures(binary: Path, arguments: list[str], periods: list[Period]) -> None:
     """Prints p50/p99/max and the count of each period's changes. `touching` ones are on a host that has failed."""
     with tempfile.TemporaryDirectory(prefix="epochwall-") as parent:
         workload, samples_file, cluster = (Path(parent, name) for name in ("workload", "samples.jsonl", "cluster"))
         scenario = ["--scenario", "production", "--hosts", HOST_COUNT, "--duration", str(periods[-1][2])]
         subprocess.run([binary, "bench", "fleet", *scenario, "--write-workload", workload], check=True)
         events = read_records(workload / "events.jsonl") + [event for period in periods for event in period[3]]
+        cuts = [event for event in events if event["type"] == "link_cut"]
+        events = [event for event in events if event["type"] != "link_cut"]
         write_records(workload / "events.jsonl", sorted(events, key=lambda event: event["time_ms"]))
         options: list[str | Path] = ["--workload", workload, "--samples", samples_file, "--dir", cluster]
-        options += ["--relays", "3", "--tenant-changes-per-second", "10000", "--agent-argument=--log-format=json"]
-        report = run_json(binary, "bench", "fleet", *options, *arguments)
+        options += ["--relays", "3", "--tenant-changes-per-second", "10000"]
+        report = run_json(
+            binary, "bench", "fleet", *options, *arguments, on_replay_start=lambda: apply_link_cuts(cluster, cuts)
+        )
         samples = [sample for sample in read_records(samples_file) if not sample["is_overload"]]
-        losses = {host: describe_losses(cluster / "logs" / f"{host}.log") for host in ill_hosts}
+        log_summary = describe_store_logs(cluster)
     for title, start_s, end_s, _ in periods:
         period = [sample for sample in samples if start_s * 1000 <= sample["time_ms"] < end_s * 1000]
         changes = [sample for sample in period if sample["operation"] in ("narrow_ack", "wide_ack")]
@@ -57,8 +60,7 @@ def replay_failures(binary: Path, arguments: list[str], periods: list[Period], i
         names = list(groups) if groups["touching"] else ["narrow", "wide"]
         failed_count = sum(sample["status"] in ("refused", "failed") for sample in period)
         print(f"{title}:", *(f"{name} {format_latencies(groups[name])};" for name in names), f"failed {failed_count}")
-    for host, loss in losses.items():
-        print(host, loss)
+    print(f"{log_summary}; VM-seconds dropped by the failed hosts: {report['faulty_dropped_vm_seconds']:.0f}")
     print(format_outcome(report))
 
 
@@ -75,12 +77,33 @@ def measure_failures(binary: Path, arguments: list[str]) -> None:
         ("host silent", 44, 53, create_pause(45, 7, "host", "host-500")),
         ("rack silent", 53, 63, create_pause(54, 7, "rack", "rack-20")),
     ]
-    replay_failures(binary, arguments, periods, [])
+    replay_failures(binary, arguments, periods)
+
+
+def measure_link_cuts(binary: Path, arguments: list[str]) -> None:
+    """Cuts the links of the leader and of a relay in turn, as root. Arguments go to `bench fleet`."""
+    restart_in_network_namespace()
+    periods: list[Period] = [
+        ("no fault", 0, 5, []),
+        ("relay cut off from the stores", 5, 12, create_link_cut(5, 6, "relay-0", "store")),
+        ("leader cut off from the relays", 12, 20, create_link_cut(15, 3, "leader", "relay")),
+        ("leader cut off", 20, 26, create_link_cut(22, 3, "leader", "store", "relay", "witness", "agent")),
+    ]
+    replay_failures(binary, arguments, periods)
 
 
 def measure_ill_hosts(binary: Path, arguments: list[str]) -> None:
     """Makes three hosts stall again and again from 8 s on, under production load. Arguments go to `bench fleet`."""
-    patterns = {f"host-{300 * index}": pattern for index, pattern in enumerate(STALL_PATTERNS, 1)}
+    replay_stalls(binary, arguments, STALL_PATTERNS)
+
+
+def measure_ill_host(binary: Path, arguments: list[str]) -> None:
+    """The same with one host, which is 0.1% of the fleet."""
+    replay_stalls(binary, arguments, STALL_PATTERNS[:1])
+
+
+def replay_stalls(binary: Path, arguments: list[str], stall_patterns: list[tuple[int, int]]) -> None:
+    patterns = {f"host-{300 * index}": pattern for index, pattern in enumerate(stall_patterns, 1)}
     stalls = [event for host, pattern in patterns.items() for event in create_stalls(8, 60, "host", host, pattern)]
     periods: list[Period] = [("no fault", 0, 8, []), ("first 15 s", 8, 23, stalls), ("afterwards", 23, 60, [])]
-    replay_failures(binary, arguments, periods, list(patterns))
+    replay_failures(binary, arguments, periods)

@@ -43,11 +43,13 @@ impl Store {
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut revoked_count = 0;
         let mut healthy_relays = BTreeSet::new();
+        let mut probation_hosts = BTreeSet::new();
         let mut suspension = None;
         loop {
             interval.tick().await;
             self.log_suspension(&mut suspension);
             self.log_relay_health(&mut healthy_relays);
+            self.log_probation(&mut probation_hosts);
             // A node must refuse revoked certificates even while no leader publishes them.
             if let Some(serials) = self.read_state(|state| state.revoked_serials.clone())
                 && std::mem::replace(&mut revoked_count, serials.len()) != serials.len()
@@ -74,6 +76,20 @@ impl Store {
                 None => tracing::info!("the store serves requests again"),
             }
         }
+    }
+
+    /// Logs each host whose probation differs from `logged_hosts`, and updates that set.
+    fn log_probation(&self, logged_hosts: &mut BTreeSet<Id>) {
+        let Some(hosts) = self.read_state(|state| {
+            BTreeSet::from_iter(state.leases.list_probation_hosts().map(|host| state.get_host(host).id.clone()))
+        }) else {
+            return;
+        };
+        for host in hosts.difference(logged_hosts) {
+            tracing::warn!(%host, "host is on probation, because it has delayed changes repeatedly");
+        }
+        logged_hosts.difference(&hosts).for_each(|host| tracing::info!(%host, "probation has ended"));
+        *logged_hosts = hosts;
     }
 
     /// Logs each relay whose health differs from `healthy_relays`, and updates that set.

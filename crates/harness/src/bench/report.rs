@@ -122,6 +122,8 @@ pub struct Report {
     pub promise_violations: usize,
     /// Between the first request and the replay. A host that is not live then counts towards `dropped_vm_seconds`.
     pub(super) load_dropped_vm_seconds: f64,
+    /// Of the hosts that had a fault and were live at the end. A killed agent's share is lost.
+    faulty_dropped_vm_seconds: f64,
     /// Null if no store answered at the end.
     dropped_vm_seconds: Option<f64>,
 }
@@ -238,6 +240,7 @@ impl Report {
         after: &DroppedSeconds,
         is_healthy: impl Fn(&Id) -> bool,
     ) {
+        (self.faulty_dropped_vm_seconds, _) = sum_dropped_seconds(before, after, |host| !is_healthy(host));
         let (total_seconds, unreported_host_count) = sum_dropped_seconds(before, after, is_healthy);
         (self.dropped_vm_seconds, self.unreported_host_count) = (Some(total_seconds), unreported_host_count);
     }
