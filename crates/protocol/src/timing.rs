@@ -47,6 +47,8 @@ pub const PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The time over which a relay spreads a new directory among its agents.
 pub const DIRECTORY_SPREAD: Duration = Duration::from_secs(1);
+/// A store node refuses a fetch whose entry it has not applied after this long, so that the relay asks the leader.
+pub const APPLY_WAIT_TIMEOUT: Duration = Duration::from_millis(40);
 /// A relay asks another store node for a body after this long.
 pub const STORE_FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 /// A body that its agent has not confirmed after this long no longer holds back the others.

@@ -196,7 +196,7 @@ impl BodyCache {
     }
 }
 
-fn encode_refusal(key: &BodyKey) -> Bytes {
+pub(crate) fn encode_refusal(key: &BodyKey) -> Bytes {
     let refusal = RelayToAgent::Body(Body { key: key.clone(), rules: None });
     postcard::to_stdvec(&refusal).expect("a body has no unserializable field").into()
 }

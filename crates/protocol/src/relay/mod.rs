@@ -18,6 +18,7 @@ use epochwall_policy::Id;
 
 use self::batching::ReportBatcher;
 use self::bodies::BodyCache;
+pub(crate) use self::bodies::encode_refusal;
 use self::fanout::Fanout;
 use self::stores::StoreLinks;
 use crate::command::SessionRequest;

@@ -19,8 +19,9 @@ use crate::command::{Command, Outcome, Refusal, Request};
 use crate::leader::{Leader, LeaderConfig, Resolution, WatchId};
 use crate::lease::{SetKind, StoreToWitness, WitnessFeed, WitnessToStore};
 use crate::messages::{BodyKey, RelayToStore, StoreToRelay};
+use crate::relay::encode_refusal;
 use crate::state::{Garbage, State};
-use crate::timing::RELAY_PING_INTERVAL;
+use crate::timing::{APPLY_WAIT_TIMEOUT, RELAY_PING_INTERVAL};
 use crate::{LinkId, Term, Time};
 
 /// Further fetches of entries that this node has not applied are dropped. Their relays ask another node.
@@ -79,7 +80,8 @@ pub struct StoreNode {
     voters: Vec<Id>,
     relays: RelayLinks,
     witnesses: BTreeMap<LinkId, WitnessLink>,
-    waiting_fetches: Vec<(LinkId, BodyKey)>,
+    /// Each with the time at which it is refused.
+    waiting_fetches: Vec<(LinkId, BodyKey, Time)>,
     ping_at: Time,
     actions: VecDeque<StoreAction>,
 }
@@ -130,6 +132,10 @@ impl StoreNode {
     pub fn handle_timeout(&mut self, now: Time) {
         if now >= self.ping_at {
             self.ping_at = now + RELAY_PING_INTERVAL;
+            for (link, key, _) in self.waiting_fetches.extract_if(.., |(_, _, deadline)| now >= *deadline) {
+                let refusal = StoreToRelay::Body { message: encode_refusal(&key), key, is_found: false };
+                self.actions.push_back(StoreAction::SendToRelay(link, refusal));
+            }
             let relay_count = self.relays.count_dedicated_relays(now);
             let create_ping = |link| StoreAction::SendToRelay(link, StoreToRelay::Ping { relay_count });
             self.actions.extend(self.relays.list_links().map(create_ping));
@@ -178,8 +184,8 @@ impl StoreNode {
         if replica.state.leases.get_revision() != lease_revision {
             self.feed_witnesses();
         }
-        for (link, key) in std::mem::take(&mut self.waiting_fetches) {
-            self.handle_fetch(link, key);
+        for (link, key, deadline) in std::mem::take(&mut self.waiting_fetches) {
+            self.handle_fetch(link, key, deadline);
         }
         self.applied_term = term;
         self.start_leading(now);
@@ -223,7 +229,7 @@ impl StoreNode {
                 self.relays.record_answer(link, now);
                 self.relays.record_best_store(link, best_store);
             }
-            (RelayToStore::Fetch(key), _) => self.handle_fetch(link, key),
+            (RelayToStore::Fetch(key), _) => self.handle_fetch(link, key, now + APPLY_WAIT_TIMEOUT),
             (RelayToStore::Hello(hello), Some((leader, replica))) => {
                 leader.handle_hello(replica, link, (relay.id.clone(), relay.is_embedded), hello, now);
             }
@@ -252,10 +258,12 @@ impl StoreNode {
         }
     }
 
-    fn handle_fetch(&mut self, link: LinkId, key: BodyKey) {
+    fn handle_fetch(&mut self, link: LinkId, key: BodyKey, deadline: Time) {
         match self.replica.as_ref().and_then(|replica| BodyJob::new(replica, &key)) {
             Some(job) => self.actions.push_back(StoreAction::ServeBody(link, job)),
-            None if self.waiting_fetches.len() < WAITING_FETCH_LIMIT => self.waiting_fetches.push((link, key)),
+            None if self.waiting_fetches.len() < WAITING_FETCH_LIMIT => {
+                self.waiting_fetches.push((link, key, deadline))
+            }
             None => {}
         }
     }

@@ -5,6 +5,8 @@ use epochwall_protocol::Revision;
 use epochwall_protocol::command::Command;
 use epochwall_protocol::messages::*;
 use epochwall_protocol::state::{DependencyId, GrantState, PolicyWrite};
+use epochwall_protocol::store::StoreAction;
+use epochwall_protocol::timing::APPLY_WAIT_TIMEOUT;
 
 use crate::fixture::*;
 use crate::leader_fixture::*;
@@ -88,6 +90,18 @@ fn fetch_of_an_entry_that_is_not_applied_yet_waits_for_it() {
     assert!(behind.body_jobs.is_empty());
     behind.commit(put_policy("acme.db", [3]));
     assert!(matches!(behind.body_jobs.pop().unwrap().build_message(), StoreToRelay::Body { is_found: true, .. }));
+}
+
+#[test]
+fn store_node_that_is_catching_up_refuses_a_fetch_after_a_short_wait() {
+    let (mut ahead, mut behind) = (LeaderFixture::new(), LeaderFixture::new());
+    ahead.commit(put_policy("acme.db", [3]));
+    behind.send(PRIMARY, RelayToStore::Fetch(get_last_changes(&ahead).dependencies.remove(0).body));
+    let now = behind.now + APPLY_WAIT_TIMEOUT;
+    behind.node.handle_timeout(now);
+    let is_refusal =
+        |action| matches!(action, StoreAction::SendToRelay(PRIMARY, StoreToRelay::Body { is_found: false, .. }));
+    assert!(std::iter::from_fn(|| behind.node.poll_action(now)).any(is_refusal));
 }
 
 #[test]
