@@ -107,6 +107,8 @@ def run_schemathesis(cluster: DevCluster, document: Path, token: str, example_co
             *("--checks", CHECKS, "--max-examples", str(example_count), "--seed", "1"),
             # These would take the cluster or the fuzzer's own token away.
             *("--exclude-operation-id", "remove_voter", "--exclude-operation-id", "revoke_token"),
+            # The fuzzer learns the store nodes' serials from other responses.
+            *("--exclude-operation-id", "revoke_certificate"),
         ],
         check=True,
         cwd=cluster.directory,
