@@ -1,0 +1,18 @@
+# Reconciling after a restore
+
+At 6bbaf7d a VM that moved or was created after the backup had no traffic after a restore, and nothing listed such VMs.
+Only the chosen options were built; the others were rejected by reasoning.
+
+| Question | Options | Choice |
+|---|---|---|
+| The source | The attached ports; the agent's view at the end of its session | The view. It also has the tenant, policies, addresses and epoch, so a VM can be created again |
+| Authority | Adopt the claims when a session opens; let an operator confirm them | Confirmation. Otherwise one compromised host could take any VM and read its rules. The cost: these VMs have no traffic until the operator acts |
+| Two claims | The higher epoch wins; block the VM | Block it. The store cannot verify an epoch of the lost history |
+| Applying | One bulk entry; one write for each VM | Single writes, 64 at a time. Other writes wait while a bulk entry is applied, and one conflict would refuse all of it |
+| Rules | Copy them from the hosts; name the outdated ones | Name them. Hosts hold only attached policies, and one host's copy would reach every other host |
+
+Known weaknesses:
+
+- The view is in memory, so an agent that restarts or reloads reports nothing. The plan names that host, and blocks every deletion.
+- A host that joined after the backup is unknown until it connects. A VM that moved there looks deleted until then.
+- A deletion has no expected epoch, so it can overtake a placement that is committed between its check and its own commit.
