@@ -3,6 +3,7 @@
 use axum::Extension;
 use axum::response::Response;
 use epochwall_client::types::{AuditPage, AuditQuery, AuditRecord};
+use epochwall_policy::Id;
 use epochwall_protocol::state::{self, AuditLog, AuditSequence};
 
 use crate::audit::get_resource;
@@ -35,7 +36,7 @@ fn collect_page(log: &AuditLog, query: &AuditQuery, limit: usize) -> AuditPage {
         if page.items.len() == limit || examined_count >= EXAMINED_ITEM_LIMIT {
             return AuditPage { next: sequence - 1, has_more: true, ..page };
         }
-        examined_count += (record.policies.len() + record.vms.len()).max(1);
+        examined_count += list_collections(&record).iter().map(|(_, ids)| ids.len()).sum::<usize>().max(1);
         if query.author.as_ref().is_none_or(|author| *author == record.author)
             && query.since_unix_time_ms.is_none_or(|time| time <= record.unix_time_ms)
         {
@@ -54,9 +55,15 @@ fn is_within(resource: &str, parent: &str) -> bool {
     resource.strip_prefix(parent).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
 }
 
+/// Returns the name of each collection, with the ids that the record's entry wrote in it.
+fn list_collections(state::AuditRecord { resources, .. }: &state::AuditRecord) -> [(&'static str, &[Id]); 3] {
+    [("address-sets", &resources.address_sets), ("policies", &resources.policies), ("vms", &resources.vms)]
+}
+
 fn describe_record(sequence: AuditSequence, record: state::AuditRecord) -> AuditRecord {
-    let policies = record.policies.iter().map(|id| format!("policies/{id}"));
-    let mut resources: Vec<_> = policies.chain(record.vms.iter().map(|id| format!("vms/{id}"))).collect();
+    let collections = list_collections(&record).into_iter();
+    let mut resources: Vec<_> =
+        collections.flat_map(|(name, ids)| ids.iter().map(move |id| format!("{name}/{id}"))).collect();
     if resources.is_empty() {
         resources.push(get_resource(&record.path).to_owned());
     }

@@ -47,7 +47,7 @@ pub enum AuditScope {
     Tenant(Id),
     /// The tenant of the VM that the entry writes.
     Vm,
-    /// The cluster. Each tenant whose policies or VMs the entry writes also gets a record, without the body.
+    /// The cluster. Each tenant whose policies, address sets or VMs the entry writes also gets a record, without the body.
     Cluster,
 }
 
@@ -62,7 +62,14 @@ pub struct AuditRecord {
     pub path: String,
     pub body: String,
     pub body_size_bytes: u64,
-    /// The policies and VMs of `tenant` that the entry wrote. Empty in [`AuditScope::Tenant`], where the path names one.
+    /// Empty in [`AuditScope::Tenant`], where the path names the resource.
+    pub resources: AuditResources,
+}
+
+/// The resources of one tenant that an entry wrote.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditResources {
+    pub address_sets: Vec<Id>,
     pub policies: Vec<Id>,
     pub vms: Vec<Id>,
 }
@@ -197,18 +204,18 @@ fn decode_prefix(encoded: &[u8]) -> (TrailKey, u64) {
 impl State {
     /// Records the current entry, which has been executed.
     pub(super) fn record_audit_note(&mut self, note: AuditNote, author: &Author) {
-        let mut items: BTreeMap<TrailKey, (Vec<Id>, Vec<Id>)> = BTreeMap::new();
+        let mut items: BTreeMap<TrailKey, AuditResources> = BTreeMap::new();
         if let AuditScope::Tenant(tenant) = &note.scope {
             items.entry(Some(tenant.clone())).or_default();
         } else {
             for (tenant, vm) in std::mem::take(&mut self.effects.tenant_vms) {
-                items.entry(Some(tenant)).or_default().1.push(vm);
+                items.entry(Some(tenant)).or_default().vms.push(vm);
             }
             for id in self.effects.changed.iter().filter(|id| self.get_version(id) == self.revision) {
                 let tenant = id.get_owner().and_then(|tenant| tenant.parse().ok());
                 match id {
-                    DependencyId::Policy(policy) => items.entry(tenant).or_default().0.push(policy.clone()),
-                    DependencyId::Set(_) => _ = items.entry(tenant).or_default(),
+                    DependencyId::Policy(policy) => items.entry(tenant).or_default().policies.push(policy.clone()),
+                    DependencyId::Set(set) => items.entry(tenant).or_default().address_sets.push(set.clone()),
                     DependencyId::Group { .. } => {}
                 }
             }
@@ -218,8 +225,8 @@ impl State {
         if is_shared {
             items.entry(None).or_default();
         }
-        for (tenant, (policies, mut vms)) in items {
-            vms.dedup();
+        for (tenant, mut resources) in items {
+            resources.vms.dedup();
             let has_body = !is_shared || tenant.is_none();
             self.tables.audit.append(&AuditRecord {
                 tenant,
@@ -230,8 +237,7 @@ impl State {
                 path: note.path.clone(),
                 body: if has_body { note.body.clone() } else { String::new() },
                 body_size_bytes: if has_body { note.body_size_bytes } else { 0 },
-                policies,
-                vms,
+                resources,
             });
         }
     }
@@ -251,8 +257,7 @@ mod tests {
             path: "/v1/policies/id".to_owned(),
             body: "x".repeat(body_bytes),
             body_size_bytes: 0,
-            policies: Vec::new(),
-            vms: Vec::new(),
+            resources: AuditResources::default(),
         };
         (0..record_count).for_each(|_| log.append(&record));
     }

@@ -1,5 +1,6 @@
 //! The audit trail.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
@@ -65,6 +66,82 @@ fn deleted_policy_leaves_a_trace_that_only_its_tenant_and_operators_see() {
     let run = tenant.run("audit list --since 1h --resource vms/au1-vm");
     assert_eq!(run.expect(0, r#"au1  PATCH /v1/vms/au1-vm  {"policies":["au1.door"]}"#).stdout.lines().count(), 3);
     assert_eq!(tenant.run("audit list --limit 1 --json").expect_json(), first["items"][0]);
+}
+
+#[test]
+fn each_documented_write_leaves_a_record() {
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 3).with_lease_ms(1000));
+    let operator = cluster.get_operator();
+    let (leader, follower) = cluster.find_leader_and_follower();
+    let name = operator.get("/v1/identity")["id"].as_str().unwrap().to_owned();
+    let mut untested_operations = BTreeSet::new();
+    for (path, item) in operator.get("/openapi.json")["paths"].as_object().unwrap() {
+        let methods = item.as_object().unwrap().keys().filter(|method| *method != "get");
+        untested_operations.extend(methods.map(|method| format!("{} {path}", method.to_uppercase())));
+    }
+    // The last segment of `resources` replaces `{id}`. `filter` is a query that must select the record.
+    let mut check_write = |operation: &str, resources: &str, filter: &str, body: Value| {
+        untested_operations.remove(operation);
+        let after = operator.get("/v1/audit")["next"].take();
+        let reply = operator.send(&operation.replace("{id}", resources.rsplit('/').next().unwrap()), body);
+        assert!((200..300).contains(&reply.status), "{operation}: {}", reply.expect(reply.status));
+        let method = operation.split(' ').next().unwrap();
+        let records = list_records(&operator, &format!("after={after}&{filter}"));
+        assert_eq!(records, [format!("{name} {method} {resources}")], "{operation}");
+        reply.expect(reply.status)
+    };
+    let tenant = "tenant=acme";
+    for (collection, content, item) in [
+        ("policies", json!({"rules": []}), create_rule(80)),
+        ("address-sets", json!({"addresses": []}), json!("10.0.0.1")),
+    ] {
+        let (path, resource) = (format!("/v1/{collection}/{{id}}"), format!("{collection}/acme.web"));
+        let created = check_write(&format!("PUT {path}"), &resource, tenant, content);
+        check_write(&format!("PATCH {path}"), &resource, tenant, json!({"add": [item]}));
+        check_write(&format!("POST {path}/rollback"), &resource, tenant, json!({"version": created["revision"]}));
+        check_write(&format!("DELETE {path}"), &resource, tenant, Value::Null);
+    }
+    let bulk =
+        json!({"address_sets": [{"id": "acme.office", "addresses": []}], "policies": [{"id": "guard", "rules": []}]});
+    check_write("POST /v1/bulk", "address-sets/acme.office", tenant, bulk);
+    check_write("PUT /v1/vms/{id}", "vms/web", tenant, json!({"tenant": "acme", "policies": []}));
+    check_write("PATCH /v1/vms/{id}", "vms/web", tenant, json!({"source_check": false}));
+    check_write("POST /v1/vms/{id}/place", "vms/web", tenant, json!({"host": "host-0"}));
+    check_write("PUT /v1/fleet-policies", "fleet-policies", "", json!({"policies": ["guard"]}));
+    for decision in ["abort", "cutover"] {
+        let staged = check_write("POST /v1/vms/{id}/migration", "vms/web", tenant, json!({"target": "host-1"}));
+        let operation = format!("POST /v1/vms/{{id}}/migration/{decision}");
+        check_write(&operation, "vms/web", tenant, json!({"epoch": staged["epoch"]}));
+    }
+    check_write("DELETE /v1/vms/{id}", "vms/web", tenant, Value::Null);
+    let quota = json!({"max_policies": 5, "max_rules": 5, "changes_per_second": 5});
+    check_write("PUT /v1/quotas/{id}", "quotas/acme", tenant, quota);
+    check_write("DELETE /v1/quotas/{id}", "quotas/acme", tenant, Value::Null);
+
+    let session = operator.get("/v1/hosts/host-2")["session"].take();
+    cluster.kill_node("host-2").unwrap();
+    wait_until("host-2 is silent", || operator.get("/v1/hosts/host-2")["state"] == "silent");
+    let voter = format!("cluster/voters/{follower}");
+    for (operation, resource, body) in [
+        ("POST /v1/tokens", "tokens", json!({"id": "scheduler", "role": "orchestrator"})),
+        ("DELETE /v1/tokens/{id}", "tokens/scheduler", Value::Null),
+        ("POST /v1/revoked-certificates", "revoked-certificates", json!({"serial": "0badcafe"})),
+        ("PUT /v1/hosts/{id}/cordon", "hosts/host-2", Value::Null),
+        ("DELETE /v1/hosts/{id}/cordon", "hosts/host-2", Value::Null),
+        ("POST /v1/hosts/{id}/fence", "hosts/host-2", json!({"session": session})),
+        ("DELETE /v1/hosts/{id}", "hosts/host-2", Value::Null),
+        ("PUT /v1/cluster/lease", "cluster/lease", json!({"duration_ms": 4000})),
+        ("PUT /v1/cluster/leader", "cluster/leader", json!({"leader": leader})),
+        ("DELETE /v1/cluster/voters/{id}", &voter, Value::Null),
+        ("PUT /v1/cluster/voters/{id}", &voter, Value::Null),
+    ] {
+        check_write(operation, resource, "", body);
+    }
+    // These need a restore, so the tests in reconciliation.rs and released_data.rs check their records.
+    assert_eq!(
+        Vec::from_iter(untested_operations),
+        ["POST /v1/cluster/witness-sets/{id}/fence", "POST /v1/reconciliation"]
+    );
 }
 
 #[test]
