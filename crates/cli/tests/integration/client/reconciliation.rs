@@ -107,8 +107,8 @@ fn unreported_host_blocks_deletions_and_a_plan_overrides_no_later_change() {
     for (vm, host) in [("a", "host-1"), ("b", "host-1"), ("c", "host-2")] {
         operator.run(&format!("vm migrate {vm} --to {host}")).expect(0, "");
     }
+    restore_backup(&cluster, 3);
     cluster.kill_node("host-2").unwrap();
-    restore_backup(&cluster, 2);
     assert_eq!(list_differences(&operator, "")[2..], ["c deleted null [] blocked"]);
     assert_eq!(list_differences(&operator, "ignore_unreported_hosts=true")[2..], ["c deleted null []"]);
 
