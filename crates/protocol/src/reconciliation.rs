@@ -88,6 +88,12 @@ impl Comparison<'_> {
         changed.into_iter().filter(|id| self.tables.get_version(id) <= self.restore.backup_revision).collect()
     }
 
+    /// Like [`Self::list_outdated_dependencies`], for the list of fleet policies.
+    pub fn are_fleet_policies_outdated(&self) -> bool {
+        self.tables.fleet.version <= self.restore.backup_revision
+            && self.inventories.values().any(|inventory| inventory.fleet_version > self.restore.backup_revision)
+    }
+
     fn compare_vm(&self, id: &Id, vm: &Vm, claims: &[Claim]) -> Option<Difference> {
         let is_movable = self.tables.has_restored_placement(vm);
         // The source of a restored migration has no grant until its new session opens.

@@ -44,6 +44,7 @@ pub async fn plan_reconciliation(Extension(call): CallExtension) -> Result<Respo
             differences: differences.map(|difference| describe_difference(&tables, difference)).collect(),
             outdated_policies: Vec::new(),
             outdated_address_sets: Vec::new(),
+            are_fleet_policies_outdated: comparison.are_fleet_policies_outdated(),
             unreported_hosts,
         };
         for dependency in comparison.list_outdated_dependencies() {

@@ -99,6 +99,9 @@ fn format_plan(plan: &ReconciliationPlan) -> String {
             sections.push(format!("{noun} whose changes after the backup are lost: {}", format_list(ids)));
         }
     }
+    if plan.are_fleet_policies_outdated {
+        sections.push("the list of fleet policies changed after the backup, and that change is lost".to_owned());
+    }
     let count_kind = |kind| plan.differences.iter().filter(|difference| difference.kind == kind).count();
     let [created, moved, changed, deleted] =
         [DifferenceKind::Created, DifferenceKind::Moved, DifferenceKind::Changed, DifferenceKind::Deleted]

@@ -27,6 +27,8 @@ pub struct ReconciliationPlan {
     /// The policies that had later rules than the backup's, and have not been written since. Hosts know only attached ones.
     pub outdated_policies: Vec<Id>,
     pub outdated_address_sets: Vec<Id>,
+    /// The list of fleet policies changed after the backup, and has not been written since.
+    pub are_fleet_policies_outdated: bool,
     pub unreported_hosts: Vec<UnreportedHost>,
 }
 

@@ -16,7 +16,7 @@ use crate::{Epoch, Revision};
 /// What a VM's dependencies follow from, besides its view.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct DependencyGraph {
-    fleet: FleetPolicies,
+    pub fleet: FleetPolicies,
     /// Lacks the policies that have none.
     references: BTreeMap<Id, Vec<Reference>>,
 }

@@ -20,6 +20,7 @@ pub struct FinalView {
     /// Each VM with its view, and whether this host had the right to forward for it.
     vms: Vec<(Id, VmView, bool)>,
     versions: Vec<(DependencyId, Revision)>,
+    fleet_version: Revision,
 }
 
 #[derive(Clone, Default)]
@@ -41,6 +42,7 @@ impl<I: RuleIndex> Agent<I> {
             revision: position.revision,
             vms: vms.collect(),
             versions: self.cache.list_announced_versions(),
+            fleet_version: self.vms.graph.fleet.version,
         };
         let views = &mut self.final_views.0;
         views.insert(position.history, Arc::new(view));
@@ -71,6 +73,7 @@ impl FinalView {
             revision: self.revision,
             vms: self.vms.iter().filter_map(describe_vm).collect(),
             changed_dependencies: changed_dependencies.map(|(id, _)| id.clone()).collect(),
+            fleet_version: self.fleet_version,
         }
     }
 }

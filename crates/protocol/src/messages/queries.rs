@@ -23,6 +23,8 @@ pub struct Inventory {
     pub vms: Vec<InventoryVm>,
     /// The dependencies whose version was later than the backup.
     pub changed_dependencies: Vec<DependencyId>,
+    /// The version of the list of fleet policies.
+    pub fleet_version: Revision,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

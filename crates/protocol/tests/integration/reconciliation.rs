@@ -24,7 +24,7 @@ fn compare(hosts: &[(Revision, &[Claim])]) -> Vec<(DifferenceKind, Option<HostIn
     let build_inventory = |&(revision, claims): &(Revision, &[Claim])| Inventory {
         revision,
         vms: claims.iter().map(build_vm).collect(),
-        changed_dependencies: Vec::new(),
+        ..Inventory::default()
     };
     let inventories = (0..).zip(hosts.iter().map(build_inventory)).collect();
     let restore = tables.restore.as_ref().unwrap();

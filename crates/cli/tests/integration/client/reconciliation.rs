@@ -58,6 +58,7 @@ fn one_command_applies_what_the_hosts_report_once_it_is_confirmed() {
     load_vms(&operator, &[("created", "host-1")], "acme.web");
     load_vms(&operator, &[("orphan", "host-1")], "acme.new");
     tenant.send("PATCH /v1/policies/acme.web", json!({"add": [create_rule(443)]})).expect(200);
+    operator.run("fleet-policies set guard").expect(0, "");
     restore_backup(&cluster, 2);
 
     // The backup has the audit trail, and a reader learns that the later records are lost.
@@ -75,6 +76,9 @@ fn one_command_applies_what_the_hosts_report_once_it_is_confirmed() {
     let dry_run = operator.run("cluster reconcile --dry-run");
     dry_run.expect(0, "2 created, 2 moved, 1 changed, 1 deleted; 1 blocked").expect(0, "are lost: acme.new,acme.web");
     dry_run.expect(0, "policy acme.new does not exist").expect(0, r#"operator_policies=["guard"]"#);
+    dry_run.expect(0, "the list of fleet policies changed");
+    operator.run("fleet-policies set guard").expect(0, "");
+    assert_eq!(operator.get("/v1/reconciliation")["are_fleet_policies_outdated"], false);
     tenant.run("cluster reconcile --dry-run").expect(5, "operator");
     operator.run("cluster reconcile").expect(1, "not confirmed");
     let list_open_gates = |host| -> Vec<_> {
