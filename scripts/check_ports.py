@@ -5,9 +5,11 @@ Needs root.
 """
 
 import argparse
+import ipaddress
 import os
 import signal
 import socket
+import struct
 from concurrent.futures import ThreadPoolExecutor
 
 from testbed.cluster import Cluster, Host, add_binary_option, create_rule
@@ -16,6 +18,9 @@ from testbed.namespaces import Namespace, check_condition, open_testbed, wait_un
 
 UDP_PORT = 6000
 HOST_ADDRESS, HOST_MAC = "10.0.0.254", "02:00:00:00:00:fe"
+VIRTUAL_ADDRESS, VIRTUAL_MAC = "10.0.0.200", "00:00:5e:00:01:33"
+ADVERTISED_PREFIX = ipaddress.IPv6Network("2001:db8::/64")
+ROUTER_SOLICITATION, ROUTER_ADVERTISEMENT = 133, 134
 RULES = [create_rule(direction, direction, "udp") for direction in ("ingress", "egress")]
 
 
@@ -149,6 +154,39 @@ def check_queue_overflow_is_counted(link: FilteredLink, host: Host) -> None:
     check_condition(read_counters(host)["receive_errors"] > 0, "the queue did not overflow")
 
 
+def check_additional_mac(cluster: Cluster, link: FilteredLink) -> None:
+    link.vm.run_ip(
+        f"link add link eth0 name virtual address {VIRTUAL_MAC} up type macvlan",
+        f"address add {VIRTUAL_ADDRESS}/32 dev virtual",
+    )
+    link.client.run_ip(f"neighbor add {VIRTUAL_ADDRESS} lladdr {VIRTUAL_MAC} dev eth0")
+    cluster.call_api("PATCH", f"vms/{VM_ID}", {"addresses": [*VM_ADDRESSES.values(), VIRTUAL_ADDRESS]})
+    for macs in ([], [VIRTUAL_MAC], []):
+        cluster.call_api("PATCH", f"vms/{VM_ID}", {"additional_macs": macs})
+        was_delivered = is_delivered(link.client, link.vm, VIRTUAL_ADDRESS)
+        check_condition(was_delivered == bool(macs), f"{was_delivered=} with additional_macs={macs}")
+    link.vm.run_ip("link delete virtual")
+
+
+def check_random_link_local_address(cluster: Cluster, link: FilteredLink) -> None:
+    """The client is a router that answers a solicitation by unicast."""
+    cluster.call_api("PATCH", f"vms/{VM_ID}", {"addresses": [*VM_ADDRESSES.values(), str(ADVERTISED_PREFIX)]})
+    with link.client.create_socket(socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_ICMPV6) as router:
+        router.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_UNICAST_HOPS, 255)
+        router.settimeout(20)
+        link.client.run_command("sysctl", "net.ipv6.conf.eth0.forwarding=1")
+        link.vm.run_ip("address flush dev eth0 scope link")
+        link.vm.run_command("sysctl", "net.ipv6.conf.eth0.accept_dad=1", "net.ipv6.conf.eth0.addr_gen_mode=3")
+        messages = iter(lambda: router.recvfrom(1500), None)
+        guest = next(source for data, source in messages if data[0] == ROUTER_SOLICITATION and "ff:fe" not in source[0])
+        header = struct.pack("!B15x", ROUTER_ADVERTISEMENT)
+        # A /64 that is on the link and for autoconfiguration, for 600 s.
+        prefix_option = struct.pack("!BBBBII4x", 3, 4, 64, 0xC0, 600, 600) + ADVERTISED_PREFIX[0].packed
+        router.sendto(header + prefix_option, guest)
+    list_addresses = ("ip", "address", "show", "to", str(ADVERTISED_PREFIX), "-tentative")
+    wait_until(lambda: link.vm.run_command(*list_addresses) != "", "the guest has an address of the advertised prefix")
+
+
 def check_bridged_tap_as_uplink(link: FilteredLink, host: Host) -> None:
     host.run_local_command("port", "detach", VM_ID)
     check_condition(not is_forwarding(link), "a detached port forwards")
@@ -176,7 +214,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_binary_option(parser)
     with open_testbed() as testbed:
-        link, host = create_agent_link(Cluster(testbed, parser.parse_args().binary), RULES)
+        cluster = Cluster(testbed, parser.parse_args().binary)
+        link, host = create_agent_link(cluster, RULES)
+        for check_identity in (check_additional_mac, check_random_link_local_address):
+            check_identity(cluster, link)
+            print(f"passed: {check_identity.__name__}")
         for run_check in (
             check_host_stack_is_disconnected,
             check_refusals,

@@ -10,6 +10,7 @@ from .guest_image import GuestImage
 from .namespaces import JsonValue, Namespace, check_condition, wait_until
 
 MEMORY_SIZE = 128 << 20
+QUEUE_SIZES = "rx_queue_size=1024,tx_queue_size=1024"
 
 
 @dataclass(frozen=True)
@@ -81,7 +82,7 @@ class Guest:
             *("-device", f"virtio-net-pci,netdev=net,mac={self.macs[0]},romfile="),
             *("-chardev", f"socket,id=port,path={socket_path},server=on"),
             *("-netdev", "vhost-user,id=second,chardev=port"),
-            *("-device", f"virtio-net-pci,netdev=second,mac={self.macs[1]},romfile="),
+            *("-device", f"virtio-net-pci,netdev=second,mac={self.macs[1]},romfile=,{QUEUE_SIZES}"),
             *("-object", f"filter-dump,id=capture,netdev=net,maxlen=128,file={stem}.pcap"),
             *("-qmp", f"unix:{stem}.qmp,server=on,wait=off", "-qmp", f"unix:{stem}.observer,server=on,wait=off"),
             *(("-incoming", "defer") if is_incoming else ()),
