@@ -181,10 +181,12 @@ async fn load_vms(client: &Client, workload: &Workload) -> Result<()> {
                 .push((vm.id.clone(), Placement { host: vm.host.clone(), expected_epoch: Some(current.latest_epoch) }));
         }
     }
+    // Groups are complete before any host uses them. Otherwise each request would send edits to every host loaded so far.
+    let new_members = puts.iter().filter(|vm| vm.host.is_some() && vm.addresses.is_some());
+    send_vms(client, &Vec::from_iter(new_members.map(|vm| BulkVm { host: None, ..vm.clone() }))).await?;
     // One host's VMs arrive together, so that it fetches and indexes a shared policy once.
     puts.sort_by_cached_key(|vm| vm.host.as_ref().map(rank_host));
-    let requests = puts.chunks(VMS_PER_REQUEST).map(|vms| BulkLoad { vms: vms.to_vec(), ..BulkLoad::default() });
-    send_bulk_loads(client, requests.collect()).await?;
+    send_vms(client, &puts).await?;
     run_concurrently(moves, CALL_CONCURRENCY, |(vm, placement)| {
         let client = client.clone();
         async move { Ok(client.place_vm(vm, &placement, &WriteOptions::default()).await?) }
@@ -197,6 +199,11 @@ async fn load_vms(client: &Client, workload: &Workload) -> Result<()> {
         async move { Ok(client.delete_vm(vm, &WriteOptions::default()).await?) }
     };
     run_concurrently(leftovers.collect(), CALL_CONCURRENCY, delete_vm).await.map(drop)
+}
+
+async fn send_vms(client: &Client, vms: &[BulkVm]) -> Result<()> {
+    let requests = vms.chunks(VMS_PER_REQUEST).map(|vms| BulkLoad { vms: vms.to_vec(), ..BulkLoad::default() });
+    send_bulk_loads(client, requests.collect()).await
 }
 
 async fn send_bulk_loads(client: &Client, requests: Vec<BulkLoad>) -> Result<()> {
