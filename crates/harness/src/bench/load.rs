@@ -20,8 +20,7 @@ use super::packets::Packet;
 use super::requests::create_vm_spec;
 use crate::cluster::Manifest;
 use crate::probe::Prober;
-pub use crate::workload::get_tenant;
-use crate::workload::{EventKind, FLEET_POLICY, NamedSet, Vm, Workload, format_id};
+use crate::workload::{EventKind, FLEET_POLICY, NamedSet, Vm, Workload, format_id, get_tenant};
 
 /// About 2 MiB of JSON each.
 const RULES_PER_REQUEST: usize = 12_000;

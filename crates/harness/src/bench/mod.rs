@@ -27,14 +27,14 @@ use epochwall_policy::Id;
 
 use self::driver::Driver;
 use self::faults::Faults;
-use self::load::{TenantTokens, get_tenant};
+use self::load::TenantTokens;
 use self::report::{DroppedSeconds, sum_dropped_seconds};
 pub use self::report::{LatencySummary, Report};
 use self::schedule::Schedule;
 pub use self::timer::sleep_precisely;
 use crate::cluster::{ClusterConfig, LocalCluster, Manifest, NodeOptions, Role, UsageMeter, wait_until_ready};
 use crate::probe::Prober;
-use crate::workload::Workload;
+use crate::workload::{Workload, get_tenant};
 
 const HOSTS_PER_RELAY: usize = 1000;
 const MIN_RELAY_COUNT: usize = 2;
