@@ -77,7 +77,7 @@ def add_replacements(workload: Path, host_count: int, seconds: int) -> None:
 
 
 def measure_fleet(binary: Path, arguments: list[str]) -> bool:
-    """Times a fleet's narrow changes in the second after each replacement's request, after its answer, and otherwise."""
+    """Times narrow changes in the second after each replacement's request, after its answer, and otherwise."""
     parser = argparse.ArgumentParser(prog="fleet", description=measure_fleet.__doc__)
     parser.add_argument("--hosts", type=int, default=3000)
     parser.add_argument("--policy-hosts", type=int, default=1000, help="the number of hosts of the replaced policy")

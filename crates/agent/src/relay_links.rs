@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use epochwall_protocol::LinkId;
 use epochwall_protocol::messages::{AgentToRelay, RelayToAgent};
 use epochwall_transport::{Sender, TransportError, decode, services};
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, JoinSet};
 
 use crate::AgentNode;
 
-/// A larger message is decoded on another thread, so that the other links and the timer do not wait for it.
+/// A larger message is decoded on another thread, and later messages overtake it. The agent orders effects itself.
 const INLINE_DECODE_BYTE_LIMIT: usize = 128 << 10;
 
 /// Dropping it closes the link.
@@ -54,15 +53,19 @@ async fn read_messages(
 ) -> Result<std::convert::Infallible, TransportError> {
     let mut link = node.endpoint.connect(address, services::AGENT, services::ANY_RELAY).await?;
     node.core.lock().relay_links.entry(id).and_modify(|entry| entry.sender = Some(link.sender));
+    let mut decodings = JoinSet::new();
     loop {
-        let message = decode_message(link.receiver.receive_encoded().await?).await?;
+        let message: RelayToAgent = tokio::select! {
+            biased;
+            Some(result) = decodings.join_next() => result.unwrap_or(Err(TransportError::Closed))?,
+            encoded = link.receiver.receive_encoded() => match encoded? {
+                encoded if encoded.len() <= INLINE_DECODE_BYTE_LIMIT => decode(&encoded)?,
+                encoded => {
+                    decodings.spawn_blocking(move || decode(&encoded));
+                    continue;
+                }
+            },
+        };
         node.update(|agent, now| agent.handle_relay_message(id, message, now));
     }
-}
-
-async fn decode_message(encoded: Bytes) -> Result<RelayToAgent, TransportError> {
-    if encoded.len() <= INLINE_DECODE_BYTE_LIMIT {
-        return decode(&encoded);
-    }
-    tokio::task::spawn_blocking(move || decode(&encoded)).await.unwrap_or(Err(TransportError::Closed))
 }

@@ -26,6 +26,11 @@ impl Channel {
         Ok(Self { stream, deadline: Instant::now() + timeout })
     }
 
+    /// Replaces the deadline.
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.deadline = Instant::now() + timeout;
+    }
+
     pub fn send_message(&mut self, message: &impl Serialize) -> io::Result<()> {
         let mut frame = postcard::to_extend(message, vec![0; 8]).map_err(io::Error::other)?;
         let length = frame.len() as u64 - 8;

@@ -3,8 +3,9 @@
 //! | Predecessor | Successor |
 //! |---|---|
 //! | | sends the format versions that it reads, and its settings |
+//! | sends its rules, and then their changes, until few are left | indexes each round, and sends `()` |
 //! | stops its event loop, and sends the state while its workers forward | |
-//! | | builds the indexes, imports the tables, and sends `()` |
+//! | | patches the indexes, imports the tables, and sends `()` |
 //! | suspends its workers, and sends the tables' changes and the ports | |
 //! | | imports the changes, sends `()`, and resumes the workers |
 //! | exits | |
@@ -15,6 +16,7 @@
 mod channel;
 mod predecessor;
 mod preflight;
+mod preload;
 mod successor;
 #[cfg(test)]
 mod tests;

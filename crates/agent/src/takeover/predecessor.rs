@@ -4,16 +4,18 @@ use std::convert::Infallible;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use epochwall_datapath::{ConnectionTable, Descriptors};
+use epochwall_protocol::agent::SavedAgent;
 use sd_notify::NotifyState;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::process::Command;
 
 use super::channel::Channel;
+use super::preload::{Preload, SentRules, count_rules};
 use super::{Answer, FORMAT_VERSION, Remainder, Request, Snapshot, TAKE_OVER_VARIABLE, TableChunks};
 use crate::{AgentNode, Core};
 
@@ -23,6 +25,11 @@ const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(20);
 const UNLEASED_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a takeover waits for the open gates to get their newest rules, and for handoffs to complete.
 const RESUMABLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The successor indexes this many rules in a few milliseconds, for which rule changes may wait.
+const FINAL_ROUND_RULE_LIMIT: usize = 2_048;
+/// After this time the next round is the last, whatever its size, so that no tenant's writes can prevent a restart.
+const PRELOAD_PERIOD: Duration = Duration::from_secs(3);
+const ROUND_TIMEOUT: Duration = Duration::from_secs(8);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct SuccessorLauncher {
@@ -63,38 +70,29 @@ impl AgentNode {
         }
     }
 
-    /// Blocks the event loop once the state can be resumed, so that the state cannot change.
+    /// Blocks the event loop once the successor has indexed the rules, so that the state cannot change.
     async fn serve_successor(self: &Arc<Self>, stream: UnixStream) -> Result<Infallible> {
         let successor_id = stream.peer_cred()?.pid().unwrap_or_default();
         tokio::time::timeout(SUCCESSOR_TIMEOUT, stream.readable()).await??;
-        let wait_for_state = self.wait_until(|agent, _| agent.is_resumable().then_some(()));
-        // No other task may run between this wait and the snapshot.
-        let is_resumable = tokio::time::timeout(RESUMABLE_TIMEOUT, wait_for_state).await.is_ok();
-        // No renewal is sent meanwhile, so the takeover may use half of the lease that is left.
-        let remaining_lease = self.read(|agent, now| agent.get_lease_deadline().saturating_sub(now));
-        let timeout = if remaining_lease.is_zero() { UNLEASED_TIMEOUT } else { remaining_lease / 2 };
-        let mut channel = Channel::new(stream.into_std()?, timeout)?;
+        let mut channel = Channel::new(stream.into_std()?, self.compute_blocking_timeout())?;
         let Request { oldest_format_version, fixed_settings, newest_format_version } =
             channel.receive_message().context("cannot read the successor's request; release 0.1 cannot take over")?;
         let versions = oldest_format_version..=newest_format_version;
-        let refusal = if fixed_settings != self.fixed_settings {
-            Some(format!("only a full restart can change `{}` to `{fixed_settings}`", self.fixed_settings))
-        } else {
-            (!is_resumable)
-                .then(|| format!("a rule change or a handoff was in progress for {RESUMABLE_TIMEOUT:?}; try again"))
-        };
         if !versions.contains(&FORMAT_VERSION) {
             tracing::warn!("the successor reads takeover formats {versions:?}, not {FORMAT_VERSION}; shutting down");
             channel.send_message(&Answer::ShuttingDown)?;
             self.shut_down().await;
-        } else if let Some(reason) = refusal {
+        } else if fixed_settings != self.fixed_settings {
+            let reason = format!("only a full restart can change `{}` to `{fixed_settings}`", self.fixed_settings);
             channel.send_message(&Answer::Refused(reason.clone()))?;
             bail!(reason);
         } else {
             channel.send_message(&Answer::Accepted { format_version: FORMAT_VERSION })?;
+            // No other task may run between the return of this call and the end of the takeover.
+            let (mut channel, saved) = self.preload_rules(channel).await?;
             let core = self.core.lock();
             // The exports have consumed changes that the targets of staged migrations still need.
-            self.send_state(&core, &mut channel)
+            self.send_state(&core, saved, &mut channel)
                 .inspect_err(|_| core.transfers.values().for_each(|to| to.resend_table()))?;
             std::mem::forget(core);
         }
@@ -105,10 +103,43 @@ impl AgentNode {
         std::process::exit(0)
     }
 
-    fn send_state(&self, core: &Core, channel: &mut Channel) -> Result<()> {
+    /// No renewal is sent while the event loop is blocked, so that may last for half of the lease that is left.
+    fn compute_blocking_timeout(&self) -> Duration {
+        let remaining_lease = self.read(|agent, now| agent.get_lease_deadline().saturating_sub(now));
+        if remaining_lease.is_zero() { UNLEASED_TIMEOUT } else { remaining_lease / 2 }
+    }
+
+    /// Returns the present state, which is resumable, without its rules.
+    async fn preload_rules(&self, mut channel: Channel) -> Result<(Channel, SavedAgent)> {
+        let (start, mut sent_rules) = (Instant::now(), SentRules::default());
+        loop {
+            let wait_for_state = self.wait_until(|agent, _| agent.is_resumable().then(|| agent.save()));
+            let saved = tokio::time::timeout(RESUMABLE_TIMEOUT, wait_for_state).await;
+            channel.set_timeout(self.compute_blocking_timeout());
+            let Ok(mut saved) = saved else {
+                let reason = format!("a rule change or a handoff was in progress for {RESUMABLE_TIMEOUT:?}; try again");
+                channel.send_message(&Preload::Refuse(reason.clone()))?;
+                bail!(reason);
+            };
+            let round = sent_rules.take_round(&mut saved);
+            if count_rules(&round) <= FINAL_ROUND_RULE_LIMIT || start.elapsed() >= PRELOAD_PERIOD {
+                channel.send_message(&Preload::Finish(round))?;
+                return Ok((channel, saved));
+            }
+            channel.set_timeout(ROUND_TIMEOUT);
+            let send_round = move || {
+                channel.send_message(&Preload::Continue(round))?;
+                channel.receive_message().map(|()| channel)
+            };
+            channel =
+                tokio::task::spawn_blocking(send_round).await?.context("the successor did not index the rules")?;
+        }
+    }
+
+    fn send_state(&self, core: &Core, agent: SavedAgent, channel: &mut Channel) -> Result<()> {
         core.tables.keys().for_each(|vm| core.saved_tables.wait_for_restore(vm));
         channel.send_message(&Snapshot {
-            agent: core.agent.save(),
+            agent,
             tables: export_tables(core, ConnectionTable::export_all),
             listen_address: self.resources.listen_address,
             handoff_address: self.resources.handoff_address.clone(),

@@ -15,6 +15,7 @@ use epochwall_transport::Endpoint;
 
 use super::channel::Channel;
 use super::preflight::check_cluster;
+use super::preload::PreloadedPolicies;
 use super::{Answer, FORMAT_VERSION, RELEASED_FORMAT_VERSION, Remainder, Request, SOCKET_NAME, Snapshot, TableChunks};
 use crate::lock::DirectoryLock;
 use crate::{AgentNode, AgentNodeConfig, Index, Resources};
@@ -46,16 +47,18 @@ impl AgentNode {
             newest_format_version: FORMAT_VERSION,
         })?;
         let snapshot = match channel.receive_message().context("the running agent did not answer")? {
-            Answer::Accepted { format_version: FORMAT_VERSION } => channel.receive_message().map_err(Into::into),
+            Answer::Accepted { format_version: FORMAT_VERSION } => receive_snapshot(&mut channel),
             Answer::Accepted { format_version } => bail!("the running agent chose the unknown format {format_version}"),
-            Answer::AcceptedByRelease => receive_released_snapshot(config, endpoint, &mut channel),
+            Answer::AcceptedByRelease => receive_released_snapshot(config, endpoint, &mut channel)
+                .map(|snapshot| (snapshot, PreloadedPolicies::default())),
             Answer::ShuttingDown => {
                 channel.read_to_end(&mut Vec::new()).context("the running agent did not exit")?;
                 return Ok(Takeover::NoPredecessor);
             }
             Answer::Refused(reason) => bail!("the running agent refused the takeover: {reason}"),
         };
-        let result = snapshot.and_then(|snapshot| Self::adopt_state(config, endpoint, &mut channel, snapshot));
+        let result = snapshot
+            .and_then(|(snapshot, policies)| Self::adopt_state(config, endpoint, &mut channel, snapshot, &policies));
         result.context("the takeover failed")
     }
 
@@ -64,6 +67,7 @@ impl AgentNode {
         endpoint: &Endpoint,
         channel: &mut Channel,
         Snapshot { agent, tables, listen_address, handoff_address }: Snapshot,
+        policies: &PreloadedPolicies,
     ) -> Result<Takeover> {
         let started_at = Instant::now();
         let now = read_lease_clock();
@@ -83,7 +87,9 @@ impl AgentNode {
             while let Some(action) = core.agent.poll_action() {
                 match action {
                     AgentAction::BuildIndex { build, rules, base, .. } => {
-                        core.agent.handle_index_built(build, Index::build(&rules, base.as_ref()), now);
+                        let preloaded = core.agent.find_build_policy(build).and_then(|id| policies.find_index(id));
+                        let index = preloaded.unwrap_or_else(|| Index::build(&rules, base.as_ref()));
+                        core.agent.handle_index_built(build, index, now);
                     }
                     action => node.perform_action(&mut core, action),
                 }
@@ -122,6 +128,14 @@ impl AgentNode {
             result.with_context(|| format!("cannot import the connections of VM {vm}"))
         })
     }
+}
+
+fn receive_snapshot(channel: &mut Channel) -> Result<(Snapshot, PreloadedPolicies)> {
+    let policies = PreloadedPolicies::receive_rounds(channel)?;
+    channel.set_timeout(PREDECESSOR_TIMEOUT);
+    let mut snapshot: Snapshot = channel.receive_message()?;
+    policies.restore_rules(&mut snapshot.agent)?;
+    Ok((snapshot, policies))
 }
 
 /// The predecessor's relays cannot renew this release's lease. So if there is a lease to lose, this fails unless the

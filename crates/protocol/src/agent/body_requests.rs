@@ -129,6 +129,7 @@ impl BodyRequest {
     /// Returns the fetch, or the ping that tests the link which owes its answer.
     fn advance_state<I>(&mut self, uplinks: &mut Uplinks, now: Time) -> Option<AgentAction<I>> {
         let link = match self.state {
+            RequestState::Unsent if self.is_background => uplinks.choose_idle_link(now)?,
             RequestState::Unsent => uplinks.choose_fetch_link(None, now)?,
             RequestState::Refused { link } => uplinks.choose_fetch_link(Some(link), now)?,
             RequestState::Sent { link, .. } => {

@@ -31,6 +31,10 @@ impl Fetches {
         self.keys.values()
     }
 
+    pub fn list_prepared_keys(&self) -> impl Iterator<Item = (Revision, BodyKey)> {
+        self.preparations.iter().map(|preparation| (preparation.revision, preparation.key.clone()))
+    }
+
     pub fn record_key(&mut self, key: &BodyKey) {
         self.keys.insert(key.id.clone(), key.clone());
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use epochwall_policy::Id;
+use epochwall_policy::{Id, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use super::cache::DependencyUpdate;
@@ -29,6 +29,8 @@ pub struct SavedAgent {
     graph: DependencyGraph,
     announced_versions: Vec<(DependencyId, Revision)>,
     body_keys: Vec<BodyKey>,
+    /// Each with the revision of the effect that asked for it. The successor fetches them again.
+    prepared_keys: Vec<(Revision, BodyKey)>,
     contents: Vec<(DependencyId, Revision, Content)>,
     residents: BTreeMap<Id, Resident>,
     outage: OutageMeter,
@@ -75,6 +77,7 @@ impl SavedAgent {
             graph: DependencyGraph::default(),
             announced_versions: saved.announced_versions.into_iter().map(convert_version).collect(),
             body_keys: Vec::new(),
+            prepared_keys: Vec::new(),
             contents: saved.rules.into_iter().map(convert_rules).collect(),
             residents: saved.residents.into_iter().map(|(id, resident)| (id, convert_resident(resident))).collect(),
             outage,
@@ -89,6 +92,14 @@ impl SavedAgent {
             abandoned_secrets: Vec::new(),
             failure_domain: config.failure_domain.clone(),
             handoff_address: config.handoff_address.clone(),
+        })
+    }
+
+    /// Lets the rules travel apart from the rest. Each must have its value again before [`Agent::resume`].
+    pub fn iter_rules_mut(&mut self) -> impl Iterator<Item = (&DependencyId, &mut RuleSet)> {
+        self.contents.iter_mut().filter_map(|(id, _, content)| match content {
+            Content::Rules(rules) => Some((&*id, rules)),
+            Content::Addresses(_) => None,
         })
     }
 
@@ -124,10 +135,16 @@ impl<I: RuleIndex> Agent<I> {
             graph: self.vms.graph.clone(),
             announced_versions: self.cache.list_announced_versions(),
             body_keys: self.fetches.list_keys().cloned().collect(),
+            prepared_keys: self.fetches.list_prepared_keys().collect(),
             contents: self.cache.list_contents(),
             residents: self.residents.clone(),
             outage: self.outage.clone(),
         }
+    }
+
+    /// Returns the policy that a running [`AgentAction::BuildIndex`] is for.
+    pub fn find_build_policy(&self, build: u64) -> Option<&DependencyId> {
+        self.cache.find_build_policy(build)
     }
 
     /// Each gate reopens as soon as its indexes are rebuilt. The caller restores the connection tables.
@@ -146,6 +163,9 @@ impl<I: RuleIndex> Agent<I> {
             }
             for (id, version, content) in saved.contents {
                 agent.cache.handle_fetched(key.history, &id, version, content);
+            }
+            for (revision, key) in saved.prepared_keys {
+                agent.fetches.prepare_bodies(&mut agent.cache, revision, &[key], now);
             }
         }
         for (id, view, mut grants) in saved.vms {

@@ -204,6 +204,11 @@ impl Uplinks {
         self.list_ready_links().min_by_key(get_rank)
     }
 
+    /// Prefers a link that carries no updates, because they cannot overtake a body in the socket's buffers.
+    pub fn choose_idle_link(&self, now: Time) -> Option<LinkId> {
+        self.choose_fetch_link(self.active_link, now)
+    }
+
     /// Returns whether the link is closed or suspect, or has left a ping unanswered.
     pub fn is_stalled(&self, id: LinkId, now: Time) -> bool {
         self.links.iter().find(|link| link.id == id).is_none_or(|link| {

@@ -137,6 +137,10 @@ impl<I: RuleIndex> DependencyCache<I> {
         AgentAction::BuildIndex { build: self.next_build, rules, base, priority }
     }
 
+    pub fn find_build_policy(&self, number: u64) -> Option<&DependencyId> {
+        self.builds.get(&number).map(|build| &build.task.id)
+    }
+
     /// Returns each version whose index has become available.
     pub fn handle_built(&mut self, number: u64, index: I) -> Vec<(DependencyId, Revision, Index<I>)> {
         self.has_work = true;
