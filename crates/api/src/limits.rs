@@ -21,6 +21,8 @@ const BURST: Duration = Duration::from_secs(1);
 /// [`UNPACED_BURST`]'s worth. Otherwise their updates would queue ahead of every other tenant's.
 const PACED_RATE_FACTOR: u32 = 2;
 const UNPACED_BURST: Duration = Duration::from_millis(50);
+/// A tenant that writes less often, with a burst of [`BURST`], is not refused for other tenants' backlog.
+const GUARANTEED_WRITES_PER_SECOND: u32 = 10;
 /// A change typically comes with two reads: the current rules, and the change's progress.
 const READS_PER_CHANGE: u32 = 2;
 const MIN_READS_PER_SECOND: u32 = 200;
@@ -45,6 +47,7 @@ pub struct TenantLimits {
     reads: Mutex<RateLimiter>,
     writes: Mutex<RateLimiter>,
     proposals: Mutex<RateLimiter>,
+    guaranteed_writes: Mutex<RateLimiter>,
     uploaded_bytes: Mutex<RateLimiter>,
     request_bytes: Arc<Semaphore>,
     response_bytes: Arc<Semaphore>,
@@ -98,6 +101,12 @@ impl TenantPermit {
         Ok(())
     }
 
+    /// Returns whether a write is within the tenant's guaranteed rate, and charges it if so.
+    pub fn acquire_guaranteed_write(&self) -> bool {
+        let cost = Duration::from_secs(1) / GUARANTEED_WRITES_PER_SECOND;
+        self.tenant.guaranteed_writes.lock().acquire(cost, BURST, Instant::now()).is_ok()
+    }
+
     /// Charges a request whose small body makes the log carry `size_bytes` as if it had uploaded them.
     pub fn charge_rewrite(&self, size_bytes: usize) -> Result<()> {
         self.charge_upload(size_bytes.saturating_sub(self.request_bytes.num_permits()))
@@ -119,6 +128,7 @@ impl TenantLimits {
             reads: create_limiter(),
             writes: create_limiter(),
             proposals: create_limiter(),
+            guaranteed_writes: create_limiter(),
             uploaded_bytes: create_limiter(),
             request_bytes: Arc::new(Semaphore::new(REQUEST_BUDGET_BYTES)),
             response_bytes: Arc::new(Semaphore::new(RESPONSE_BUDGET_BYTES)),

@@ -1,7 +1,6 @@
 //! Commits a command, and waits until the hosts enforce it.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
@@ -20,14 +19,12 @@ use crate::access::read_unix_time_ms;
 use crate::call::{Call, encode_json};
 use crate::error::{ApiError, Result};
 use crate::index_work::IndexWork;
-use crate::sequencing::Slot;
+use crate::sequencing::{PREDECESSOR_TIMEOUT, Slot};
 
 /// The greatest number of awaited hosts that a response names.
 const NAMED_HOST_LIMIT: usize = 100;
 /// The greatest number of hosts or witnesses that an error message names.
 const DETAIL_NAME_LIMIT: usize = 5;
-/// How long a write is held for its predecessor to be proposed, unless that is being uploaded.
-const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// What a successful response says, besides that the change is committed.
 pub enum Completion {
@@ -61,6 +58,37 @@ impl Attempt<'_> {
 
     pub fn get_idempotency(&self) -> Option<Idempotency> {
         self.idempotency
+    }
+
+    fn refuse_unless_repeated(&self) -> Result<()> {
+        if self.find_repeated_result()?.is_some() {
+            return Ok(());
+        }
+        self.slot.iter().for_each(|slot| slot.mark_refused(Instant::now().into()));
+        Err(StoreError::Overloaded.into())
+    }
+
+    /// Sets `predecessor`, unless there is none or it is already applied.
+    ///
+    /// A predecessor that does not arrive in time is left for the log to refuse, because only the log knows whether an
+    /// earlier attempt at this write took effect.
+    async fn wait_for_predecessor(&mut self) -> Result<()> {
+        let call = self.call;
+        let Some(header) = &call.parameters.predecessor_key else { return Ok(()) };
+        let key = call.hash_key(&header.0);
+        // Acquired before the state is read, because the predecessor releases its slot after it is applied.
+        let slot = call.api.sequencer.acquire_slot(key, Instant::now().into());
+        if call.read_local_state(|state| Ok(state.is_request_accepted(key)))? {
+            return Ok(());
+        }
+        self.predecessor = Some(key);
+        loop {
+            match timeout_at(call.deadline.min(Instant::now() + PREDECESSOR_TIMEOUT), slot.wait_until_queued()).await {
+                Ok(false) => return self.refuse_unless_repeated(),
+                Err(_) if slot.is_uploading() && Instant::now() < call.deadline => {}
+                _ => return Ok(()),
+            }
+        }
     }
 
     pub fn build_request(&self, command: Command) -> Request {
@@ -180,19 +208,27 @@ impl Call {
         }
     }
 
-    /// Waits for the tenant's pace and for the predecessor.
+    /// Waits for the tenant's pace and for the predecessor. Refuses a busy tenant's write while the backlog is full.
     pub async fn begin_attempt(&self) -> Result<Attempt<'_>> {
         let idempotency = self.compute_idempotency().await?;
-        let slot = idempotency.map(|idempotency| self.api.sequencer.acquire_slot(idempotency.key));
+        let slot =
+            idempotency.map(|idempotency| self.api.sequencer.acquire_own_slot(idempotency.key, Instant::now().into()));
         if let Some(admission) = &self.admission {
             admission.pace_write(self.deadline).await?;
         }
-        if self.api.store.read_leader(|_, _, _| ()).is_err() {
+        let is_backlog_full = self.api.store.is_backlog_full();
+        if is_backlog_full.is_err() {
             // A new leader has not yet applied its log, so it does not know every idempotency key.
             let barrier = timeout_at(self.deadline, self.api.store.get_consensus().wait_for_read_barrier()).await;
             barrier.ok().and_then(|result| result.ok()).ok_or_else(ApiError::no_leader)?;
         }
-        Ok(Attempt { call: self, idempotency, predecessor: self.wait_for_predecessor().await?, slot })
+        let mut attempt = Attempt { call: self, idempotency, predecessor: None, slot };
+        let is_busy = self.admission.as_ref().is_some_and(|admission| !admission.acquire_guaranteed_write());
+        if is_busy && is_backlog_full.unwrap_or(false) {
+            attempt.refuse_unless_repeated()?;
+        }
+        attempt.wait_for_predecessor().await?;
+        Ok(attempt)
     }
 
     /// Commits a deletion. If its subject is already deleted, and `find_deletion` names a change that is not yet enforced,
@@ -212,24 +248,6 @@ impl Call {
             result => result?,
         };
         self.await_completion(outcome, Completion::Acknowledged).await
-    }
-
-    /// Returns the predecessor's key, unless there is none or it is already applied.
-    ///
-    /// A predecessor that does not arrive in time is left for the log to refuse, because only the log knows whether an
-    /// earlier attempt at this write took effect.
-    async fn wait_for_predecessor(&self) -> Result<Option<u128>> {
-        let Some(header) = &self.parameters.predecessor_key else { return Ok(None) };
-        let key = self.hash_key(&header.0);
-        // Acquired before the state is read, because the predecessor releases its slot after it is applied.
-        let slot = self.api.sequencer.acquire_slot(key);
-        if self.read_local_state(|state| Ok(state.is_request_accepted(key)))? {
-            return Ok(None);
-        }
-        let wait_until_queued =
-            || timeout_at(self.deadline.min(Instant::now() + PREDECESSOR_TIMEOUT), slot.wait_until_queued());
-        while wait_until_queued().await.is_err() && slot.is_uploading() && Instant::now() < self.deadline {}
-        Ok(Some(key))
     }
 
     fn hash_key(&self, key: &HeaderValue) -> u128 {

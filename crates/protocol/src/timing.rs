@@ -34,6 +34,9 @@ pub const RETRANSMISSION_COST: Duration = Duration::from_micros(100);
 pub const RETRANSMISSION_BURST: Duration = Duration::from_millis(500);
 /// Tenants' writes are refused while many hosts have yet to receive changes of this age.
 pub const OVERLOAD_DELAY: Duration = Duration::from_millis(300);
+/// Busy tenants' writes are limited while most changes of each such window take over [`BACKLOG_DELAY`] after their commit.
+pub const BACKLOG_WINDOW: Duration = Duration::from_millis(100);
+pub const BACKLOG_DELAY: Duration = Duration::from_millis(50);
 /// The longest time for which a relay holds a report while other hosts of the same change have not answered.
 pub const REPORT_HOLD_LIMIT: Duration = Duration::from_millis(3);
 /// Allows the leader to send, and all relays together to send it, 20,000 messages per second. More load makes them larger.

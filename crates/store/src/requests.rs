@@ -62,6 +62,12 @@ impl Store {
         Ok(read(leader, replica, read_authority_clock()))
     }
 
+    /// See [`Leader::is_backlog_full`]. Fails unless this node leads.
+    pub fn is_backlog_full(&self) -> Result<bool, StoreError> {
+        let uncommitted_count = UNCOMMITTED_WRITE_LIMIT - self.0.write_limits.writes.available_permits();
+        self.read_leader(|leader, _, _| leader.is_backlog_full(uncommitted_count))
+    }
+
     /// Returns once the request is committed and applied. Calls `on_queued` once no later request can overtake it.
     pub async fn submit(&self, request: Request, on_queued: impl FnOnce()) -> Result<Outcome, StoreError> {
         let is_tenant = request.author.as_ref().is_some_and(|author| author.is_tenant);

@@ -27,6 +27,7 @@ use self::acknowledgements::Acknowledgements;
 use self::delivery::Deliveries;
 use self::directory::DirectoryPublisher;
 use self::fencing::{Fencing, Progress};
+use self::overload::BacklogLimit;
 use self::preparations::Preparations;
 use self::proposals::{ProposalTimer, ProposalTimers};
 use self::recovery::Recoveries;
@@ -77,6 +78,7 @@ pub struct Leader {
     /// Keyed by the session's nonce.
     open_timers: ProposalTimers<[u8; 32]>,
     retirement_timers: ProposalTimers<(Id, Epoch)>,
+    backlog_limit: BacklogLimit,
     is_overloaded: bool,
     tick_at: Time,
     ticked_at: Time,
@@ -104,6 +106,7 @@ impl Leader {
             secret_timer: ProposalTimer::default(),
             open_timers: ProposalTimers::default(),
             retirement_timers: ProposalTimers::default(),
+            backlog_limit: BacklogLimit::new(now),
             is_overloaded: false,
             tick_at: now,
             ticked_at: now,
@@ -150,6 +153,11 @@ impl Leader {
         self.is_overloaded
     }
 
+    /// Returns whether a further change, behind `uncommitted_count` others, would only lengthen a standing queue.
+    pub fn is_backlog_full(&self, uncommitted_count: usize) -> bool {
+        self.acknowledgements.list_pending_revisions().len() + uncommitted_count >= self.backlog_limit.limit
+    }
+
     /// Expires `session` without the witnesses' confirmation.
     ///
     /// This is safe only if the host is stopped, or a majority of each witness set has been stopped for a lease.
@@ -181,6 +189,7 @@ impl Leader {
                 self.evaluate_relays(replica, relays, now);
             }
             self.verify_history(&replica.state, now);
+            self.backlog_limit.handle_tick(self.acknowledgements.list_pending_revisions().len(), now);
             self.is_overloaded = overload::is_overloaded(&replica.state, &self.get_progress(), now);
             self.make_proposals(&replica.state, now);
             self.fence_late_hosts(replica, voters, now);
@@ -361,6 +370,7 @@ impl Leader {
     ) {
         for (revision, started_at) in self.acknowledgements.take_completed() {
             let duration = now.saturating_sub(started_at);
+            self.backlog_limit.record_completion(duration);
             if self.is_acknowledged(state, revision) {
                 let timing =
                     timings.iter().find(|(other, _)| *other == revision).map(|&(_, timing)| timing).unwrap_or_default();
