@@ -4,13 +4,14 @@
 import argparse
 import sys
 
-from tenants import neighbors, replacements
+from tenants import neighbors, rates, replacements
 from testbed.cluster import add_binary_option
 
 BENCHMARKS = {
     "neighbors": neighbors.measure_neighbors,
     "author": replacements.measure_author,
     "fleet": replacements.measure_fleet,
+    "rates": rates.measure_rates,
 }
 
 
