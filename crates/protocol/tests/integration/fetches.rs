@@ -15,14 +15,15 @@ fn start_fetch() -> AgentFixture {
     fixture
 }
 
-/// The gate is open at version 10, and the preparation at revision 11 has started its fetch.
+/// The gate is open at version 10, and the preparation at revision 11 has started its fetch on the link that
+/// carries no updates.
 fn start_preparation() -> AgentFixture {
     let mut fixture = AgentFixture::open_gate();
     let effect = fixture.append_effect(EffectKind::Prepare(vec![create_key(POLICY, 11)]));
     fixture.send_effect(effect);
     assert_eq!(
         (&fixture.fetches[..], &fixture.get_report().preparing[..]),
-        (&[(0, create_key(POLICY, 11))][..], &[11][..])
+        (&[(1, create_key(POLICY, 11))][..], &[11][..])
     );
     fixture
 }
@@ -145,4 +146,13 @@ fn stalled_fetch_of_a_prepared_body_moves_quickly_once_a_gate_waits_for_it() {
     fixture.answer_fetch(11, &[2]);
     fixture.finish_build(&[2]);
     assert_eq!(fixture.get_gate("vm"), Some((12, vec![2])));
+}
+
+#[test]
+fn successor_continues_a_preparation() {
+    let mut successor = start_preparation().resume_successor();
+    successor.finish_build(&[1]);
+    successor.run_for(100);
+    assert_eq!(successor.take_only_fetch().1, create_key(POLICY, 11));
+    assert_eq!(successor.get_report().preparing, [11]);
 }
