@@ -121,7 +121,8 @@ mod tests {
             serde_json::json!({"id": format!("r{port}"), "priority": 1, "direction": "ingress", "action": "allow",
                 "protocol": "tcp", "destination_ports": format!("{port}")})
         };
-        serde_json::from_str(&serde_json::Value::from_iter(ports.map(create_rule)).to_string()).unwrap()
+        let json = serde_json::Value::from_iter(ports.map(create_rule)).to_string();
+        epochwall_policy::rule_array::parse_json(json.as_bytes()).unwrap()
     }
 
     #[test]

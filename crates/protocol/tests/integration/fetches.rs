@@ -139,10 +139,10 @@ fn preparation_that_is_never_committed_expires() {
 fn stalled_fetch_of_a_prepared_body_moves_quickly_once_a_gate_waits_for_it() {
     let mut fixture = start_preparation();
     fixture.fetches.clear();
-    fixture.silent_links.insert(0);
+    fixture.silent_links.insert(1);
     fixture.announce_version(POLICY, ContentSource::Prepared(11));
     fixture.run_for(130);
-    assert_eq!(fixture.fetches, [(1, create_key(POLICY, 11))]);
+    assert_eq!(fixture.fetches, [(0, create_key(POLICY, 11))]);
     fixture.answer_fetch(11, &[2]);
     fixture.finish_build(&[2]);
     assert_eq!(fixture.get_gate("vm"), Some((12, vec![2])));
