@@ -1,0 +1,59 @@
+# vhost-user ports
+
+Hosts must filter 2M packets/s. A port on veth carried 0.19M per core, with over 90% of the time in the kernel.
+
+## Options
+
+Prototypes on one core of a shared virtual machine, with 64-byte frames and no physical NIC:
+
+| Path | M packets/s |
+|---|---|
+| PACKET_MMAP, no filter | 0.19 |
+| AF_XDP in copy mode, no filter. veth and TAP have no zero-copy mode | 0.30 |
+| A flow cache in tcx | 0.55 |
+| The same in XDP, which broke offloads on veth | 0.82 |
+| vhost-user to the guest, veth uplink | 0.44 |
+| **vhost-user on both sides, with the filter** | 3.2 |
+
+Only the last reached the goal. Every frame also still passes the one pipeline, so revocation and leases need no second implementation.
+
+## Design
+
+- **The `vhost` crate decodes requests, on the packet worker, between batches.** So no request can stop a ring in the middle of a batch.
+  The crate refuses QEMU's early `SET_VRING_ENABLE`, and its handler cannot be given the state of a predecessor. Instead of a fork, each
+  new handler first negotiates over a socket pair, and then gets the real socket.
+- **Buffers are used in order, within the batch that takes them.** The used index in the guest's memory is then the whole position of a
+  ring. A takeover or a reconnection after a crash needs no record of requests in flight.
+- **The agent connects, and the front end listens.** A takeover has no listening socket to pass on, and a crash leaves no stale path.
+- **A SIGBUS handler** replaces a truncated mapping and disconnects its front end. Otherwise one QEMU could end the agent of every VM.
+- **A TCP stream does not test the dirty-page log**: it also survives without one. `scripts/check_dirty_logging.py` compares the memory of
+  both paused copies. With the log, 0 pages differed in four runs; without it, 33 to 37.
+
+## Time per frame
+
+Under overload, the filter had about 20% of the worker's samples. Most of the rest were in the copies and the ring accesses, which wait for
+cache lines of the sender's and the receiver's cores. testpmd does only that part, in 130 to 190 ns per frame.
+
+The machine was too noisy to compare runs, so one process switched between variants every 100,000 frames. Median ns per frame, of 11 to 29
+samples each:
+
+| Change alone | Before | After | Kept |
+|---|---|---|---|
+| Prefetch the used ring for writing | 268 | 273 | No |
+| Skip the sender's header if it has no offloads | 268 | 266 | No |
+| Write the receiver's header only if it differs | 268 | 261 | No |
+| Prefetch buffers 12 frames ahead, not the whole batch at once | 268 | 261 | No |
+| Prefetch descriptors | 268 | 265 | No |
+| All five | 268 | 259 | No |
+| Read a one-descriptor frame through the slice that its prefetch resolved | 223 | 221 | Yes; it shares its code with the next |
+| Write a frame that fits one descriptor in the same way | 223 | 202 | Yes |
+| Both | 223 | 197 | Yes |
+
+The profile pointed to stores that wait for the used ring's cache lines, which was a wrong guess. The general loop over chains, regions
+and merged buffers cost more than any of those misses.
+
+## Measuring loss
+
+testpmd cannot pace frames. Slowing it with memory reads (`--forward-mode=noisy`) offered 3.5M to 4.7M packets/s after a calibration for
+2M. Replaying a capture through it gave 6.4M to 6.5M for both back ends, so it was probably the limit itself. A small DPDK generator now
+paces by the TSC, and offers 8M to 20M without a limit. It writes each frame before sending it, so that the worker cannot find it in its cache.
