@@ -1,5 +1,7 @@
 //! Applies the host's chain of effects to the agent's view. Any link may deliver any of them, late or repeatedly.
 
+use epochwall_policy::Id;
+
 use super::cache::{DependencyUpdate, Index};
 use super::{Agent, IndexReplacement, RuleIndex};
 use crate::lineage::{Continuity, Position};
@@ -65,8 +67,15 @@ impl<I: RuleIndex> Agent<I> {
         let session = self.session.as_mut().expect("adopt_session has succeeded");
         session.enter_era(effect.era);
         let previous_revision = std::mem::replace(&mut session.received, effect.revision);
-        let is_listed = |id| state.rules.vms.binary_search_by(|(other, _)| other.cmp(id)).is_ok();
-        let removed_vms: Vec<_> = self.vms.keys().filter(|id| !is_listed(id)).cloned().collect();
+        // Without a common grant, the VM may have left and returned. Changes in between were acknowledged without this
+        // host, so its old rule versions must not open a gate.
+        let is_still_held = |id: &Id| {
+            let index = state.rules.vms.binary_search_by(|(other, _)| other.cmp(id)).ok();
+            index.zip(self.vms.get(id)).is_some_and(|(index, vm)| {
+                state.rules.vms[index].1.grants.iter().any(|grant| vm.view.find_own_grant(grant.epoch).is_some())
+            })
+        };
+        let removed_vms: Vec<_> = self.vms.keys().filter(|id| !is_still_held(id)).cloned().collect();
         removed_vms.iter().for_each(|id| self.discard_vm(id));
         self.vms.graph = Default::default();
         self.set_views(&state.rules);

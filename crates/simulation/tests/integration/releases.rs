@@ -1,7 +1,10 @@
 //! A hypervisor's release while a change is in flight and the store is down.
 
 use epochwall_protocol::agent::ReleaseError;
-use epochwall_simulation::cluster::{Config, Exit, Fault};
+use epochwall_protocol::command::Command;
+use epochwall_protocol::leader::Condition;
+use epochwall_protocol::state::{Decision, GrantState};
+use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault};
 use epochwall_simulation::workload::{Edit, parse_id};
 
 use crate::scenario::*;
@@ -59,4 +62,31 @@ fn some_host_forwards_after_a_release_at_any_moment_of_a_change() {
             assert_eq!(find_host(scenario, "vm"), Some(if is_released { target } else { source }));
         });
     }
+}
+
+#[test]
+fn host_that_missed_the_departure_of_a_returning_vm_offers_no_version_from_before_it() {
+    // Without an effect log, the host gets its whole state and not the VM's removal.
+    run_scenario(Config { effect_log_limit_bytes: 0, ..Config::default() }, |scenario| {
+        let (source, target, relays, vm) = (scenario.source, scenario.target, scenario.list_relays(), parse_id("vm"));
+        let epoch = scenario.stage(target);
+        scenario.release(source, epoch);
+        scenario.wait_for_gate(millis(5), target);
+        scenario.submit(Command::FinishMigration { id: vm.clone(), epoch, decision: Decision::Cutover }.into());
+        let get_grant_state = |cluster: &Cluster| cluster.find_agent(source).unwrap().get_grant_state(&vm);
+        scenario.run_until(TIMEOUT, |cluster| get_grant_state(cluster) == Some(GrantState::Revoked)).unwrap();
+        scenario.block_senders(relays, source);
+        scenario.inject(Fault::StalledBuilds(source));
+        scenario.wait(millis(100));
+        let revision = scenario.change_policy("web", Edit::Build);
+        scenario.wait_for(millis(500), Condition::Acknowledged(revision));
+        let epoch = scenario.prepare(source);
+        scenario.list_dedicated_relays().for_each(|relay| scenario.restart_node(relay, Exit::PowerLoss));
+        scenario.repair_all();
+        scenario.inject(Fault::StalledBuilds(source));
+        let has_new_view = |cluster: &Cluster| get_grant_state(cluster) != Some(GrantState::Revoked);
+        scenario.run_until(TIMEOUT, has_new_view).unwrap();
+        assert_eq!(get_grant_state(scenario), Some(GrantState::Staged));
+        assert_eq!(scenario.find_agent(source).unwrap().get_staged_version(&vm, epoch), None);
+    });
 }
