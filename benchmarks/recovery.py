@@ -77,6 +77,11 @@ def send_patches(writer_index: int, count: int) -> bool:
     return True
 
 
+def wait_for_write(start: float) -> float:
+    """Returns the time since `start` at which a patch was committed."""
+    return wait_for_all(STORES[:1], lambda _: send_patches(time.monotonic_ns(), 1), start)[0]
+
+
 class Cluster:
     def __init__(self, binary: Path, backup: Path, relays: list[str], hosts: list[str]) -> None:
         self.binary = binary
@@ -89,7 +94,7 @@ class Cluster:
             if nodes:
                 run_command(f"{issue} {role} {' '.join(nodes)}")
         voters = " ".join(f"--voter {store}={get_address(store)}:7400" for store in STORES)
-        files = f"--data-directory {STORES[0]} --token-file token --from-backup {backup}"
+        files = f"--data-directory {STORES[0]} --token-file token --from-backup {backup} --confirm-stopped"
         run_command(f"{binary} store init --id {STORES[0]} {files} {voters}")
 
     def start_nodes(self, nodes: list[str]) -> float:
@@ -134,6 +139,8 @@ def limit_bandwidth(nodes: list[str], link_mbit_s: int) -> None:
 
 def measure_restarts(cluster: Cluster, options: argparse.Namespace, relays: list[str], hosts: list[str]) -> None:
     wait_for_all(STORES, is_ready, cluster.start_nodes(STORES))
+    # A restore suspends writes until the leases of the backup's hosts have ended.
+    wait_for_write(time.monotonic())
     with ProcessPoolExecutor(WRITER_COUNT) as pool:
         if not all(pool.map(send_patches, range(WRITER_COUNT), [options.patches // WRITER_COUNT] * WRITER_COUNT)):
             raise RuntimeError("a patch was not committed")
@@ -152,8 +159,7 @@ def measure_restarts(cluster: Cluster, options: argparse.Namespace, relays: list
                     f"first {times_s[0]:.1f} s, median {times_s[len(times_s) // 2]:.1f} s, last {times_s[-1]:.1f} s"
                 )
             else:
-                times_s = wait_for_all(STORES[:1], lambda _: send_patches(time.monotonic_ns(), 1), start)
-                result = f"first write after {times_s[0]:.1f} s"
+                result = f"first write after {wait_for_write(start):.1f} s"
             cpu_s = sum(map(cluster.read_cpu_seconds, nodes)) / len(nodes)
             print(f"{cluster.binary.name}: {result}; {cpu_s:.2f} CPU-seconds per node", flush=True)
 

@@ -130,3 +130,112 @@ Each rule has a 13-character id, two IPv4 prefixes and a TCP port. Times are med
 |---|---|---|---|---|---|---|---|
 | Size | 17 MB | 23 MB | 7 MB | 8 MB | 9 MB | 19 MB | 6 MB |
 | Parse and validate | 0.41 s | 0.14 s | 0.08 s | 0.08 s | 0.23 s | 0.16 s | 0.22 s |
+
+## The pipeline
+
+In Bash, with `CPU` set to the first of ten idle CPUs (2 for these figures):
+
+```sh
+bench="taskset -c $CPU,$((CPU + 1)) epochwall bench pipeline --repeats 1 --duration-ms 2000"
+$bench --worker-cpus $((CPU + 2))
+$bench --worker-cpus $((CPU + 2)) --ipv6
+$bench --workers 8 --worker-cpus $(seq -s, $((CPU + 2)) $((CPU + 9))) --scenario steady,large-changes
+```
+
+The benchmark runs the agent's workers on prepared minimum-size frames in memory, so it excludes system calls for I/O.
+The host has 20 VMs with three or four policies each, 50,000 generated security-group rules, and 1M connections whose
+popularity follows Zipf's law. 2% of packets are unsolicited SYNs. A wrong verdict on any packet fails the run.
+
+A percentage compares two such hosts, one of them undisturbed, which alternate every 50 ms. Each figure is the median of
+three runs, with the worst in parentheses, on an otherwise idle 32-vCPU AMD EPYC virtual machine on a shared host.
+
+| Case | Scenario | Result | Goal |
+|---|---|---|---|
+| IPv4, one worker | `steady` | 15.2M packets/s (14.5M) | 10M |
+| IPv6, one worker | `steady` | 15.3M packets/s (15.0M) | 6M |
+| Every packet opens a connection and evicts one | `new-connections` | IPv4 5.9M (5.7M); IPv6 5.5M (5.3M) | 2M |
+| 8 workers over one | `steady` | 8.8x (8.6x); 138M packets/s | 7x |
+| Rate during 300 changes/s to random policies and one 20,000-rule replacement per second | `changes` | IPv4 97% (96%); IPv6 95% (95%) | 90% |
+| The same, all to the 20,000-rule policy | `large-changes` | IPv4 95% (94%); IPv6 95% (95%) | 90% |
+| The same, all to the policy that every VM tries first | `shared-changes` | IPv4 94% (92%); IPv6 94% (94%) | 90% |
+| The same, with rules for all addresses and destination ports | `wide-changes` | IPv4 92% (92%); IPv6 92% (92%) | 90% |
+| As `changes`, to rules that have connections | `matching-changes` | 97% (95%) | 90% |
+| 300 replacements per second of the policy that every VM tries first | `shared-replacements` | 72% (70%); 10.4M packets/s | |
+| One-rule change at 20,000 rules until the worker uses it, p99 | `large-changes` | 135 µs (152 µs) | 200 µs |
+| The same with 8 busy workers, over 4 s | `large-changes` | 164 µs (168 µs); p50 51 µs | 200 µs |
+| Export and import of 1,000 connections into an unused table | `transfer` | p50 22 + 138 µs; p99 47 + 245 µs (77 + 357 µs) | Well inside 1 ms |
+| The same for 100,000 | `transfer` | p50 1.8 + 7.1 ms; slowest import 46 ms | |
+
+The 19 neighbors of a disturbing VM keep their share of worker time, to within 0.5%. Next to a flood they filter about 2%
+fewer packets in that time. `ordinary-neighbor` has no disturbance, and shows the error of the method.
+
+| First VM | Scenario | Lowest neighbor's time, of an equal share | Rate of all neighbors | Rate of the slowest |
+|---|---|---|---|---|
+| Ordinary | `ordinary-neighbor` | 99.9% (99.9%) | 101% (101%) | 98% (98%) |
+| 16 hostile 20,000-rule policies | `hostile-neighbor` | 99.7% (99.5%) | 101% (100%) | 98% (97%) |
+| Connection flood | `flooded-neighbor` | 99.9% (99.9%) | 98% (97%) | 95% (92%) |
+
+A change of up to 16 rules costs each VM a scan of about two bytes per connection, for each rule that can revoke one. Only
+the connections that such a rule matches are classified again. All connections that the policy can affect are classified
+again, each at its next packet, after a larger change, a replacement, a rule that matches more than 1,024 connections, or
+scans of more than 1.5 MiB. `shared-replacements` is that case at every change. In `changes`, `large-changes`, `shared-changes`
+and `wide-changes`, the source ports of each changed rule exclude all traffic, so those changes cost only the scan.
+
+The 80 µs of a turn assume that the VM's indexes are in the cache. Next to the 16 hostile policies, which are not, a
+change waits 97 µs (101 µs) for the worker at p99, and up to 290 µs when other processes compete for the L3 cache. A
+change waits for every worker that is inside a batch, also for one that the kernel has descheduled: on an overloaded
+machine the p99 with 8 workers reached 8 ms. Give busy workers CPUs of their own with `--worker-cpus`. With more workers
+each has fewer VMs in its cache, so scaling can exceed 8x.
+
+Hit counters and the drop log cost a median of 1% of the `steady` rate and 4% of the `new-connections` rate, against a
+goal of 5%. That is over six alternations with a build without them; single pairs ranged from -6% to 19%, and from -2%
+to 10%. [hypervisor.md](../docs/hypervisor.md) has the rates through real ports.
+
+## Real VMs
+
+Measured in a 32-core AMD EPYC virtual machine that was busy with other work, so trust the ratios more than
+the absolute figures. The rules are evenly spaced lines of ClassBench's `acl2_100k` and `fw1_100k`, from the NeuroCuts repository.
+
+### Ports
+
+`scripts/benchmark_ports.py --rules FILE --cores SENDER FILTER RECEIVER`, on CPUs 12, 14 and 16: 20,000 rules, veth pairs, and 60-byte frames that each open a connection.
+Median and range of three alternating runs. With steering, one core does all the work from the uplink's queue to the VM's interface.
+Without, the kernel's share runs on the sender's core, and the agent has a second one.
+
+| | Rules | Epochwall | nftables, interval sets | nftables, rule list | Unfiltered bridge |
+|---|---|---|---|---|---|
+| 1000 new flows/s, with steering | `acl2` | 176 (153–176) | 48 (46–51) | 2.6 (2.0–2.7) | 519 (443–539) |
+| | `fw1` | 149 (146–175) | 6.5 (6.1–7.2) | 2.4 (2.3–2.7) | 469 (445–574) |
+| 1000 new flows/s, without | `acl2` | 275 (271–331) | 49 (36–50) | 2.2 (1.9–2.4) | 268 (249–338) |
+| | `fw1` | 308 (230–329) | 5.8 (5.2–7.0) | 2.0 (1.4–2.3) | 296 (289–324) |
+| One TCP stream, Gbit/s | `acl2` | 8.4 (8.1–10.1) | 9.1 (8.9–9.4) | 9.0 (8.5–10.6) | 9.0 (8.9–9.0) |
+| | `fw1` | 6.9 (6.3–7.9) | 7.1 (7.1–7.2) | 6.8 (6.6–7.3) | 6.7 (6.7–7.2) |
+
+On one core, that is 3.7 and 23 times the faster nftables form. The rule list is the equivalent rule set; interval sets ignore
+priorities, which works here because every rule allows. The kernel takes over 90% of the agent's core, so **real ports stay far below
+2M packets/s per worker**, which the filter alone exceeds. Without steering, the sender is the limit for the bridge, and nearly so for
+the agent.
+
+### Migration
+
+`scripts/check_live_migration.py`, 20 migrations of a 128 MiB guest with a 30 ms downtime limit:
+
+| | Median | Range |
+|---|---|---|
+| From the end of QEMU's copy until the target runs | 4.0 ms | 2.8–9.1 ms |
+| Longest TCP round trip, usually one 200 ms retransmission timeout | 231 ms | 84–264 ms |
+
+### Restart
+
+`scripts/benchmark_restart.py --rules acl2_100k --repeats 7` on four cores: 50,000 rules, 250,000
+connections, and a ping every millisecond, or about every 10 ms while none is answered. The figures are the longest gap between replies
+in ms, as the range of three runs' medians and the maximum. `--descriptor-store` emulates systemd's; its own time to start a process is
+not included.
+
+| | One port | One port, `--descriptor-store` | 20 ports, `--descriptor-store --idle-ports 19` |
+|---|---|---|---|
+| Takeover, which loses no ping | 3.1–3.4; 7.0 | 3.1–7.7; 9.4 | 3.8–7.9; 9.6 |
+| SIGTERM and a start | 95–105; 147 | 75–105; 127 | 99–120; 172 |
+| SIGKILL and a start | 113–134; 145 | 73–86; 105 | 93–107; 120 |
+
+A stop and start is at about its goal of 100 ms, and often misses it. After a crash, the unit's `RestartSec` adds 100 ms.
