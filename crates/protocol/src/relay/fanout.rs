@@ -226,7 +226,7 @@ impl Fanout {
             link.answered_count += 1;
             let round_trip = now.saturating_sub(update.sent_at);
             if update.priority == Priority::Paced {
-                self.pacer.acknowledge_update(id, now);
+                self.pacer.remove_update(id);
             }
             if update.is_round_trip_sample {
                 self.pacer.record_idle_round_trip(round_trip);
