@@ -16,7 +16,7 @@ what changed, and must evict without touching established entries.
   the lock between chunks, and growth rebuilds only the index. hashbrown has no prefetch call, so the index is our own.
 - **One 64-byte entry for both families.** A 32-byte IPv4 entry is still one cache line per packet, and would need two
   tables that share one limit.
-- **Stages over the whole batch:** parse, prefetch buckets, prefetch entries, verify, update.
+- **Stages over the whole batch:** parse and prefetch buckets, read buckets and prefetch entries, verify, update.
 
 ## What each change gains
 
@@ -71,3 +71,36 @@ shows only when every packet is a new connection.
 | Dense `u32` array by classifier token, moved to fingerprints when the index changes (chosen) | About 4% of samples |
 
 Sampling under load would be cheaper still, but a rule that is rarely used could then show zero hits and be deleted.
+
+## The loss after 6bbaf7d
+
+`bench pipeline` had fallen to 84 to 89% of 6bbaf7d's rate. Profiles showed no single cause:
+
+- Parsing grew by 10 to 15% relative to unchanged code. The new ingress address checks were the first guess, but switching them off gained 0 to 2%.
+- A UDP connection now becomes established 2 s after its first reply, and takes a slower path until then. `update_entry` alone has about 3% of
+  the samples early in a run. A 2 s measurement mostly lies in that period.
+
+About 60% of `track_packets` was waiting for the first bucket and the first entry, in both builds: each prefetch loop ended long before its loads did.
+The variants below were switched inside one process every 15 ms, 80 times each, on a busy Zen 5 machine. Figures are medians of the paired ratios.
+An earlier comparison of whole runs had found no gain from the first row.
+
+| Variant | `steady` | `new-connections` |
+|---|---|---|
+| A: prefetch the bucket inside the parser loop | 1.15 | 1.06 |
+| B: prefetch each entry as soon as its bucket is read | 1.12 | 1.00 |
+| C: prefetch the overflow bucket of an absent key | 1.00 | 0.98 |
+| D: prefetch hit counters, and count after the insertions | 0.99 | 1.00 |
+| A and B | 1.24 | 1.07 |
+| A to D (chosen) | 1.27 | 1.13 |
+| Hash in the prefetch loop instead of A | 1.06 | 1.01 |
+| The same with B to D | 1.19 | 1.04 |
+| No change, as a control | 1.02 | 0.99 |
+
+Against 6bbaf7d, the result depends on the machine or the method. With both workers sharing one core of the busy Zen 5 machine for 8 s, `steady` had
+1.16, 1.15 and 1.11 times its rate. On an idle Zen 3 machine, in alternating runs of 2 s (`--repeats 1 --duration-ms 2000 --seed 7`), a loss remains:
+
+| M packets/s | `baseline` | 6bbaf7d | 0515afb | Ratio of medians |
+|---|---|---|---|---|
+| `steady`, IPv4 | 10.5, 11.2, 10.7, 11.4 | 16.2, 14.1, 15.4, 16.0 | 15.2, 12.0, 12.5, 14.9 | 0.87 |
+| `steady`, IPv6 | 10.6, 10.8, 9.3, 10.4 | 16.0, 13.5, 15.0, 13.9 | 13.3, 13.6, 14.2, 13.7 | 0.94 |
+| `new-connections` | 3.1, 3.1, 3.4, 3.3 | 5.9, 5.6, 6.1, 5.8 | 5.9, 5.6, 5.8, 5.2 | 0.97 |

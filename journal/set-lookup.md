@@ -1,0 +1,62 @@
+# Matching rules that name sets
+
+## Problem
+
+1,000 rules that name sets of 50,000 members expand to 50 million rules, and a membership change must not cost more in a larger set. The goals
+were 10M packets/s per core, twice the rate of `rte_acl` on an expanded form that it can build, and a loss under 3% without sets.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Expand sets into rules | Not built: one member would change up to 1,000 rules of every policy that names the set. |
+| One map from an address to all its sets | Not built. It needs one search per address, but is specific to a VM's bindings, so the host could not share it as it shares a set. It is the likely fix for the last three shapes below. |
+| Filter by the other fields, then search the candidates' sets (chosen) | The index is independent of the members: 170 to 510 kB for 1,000 rules, built in 0.3 to 0.6 ms (4.6 ms in one of six runs). |
+
+The search uses explicit vectors, leaves of 256 ranges, one frontier for a batch's queries, and rank bitmaps for ports. The separate gains of
+these were not recorded.
+
+## Against rte_acl
+
+`compare_sets.py` gives `rte_acl` sets of 100 members (10 in `both-sides`), which expand to 100,000 rules. Epochwall runs with those small sets
+and with full ones of 50,000. Every match is compared with a linear scan of the rules, which uses neither the index nor the tree.
+
+Millions of packets per second, from one run (`--run-count 1 --duration-ms 50 --seed 3 --build-timeout-s 30`) on a busy Zen 5 machine:
+
+| Shape | Traffic | Full sets | IPv6 | Small sets | rte_acl, small sets | Ratio, full | Ratio, small |
+|---|---|---|---|---|---|---|---|
+| few-sets | uniform | 33.2 (33.2) | 6.8 (6.8) | 49.1 (49.1) | 23.6 (23.6) | 1.41 | 2.08 |
+| few-sets | skewed | 38.5 (38.5) | 9.0 (9.0) | 54.8 (54.8) | 30.9 (30.9) | 1.24 | 1.77 |
+| few-sets | miss | 27.2 (27.2) | 6.8 (6.8) | 40.7 (40.7) | 109.6 (109.6) | 0.25 | 0.37 |
+| many-sets | uniform | 7.6 (7.6) | 2.4 (2.4) | 35.1 (35.1) | 9.9 (9.9) | 0.77 | 3.55 |
+| many-sets | skewed | 10.4 (10.4) | 3.5 (3.5) | 46.9 (46.9) | 12.9 (12.9) | 0.81 | 3.65 |
+| many-sets | miss | 6.1 (6.1) | 2.1 (2.1) | 30.6 (30.6) | 33.7 (33.7) | 0.18 | 0.91 |
+| prefixes | uniform | 24.7 (24.7) | 4.8 (4.8) | 38.8 (38.8) | 27.4 (27.4) | 0.90 | 1.42 |
+| prefixes | skewed | 29.8 (29.8) | 5.5 (5.5) | 61.9 (61.9) | 34.2 (34.2) | 0.87 | 1.81 |
+| prefixes | miss | 20.1 (20.1) | 4.1 (4.1) | 49.9 (49.9) | 107.9 (107.9) | 0.19 | 0.46 |
+| both-sides | uniform | 24.6 (24.6) | 4.2 (4.2) | 45.2 (45.2) | 12.5 (12.5) | 1.98 | 3.63 |
+| both-sides | skewed | 18.5 (18.5) | 7.7 (7.7) | 44.9 (44.9) | 13.2 (13.2) | 1.40 | 3.41 |
+| both-sides | miss | 30.8 (30.8) | 7.7 (7.7) | 39.2 (39.2) | 107.6 (107.6) | 0.29 | 0.36 |
+| shared-ports | uniform | 5.2 (5.2) | 0.9 (0.9) | 13.1 (13.1) | 15.6 (15.6) | 0.33 | 0.84 |
+| shared-ports | skewed | 3.7 (3.7) | 0.9 (0.9) | 11.4 (11.4) | 15.8 (15.8) | 0.24 | 0.72 |
+| shared-ports | miss | 2.8 (2.8) | 0.5 (0.5) | 5.9 (5.9) | 35.3 (35.3) | 0.08 | 0.17 |
+| port-ranges | uniform | 7.5 (7.5) | 1.3 (1.3) | 14.0 (14.0) | 22.2 (22.2) | 0.34 | 0.63 |
+| port-ranges | skewed | 7.4 (7.4) | 1.9 (1.9) | 14.2 (14.2) | 28.8 (28.8) | 0.26 | 0.49 |
+| port-ranges | miss | 3.7 (3.7) | 0.8 (0.8) | 7.5 (7.5) | 101.4 (101.4) | 0.04 | 0.07 |
+| one-port | uniform | 0.0 (0.0) | 0.0 (0.0) | 0.1 (0.1) | 13.5 (13.5) | 0.00 | 0.01 |
+| one-port | skewed | 0.0 (0.0) | 0.0 (0.0) | 0.1 (0.1) | 11.9 (11.9) | 0.00 | 0.01 |
+| one-port | miss | 0.0 (0.0) | 0.0 (0.0) | 0.1 (0.1) | 30.6 (30.6) | 0.00 | 0.00 |
+
+The rate goal holds for IPv4 with ten sets and one candidate per packet. It is missed when the sets exceed the cache (`many-sets` has 50 million
+members), and when a packet needs several searches. With full sets, no case reaches twice the rate that `rte_acl` has with sets 500 times smaller.
+
+## Policies without sets
+
+`bench classify` on the uniform traces of `generate.py --seed 9 --header-count 65536`, three builds alternating on an idle Zen 3 machine.
+Geometric means of four runs, in millions of packets per second:
+
+| Cases | `baseline` | 6bbaf7d | 0515afb |
+|---|---|---|---|
+| 8 small | 24.5, 23.6, 25.1, 24.7 | 81.2, 71.6, 80.7, 80.7 | 81.4, 78.3, 81.6, 80.0 |
+| 13 large | 13.7, 12.9, 13.7, 13.7 | 42.0, 37.9, 39.0, 41.2 | 42.5, 39.1, 42.0, 41.5 |
+| 12 hostile | 10.5, 10.2, 10.6, 10.5 | 35.8, 36.2, 37.9, 37.1 | 37.3, 36.6, 38.1, 36.6 |
