@@ -45,7 +45,7 @@ floors stopped the leases. A window of 512 KiB of unconfirmed bodies per size cl
 | Window | 49 | 1,608 | 14 s | 0 |
 
 The price is a slower bulk transfer wherever agents answer slowly: at 30,000 hosts, replacing a 20,000-rule policy on over 10,000 VMs took its author 4.9 to 6.6 s.
-The cold start of 10,000 hosts on one machine went from 24–37 s in 0.1 to 70–80 s; this window is the suspect, and that was not traced.
+The cold start of 10,000 hosts on one machine went from 24–37 s in 0.1 to 70–80 s; this window was the suspect, wrongly ([body-fetches.md](body-fetches.md)).
 
 **Overload fed itself.** At 3,000 changes/s on a starved machine the leader reached 4 GiB and changes timed out. By reading: a retransmitted
 chain encoded each effect once per host, every late host was retried, and hedged hosts arrived at their other relay in small groups, which
@@ -76,6 +76,19 @@ and 19 wide changes. Bursts fall unevenly among the rows, which shows in the sec
 The adaptive window took this network's jitter for a queue, and sat near its minimum. The minimum is now half of the largest window, which is
 about 125 there and still 24 on loopback. No pacing at all is fastest at the median, and worst in both tails.
 
+A later run, at e4a011a, multiplied that window in rotation every 2 s. Each row has over 15,000 other operations and 33 or 34 wide changes.
+
+| Window | Narrow p50 / p90 / p99 | Wide p50 / p90 |
+|---|---|---|
+| Adaptive | 20 / 46 / 90 | 124 / 146 |
+| **Twice that** | 19 / 40 / 79 | 102 / 142 |
+| Four times | 21 / 49 / 89 | 119 / 156 |
+
+Twice the minimum is the largest window, so de687aa deleted the adaptation: the window is the idle round trip divided by 10 µs. Its parent has the adaptive one.
+The price may be the case that it was built for, where relays and 2,500 agents share 8 cores (narrow p99 51 against 35, [wide-changes.md](wide-changes.md)); that was not measured again.
+
+Opening the window while no narrow change is in flight was rejected on paper. A relay sends about 600 narrow updates per second, each 6 ms in flight, so it is almost never without one.
+
 ## A stall that was not ours
 
 In the first large run, most of the slowest 2% of narrow changes had waited outside the server, in bursts of 70 ms every 5.17 s. No code has that
@@ -87,7 +100,6 @@ monitor is the suspect; that was not proven.
 On the same machines, the narrow p99 was 59 and 75 ms against 148–179 for 0.1 and 47–57 for the floor; the wide p99 was 189 and 315 against 694–996 and 89–104. The medians
 hardly moved. Reports per VM, staging, fair builds, cheaper patches and hedging all arrived together, so only the pacing and the body window have figures of their own.
 
-- A wide change spends 70 ms in the relay's queue here, and 54 of 58 ms on one machine. A window that opens while no narrow change is in flight has not been tried.
+- A wide change spends 70 ms in the relay's queue here, and 54 of 58 ms on one machine.
 - The floor's wide change is twice as fast because its hosts do no work. An agent's cost per update has not been profiled on this protocol.
-- The cold start got slower. The window of 512 KiB waits for agents that are busy indexing, and its receipt could be sent before that.
 - Staging a VM fetches its bodies after the effect arrives. The leader knows which are new to the host, and could send them with it.
