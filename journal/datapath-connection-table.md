@@ -104,3 +104,7 @@ Against 6bbaf7d, the result depends on the machine or the method. With both work
 | `steady`, IPv4 | 10.5, 11.2, 10.7, 11.4 | 16.2, 14.1, 15.4, 16.0 | 15.2, 12.0, 12.5, 14.9 | 0.87 |
 | `steady`, IPv6 | 10.6, 10.8, 9.3, 10.4 | 16.0, 13.5, 15.0, 13.9 | 13.3, 13.6, 14.2, 13.7 | 0.94 |
 | `new-connections` | 3.1, 3.1, 3.4, 3.3 | 5.9, 5.6, 6.1, 5.8 | 5.9, 5.6, 5.8, 5.2 | 0.97 |
+| `steady`, IPv4, 9 s runs, at f3128b7 | | 15.2, 13.9, 16.1 | 13.6, 15.3, 15.7 | 1.01 |
+| `steady`, IPv6, 9 s runs, at f3128b7 | | 14.9, 15.5, 15.9 | 13.9, 14.3, 13.7 | 0.90 |
+
+In the 9 s runs, `AnonHugePages` was 40 MiB against 6bbaf7d's 120 MiB. The difference is the size of the entry arrays; its cost was not measured.

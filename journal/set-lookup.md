@@ -50,6 +50,9 @@ Millions of packets per second, from one run (`--run-count 1 --duration-ms 50 --
 The rate goal holds for IPv4 with ten sets and one candidate per packet. It is missed when the sets exceed the cache (`many-sets` has 50 million
 members), and when a packet needs several searches. With full sets, no case reaches twice the rate that `rte_acl` has with sets 500 times smaller.
 
+On an idle Zen 3 machine, three runs of `measure_sets SHAPE --seed 5` with full sets gave, over the three kinds of traffic: `few-sets` 13.8 to 31.2,
+`prefixes` 14.0 to 29.0, `both-sides` 10.1 to 24.3, and `shared-ports` 2.2 to 4.2.
+
 ## Policies without sets
 
 `bench classify` on the uniform traces of `generate.py --seed 9 --header-count 65536`, three builds alternating on an idle Zen 3 machine.
