@@ -10,7 +10,7 @@ use epochwall_protocol::agent::{Agent, AgentAction, Gate, IndexReplacement};
 use crate::logging::LoggedState;
 use crate::relay_links::RelayLink;
 use crate::transfer_source::{Destination, TargetMessage, Transfer};
-use crate::{AgentNode, Core, Index};
+use crate::{AgentCore, AgentNode, Index};
 
 impl AgentNode {
     /// Passes an event to the state machine, and carries out what it decides.
@@ -33,7 +33,7 @@ impl AgentNode {
         result
     }
 
-    pub(crate) fn perform_action(self: &Arc<Self>, core: &mut Core, action: AgentAction<Index>) {
+    pub(crate) fn perform_action(self: &Arc<Self>, core: &mut AgentCore, action: AgentAction<Index>) {
         match action {
             AgentAction::Connect { link, address } => {
                 core.relay_links.insert(link, RelayLink::connect(self, link, address));
@@ -121,7 +121,7 @@ fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapa
     epochwall_datapath::IndexReplacement { vm, version, position, index: index.0 }
 }
 
-impl Core {
+impl AgentCore {
     fn convert_gate(&self, vm: Id, gate: Gate<Index>) -> epochwall_datapath::Gate {
         let Gate { epoch, version, identity, policies, tiers, sets } = gate;
         let policies = policies.into_iter().map(|(id, index)| (id, index.0)).collect();

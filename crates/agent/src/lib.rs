@@ -90,14 +90,14 @@ pub struct AgentNode {
     ports: local::PortRegistry,
     launcher: takeover::SuccessorLauncher,
     fixed_settings: String,
-    core: Mutex<Core>,
+    core: Mutex<AgentCore>,
     timer: Timer,
     lease_socket: LeaseSocket,
     prompt_datagrams_needed: Notify,
     state_changed: Notify,
 }
 
-struct Core {
+struct AgentCore {
     agent: Agent<Index>,
     tables: BTreeMap<Id, Arc<ConnectionTable>>,
     relay_links: BTreeMap<LinkId, relay_links::RelayLink>,
@@ -160,7 +160,7 @@ impl AgentNode {
             resources,
             launcher: takeover::SuccessorLauncher::new().context("cannot find this executable")?,
             fixed_settings: config.fixed_settings.clone(),
-            core: Mutex::new(Core {
+            core: Mutex::new(AgentCore {
                 agent,
                 tables,
                 relay_links,

@@ -15,7 +15,7 @@ use epochwall_datapath::{ConnectionTable, Datapath, TABLE_FILE_VERSION};
 use epochwall_policy::Id;
 use epochwall_protocol::Epoch;
 
-use crate::{AgentNode, Core};
+use crate::{AgentCore, AgentNode};
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 /// How often the files of earlier processes and of failed successors are removed.
@@ -76,7 +76,7 @@ fn prepare_directory(runtime_directory: Option<&Path>, data_directory: &Path) ->
     Ok(directory)
 }
 
-impl Core {
+impl AgentCore {
     fn get_history(&self) -> u64 {
         self.agent.get_session_key().map_or(0, |session| session.history)
     }

@@ -10,7 +10,7 @@ use epochwall_datapath::{DropRecord, VmCounters};
 use epochwall_policy::{Id, RuleSet};
 
 use crate::local::{convert_counters, describe_drops};
-use crate::{AgentNode, Core};
+use crate::{AgentCore, AgentNode};
 
 const DROP_LIMIT: usize = 128;
 
@@ -74,7 +74,7 @@ pub(crate) struct TrafficSample {
 }
 
 impl AgentNode {
-    pub(crate) fn sample_traffic(&self, core: &Core, vm: &Id, is_forwarding: bool) -> Option<TrafficSample> {
+    pub(crate) fn sample_traffic(&self, core: &AgentCore, vm: &Id, is_forwarding: bool) -> Option<TrafficSample> {
         let (table, history) = (core.tables.get(vm)?, core.traffic.vms.get(vm));
         let drops = table.get_drop_log();
         let policy_ids: BTreeSet<_> = drops.iter().flat_map(|drop| &drop.policy).collect();

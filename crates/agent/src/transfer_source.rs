@@ -108,7 +108,7 @@ impl Transfer {
 
     /// The gate must be closed and the workers drained, so that the table no longer changes.
     ///
-    /// The caller keeps the transfer in `Core::transfers`, so that the VM's next one cancels it. After an abort they would
+    /// The caller keeps the transfer in `AgentCore::transfers`, so that the VM's next one cancels it. After an abort they would
     /// share the table, and each attempt to deliver this handoff would consume changes that the next one needs.
     pub fn finish(&self, node: &Arc<AgentNode>, handoff: Handoff) {
         self.channel.state.lock().1 = Some(handoff);

@@ -4,6 +4,8 @@
 //! others in a bitmap index, the remainder. Rules that name address sets have an index of their own.
 //! `docs/classifier.md` describes all three and bounds the cost of a lookup.
 
+#![forbid(unsafe_code)]
+
 // Vectors and slots are read as narrower elements.
 const _: () = assert!(cfg!(target_endian = "little"), "the classifier requires a little-endian target");
 

@@ -14,7 +14,7 @@ use rustix::event::{EventfdFlags, Timespec, eventfd};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::pipeline::Pipeline;
-use crate::ports::{FrameBuffers, NextTurn, Port, create_frame_buffers};
+use crate::ports::{FrameBuffers, NextPoll, Port, create_frame_buffers};
 
 /// A busy worker looks for newly readable ports this often.
 const POLL_INTERVAL: Duration = Duration::from_micros(50);
@@ -149,7 +149,7 @@ pub(crate) fn use_main_thread_cpus() {
 struct ScheduledPort {
     id: u64,
     port: SharedPort,
-    next_poll: NextTurn,
+    next_poll: NextPoll,
     /// Whether a descriptor has become readable since the last turn.
     has_event: bool,
     /// The worker time that the port has used, raised to the scheduler's virtual time when it was idle.
@@ -177,7 +177,7 @@ impl Scheduler {
 
     /// Returns false if no port is runnable.
     fn run_next_turn(&mut self) -> bool {
-        let runnable = self.ports.iter_mut().filter(|port| port.next_poll == NextTurn::Immediately);
+        let runnable = self.ports.iter_mut().filter(|port| port.next_poll == NextPoll::Immediately);
         let Some(port) = runnable.min_by_key(|port| port.used_time) else { return false };
         self.virtual_time = self.virtual_time.max(port.used_time);
         let start = self.pipeline.now;
@@ -185,7 +185,7 @@ impl Scheduler {
         if std::mem::take(&mut port.has_event) {
             locked_port.note_event();
         }
-        port.next_poll = locked_port.run_turn(&mut self.pipeline, &mut self.buffers);
+        port.next_poll = locked_port.poll_port(&mut self.pipeline, &mut self.buffers);
         drop(locked_port);
         self.pipeline.update_time();
         port.used_time = self.virtual_time + (self.pipeline.now - start);
@@ -195,9 +195,9 @@ impl Scheduler {
     /// Sleeps until a port is runnable. Returns false when the worker must stop.
     fn poll_events(&mut self) -> bool {
         let timeout = self.ports.iter().filter_map(|port| match port.next_poll {
-            NextTurn::Immediately => Some(Duration::ZERO),
-            NextTurn::At(time) => Some(time.saturating_sub(self.pipeline.now)),
-            NextTurn::Never => None,
+            NextPoll::Immediately => Some(Duration::ZERO),
+            NextPoll::At(time) => Some(time.saturating_sub(self.pipeline.now)),
+            NextPoll::Never => None,
         });
         let timeout = timeout.min().and_then(|timeout| Timespec::try_from(timeout).ok());
         let mut storage = [MaybeUninit::uninit(); 64];
@@ -208,10 +208,10 @@ impl Scheduler {
         };
         self.pipeline.update_time();
         for port in &mut self.ports {
-            let is_due = matches!(port.next_poll, NextTurn::At(time) if time <= self.pipeline.now);
+            let is_due = matches!(port.next_poll, NextPoll::At(time) if time <= self.pipeline.now);
             port.has_event |= events.iter().any(|event| event.data.u64() == port.id);
             if is_due || port.has_event {
-                port.next_poll = NextTurn::Immediately;
+                port.next_poll = NextPoll::Immediately;
             }
         }
         events.iter().all(|event| event.data.u64() != COMMAND_EVENT) || self.apply_commands()
@@ -225,7 +225,7 @@ impl Scheduler {
                 Command::Add { port_id, port } => self.ports.push(ScheduledPort {
                     id: port_id,
                     port,
-                    next_poll: NextTurn::Immediately,
+                    next_poll: NextPoll::Immediately,
                     has_event: true,
                     used_time: self.virtual_time,
                 }),

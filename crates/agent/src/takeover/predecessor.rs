@@ -17,7 +17,7 @@ use tokio::process::Command;
 use super::channel::Channel;
 use super::preload::{Preload, SentRules, count_rules};
 use super::{Answer, FORMAT_VERSION, Remainder, Request, Snapshot, TAKE_OVER_VARIABLE, TableChunks};
-use crate::{AgentNode, Core};
+use crate::{AgentCore, AgentNode};
 
 /// How long a new process may take to ask for the takeover and, after a failure, to exit.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(20);
@@ -136,7 +136,7 @@ impl AgentNode {
         }
     }
 
-    fn send_state(&self, core: &Core, agent: SavedAgent, channel: &mut Channel) -> Result<()> {
+    fn send_state(&self, core: &AgentCore, agent: SavedAgent, channel: &mut Channel) -> Result<()> {
         core.tables.keys().for_each(|vm| core.saved_tables.wait_for_restore(vm));
         channel.send_message(&Snapshot {
             agent,
@@ -157,12 +157,12 @@ impl AgentNode {
     }
 }
 
-fn export_tables(core: &Core, export: fn(&ConnectionTable) -> Vec<Bytes>) -> TableChunks {
+fn export_tables(core: &AgentCore, export: fn(&ConnectionTable) -> Vec<Bytes>) -> TableChunks {
     core.tables.iter().map(|(vm, table)| (vm.clone(), export(table))).collect()
 }
 
 fn send_remainder(
-    core: &Core,
+    core: &AgentCore,
     Descriptors { probe_socket, ports }: &Descriptors,
     channel: &mut Channel,
 ) -> io::Result<()> {

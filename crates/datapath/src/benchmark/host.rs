@@ -15,7 +15,7 @@ use super::comparison::Usage;
 use super::workload::{Vm, Workload};
 use crate::pipeline::Pipeline;
 use crate::ports::synthetic::{SyntheticPort, Trace};
-use crate::ports::{FrameBuffers, NextTurn, Port};
+use crate::ports::{FrameBuffers, NextPoll, Port};
 use crate::worker::Registration;
 use crate::{ConnectionTable, Datapath, DatapathConfig, Gate, IndexReplacement, read_clock};
 
@@ -26,9 +26,9 @@ struct TimedPort {
 }
 
 impl Port for TimedPort {
-    fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn {
+    fn poll_port(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextPoll {
         let start = pipeline.now;
-        let next_poll = self.port.run_turn(pipeline, buffers);
+        let next_poll = self.port.poll_port(pipeline, buffers);
         self.worker_time += read_clock() - start;
         next_poll
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::kernel_device::{DeviceKind, KernelDevice};
 use super::offloads::Offloads;
 use super::vhost_user::{SavedVhostUserDevice, VhostUserDevice};
-use super::{FrameBuffers, NextTurn};
+use super::{FrameBuffers, NextPoll};
 use crate::filter::BATCH_SIZE;
 use crate::worker::Watcher;
 
@@ -144,7 +144,7 @@ impl PortDevice {
 
     /// Call this when the port has found no frames.
     #[inline]
-    pub(super) fn prepare_to_sleep(&self, now: Duration) -> NextTurn {
-        if let Self::VhostUser(device) = self { device.prepare_to_sleep(now) } else { NextTurn::Never }
+    pub(super) fn prepare_to_sleep(&self, now: Duration) -> NextPoll {
+        if let Self::VhostUser(device) = self { device.prepare_to_sleep(now) } else { NextPoll::Never }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::NextTurn;
+use super::NextPoll;
 use crate::verdict::Verdict;
 
 const MAX_FRAMES: usize = 128;
@@ -62,7 +62,7 @@ impl<C> HeldFrames<C> {
         });
     }
 
-    pub fn get_next_turn(&self) -> NextTurn {
-        self.frames.front().map_or(NextTurn::Never, |held| NextTurn::At(held.deadline))
+    pub fn get_next_turn(&self) -> NextPoll {
+        self.frames.front().map_or(NextPoll::Never, |held| NextPoll::At(held.deadline))
     }
 }

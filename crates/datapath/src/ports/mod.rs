@@ -34,7 +34,7 @@ pub(crate) fn create_frame_buffers() -> FrameBuffers {
 
 /// When a port needs its next turn, besides when one of its descriptors becomes readable. Earlier is less.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum NextTurn {
+pub(crate) enum NextPoll {
     Immediately,
     At(Duration),
     Never,
@@ -43,7 +43,7 @@ pub(crate) enum NextTurn {
 /// The unit of scheduling: the busy ports of a worker get equal shares of its time.
 pub(crate) trait Port: Send {
     /// Receives, filters and transmits at most one batch in each direction. It never blocks.
-    fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn;
+    fn poll_port(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextPoll;
 
     /// Precedes the first turn after one of the port's descriptors has become readable.
     fn note_event(&mut self) {}

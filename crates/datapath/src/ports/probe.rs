@@ -6,7 +6,7 @@ use bytes::BufMut;
 use epochwall_policy::Direction;
 
 use super::held::HeldFrames;
-use super::{FRAME_CAPACITY, FrameBuffers, NextTurn, Port};
+use super::{FRAME_CAPACITY, FrameBuffers, NextPoll, Port};
 use crate::filter::{BATCH_SIZE, Batch, PortKind};
 use crate::pipeline::Pipeline;
 use crate::verdict::{BatchResult, Verdict};
@@ -29,8 +29,8 @@ impl ProbePort {
 }
 
 impl Port for ProbePort {
-    fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn {
-        let Self { socket: Some(socket), held } = self else { return NextTurn::Never };
+    fn poll_port(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextPoll {
+        let Self { socket: Some(socket), held } = self else { return NextPoll::Never };
         let resubmit_requests = |held: &mut HeldFrames<_>, pipeline: &mut Pipeline, has_first_fragment| {
             held.resubmit_frames(has_first_fragment, pipeline.now, |&sender, request, can_hold| {
                 answer_request(socket, pipeline, sender, request, can_hold)
@@ -50,7 +50,7 @@ impl Port for ProbePort {
             }
             resubmit_requests(held, pipeline, result.has_first_fragment);
         }
-        NextTurn::Immediately
+        NextPoll::Immediately
     }
 }
 

@@ -10,7 +10,7 @@ use pcap_file::pcap::PcapReader;
 use pcap_file::pcapng::{Block, PcapNgReader};
 
 use super::held::HeldFrames;
-use super::{FrameBuffers, NextTurn, Port};
+use super::{FrameBuffers, NextPoll, Port};
 use crate::filter::{BATCH_SIZE, Batch, PortKind};
 use crate::pipeline::Pipeline;
 use crate::verdict::Verdict;
@@ -97,7 +97,7 @@ impl ReplayPort {
 }
 
 impl Port for ReplayPort {
-    fn run_turn(&mut self, pipeline: &mut Pipeline, _: &mut FrameBuffers) -> NextTurn {
+    fn poll_port(&mut self, pipeline: &mut Pipeline, _: &mut FrameBuffers) -> NextPoll {
         let Self { vm, nic, frames, connections, results, held, result_sender } = self;
         let nic = nic.as_ref().map(Id::as_str);
         let submit_frame = |pipeline: &mut Pipeline, index: usize, can_hold| {
@@ -123,11 +123,11 @@ impl Port for ReplayPort {
             });
         }
         if results.len() < frames.len() {
-            return NextTurn::Immediately;
+            return NextPoll::Immediately;
         }
         frames.clear();
         // The receiver waits for this message.
         let _ = result_sender.send(std::mem::take(results));
-        NextTurn::Never
+        NextPoll::Never
     }
 }

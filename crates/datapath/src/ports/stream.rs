@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::synthetic::{SyntheticFlow, SyntheticPort, Trace};
-use super::{FrameBuffers, NextTurn, Port};
+use super::{FrameBuffers, NextPoll, Port};
 use crate::filter::BATCH_SIZE;
 use crate::flow::reverse_direction;
 use crate::flow::tcp_flag::{ACK, RST, SYN};
@@ -78,11 +78,11 @@ impl StreamPort {
 }
 
 impl Port for StreamPort {
-    fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn {
+    fn poll_port(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextPoll {
         if !self.port.is_inside_batch() {
             self.port.replace_trace(self.create_batch());
             self.batch_count += 1;
         }
-        self.port.run_turn(pipeline, buffers)
+        self.port.poll_port(pipeline, buffers)
     }
 }

@@ -7,7 +7,7 @@ use arrayvec::ArrayVec;
 use epochwall_policy::{Direction, Id, PacketHeader, VmIdentity, protocol};
 use etherparse::{Icmpv4Type, Icmpv6Type, IpNumber, PacketBuilder};
 
-use super::{FrameBuffers, NextTurn, Port};
+use super::{FrameBuffers, NextPoll, Port};
 use crate::filter::{BATCH_SIZE, Batch, PortKind};
 use crate::flow::reverse_direction;
 use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
@@ -188,8 +188,8 @@ impl SyntheticPort {
 }
 
 impl Port for SyntheticPort {
-    fn run_turn(&mut self, pipeline: &mut Pipeline, _: &mut FrameBuffers) -> NextTurn {
-        let Some(batch) = self.trace.batches.get(self.next_batch) else { return NextTurn::Never };
+    fn poll_port(&mut self, pipeline: &mut Pipeline, _: &mut FrameBuffers) -> NextPoll {
+        let Some(batch) = self.trace.batches.get(self.next_batch) else { return NextPoll::Never };
         let (submitted_lengths, remaining_lengths) = batch.frame_lengths.split_at(self.submitted_count);
         let start = batch.start + submitted_lengths.iter().copied().map(usize::from).sum::<usize>();
         let mut bytes = &self.trace.bytes[start..];
@@ -221,11 +221,11 @@ impl Port for SyntheticPort {
             self.pass_count += 1;
         }
         if self.frame_interval.is_zero() {
-            return NextTurn::Immediately;
+            return NextPoll::Immediately;
         }
         // A worker that was late catches up on at most this much.
         let earliest = pipeline.now.saturating_sub(Duration::from_millis(10));
         self.next_poll = self.next_poll.max(earliest) + self.frame_interval * frames.len() as u32;
-        if self.next_poll <= pipeline.now { NextTurn::Immediately } else { NextTurn::At(self.next_poll) }
+        if self.next_poll <= pipeline.now { NextPoll::Immediately } else { NextPoll::At(self.next_poll) }
     }
 }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use super::device::PortDevice;
 use super::held::HeldFrames;
 use super::port_id::PortId;
-use super::{FrameBuffers, NextTurn, Port};
+use super::{FrameBuffers, NextPoll, Port};
 use crate::filter::{BATCH_SIZE, Batch, PortKind};
 use crate::mask::iter_bits;
 use crate::pipeline::Pipeline;
@@ -98,9 +98,9 @@ impl VmPort {
 }
 
 impl Port for VmPort {
-    fn run_turn(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextTurn {
+    fn poll_port(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextPoll {
         let Self { id, devices: Some(devices), counters, held, frame_limit, has_event } = self else {
-            return NextTurn::Never;
+            return NextPoll::Never;
         };
         let has_event = std::mem::take(has_event);
         for device in devices.iter_mut().filter_map(PortDevice::get_vhost_user) {
@@ -140,9 +140,9 @@ impl Port for VmPort {
         });
         counters.received += received_count;
         if may_have_frames {
-            return NextTurn::Immediately;
+            return NextPoll::Immediately;
         }
-        devices.iter_mut().map(|device| device.prepare_to_sleep(pipeline.now)).fold(held.get_next_turn(), NextTurn::min)
+        devices.iter_mut().map(|device| device.prepare_to_sleep(pipeline.now)).fold(held.get_next_turn(), NextPoll::min)
     }
 
     fn note_event(&mut self) {

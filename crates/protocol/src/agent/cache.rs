@@ -182,7 +182,7 @@ impl<I: RuleIndex> DependencyCache<I> {
     }
 
     /// Returns whether the announced version is indexed.
-    pub fn announce(&mut self, update: &DependencyUpdate) -> bool {
+    pub fn announce_version(&mut self, update: &DependencyUpdate) -> bool {
         let entry = self.entries.entry(update.id.clone()).or_insert_with(|| CachedDependency {
             announced: 0,
             content: None,

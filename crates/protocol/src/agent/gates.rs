@@ -9,7 +9,7 @@ use crate::{Epoch, Revision, Time};
 
 /// A VM that has a connection table on this host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Resident {
+pub(super) struct ConnectionTableRecord {
     /// The epoch that the table belongs to.
     pub epoch: Epoch,
     /// The VM has forwarded here, and has not been released since.
@@ -47,9 +47,9 @@ impl<I: RuleIndex> Agent<I> {
                 }
             }
             if vm.versions.take_has_changed() || vm.open_epoch != permitted_epoch {
-                let gate = permitted_epoch.and_then(|epoch| vm.versions.build_gate(epoch, vm.grants.version_floor));
+                let gate = permitted_epoch.and_then(|epoch| vm.versions.build_gate(epoch, vm.grants.minimum_version));
                 if let Some(gate) = &gate {
-                    vm.grants.version_floor = gate.version;
+                    vm.grants.minimum_version = gate.version;
                 }
                 let previous_epoch = std::mem::replace(&mut vm.open_epoch, gate.as_ref().map(|gate| gate.epoch));
                 if previous_epoch.is_some() || gate.is_some() {
@@ -60,7 +60,7 @@ impl<I: RuleIndex> Agent<I> {
             let is_forwarding = has_lease && vm.open_epoch.is_some();
             if is_forwarding {
                 if !std::mem::replace(&mut vm.grants.has_forwarded, true) {
-                    self.residents.entry(id.clone()).and_modify(|resident| resident.is_running = true);
+                    self.table_records.entry(id.clone()).and_modify(|table_record| table_record.is_running = true);
                 }
                 self.deferred_actions.extend(vm.grants.handoff_link.take().map(AgentAction::ConfirmHandoff));
             }
@@ -69,7 +69,10 @@ impl<I: RuleIndex> Agent<I> {
             is_forwarding && vm.is_active_and_open() && vm.versions.get_lag().is_none() && handoff_deadline.is_none()
         });
         let open_count = self.vms.len() - closed_count;
-        self.outage.count_gates(self.residents.values().filter(|resident| resident.is_running).count(), open_count);
+        self.outage.count_gates(
+            self.table_records.values().filter(|table_record| table_record.is_running).count(),
+            open_count,
+        );
         if !self.gate_changes.is_empty() {
             let (lease_deadline, gates) = (self.get_lease_deadline(), std::mem::take(&mut self.gate_changes));
             self.actions.push_back(AgentAction::SetGates { lease_deadline, gates });
@@ -86,16 +89,18 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     /// A table passes to a newer epoch only if one view shows both, which a reused VM id cannot.
-    pub(super) fn update_residents(&mut self) {
-        for (id, _) in self.residents.extract_if(.., |id, _| !self.vms.contains_key(id)) {
+    pub(super) fn update_table_records(&mut self) {
+        for (id, _) in self.table_records.extract_if(.., |id, _| !self.vms.contains_key(id)) {
             self.deferred_actions.push(AgentAction::DropTable(id));
         }
         for (id, vm) in self.vms.iter() {
             let Some(epoch) = vm.view.get_newest_own_grant().map(|grant| grant.epoch) else { continue };
-            match self.residents.get_mut(id) {
-                Some(resident) if vm.view.find_own_grant(resident.epoch).is_some() => resident.epoch = epoch,
+            match self.table_records.get_mut(id) {
+                Some(table_record) if vm.view.find_own_grant(table_record.epoch).is_some() => {
+                    table_record.epoch = epoch
+                }
                 _ => {
-                    self.residents.insert(id.clone(), Resident { epoch, is_running: false });
+                    self.table_records.insert(id.clone(), ConnectionTableRecord { epoch, is_running: false });
                     self.actions.push_back(AgentAction::CreateTable(id.clone()));
                 }
             }

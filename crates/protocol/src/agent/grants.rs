@@ -47,7 +47,7 @@ pub(super) struct GrantTracker {
     /// The newest epoch that this session has released.
     pub released_epoch: Epoch,
     /// The gate opens only at this version or later, so that the VM's rules never step back.
-    pub version_floor: Revision,
+    pub minimum_version: Revision,
     /// The gate has been open under a lease since the last release.
     pub has_forwarded: bool,
     /// The epoch that `predecessors` precede: this host's newest.
@@ -173,7 +173,7 @@ impl<I: RuleIndex> Agent<I> {
         let Some(Transfer { peer, peer_version, .. }) = transfer.filter(|_| is_staged) else {
             return Err(ReleaseError::NotStaged { vm: id.clone(), epoch });
         };
-        let version = vm.grants.version_floor;
+        let version = vm.grants.minimum_version;
         match *peer_version >= Some(version) {
             true => Ok(true),
             false => Err(ReleaseError::TargetBehind { vm: id.clone(), target: peer.host.clone(), version }),
@@ -223,7 +223,7 @@ impl<I: RuleIndex> Agent<I> {
             return TransferAdmission::Refused;
         }
         if vm.grants.permitted_epoch.replace(handoff.epoch) != Some(handoff.epoch) {
-            vm.grants.version_floor = vm.grants.version_floor.max(handoff.version);
+            vm.grants.minimum_version = vm.grants.minimum_version.max(handoff.version);
         }
         vm.grants.handoff_link = Some(link);
         vm.grants.predecessors.remove(sender);
@@ -268,7 +268,7 @@ impl<I: RuleIndex> Agent<I> {
         if let Some(epoch) = vm.grants.find_inherited_epoch(&vm.view) {
             // The release below hands the table on before any gate can open.
             vm.grants.permitted_epoch = Some(epoch);
-            vm.grants.version_floor = vm.versions.get_current_version();
+            vm.grants.minimum_version = vm.versions.get_current_version();
         }
         let is_revoked = |epoch| vm.view.find_own_grant(epoch).is_none_or(|grant| grant.state == Revoked);
         if vm.grants.permitted_epoch.is_some_and(is_revoked) {
@@ -279,8 +279,8 @@ impl<I: RuleIndex> Agent<I> {
         let Some(own) = view.get_newest_own_grant() else { return };
         if own.state == Active && own.epoch > grants.released_epoch {
             // The previous host's version cannot be later than this view's, whether a handoff stated none or a wrong one.
-            let stated_version = grants.permitted_epoch.map_or(Revision::MAX, |_| grants.version_floor);
-            grants.version_floor = stated_version.min(vm.versions.get_current_version());
+            let stated_version = grants.permitted_epoch.map_or(Revision::MAX, |_| grants.minimum_version);
+            grants.minimum_version = stated_version.min(vm.versions.get_current_version());
             grants.permitted_epoch.get_or_insert(own.epoch);
         }
         grants.track_predecessors(view, own, now);
@@ -308,7 +308,7 @@ impl<I: RuleIndex> Agent<I> {
         grants.released_epoch = released_epoch;
         grants.has_forwarded = false;
         grants.handoff_link = None;
-        self.residents.entry(id.clone()).and_modify(|resident| resident.is_running = false);
+        self.table_records.entry(id.clone()).and_modify(|table_record| table_record.is_running = false);
         // A grant that has left the view was fenced, and the right to forward has passed on without this host.
         let successor = vm.view.find_own_grant(released_epoch).and(vm.view.find_successor());
         match successor {
@@ -317,7 +317,7 @@ impl<I: RuleIndex> Agent<I> {
             Some(GrantView { epoch, peer: Some(peer), .. }) => {
                 grants.transfer =
                     Some(Transfer { is_contacted: true, released_at: Some(now), ..Transfer::new(*epoch, peer) });
-                let (history, version) = (session.key.history, grants.version_floor);
+                let (history, version) = (session.key.history, grants.minimum_version);
                 let handoff = Handoff { history, vm: id.clone(), epoch: *epoch, version };
                 self.deferred_actions.push(AgentAction::SendHandoff { peer: peer.clone(), handoff });
             }

@@ -165,7 +165,7 @@ pub struct Agent<I> {
     cache: cache::DependencyCache<I>,
     fetches: fetches::Fetches,
     /// The VMs that have a connection table. Tables outlive a session.
-    residents: BTreeMap<Id, gates::Resident>,
+    table_records: BTreeMap<Id, gates::ConnectionTableRecord>,
     outage: report::OutageMeter,
     /// The earliest time at which a handoff or a wait for rules times out.
     vm_deadline: Option<Time>,
@@ -203,7 +203,7 @@ impl<I: RuleIndex> Agent<I> {
             vms: hosted_vms::HostedVms::default(),
             cache: cache::DependencyCache::default(),
             fetches: fetches::Fetches::default(),
-            residents: BTreeMap::new(),
+            table_records: BTreeMap::new(),
             outage: report::OutageMeter::new(now),
             vm_deadline: None,
             below_floor_since: None,

@@ -7,7 +7,7 @@ use epochwall_policy::{Id, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use super::cache::DependencyUpdate;
-use super::gates::Resident;
+use super::gates::ConnectionTableRecord;
 use super::grants::{GrantTracker, Transfer};
 use super::hosted_vms::DependencyGraph;
 use super::report::OutageMeter;
@@ -32,7 +32,7 @@ pub struct SavedAgent {
     /// Each with the revision of the effect that asked for it. The successor fetches them again.
     prepared_keys: Vec<(Revision, BodyKey)>,
     contents: Vec<(DependencyId, Revision, Content)>,
-    residents: BTreeMap<Id, Resident>,
+    table_records: BTreeMap<Id, ConnectionTableRecord>,
     outage: OutageMeter,
 }
 
@@ -51,7 +51,7 @@ impl SavedAgent {
             let mut grants = GrantTracker::default();
             grants.permitted_epoch = old.permitted_epoch;
             grants.released_epoch = old.released_epoch;
-            grants.version_floor = old.version_floor;
+            grants.minimum_version = old.minimum_version;
             grants.has_forwarded = old.has_forwarded;
             grants.transfer = old.transfer.map(|old| Transfer {
                 epoch: old.epoch,
@@ -63,7 +63,8 @@ impl SavedAgent {
             });
             grants
         };
-        let convert_resident = |released::agent::Resident { epoch, is_running }| Resident { epoch, is_running };
+        let convert_table_record =
+            |released::agent::ConnectionTableRecord { epoch, is_running }| ConnectionTableRecord { epoch, is_running };
         let convert_version = |(id, version)| (DependencyId::Policy(id), version);
         let convert_rules = |(id, version, rules)| (DependencyId::Policy(id), version, Content::Rules(rules));
         let mut outage = OutageMeter::new(convert_time(saved.outage.measured_at));
@@ -79,7 +80,11 @@ impl SavedAgent {
             body_keys: Vec::new(),
             prepared_keys: Vec::new(),
             contents: saved.rules.into_iter().map(convert_rules).collect(),
-            residents: saved.residents.into_iter().map(|(id, resident)| (id, convert_resident(resident))).collect(),
+            table_records: saved
+                .table_records
+                .into_iter()
+                .map(|(id, table_record)| (id, convert_table_record(table_record)))
+                .collect(),
             outage,
         }
     }
@@ -137,7 +142,7 @@ impl<I: RuleIndex> Agent<I> {
             body_keys: self.fetches.list_keys().cloned().collect(),
             prepared_keys: self.fetches.list_prepared_keys().collect(),
             contents: self.cache.list_contents(),
-            residents: self.residents.clone(),
+            table_records: self.table_records.clone(),
             outage: self.outage.clone(),
         }
     }
@@ -150,7 +155,7 @@ impl<I: RuleIndex> Agent<I> {
     /// Each gate reopens as soon as its indexes are rebuilt. The caller restores the connection tables.
     pub fn resume(config: AgentConfig, saved: SavedAgent, now: Time) -> Self {
         let mut agent = Self::create(config, saved.secrets, now);
-        (agent.session, agent.residents, agent.outage) = (saved.session, saved.residents, saved.outage);
+        (agent.session, agent.table_records, agent.outage) = (saved.session, saved.table_records, saved.outage);
         agent.actions.push_back(AgentAction::StoreSecrets(agent.secrets.list.clone()));
         let revoked_serials = agent.uplinks.adopt_directory(&agent.config, saved.directory, now);
         agent.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));
@@ -159,7 +164,7 @@ impl<I: RuleIndex> Agent<I> {
         if let Some(key) = agent.get_session_key() {
             agent.cache.enter_history(key.history);
             for (id, version) in saved.announced_versions {
-                agent.cache.announce(&DependencyUpdate { id, version, edits: Vec::new() });
+                agent.cache.announce_version(&DependencyUpdate { id, version, edits: Vec::new() });
             }
             for (id, version, content) in saved.contents {
                 agent.cache.handle_fetched(key.history, &id, version, content);

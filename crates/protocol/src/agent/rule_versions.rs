@@ -139,9 +139,9 @@ impl<I: RuleIndex> RuleVersions<I> {
         std::mem::take(&mut self.has_changed)
     }
 
-    /// Returns `None` unless the first version is complete and at least `version_floor`.
-    pub fn build_gate(&self, epoch: Epoch, version_floor: Revision) -> Option<Gate<I>> {
-        let first = self.versions.front().filter(|first| first.version >= version_floor)?;
+    /// Returns `None` unless the first version is complete and at least `minimum_version`.
+    pub fn build_gate(&self, epoch: Epoch, minimum_version: Revision) -> Option<Gate<I>> {
+        let first = self.versions.front().filter(|first| first.version >= minimum_version)?;
         let (mut policies, mut sets) = (Vec::with_capacity(first.dependencies.len()), Vec::new());
         for (id, _, index) in &first.dependencies {
             match (id, index.clone()?) {

@@ -109,7 +109,7 @@ impl<I: RuleIndex> Agent<I> {
             self.vms.set_view(id, view.clone());
         }
         self.update_dependencies(changes);
-        self.update_residents();
+        self.update_table_records();
         self.has_new_view = true;
     }
 
@@ -154,7 +154,7 @@ impl<I: RuleIndex> Agent<I> {
             return Some(self.cache.announce_prepared(id, version, prepared_key));
         }
         let edits = if let ContentSource::Edit(edit) = source { vec![edit.clone()] } else { Vec::new() };
-        Some(self.cache.announce(&DependencyUpdate { id: id.clone(), version, edits }))
+        Some(self.cache.announce_version(&DependencyUpdate { id: id.clone(), version, edits }))
     }
 
     /// Changes the gates of settled VMs in place, without visiting their other policies.
@@ -162,7 +162,7 @@ impl<I: RuleIndex> Agent<I> {
         let (policy_version, Some(Index::Rules(index))) = self.cache.get_current(policy) else { return };
         self.vms.visit_settled_users(policy, |id, vm| {
             vm.versions.replace_index(policy, policy_version, &index, |version, position| {
-                vm.grants.version_floor = version;
+                vm.grants.minimum_version = version;
                 // Of a burst of edits in one update, only the last reaches the datapath.
                 self.index_replacements.retain(|earlier| earlier.position != position || earlier.vm != *id);
                 self.index_replacements.push(IndexReplacement {

@@ -18,7 +18,7 @@ pub struct SavedAgent {
     pub(crate) vms: Vec<(Id, VmView, GrantTracker)>,
     pub(crate) announced_versions: Vec<(Id, u64)>,
     pub(crate) rules: Vec<(Id, u64, RuleSet)>,
-    pub(crate) residents: BTreeMap<Id, Resident>,
+    pub(crate) table_records: BTreeMap<Id, ConnectionTableRecord>,
     pub(crate) outage: OutageMeter,
 }
 
@@ -143,7 +143,7 @@ impl From<Peer> for messages::Peer {
 pub(crate) struct GrantTracker {
     pub permitted_epoch: Option<u64>,
     pub released_epoch: u64,
-    pub version_floor: u64,
+    pub minimum_version: u64,
     pub has_forwarded: bool,
     _predecessors: (u64, Vec<Id>),
     pub transfer: Option<Transfer>,
@@ -159,7 +159,7 @@ pub(crate) struct Transfer {
 }
 
 #[derive(Debug, Deserialize)]
-pub(crate) struct Resident {
+pub(crate) struct ConnectionTableRecord {
     pub epoch: u64,
     pub is_running: bool,
 }

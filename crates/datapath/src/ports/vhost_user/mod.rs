@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use self::backend::{Backend, RECEIVE_QUEUE, SavedBackend, TRANSMIT_QUEUE};
 use self::connection::Connection;
 use super::offloads::Offloads;
-use super::{FrameBuffers, NextTurn};
+use super::{FrameBuffers, NextPoll};
 use crate::filter::BATCH_SIZE;
 use crate::worker::Watcher;
 
@@ -223,17 +223,17 @@ impl VhostUserDevice {
 
     /// Call this when the port has found no frames. Unless the ring is polled, it asks the driver for a kick.
     #[inline]
-    pub(super) fn prepare_to_sleep(&self, now: Duration) -> NextTurn {
-        let Some(connection) = &self.connection else { return NextTurn::At(self.next_connect_time) };
+    pub(super) fn prepare_to_sleep(&self, now: Duration) -> NextPoll {
+        let Some(connection) = &self.connection else { return NextPoll::At(self.next_connect_time) };
         if self.may_have_requests || now < self.poll_deadline {
-            return NextTurn::Immediately;
+            return NextPoll::Immediately;
         }
         let mut backend = connection.lock_backend();
         let has_frames = backend.access_ring(TRANSMIT_QUEUE, |ring, _| {
             ring.set_kicks_enabled(true);
             ring.count_available() > 0
         });
-        if has_frames.unwrap_or(backend.has_faulted) { NextTurn::Immediately } else { NextTurn::Never }
+        if has_frames.unwrap_or(backend.has_faulted) { NextPoll::Immediately } else { NextPoll::Never }
     }
 }
 

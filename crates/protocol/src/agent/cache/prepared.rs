@@ -68,7 +68,7 @@ impl<I: RuleIndex> DependencyCache<I> {
     pub fn announce_prepared(&mut self, id: &DependencyId, version: Revision, key: Revision) -> bool {
         let body = self.prepared.remove(&(id.clone(), key));
         self.has_work = true;
-        if self.announce(&DependencyUpdate { id: id.clone(), version, edits: Vec::new() }) {
+        if self.announce_version(&DependencyUpdate { id: id.clone(), version, edits: Vec::new() }) {
             self.remove_prepared_fetch(id, key);
             return true;
         }

@@ -94,7 +94,7 @@ impl Fixture {
 
     fn announce_policy(&mut self, policy: &str) -> Revision {
         let version = self.allocate_version();
-        self.cache.announce(&DependencyUpdate { id: parse_id(policy), version, edits: Vec::new() });
+        self.cache.announce_version(&DependencyUpdate { id: parse_id(policy), version, edits: Vec::new() });
         version
     }
 
@@ -108,7 +108,7 @@ impl Fixture {
         let (id, version) = (parse_id(POLICY), self.allocate_version());
         let delta = RuleDelta { added: build_rules(priorities), ..RuleDelta::default() };
         let edits = vec![Arc::new(Edit { base: self.cache.get_current(&id).0, version, delta: Delta::Rules(delta) })];
-        self.cache.announce(&DependencyUpdate { id, version, edits })
+        self.cache.announce_version(&DependencyUpdate { id, version, edits })
     }
 
     fn announce_prepared(&mut self) -> bool {
