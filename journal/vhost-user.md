@@ -57,3 +57,22 @@ and merged buffers cost more than any of those misses.
 testpmd cannot pace frames. Slowing it with memory reads (`--forward-mode=noisy`) offered 3.5M to 4.7M packets/s after a calibration for
 2M. Replaying a capture through it gave 6.4M to 6.5M for both back ends, so it was probably the limit itself. A small DPDK generator now
 paces by the TSC, and offers 8M to 20M without a limit. It writes each frame before sending it, so that the worker cannot find it in its cache.
+
+## Results on an idle machine
+
+`scripts/benchmark_vhost_user.py --rules FILE --cores 10 12 14 --duration 4 --repeats 1` at df1f2f1, in a 32-vCPU AMD EPYC virtual machine.
+20,000 rules had 360 to 429 changes/s, and about one whole replacement per second. Each figure is the median and range of three runs, each
+with uplink rings of 1,024 and 4,096 descriptors.
+
+| | `acl2_100k` | `fw1_100k` |
+|---|---|---|
+| Epochwall, M packets/s | 5.0 (4.3 to 5.4) | 6.9 (5.0 to 8.6) |
+| testpmd, unfiltered | 7.1 (5.5 to 8.2) | 8.2 (6.4 to 9.1) |
+| nftables, the rules as interval sets | 0.072 (0.070 to 0.072) | 0.010 (0.009 to 0.010) |
+| nftables, connection tracking alone | 0.36 (0.36 to 0.39) | 0.38 (0.38 to 0.40) |
+| Epochwall, each loss at 2.02M, in % | 0, 0, 0, 0.001, 0.004, 0.109 | 0, 0, 0, 0, 0.125, 0.138 |
+| testpmd, the same | 0, 0, 0, 0, 0.003, 0.153 | 0, 0, 0, 0, 0.025, 0.142 |
+
+Over all 48 s, Epochwall lost 0.031% and testpmd 0.027%. Three of Epochwall's twelve 4 s samples exceeded the goal of 0.1%, and two of
+testpmd's. Those losses were not traced. A takeover at 2M packets/s lost 13,000 to 24,000 frames, also untraced. An idle agent with both
+front ends connected used at most 0.06% of a core.
