@@ -54,8 +54,13 @@ fn handoff_message_matches_its_version() {
     let last_message = SourceMessage::Handoff { last_chunk: Some("b".into()), handoff };
     let messages = [SourceMessage::Chunk("a".into()), SourceMessage::CopyComplete, last_message];
     assert_eq!(encode(&messages), &b"\x00\x01a\x01\x02\x01\x01b\x02\x02vm\x03\x04"[..]);
-    let answers = [TargetMessage::Merged, TargetMessage::MergeFailed, TargetMessage::HandoffConfirmed];
-    assert_eq!(encode(&answers), &b"\x00\x01\x02"[..]);
+    let answers = [
+        TargetMessage::Merged,
+        TargetMessage::MergeFailed,
+        TargetMessage::Version(Some(4)),
+        TargetMessage::HandoffConfirmed,
+    ];
+    assert_eq!(encode(&answers), &b"\x00\x01\x02\x01\x04\x03"[..]);
 }
 
 /// The [`Snapshot`] that the agent `host-0` of commit 6bbaf7d sent at this reading of its clock. It forwarded for the VMs
