@@ -55,3 +55,9 @@ release, which answer nothing, prove a loss.
   whenever that is ahead. With a clock that was stepped back, no local rule can know the other restore's id, so the agents' positions stop the store, and the next id starts beyond them.
   Changing the id in a running store would have made that automatic, at the price of a second way for a history to start.
 - A refused connection proves a node stopped; a timeout does not, and needs the operator's attestation. The store nodes' addresses come from their witness set.
+
+## Rejected: inferring the attestation from the backup
+
+108dc33 let a restore finish without its absent hosts if the backup listed only store nodes as witnesses, since those must be stopped anyway. But a backup cannot
+show that no dedicated witness was added after it, and such a witness could keep renewing a host that is cut off with it. The change also failed two
+restore tests, and had needed a longer timeout in the simulation, so it was reverted. The price is that one dead host blocks any restore until an operator attests.

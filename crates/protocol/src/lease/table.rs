@@ -179,8 +179,7 @@ impl LeaseTable {
     /// Returns the table of a new history, whose revisions exceed `history`.
     ///
     /// The old store nodes must be stopped. The old dedicated sets must confirm the new history, and the unlisted set
-    /// stays until every host has done so, or an operator attests that it is stopped. In a cluster without dedicated
-    /// witnesses, stopping the store nodes is that attestation.
+    /// stays until every host has done so, or an operator attests that it is stopped.
     pub fn start_history(&self, history: HistoryId) -> Self {
         let mut table = Self::new(history, self.settings.lease);
         let mut sets = self.settings.sets.clone();
@@ -189,7 +188,7 @@ impl LeaseTable {
             let is_stopped = set.kind != SetKind::Dedicated || set.status == SetStatus::Stopped;
             set.status = if is_stopped { SetStatus::Stopped } else { SetStatus::OtherHistory };
         }
-        let status = if self.has_only_store_witnesses() { SetStatus::Stopped } else { SetStatus::OtherHistory };
+        let status = SetStatus::OtherHistory;
         sets.push(WitnessSet { id: history - 1, kind: SetKind::Unlisted, members: Vec::new(), status });
         let settings = table.edit_settings(history);
         settings.max_lease = self.settings.max_lease;
@@ -275,13 +274,6 @@ impl LeaseTable {
     /// Returns whether a session of an earlier history may still hold a lease. Nothing may be acknowledged meanwhile.
     pub fn has_leases_of_other_history(&self) -> bool {
         self.settings.has_set_of_other_history()
-    }
-
-    /// Returns whether the table names store nodes as witnesses, and has no trace of any other witness.
-    fn has_only_store_witnesses(&self) -> bool {
-        let Settings { sets, registrations, .. } = &*self.settings;
-        let is_member = |id: &Id| sets.iter().flat_map(|set| &set.members).any(|member| member.id == *id);
-        !sets.is_empty() && sets.iter().all(|set| set.kind == SetKind::Store) && registrations.keys().all(is_member)
     }
 
     pub fn find_unlisted_set(&self) -> Option<&WitnessSet> {

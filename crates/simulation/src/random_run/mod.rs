@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use epochwall_protocol::Time;
 use epochwall_protocol::command::Request;
-use epochwall_protocol::lease::{FencerConfig, SetStatus};
+use epochwall_protocol::lease::FencerConfig;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -211,17 +211,11 @@ impl Run {
     }
 
     /// Converges. After a restore, the operator attests that the witnesses were stopped only if a host is dead.
-    /// The wait that follows an attestation gets a second timeout, also if the restore itself was the attestation.
     fn finish_restore(&mut self) -> Result<(), String> {
         let cluster = &mut self.cluster;
-        let is_attested =
-            cluster.get_state().leases.find_unlisted_set().is_some_and(|set| set.status == SetStatus::Stopped);
         let result = cluster.run_until_converged(RECOVERY_TIMEOUT);
         let is_blocked = result.is_err() && cluster.oracle.violation.is_none() && !cluster.is_history_stopped();
-        match is_blocked
-            && cluster.is_host_stopped(cluster.list_hosts().start)
-            && (is_attested || cluster.fence_unlisted_witnesses())
-        {
+        match is_blocked && cluster.is_host_stopped(cluster.list_hosts().start) && cluster.fence_unlisted_witnesses() {
             true => cluster.run_until_converged(RECOVERY_TIMEOUT),
             false => result,
         }

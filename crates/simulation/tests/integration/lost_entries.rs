@@ -118,18 +118,6 @@ fn restore_outlasts_a_lease_that_a_later_history_raised_and_no_node_reports() {
 }
 
 #[test]
-fn restore_without_dedicated_witnesses_outlasts_a_raised_lease_and_needs_no_attestation() {
-    run_scenario(Config { witness_count: 0, ..Config::default() }, |scenario| {
-        let backup = scenario.take_backup();
-        scenario.restore_with_lease(backup.clone(), MAX_RAISED_LEASE);
-        scenario.wait_for_convergence();
-        scenario.list_hosts().for_each(|host| scenario.inject(Fault::Isolated(host)));
-        scenario.restore_backup(backup);
-        scenario.enforce_change("web", TIMEOUT);
-    });
-}
-
-#[test]
 fn recovery_outlasts_a_lease_that_a_lost_entry_raised() {
     run_scenario(Config { max_lease: LEASE * 4, witness_count: 0, relay_count: 0, ..Config::default() }, |scenario| {
         let (source, backup) = (scenario.source, scenario.take_backup());
