@@ -178,6 +178,22 @@ Commit `cc30737`, built without LTO, four runs at once on a shared 32-core machi
 
 At `f432952`, before the sixth fix, eight mixed runs with 20 to 100 hosts and 585 faults had no violation.
 
+## Sets, groups and fleet policies
+
+A membership change is a rule change, so the judge derives each VM's versions from all its dependencies, and its rules for P1 to P6 and
+connections apply unchanged. It computes groups from the recorded VM writes; asking the store for the members would trust the code under test.
+An address per VM would never test reuse or two members with one address, so the VMs draw from 16. Not covered: a second tenant, and several NICs.
+
+Commit `4caf3eb` with this checker, built without LTO, on a 32-core machine with a load average of 50 to 85:
+
+| Arguments | Violations |
+|---|---|
+| `--hosts 40 --duration 200 --faults 35`, seeds 103, 104 and 105 | None |
+| `--hosts 8 --lease-ms 2000 --duration 60 --faults 14 --fault-kinds restore:all-stores,old-majority:all-stores --seed 106` | 3 of durability, all false |
+
+Those three writes asked for the list of fleet policies that a restore had just brought back. They changed nothing and returned the restore's
+revision. The judge now accepts that if the lists are equal, as it does for VMs.
+
 ## Wrong guesses
 
 - The first finding looked like a safety hole, because hosts lost their sessions 20 ms after the heal while their leases were

@@ -2,19 +2,24 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write as _};
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::mpsc;
 use std::thread::JoinHandle;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
+use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, Rule};
 use serde::{Deserialize, Serialize};
 
 use crate::packet::Packet;
-use crate::rules::Padding;
+use crate::rules::{Padding, SetContent};
 
 pub const FORMAT_VERSION: u32 = 1;
+
+/// The `object` of reads and writes of the list of fleet policies.
+pub const FLEET_POLICIES_ID: &str = "fleet-policies";
 
 pub type Time = u64;
 pub const NEVER: Time = Time::MAX;
@@ -68,11 +73,13 @@ pub enum Operation {
     PatchPolicy {
         rules: Vec<Rule>,
     },
-    /// `policies` is in evaluation order, and begins with `operator_count` operator policies.
-    PutVm {
-        policies: Vec<Id>,
-        operator_count: usize,
+    PutSet(SetContent),
+    PatchSet {
+        add: Vec<IpNet>,
+        remove: Vec<IpNet>,
     },
+    PutFleetPolicies(Vec<Id>),
+    PutVm(VmSpecification),
     DeleteVm,
     Place {
         host: Id,
@@ -87,6 +94,15 @@ pub enum Operation {
     Abort {
         epoch: u64,
     },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VmSpecification {
+    /// In evaluation order. The first `operator_count` are operator policies.
+    pub policies: Vec<Id>,
+    pub operator_count: usize,
+    /// What the VM contributes to the group of each of its policies.
+    pub address: Option<IpAddr>,
 }
 
 impl Operation {
@@ -132,7 +148,11 @@ pub struct Read {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReadValue {
-    Policy { version: u64, digest: u64 },
+    /// A policy, an address set or the list of fleet policies.
+    Policy {
+        version: u64,
+        digest: u64,
+    },
     NoPolicy,
     Vm(VmValue),
     NoVm,

@@ -11,8 +11,15 @@ pub const CONNECTION_PORT: u16 = 31_000;
 /// Source ports start here and destination ports end before it, so no first packet is the reply to another.
 pub const FIRST_SOURCE_PORT: u16 = 32_768;
 
+/// The number of addresses that sets, groups and the peers of tracked connections draw from.
+pub const MEMBER_ADDRESS_COUNT: u32 = 16;
+
 const VM_IPV4_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 5);
 const VM_IPV6_ADDRESS: Ipv6Addr = Ipv6Addr::new(0xfd00, 0, 0, 0, 0, 0, 0, 5);
+
+pub fn get_member_address(index: u32) -> IpAddr {
+    Ipv4Addr::from_bits(Ipv4Addr::new(172, 16, 0, 1).to_bits() + index).into()
+}
 
 /// The first packet of a TCP or UDP connection between the VM and `peer`, or the reply to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,7 +40,7 @@ impl Packet {
         Self {
             direction: Direction::Egress,
             protocol: if index.is_multiple_of(2) { protocol::TCP } else { protocol::UDP },
-            peer: Ipv4Addr::from_bits(Ipv4Addr::new(172, 16, 0, 1).to_bits() + (index >> 14)).into(),
+            peer: get_member_address((index / 2 + (index >> 14)) % MEMBER_ADDRESS_COUNT),
             source_port: FIRST_SOURCE_PORT + (index % (1 << 14)) as u16,
             destination_port: CONNECTION_PORT,
             is_reply: false,

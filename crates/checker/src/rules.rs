@@ -1,10 +1,11 @@
 //! The checker's own matcher, written from docs/rules.md.
 
 use std::net::{IpAddr, Ipv4Addr};
+use std::ops::Range;
 use std::sync::Arc;
 
 use epochwall_policy::ipnet::IpNet;
-use epochwall_policy::{Action, Direction, Id, PortRange, Rule};
+use epochwall_policy::{Action, Direction, Id, PortRange, Reference, Rule};
 use serde::{Deserialize, Serialize};
 
 use crate::packet::Packet;
@@ -23,6 +24,11 @@ impl Padding {
         Ipv4Addr::from_bits(FIRST_PADDING_ADDRESS + index).into()
     }
 
+    fn find_index(address: IpAddr) -> Option<u32> {
+        let IpAddr::V4(address) = address else { return None };
+        address.to_bits().checked_sub(FIRST_PADDING_ADDRESS)
+    }
+
     pub fn iter_rules(self) -> impl Iterator<Item = Rule> {
         (0..self.count).map(move |index| self.create_rule(index))
     }
@@ -38,9 +44,31 @@ impl Padding {
 
     /// Returns the only rule that can match a packet from `peer`.
     fn find_rule(self, peer: IpAddr) -> Option<Rule> {
-        let IpAddr::V4(peer) = peer else { return None };
-        let index = peer.to_bits().wrapping_sub(FIRST_PADDING_ADDRESS);
-        (index < self.count).then(|| self.create_rule(index))
+        Self::find_index(peer).filter(|index| *index < self.count).map(|index| self.create_rule(index))
+    }
+}
+
+/// One version of an address set or a group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetContent {
+    pub prefixes: Vec<IpNet>,
+    /// Further members, as arguments of [`Padding::get_address`].
+    pub padding: Range<u32>,
+}
+
+impl SetContent {
+    pub fn iter_padding(&self) -> impl Iterator<Item = IpNet> + use<> {
+        self.padding.clone().map(|index| Padding::get_address(index).into())
+    }
+
+    pub fn apply_patch(&mut self, add: &[IpNet], remove: &[IpNet]) {
+        self.prefixes.retain(|prefix| !remove.contains(prefix) && !add.contains(prefix));
+        self.prefixes.extend(add);
+    }
+
+    fn contains_address(&self, address: IpAddr) -> bool {
+        Padding::find_index(address).is_some_and(|index| self.padding.contains(&index))
+            || self.prefixes.iter().any(|prefix| prefix.contains(&address))
     }
 }
 
@@ -57,7 +85,16 @@ impl PolicyContent {
         self.rules.extend(rules.iter().cloned().map(Arc::new));
     }
 
-    fn find_action(&self, packet: &Packet) -> Option<Action> {
+    /// Returns the ids of the sets and groups that the rules name.
+    pub fn iter_references(&self) -> impl Iterator<Item = &Id> {
+        self.rules
+            .iter()
+            .flat_map(|rule| [&rule.source_reference, &rule.destination_reference])
+            .flatten()
+            .map(Reference::get_id)
+    }
+
+    fn find_action(&self, sets: &[NamedSet], packet: &Packet) -> Option<Action> {
         let padding_rule = self.padding.find_rule(packet.peer);
         let rules = self.rules.iter().map(Arc::as_ref).chain(&padding_rule);
         let rank_action = |action| match action {
@@ -66,12 +103,17 @@ impl PolicyContent {
             Action::AllowStateless => 2,
             Action::Pass => 3,
         };
-        let matches = rules.filter(|rule| is_match(rule, packet));
+        let matches = rules.filter(|rule| is_match(rule, sets, packet));
         matches.min_by_key(|rule| (rule.priority, rank_action(rule.action))).map(|rule| rule.action)
     }
 }
 
-fn is_match(rule: &Rule, packet: &Packet) -> bool {
+fn is_match(rule: &Rule, sets: &[NamedSet], packet: &Packet) -> bool {
+    let has_member = |reference: &Option<Reference>, address| {
+        reference.as_ref().is_none_or(|reference| {
+            sets.iter().any(|(id, set)| id == reference.get_id() && set.contains_address(address))
+        })
+    };
     let (source, destination) = packet.get_addresses();
     let has_address = |prefix: Option<IpNet>, address| prefix.is_none_or(|prefix| prefix.contains(&address));
     let has_port = |range: PortRange, port| (range.first..=range.last).contains(&port);
@@ -81,24 +123,41 @@ fn is_match(rule: &Rule, packet: &Packet) -> bool {
         && has_address(rule.destination, destination)
         && has_port(rule.source_ports, packet.source_port)
         && has_port(rule.destination_ports, packet.destination_port)
+        && has_member(&rule.source_reference, source)
+        && has_member(&rule.destination_reference, destination)
 }
 
-/// Returns whether `policies` permit the packet. A reply also needs a tracked connection.
-pub fn is_permitted(policies: &[Arc<PolicyContent>], packet: &Packet) -> bool {
-    match policies.iter().find_map(|policy| policy.find_action(packet)) {
-        Some(Action::Allow) => true,
-        Some(Action::AllowStateless) => !packet.is_reply,
-        Some(Action::Deny | Action::Pass) | None => false,
+/// A set, or a group under the id of its policy. The load gives no set the id of a policy.
+pub type NamedSet = (Id, Arc<SetContent>);
+
+/// Everything that decides the verdicts of one version of a VM.
+#[derive(Clone, Default)]
+pub struct VmRules {
+    /// The fleet policies, the operator policies and the VM's own.
+    pub tiers: [Vec<Arc<PolicyContent>>; 3],
+    pub sets: Vec<NamedSet>,
+}
+
+impl VmRules {
+    /// A reply also needs a tracked connection.
+    pub fn is_permitted(&self, packet: &Packet) -> bool {
+        let mut actions =
+            self.tiers.iter().filter_map(|tier| tier.iter().find_map(|policy| policy.find_action(&self.sets, packet)));
+        match actions.find(|action| *action != Action::Pass) {
+            Some(Action::Allow) => true,
+            Some(Action::AllowStateless) => !packet.is_reply,
+            Some(Action::Deny | Action::Pass) | None => false,
+        }
     }
 }
 
-/// Returns the wrapping sum of the rules' hashes, which does not depend on their order.
-pub fn compute_digest(rules: impl Iterator<Item = Rule>) -> u64 {
-    let hash_rule = |rule| {
-        let hash = ring::digest::digest(&ring::digest::SHA256, &serde_json::to_vec(&rule).expect("a rule serializes"));
+/// Returns the wrapping sum of the items' hashes, which does not depend on their order.
+pub fn compute_digest(items: impl IntoIterator<Item = impl Serialize>) -> u64 {
+    let hash_item = |item| {
+        let hash = ring::digest::digest(&ring::digest::SHA256, &serde_json::to_vec(&item).expect("an item serializes"));
         u64::from_le_bytes(std::array::from_fn(|index| hash.as_ref()[index]))
     };
-    rules.map(hash_rule).fold(0, u64::wrapping_add)
+    items.into_iter().map(hash_item).fold(0, u64::wrapping_add)
 }
 
 pub fn create_id(text: impl AsRef<str>) -> Id {
@@ -119,8 +178,9 @@ mod tests {
         use Action::*;
         let packet = Packet::create_connection(0);
         let get_verdicts = |policies: &[&[(u32, Action)]]| {
-            let policies: Vec<_> = policies.iter().map(|rules| create_policy(rules)).collect();
-            (is_permitted(&policies, &packet), is_permitted(&policies, &Packet { is_reply: true, ..packet }))
+            let policies = policies.iter().map(|rules| create_policy(rules)).collect();
+            let rules = VmRules { tiers: [vec![], vec![], policies], sets: vec![] };
+            (rules.is_permitted(&packet), rules.is_permitted(&Packet { is_reply: true, ..packet }))
         };
         assert_eq!(get_verdicts(&[&[]]), (false, false));
         assert_eq!(get_verdicts(&[&[(2, Deny), (1, AllowStateless)]]), (true, false));

@@ -145,7 +145,7 @@ async fn record_history(
         seed,
         lease: Duration::from_millis(lease_ms),
         recovery_timeout: Duration::from_secs(options.recovery_timeout),
-        has_local_agents: cluster.is_some(),
+        owns_cluster: cluster.is_some(),
     };
     let load = Load::new(manifest, recorder, settings).await?;
     eprintln!("Running the load on {host_count} hosts for {} s with seed {seed}.", options.duration);
@@ -168,7 +168,9 @@ async fn record_history(
         None => {
             load.run_during(tokio::time::sleep(duration)).await;
             if let Err(error) = load.delete_objects().await {
-                eprintln!("warning: the check's VMs and policies, named check-*, were not all deleted: {error:#}");
+                eprintln!(
+                    "warning: the check's VMs, policies and sets, named check-*, were not all deleted: {error:#}"
+                );
             }
         }
     }

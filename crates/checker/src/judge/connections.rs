@@ -7,7 +7,6 @@ use super::availability::Outages;
 use super::model::{Grant, VmModel};
 use crate::history::{Probe, Promise, Time, format_time};
 use crate::packet::Packet;
-use crate::rules::is_permitted;
 
 /// Below the shortest connection timeout, the 30 s of unanswered UDP.
 const CONNECTION_LIFETIME: Time = 25_000_000;
@@ -38,7 +37,7 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], outages: &Outages, report: 
             }
             continue;
         };
-        if !is_permitted(&vm.states[state_index].policies, &probe.packet) {
+        if !vm.states[state_index].rules.is_permitted(&probe.packet) {
             report.counts.revoked_connection_replies += 1;
             continue;
         }

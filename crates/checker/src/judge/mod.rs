@@ -2,6 +2,7 @@
 
 mod availability;
 mod connections;
+mod dependencies;
 mod exclusion;
 mod grants;
 mod maximum;
@@ -54,16 +55,32 @@ fn is_unresolved(write: &Write) -> bool {
     write.commit.is_none() && write.refusal.is_none()
 }
 
+/// Such a patch may remove a prefix that the restore has already removed, and is then refused.
+fn is_patch_of_restored_set(write: &Write, history: &History) -> bool {
+    let earlier_writes = history.writes.iter().filter(|other| other.object == write.object && other.sent < write.sent);
+    let base_revision = earlier_writes.filter_map(|other| Some(other.commit?.revision)).max();
+    matches!(write.operation, Operation::PatchSet { .. })
+        && history.restores.iter().any(|restore| {
+            base_revision.is_some_and(|revision| restore.source_revision < revision && revision < restore.revision)
+        })
+}
+
 fn check_completion(history: &History, report: &mut Report) {
     for write in &history.writes {
-        let is_policy_write = write.operation.is_policy_write();
+        let is_rule_write = write.operation.is_policy_write()
+            || matches!(
+                write.operation,
+                Operation::PutSet(_) | Operation::PatchSet { .. } | Operation::PutFleetPolicies(_)
+            );
         // A placement may wait for a dead host, so the load gives up on it and places the VM elsewhere.
         let must_be_acknowledged =
-            is_policy_write || matches!(write.operation, Operation::PutVm { .. } | Operation::DeleteVm);
+            is_rule_write || matches!(write.operation, Operation::PutVm(_) | Operation::DeleteVm);
         let (promise, reason) = match (write.commit, &write.refusal) {
             (None, None) => (Promise::Recovery, "the write was neither committed nor refused"),
             (Some(_), Some(_)) => (Promise::Durability, "the repeat of a committed write was refused"),
-            (None, Some(_)) if is_policy_write => (Promise::Linearizability, "a valid write was refused"),
+            (None, Some(_)) if is_rule_write && !is_patch_of_restored_set(write, history) => {
+                (Promise::Linearizability, "a valid write was refused")
+            }
             (Some(_), None) if must_be_acknowledged && write.acknowledged.is_none() && !write.is_abandoned => {
                 (Promise::Recovery, "the write was never acknowledged")
             }

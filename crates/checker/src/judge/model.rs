@@ -8,16 +8,24 @@ use std::sync::Arc;
 use epochwall_policy::Id;
 
 use super::Report;
-use crate::history::{Commit, History, NEVER, Operation, Promise, ReadValue, Restore, Time, Write};
-use crate::rules::PolicyContent;
+use super::dependencies::Dependency;
+use crate::history::{Commit, History, NEVER, Operation, Promise, ReadValue, Restore, Time, VmSpecification, Write};
+use crate::rules::{PolicyContent, SetContent, VmRules};
 
 #[derive(Clone)]
-pub struct PolicyState {
+pub enum Content {
+    Policy(Arc<PolicyContent>),
+    Set(Arc<SetContent>),
+    FleetPolicies(Arc<[Id]>),
+}
+
+#[derive(Clone)]
+pub struct ObjectState {
     pub revision: u64,
     /// Differs from `revision` after a restore.
     pub version: u64,
     pub sent: Time,
-    pub content: Arc<PolicyContent>,
+    pub content: Content,
 }
 
 /// One version of a VM's rules, or its deletion.
@@ -26,8 +34,10 @@ pub struct VmState {
     pub sent: Time,
     /// The revision that created the VM, which tells it from another with the same id. `None` for a deletion.
     pub incarnation: Option<u64>,
-    pub policy_ids: Arc<[Id]>,
-    pub policies: Vec<Arc<PolicyContent>>,
+    /// The kind of object whose change produced this version.
+    pub cause: &'static str,
+    pub specification: Arc<VmSpecification>,
+    pub rules: VmRules,
     /// When a change that replaces this state was first acknowledged.
     pub obsolete_from: Time,
 }
@@ -89,10 +99,12 @@ enum Event<'a> {
 
 #[derive(Default)]
 pub struct Model {
-    pub policies: HashMap<Id, Vec<PolicyState>>,
+    pub objects: HashMap<Id, Vec<ObjectState>>,
+    /// The current members of each policy's group.
+    pub(super) groups: HashMap<Id, Arc<SetContent>>,
     pub vms: HashMap<Id, VmModel>,
-    /// For each policy, the VMs that have ever had it, each with the index of its last state that does.
-    pub(super) attachments: HashMap<Id, HashMap<Id, usize>>,
+    /// For each dependency, the VMs that have ever had it, each with the index of its last state that does.
+    pub(super) dependents: HashMap<Dependency, HashMap<Id, usize>>,
 }
 
 impl Model {
@@ -147,71 +159,41 @@ impl Model {
         match &write.operation {
             Operation::PutPolicy { rules, padding } => {
                 let rules = rules.iter().cloned().map(Arc::new).collect();
-                self.add_policy_state(write, commit, PolicyContent { rules, padding: *padding });
+                self.add_object_state(
+                    write,
+                    commit,
+                    Content::Policy(Arc::new(PolicyContent { rules, padding: *padding })),
+                )?;
             }
             Operation::PatchPolicy { rules } => {
-                let mut content = PolicyContent::clone(self.find_policy(&write.object)?);
-                content.replace_rules(rules);
-                self.add_policy_state(write, commit, content);
+                let mut content = self.find_policy(&write.object)?;
+                Arc::make_mut(&mut content).replace_rules(rules);
+                self.add_object_state(write, commit, Content::Policy(content))?;
             }
-            Operation::PutVm { policies, .. } => {
+            Operation::PutSet(content) => {
+                self.add_object_state(write, commit, Content::Set(Arc::new(content.clone())))?
+            }
+            Operation::PatchSet { add, remove } => {
+                let (_, mut content) = self.find_set(&write.object)?;
+                if !remove.iter().all(|prefix| content.prefixes.contains(prefix)) {
+                    return Err((Promise::Linearizability, "a removed prefix was not in the set"));
+                }
+                Arc::make_mut(&mut content).apply_patch(add, remove);
+                self.add_object_state(write, commit, Content::Set(content))?;
+            }
+            Operation::PutFleetPolicies(ids) => {
+                self.add_object_state(write, commit, Content::FleetPolicies(ids.as_slice().into()))?
+            }
+            Operation::PutVm(specification) => {
                 let incarnation = self.vms.get(&write.object).and_then(VmModel::get_incarnation);
-                let incarnation = Some(incarnation.unwrap_or(commit.revision));
-                self.add_vm_state(&write.object, write, commit, incarnation, policies.as_slice().into())?;
+                self.change_vm(write, commit, incarnation.or(Some(commit.revision)), specification)?;
             }
             Operation::DeleteVm => {
-                self.add_vm_state(&write.object, write, commit, None, Arc::default())?;
+                self.change_vm(write, commit, None, &VmSpecification::default())?;
                 self.vms.entry(write.object.clone()).or_default().revoke_grants(write, commit, u64::MAX);
             }
             _ => self.vms.entry(write.object.clone()).or_default().apply_placement(write, commit, release_times)?,
         }
-        Ok(())
-    }
-
-    fn find_policy(&self, id: &Id) -> Result<&Arc<PolicyContent>, Rejection> {
-        let state = self.policies.get(id).and_then(|states| states.last());
-        state.map(|state| &state.content).ok_or((Promise::Linearizability, "the policy did not exist"))
-    }
-
-    fn add_policy_state(&mut self, write: &Write, commit: Commit, content: PolicyContent) {
-        let state = PolicyState {
-            revision: commit.revision,
-            version: commit.revision,
-            sent: write.sent,
-            content: Arc::new(content),
-        };
-        self.policies.entry(write.object.clone()).or_default().push(state);
-        for (vm_id, state_index) in self.attachments.get(&write.object).cloned().unwrap_or_default() {
-            let states = &mut self.vms.get_mut(&vm_id).expect("an attached VM has states").states;
-            let is_attached = state_index + 1 == states.len();
-            // The old rules are obsolete also for a VM whose detachment is not yet acknowledged.
-            let state = &mut states[state_index];
-            state.obsolete_from = state.obsolete_from.min(write.acknowledged.unwrap_or(NEVER));
-            if is_attached {
-                let (incarnation, policy_ids) = (state.incarnation, state.policy_ids.clone());
-                self.add_vm_state(&vm_id, write, commit, incarnation, policy_ids).expect("attached policies exist");
-            }
-        }
-    }
-
-    fn add_vm_state(
-        &mut self,
-        vm_id: &Id,
-        write: &Write,
-        commit: Commit,
-        incarnation: Option<u64>,
-        policy_ids: Arc<[Id]>,
-    ) -> WriteResult {
-        let policies = policy_ids.iter().map(|id| self.find_policy(id).cloned()).collect::<Result<_, _>>()?;
-        let states = &mut self.vms.entry(vm_id.clone()).or_default().states;
-        if let Some(previous) = states.last_mut() {
-            previous.obsolete_from = previous.obsolete_from.min(write.acknowledged.unwrap_or(NEVER));
-        }
-        for policy_id in policy_ids.iter() {
-            self.attachments.entry(policy_id.clone()).or_default().insert(vm_id.clone(), states.len());
-        }
-        let (revision, sent) = (commit.revision, write.sent);
-        states.push(VmState { revision, sent, incarnation, policy_ids, policies, obsolete_from: NEVER });
         Ok(())
     }
 }
@@ -241,7 +223,7 @@ fn list_events(history: &History) -> Vec<(u64, Event<'_>)> {
 }
 
 /// Why the store should have refused a write that it committed.
-type Rejection = (Promise, &'static str);
+pub type Rejection = (Promise, &'static str);
 pub type WriteResult = Result<(), Rejection>;
 
 impl VmModel {

@@ -4,12 +4,11 @@
 //! before the read was sent, and each write must get a greater one.
 
 use std::collections::HashMap;
-
-use epochwall_policy::Rule;
+use std::ops::Range;
 
 use super::Report;
 use super::maximum::RunningMaximum;
-use super::model::{Model, VmModel};
+use super::model::{Content, Model, VmModel};
 use crate::history::{History, Promise, Read, ReadValue, Time, VmValue, format_time};
 use crate::rules::{Padding, compute_digest};
 
@@ -32,10 +31,33 @@ impl Validity {
     }
 }
 
+#[derive(Default)]
+struct PaddingDigests {
+    policies: HashMap<Padding, u64>,
+    sets: HashMap<Range<u32>, u64>,
+}
+
+impl PaddingDigests {
+    fn compute_content_digest(&mut self, content: &Content) -> u64 {
+        match content {
+            Content::Policy(policy) => {
+                let digest =
+                    self.policies.entry(policy.padding).or_insert_with(|| compute_digest(policy.padding.iter_rules()));
+                digest.wrapping_add(compute_digest(policy.rules.iter().map(|rule| &**rule)))
+            }
+            Content::Set(set) => {
+                let digest = self.sets.entry(set.padding.clone()).or_insert_with(|| compute_digest(set.iter_padding()));
+                digest.wrapping_add(compute_digest(&set.prefixes))
+            }
+            Content::FleetPolicies(ids) => compute_digest([&**ids]),
+        }
+    }
+}
+
 const ALWAYS: Validity = Validity { start: 0, sent: 0, end: u64::MAX };
 
 pub fn check_order(history: &History, model: &Model, report: &mut Report) {
-    let mut padding_digests = HashMap::new();
+    let mut padding_digests = PaddingDigests::default();
     let mut reads = Vec::new();
     for read in &history.reads {
         match find_validity(model, read, &mut padding_digests) {
@@ -79,22 +101,19 @@ fn get_promise(read: &Read) -> Promise {
     if read.is_final { Promise::Durability } else { Promise::Linearizability }
 }
 
-fn find_validity(model: &Model, read: &Read, padding_digests: &mut HashMap<Padding, u64>) -> Option<Validity> {
-    let policy_states = model.policies.get(&read.object).map_or(&[][..], Vec::as_slice);
+fn find_validity(model: &Model, read: &Read, padding_digests: &mut PaddingDigests) -> Option<Validity> {
+    let object_states = model.objects.get(&read.object).map_or(&[][..], Vec::as_slice);
     let mut validity = ALWAYS;
     match &read.value {
-        ReadValue::NoPolicy => validity.end_at(policy_states.first().map(|state| state.revision)),
+        ReadValue::NoPolicy => validity.end_at(object_states.first().map(|state| state.revision)),
         ReadValue::Policy { version, digest } => {
             // A restore repeats a version.
             let index =
-                policy_states.iter().rposition(|state| state.version == *version && state.sent <= read.received)?;
-            let state = &policy_states[index];
-            let padding = state.content.padding;
-            let padding_digest = padding_digests.entry(padding).or_insert_with(|| compute_digest(padding.iter_rules()));
-            let rule_digest = compute_digest(state.content.rules.iter().map(|rule| Rule::clone(rule)));
-            (padding_digest.wrapping_add(rule_digest) == *digest).then_some(())?;
+                object_states.iter().rposition(|state| state.version == *version && state.sent <= read.received)?;
+            let state = &object_states[index];
+            (padding_digests.compute_content_digest(&state.content) == *digest).then_some(())?;
             validity.start_at(state.revision, state.sent);
-            validity.end_at(policy_states.get(index + 1).map(|state| state.revision));
+            validity.end_at(object_states.get(index + 1).map(|state| state.revision));
         }
         ReadValue::NoVm => {
             // Any absence explains the read, so the latest one that can is the one to test.
@@ -110,7 +129,7 @@ fn find_validity(model: &Model, read: &Read, padding_digests: &mut HashMap<Paddi
 fn find_vm_validity(vm: &VmModel, value: &VmValue) -> Option<Validity> {
     let index = vm.find_state_index(value.version)?;
     let state = &vm.states[index];
-    let incarnation = state.incarnation.filter(|_| *state.policy_ids == *value.policies)?;
+    let incarnation = state.incarnation.filter(|_| state.specification.policies == value.policies)?;
     let mut validity = ALWAYS;
     validity.start_at(state.revision, state.sent);
     validity.end_at(vm.states.get(index + 1).map(|state| state.revision));

@@ -51,6 +51,8 @@ pub struct Report {
     settings: Settings,
     duration_seconds: u64,
     pub(super) counts: Counts,
+    /// [`Counts::flipped_verdicts`], by the kind of object that had changed.
+    pub(super) flipped_verdicts: BTreeMap<&'static str, u64>,
     committed_writes: BTreeMap<&'static str, usize>,
     refusals: BTreeMap<String, usize>,
     faults: BTreeMap<String, usize>,
@@ -87,6 +89,7 @@ impl Report {
             settings: history.settings.clone(),
             duration_seconds: history.end / 1_000_000,
             counts,
+            flipped_verdicts: BTreeMap::new(),
             committed_writes: count_values(operation_names.chain(history.releases.iter().map(|_| "release"))),
             refusals: count_values(history.writes.iter().filter_map(|write| write.refusal.clone())),
             faults: count_values(history.faults.iter().map(|fault| fault.name.clone())),
@@ -130,7 +133,10 @@ fn get_operation_name(operation: &Operation) -> &'static str {
     match operation {
         Operation::PutPolicy { .. } => "put_policy",
         Operation::PatchPolicy { .. } => "patch_policy",
-        Operation::PutVm { .. } => "put_vm",
+        Operation::PutSet(_) => "put_set",
+        Operation::PatchSet { .. } => "patch_set",
+        Operation::PutFleetPolicies(_) => "put_fleet_policies",
+        Operation::PutVm(_) => "put_vm",
         Operation::DeleteVm => "delete_vm",
         Operation::Place { .. } => "place",
         Operation::Prepare { .. } => "prepare",
@@ -187,6 +193,7 @@ impl fmt::Display for Report {
         ];
         writeln!(output, "Probes:      {}: {}", counts.probes, format_counts(verdicts))?;
         writeln!(output, "             {} verdicts differ from the previous version's", counts.flipped_verdicts)?;
+        writeln!(output, "             by changed object: {}", format_counts(&self.flipped_verdicts))?;
         let replies = [
             ("replies after a migration", counts.migrated_connection_replies),
             ("after a revocation", counts.revoked_connection_replies),

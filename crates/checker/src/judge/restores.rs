@@ -1,33 +1,38 @@
 //! Replays a restore: each object returns to its state at the source's revision, under a new version and epoch.
 
-use super::model::{Grant, Model, PolicyState, Staging, VmModel, VmState};
+use super::model::{Content, Grant, Model, ObjectState, Staging, VmModel, VmState};
 use crate::history::{Commit, History, NEVER, Operation, Restore, Time, Write};
 
 impl Model {
     pub fn apply_restore(&mut self, restore: &Restore, history: &History) {
         let &Restore { source_revision, revision, sent } = restore;
-        for states in self.policies.values_mut() {
+        for states in self.objects.values_mut() {
             let source = states.iter().rfind(|state| state.revision <= source_revision).cloned();
-            states.extend(source.map(|source| PolicyState { revision, sent, ..source }));
+            states.extend(source.map(|source| ObjectState { revision, sent, ..source }));
         }
         // The new history acknowledges nothing while a host may forward under the old one.
         let new_writes =
             history.writes.iter().filter(|write| write.commit.is_some_and(|commit| commit.revision > revision));
         let first_acknowledgement = new_writes.filter_map(|write| write.acknowledged).min().unwrap_or(NEVER);
-        for (vm_id, vm) in &mut self.vms {
+        for vm in self.vms.values_mut() {
             vm.restore_state(restore, first_acknowledgement);
-            for policy_id in vm.states.last().into_iter().flat_map(|state| state.policy_ids.iter()) {
-                self.attachments.entry(policy_id.clone()).or_default().insert(vm_id.clone(), vm.states.len() - 1);
-            }
         }
+        self.rebuild_dependencies();
     }
 
-    /// Returns whether `write` asked for the policies that a restore had already given the VM.
+    /// Returns whether `write` asked for the value that a restore had already given the VM or the list of fleet policies.
     pub fn is_unchanged_since_restore(&self, write: &Write, commit: Commit, history: &History) -> bool {
-        let Operation::PutVm { policies, .. } = &write.operation else { return false };
-        let state = self.vms.get(&write.object).and_then(|vm| vm.states.last());
         history.restores.iter().any(|restore| restore.revision == commit.revision)
-            && state.is_some_and(|state| *state.policy_ids == **policies)
+            && match &write.operation {
+                Operation::PutVm(specification) => {
+                    let state = self.vms.get(&write.object).and_then(|vm| vm.states.last());
+                    state.is_some_and(|state| *state.specification == *specification)
+                }
+                Operation::PutFleetPolicies(ids) => {
+                    matches!(self.find_content(&write.object), Some(Content::FleetPolicies(restored_ids)) if **restored_ids == **ids)
+                }
+                _ => false,
+            }
     }
 }
 
@@ -46,8 +51,9 @@ impl VmModel {
             sent,
             // Every session ends, and its connections with it.
             incarnation: source_incarnation.map(|_| revision),
-            policy_ids: source.map(|state| state.policy_ids.clone()).unwrap_or_default(),
-            policies: source.map(|state| state.policies.clone()).unwrap_or_default(),
+            cause: "restore",
+            specification: source.map(|state| state.specification.clone()).unwrap_or_default(),
+            rules: source.map(|state| state.rules.clone()).unwrap_or_default(),
             obsolete_from: NEVER,
         });
         let latest = self.grants.values().rfind(|grant| grant.revision <= source_revision);

@@ -4,7 +4,6 @@ use super::Report;
 use super::maximum::RunningMaximum;
 use super::model::VmModel;
 use crate::history::{Probe, Promise, Reply, format_time};
-use crate::rules::is_permitted;
 
 /// `probes` are those of one VM.
 pub fn check_probes(vm: &VmModel, probes: &[&Probe], report: &mut Report) {
@@ -36,7 +35,10 @@ pub fn check_probes(vm: &VmModel, probes: &[&Probe], report: &mut Report) {
         }
         report.counts.forwarded_probes += u64::from(reply.verdict == 0);
         report.counts.denied_probes += u64::from(reply.verdict != 0);
-        report.counts.flipped_verdicts += u64::from(is_flipped(vm, probe, reply));
+        if let Some(cause) = find_flip_cause(vm, probe, reply) {
+            report.counts.flipped_verdicts += 1;
+            *report.flipped_verdicts.entry(cause).or_default() += 1;
+        }
     }
 }
 
@@ -65,7 +67,7 @@ fn check_rules(vm: &VmModel, probe: &Probe, reply: Reply) -> Option<(Promise, St
     if probe.sent > state.obsolete_from {
         return Some((Promise::P1, format!("a later change was acknowledged at {}", format_time(state.obsolete_from))));
     }
-    match (reply.verdict == 0, is_permitted(&state.policies, &probe.packet)) {
+    match (reply.verdict == 0, state.rules.is_permitted(&probe.packet)) {
         (true, false) => Some((Promise::P5, "the rules of this version deny the packet".into())),
         // Whether a reply has a tracked connection is judged in `connections`.
         (false, true) if !probe.packet.is_reply => {
@@ -75,10 +77,9 @@ fn check_rules(vm: &VmModel, probe: &Probe, reply: Reply) -> Option<(Promise, St
     }
 }
 
-/// Returns whether the VM's previous version would have given the other verdict.
-fn is_flipped(vm: &VmModel, probe: &Probe, reply: Reply) -> bool {
-    vm.find_state_index(reply.version).filter(|index| *index > 0).is_some_and(|index| {
-        let is_permitted_at = |index: usize| is_permitted(&vm.states[index].policies, &probe.packet);
-        is_permitted_at(index) != is_permitted_at(index - 1)
-    })
+/// Returns what caused the reported version, if the VM's previous version would have given the other verdict.
+fn find_flip_cause(vm: &VmModel, probe: &Probe, reply: Reply) -> Option<&'static str> {
+    let index = vm.find_state_index(reply.version).filter(|index| *index > 0)?;
+    let is_permitted_at = |index: usize| vm.states[index].rules.is_permitted(&probe.packet);
+    (is_permitted_at(index) != is_permitted_at(index - 1)).then_some(vm.states[index].cause)
 }

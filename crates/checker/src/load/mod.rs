@@ -1,9 +1,11 @@
 //! The concurrent load: policy writers, VM drivers, probers and readers. They record, and judge nothing.
 
+mod fleet;
 mod policies;
 mod probation;
 mod probes;
 mod reads;
+mod sets;
 mod steps;
 mod traffic;
 mod vms;
@@ -34,6 +36,9 @@ use crate::rules::{Padding, create_id};
 const VMS_PER_HOST: usize = 2;
 const VMS_PER_POLICY: usize = 5;
 const MIN_POLICY_COUNT: usize = 6;
+/// Policies with `pass` rules, which serve only as fleet or operator policies. They follow the tenant's.
+const OPERATOR_POLICY_COUNT: usize = 2;
+const POLICIES_PER_SET: usize = 3;
 /// The timeout of one attempt. A write is repeated under its idempotency key until it has an outcome.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -45,8 +50,8 @@ pub struct LoadSettings {
     pub seed: u64,
     pub lease: Duration,
     pub recovery_timeout: Duration,
-    /// Whether the agents' Unix sockets are on this machine.
-    pub has_local_agents: bool,
+    /// Whether the check started the cluster. Only then does it use the agents' Unix sockets and set fleet policies.
+    pub owns_cluster: bool,
 }
 
 pub struct Load {
@@ -69,6 +74,7 @@ pub struct Load {
     pub agents: HashMap<Id, AgentClient>,
     tenant: Id,
     policies: Vec<PolicyTarget>,
+    sets: Vec<Id>,
     vms: Vec<VmTarget>,
     /// Set when the load stops. Everything must have completed by then.
     recovery_deadline: OnceLock<Instant>,
@@ -106,8 +112,9 @@ impl Load {
         // The name is not seeded, so that runs can share a cluster.
         let tenant = create_id(format!("check-{:06x}", rand::random_range(0..1 << 24)));
         let vm_count = settings.hosts.len() * VMS_PER_HOST;
+        let tenant_policy_count = MIN_POLICY_COUNT.max(vm_count / VMS_PER_POLICY);
         let create_policy = |index| PolicyTarget {
-            id: create_id(format!("{tenant}.p{index}")),
+            id: create_id(format!("{tenant}{}p{index}", if index < tenant_policy_count { '.' } else { '-' })),
             generation: AtomicU32::default(),
             acknowledged_generation: AtomicU32::default(),
             padding: Mutex::default(),
@@ -126,7 +133,7 @@ impl Load {
         for host in &settings.hosts {
             probers.insert(host.clone(), Prober::for_agents([manifest.find_node(host.as_str())?]).await?);
         }
-        let agents = (manifest.iter_nodes(Role::Agent).filter(|_| settings.has_local_agents))
+        let agents = (manifest.iter_nodes(Role::Agent).filter(|_| settings.owns_cluster))
             .map(|node| (node.id.clone(), AgentClient::new(node.data_directory.join(AGENT_SOCKET_NAME))));
         Ok(Arc::new(Self {
             recorder,
@@ -139,7 +146,10 @@ impl Load {
             probers,
             duplicate_probers: Mutex::default(),
             agents: agents.collect(),
-            policies: (0..MIN_POLICY_COUNT.max(vm_count / VMS_PER_POLICY)).map(create_policy).collect(),
+            policies: (0..tenant_policy_count + OPERATOR_POLICY_COUNT).map(create_policy).collect(),
+            sets: (0..tenant_policy_count / POLICIES_PER_SET)
+                .map(|index| create_id(format!("{tenant}.s{index}")))
+                .collect(),
             vms: (0..vm_count).map(create_vm).collect(),
             tenant,
             settings,
@@ -150,10 +160,21 @@ impl Load {
 
     /// Runs the load until `faults` completes, waits for the cluster to recover, and reads every object once more.
     pub async fn run_during(self: &Arc<Self>, faults: impl Future<Output = ()>) {
+        // These objects precede the first fault, so that every backup has them.
+        join_all((0..self.sets.len()).map(|index| sets::create_set(self, index))).await;
+        join_all((0..self.policies.len()).map(|index| policies::create_policy(self, index))).await;
+        if self.settings.owns_cluster {
+            fleet::create_fleet_policies(self).await;
+        }
         let start_load = async {
-            join_all((0..self.policies.len()).map(|index| policies::create_policy(self, index))).await;
             let (mut writers, mut observers) = (JoinSet::new(), JoinSet::new());
             policies::spawn_writers(self, &mut writers);
+            for index in 0..self.sets.len() {
+                writers.spawn(sets::change_set(self.clone(), index));
+            }
+            if self.settings.owns_cluster {
+                writers.spawn(fleet::change_fleet_policies(self.clone()));
+            }
             for index in 0..self.vms.len() {
                 writers.spawn(vms::drive_vm(self.clone(), index));
                 observers.spawn(probes::watch_vm(self.clone(), index));
@@ -179,16 +200,27 @@ impl Load {
         }
     }
 
-    /// Deletes the VMs and policies that the load created.
+    /// Deletes the VMs, policies and sets that the load created.
     pub async fn delete_objects(&self) -> Result<()> {
         let options = epochwall_client::WriteOptions::without_waiting();
         for vm in &self.vms {
             self.client.delete_vm(&vm.id, &options).await?;
         }
+        // A policy cannot be deleted while another names its group.
+        for policy in &self.policies {
+            self.client.put_policy(&policy.id, &Default::default(), &options).await?;
+        }
         for policy in &self.policies {
             self.client.delete_policy(&policy.id, &options).await?;
         }
+        for id in &self.sets {
+            self.client.delete_address_set(id, &options).await?;
+        }
         Ok(())
+    }
+
+    fn get_tenant_policy_count(&self) -> usize {
+        self.policies.len() - OPERATOR_POLICY_COUNT
     }
 
     /// Returns a generator that depends only on the seed and the arguments.

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
 
+use super::traffic::RuleGenerator;
 use super::writes::{Confirmation, PendingWrite};
 use super::{Load, traffic};
 use crate::history::Operation;
@@ -19,12 +19,11 @@ use crate::rules::Padding;
 pub const WIDE_POLICY_INDEX: usize = 0;
 const CHANGES_PER_SECOND: u32 = 100;
 const MIN_CHANGE_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_UNACKNOWLEDGED_WRITES: usize = 3;
+pub const MAX_UNACKNOWLEDGED_WRITES: usize = 3;
 /// Enough that a replacement or an attachment of the policy is staged on its hosts before it is committed.
 const PADDING_RULE_COUNT: u32 = 3000;
 /// Enough that a replacement is uploaded in chunks, and that VMs lag while their host indexes the policy.
 const LARGE_PADDING_RULE_COUNT: u32 = 40_000;
-const PROBED_VM_COUNT: usize = 3;
 
 impl Load {
     /// Returns a check that fails until each policy's latest write as of now, or a later one, is acknowledged.
@@ -57,6 +56,7 @@ async fn change_policy(load: Arc<Load>, index: usize, mut random: StdRng) {
     let policy = &load.policies[index];
     let interval = match index {
         WIDE_POLICY_INDEX => 4 * MIN_CHANGE_INTERVAL,
+        _ if index >= load.get_tenant_policy_count() => 8 * MIN_CHANGE_INTERVAL,
         _ => MIN_CHANGE_INTERVAL.max(Duration::from_secs(load.policies.len() as u64) / CHANGES_PER_SECOND),
     };
     let mut confirmations = JoinSet::new();
@@ -64,7 +64,7 @@ async fn change_policy(load: Arc<Load>, index: usize, mut random: StdRng) {
         let generation = policy.generation.fetch_add(1, Ordering::Relaxed) + 1;
         let operation = match random.random_bool(0.1) {
             true => create_put(&load, index, generation, &mut random),
-            false => create_patch(index, generation, &mut random),
+            false => create_patch(&load, index, generation, &mut random),
         };
         let mut pending = load.commit_write(&policy.id, operation, random.random()).await;
         if index != WIDE_POLICY_INDEX && pending.write.acknowledged.is_none() && random.random_bool(0.2) {
@@ -80,6 +80,7 @@ async fn change_policy(load: Arc<Load>, index: usize, mut random: StdRng) {
 
 fn create_put(load: &Load, index: usize, generation: u32, random: &mut StdRng) -> Operation {
     let count = match index {
+        _ if index >= load.get_tenant_policy_count() => 0,
         _ if index % 8 == 1 => PADDING_RULE_COUNT,
         _ if index % 64 == 7 => LARGE_PADDING_RULE_COUNT,
         _ => 0,
@@ -87,17 +88,21 @@ fn create_put(load: &Load, index: usize, generation: u32, random: &mut StdRng) -
     let padding = Padding { count, port: traffic::get_generation_port(generation) };
     *load.policies[index].padding.lock() = padding;
     let mut rules = vec![traffic::create_marker_rule(index, generation)];
-    rules.extend(traffic::create_connection_rules(random));
-    rules.extend((0..traffic::RANDOM_RULE_COUNT).map(|rule_index| traffic::create_random_rule(rule_index, random)));
+    let generator = RuleGenerator::new(load, index, generation, random);
+    rules.extend(generator.create_connection_rules(random));
+    rules.extend(generator.create_member_rules(random));
+    rules.extend((0..traffic::RANDOM_RULE_COUNT).map(|rule_index| generator.create_random_rule(rule_index, random)));
     Operation::PutPolicy { rules, padding }
 }
 
-fn create_patch(index: usize, generation: u32, random: &mut StdRng) -> Operation {
+fn create_patch(load: &Load, index: usize, generation: u32, random: &mut StdRng) -> Operation {
+    let generator = RuleGenerator::new(load, index, generation, random);
     let rule_index = random.random_range(0..traffic::RANDOM_RULE_COUNT);
     let mut rules =
-        vec![traffic::create_marker_rule(index, generation), traffic::create_random_rule(rule_index, random)];
+        vec![traffic::create_marker_rule(index, generation), generator.create_random_rule(rule_index, random)];
     if random.random_bool(0.25) {
-        rules.extend(traffic::create_connection_rules(random));
+        rules.extend(generator.create_connection_rules(random));
+        rules.extend(generator.create_member_rules(random));
     }
     Operation::PatchPolicy { rules }
 }
@@ -105,13 +110,11 @@ fn create_patch(index: usize, generation: u32, random: &mut StdRng) -> Operation
 async fn confirm_change(load: Arc<Load>, pending: PendingWrite, index: usize, generation: u32, mut random: StdRng) {
     let method = if random.random() { Confirmation::RepeatWrite } else { Confirmation::GetChange };
     // The VMs are chosen first, so that the probes follow the acknowledgement at once.
-    let mut vms: Vec<_> = load.vms.iter().filter(|vm| vm.view.lock().policy_indexes.contains(&index)).collect();
-    vms.shuffle(&mut random);
-    vms.sort_by_cached_key(|vm| !load.has_faulty_host(&vm.view.lock()));
+    let vms = load.choose_probed_vms(|view| view.policy_indexes.contains(&index), &mut random);
     if load.finish_write(pending, method, Duration::MAX).await.acknowledged.is_some() {
         load.policies[index].acknowledged_generation.fetch_max(generation, Ordering::Relaxed);
     }
-    for vm in vms.into_iter().take(PROBED_VM_COUNT) {
+    for vm in vms {
         let packet = traffic::create_marker_packet(index, generation - random.random_range(0..2), &mut random);
         load.probe_recent_hosts(vm, packet, 2);
     }

@@ -6,12 +6,16 @@ use std::time::Duration;
 use epochwall_harness::probe::Prober;
 use epochwall_policy::Id;
 use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 
+use super::writes::{Confirmation, PendingWrite};
 use super::{Load, VmTarget, VmView, traffic};
 use crate::history::{Probe, Record, Reply};
 use crate::packet::Packet;
 
 const PROBE_ROUNDS_PER_SECOND: u32 = 1200;
+const PROBED_VM_COUNT: usize = 3;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(30);
 const FAULTY_HOST_PROBE_INTERVAL: Duration = Duration::from_millis(80);
 
@@ -63,7 +67,29 @@ impl Load {
         }
     }
 
-    pub(super) fn has_faulty_host(&self, view: &VmView) -> bool {
+    /// Returns a sample of the VMs that satisfy `is_affected`, preferring those on faulty hosts.
+    pub(super) fn choose_probed_vms(
+        &self,
+        is_affected: impl Fn(&VmView) -> bool,
+        random: &mut StdRng,
+    ) -> Vec<&VmTarget> {
+        let mut vms: Vec<_> = self.vms.iter().filter(|vm| is_affected(&vm.view.lock())).collect();
+        vms.shuffle(random);
+        vms.sort_by_cached_key(|vm| !self.has_faulty_host(&vm.view.lock()));
+        vms.truncate(PROBED_VM_COUNT);
+        vms
+    }
+
+    /// Waits for a write that may affect any VM, and probes a sample of the VMs at its acknowledgement.
+    pub(super) async fn confirm_shared_change(self: Arc<Self>, pending: PendingWrite, mut random: StdRng) {
+        let vms = self.choose_probed_vms(|_| true, &mut random);
+        self.finish_write(pending, Confirmation::RepeatWrite, Duration::MAX).await;
+        for vm in vms {
+            self.probe_recent_hosts(vm, traffic::create_member_packet(&mut random), 2);
+        }
+    }
+
+    fn has_faulty_host(&self, view: &VmView) -> bool {
         let faulty_nodes = self.faulty_nodes.lock();
         view.recent_hosts.iter().any(|host| faulty_nodes.contains(host))
     }

@@ -1,4 +1,4 @@
-//! Reads policies and VMs from each store separately, so that a stale or deposed one is asked too.
+//! Reads policies, sets and VMs from each store separately, so that a stale or deposed one is asked too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 
 use super::{Load, RETRY_DELAY};
-use crate::history::{Promise, Read, ReadValue, Record, VmValue};
+use crate::history::{FLEET_POLICIES_ID, Promise, Read, ReadValue, Record, VmValue};
 use crate::rules::{compute_digest, create_id};
 
 const READ_INTERVAL: Duration = Duration::from_millis(25);
@@ -43,6 +43,23 @@ impl Load {
                 });
                 (id.clone(), received, value)
             }
+            Object::Set(id) => {
+                let set = map_not_found(client.get_address_set(id, None).await)?;
+                let received = self.recorder.read_clock();
+                let value = set.map_or(ReadValue::NoPolicy, |set| ReadValue::Policy {
+                    version: set.version,
+                    digest: compute_digest(set.addresses.iter()),
+                });
+                (id.clone(), received, value)
+            }
+            Object::FleetPolicies => {
+                let list = client.get_fleet_policies().await?;
+                let value = match list.version {
+                    0 => ReadValue::NoPolicy,
+                    version => ReadValue::Policy { version, digest: compute_digest([list.policies]) },
+                };
+                (create_id(FLEET_POLICIES_ID), self.recorder.read_clock(), value)
+            }
             Object::Vm(id) => {
                 let vm = map_not_found(client.get_vm(id).await)?;
                 (id.clone(), self.recorder.read_clock(), describe_vm(vm.as_ref()))
@@ -54,13 +71,17 @@ impl Load {
 
     fn list_objects(&self) -> Vec<Object> {
         let policies = self.policies.iter().map(|policy| Object::Policy(policy.id.clone()));
-        policies.chain(self.vms.iter().map(|vm| Object::Vm(vm.id.clone()))).collect()
+        let sets = self.sets.iter().cloned().map(Object::Set);
+        let fleet_policies = self.settings.owns_cluster.then_some(Object::FleetPolicies);
+        policies.chain(sets).chain(fleet_policies).chain(self.vms.iter().map(|vm| Object::Vm(vm.id.clone()))).collect()
     }
 }
 
 #[derive(Clone)]
 enum Object {
     Policy(Id),
+    Set(Id),
+    FleetPolicies,
     Vm(Id),
 }
 

@@ -3,19 +3,23 @@
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::Ordering;
 
-use epochwall_policy::{Action, Direction, PortRange, Rule, protocol};
+use epochwall_policy::{Action, Direction, PortRange, Reference, Rule, protocol};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
+use super::sets::SET_PADDING_COUNT;
 use super::{Load, VmView};
-use crate::packet::{CONNECTION_PORT, FIRST_SOURCE_PORT, Packet};
+use crate::packet::{CONNECTION_PORT, FIRST_SOURCE_PORT, MEMBER_ADDRESS_COUNT, Packet, get_member_address};
 use crate::rules::{Padding, create_id};
 
 pub const RANDOM_RULE_COUNT: usize = 6;
 const LAST_RANDOM_PORT: u16 = 4;
+/// The destination port of the rules whose source is a set or a group.
+const MEMBER_PORT: u16 = 90;
 const PEERS: [&str; 4] = ["203.0.113.1", "203.0.113.129", "198.51.100.1", "2001:db8::1"];
-const PREFIXES: [&str; 5] = ["0.0.0.0/0", "203.0.113.0/24", "203.0.113.128/25", "198.51.100.1/32", "2001:db8::/32"];
+pub const PREFIXES: [&str; 5] = ["0.0.0.0/0", "203.0.113.0/24", "203.0.113.128/25", "198.51.100.1/32", "2001:db8::/32"];
+const WEIGHTED_ACTIONS: [Action; 4] = [Action::Allow, Action::Allow, Action::Allow, Action::Deny];
 
 /// Each write moves a policy's marker rule to the next port, so one probe tells its versions apart.
 pub fn get_generation_port(generation: u32) -> u16 {
@@ -35,29 +39,84 @@ pub fn create_marker_rule(policy_index: usize, generation: u32) -> Rule {
     }
 }
 
-/// Returns the rules that permit or revoke tracked connections.
-pub fn create_connection_rules(random: &mut StdRng) -> [Rule; 2] {
-    [protocol::TCP, protocol::UDP].map(|protocol| {
-        let action = if random.random_bool(0.75) { Action::Allow } else { Action::Deny };
-        Rule {
-            protocol: Some(protocol),
-            destination_ports: PortRange::single(CONNECTION_PORT),
-            ..Rule::new(create_id(format!("connections-{protocol}")), 10, Direction::Egress, action)
-        }
-    })
+/// Generates the rules of one write, which name one set and one group.
+pub struct RuleGenerator {
+    set: Reference,
+    group: Reference,
+    is_operator_policy: bool,
 }
 
-pub fn create_random_rule(index: usize, random: &mut StdRng) -> Rule {
-    let (direction, action) = (choose_value(&Direction::ALL, random), choose_value(&Action::TERMINAL, random));
-    let prefix = random.random_bool(0.6).then(|| choose_value(&PREFIXES, random).parse().expect("a valid prefix"));
-    let first = random.random_range(1..=LAST_RANDOM_PORT);
-    Rule {
-        protocol: Some(choose_value(&[protocol::TCP, protocol::UDP], random)),
-        source: prefix.filter(|_| direction == Direction::Ingress),
-        destination: prefix.filter(|_| direction == Direction::Egress),
-        destination_ports: PortRange { first, last: random.random_range(first..=LAST_RANDOM_PORT) },
-        ..Rule::new(create_id(format!("random-{index}")), random.random_range(0..3), direction, action)
+impl RuleGenerator {
+    pub fn new(load: &Load, policy_index: usize, generation: u32, random: &mut StdRng) -> Self {
+        // At generation 0 the other policies may not exist yet.
+        let group_index =
+            if generation == 0 { policy_index } else { random.random_range(0..load.get_tenant_policy_count()) };
+        Self {
+            set: Reference::Set(load.sets.choose(random).expect("there are sets").clone()),
+            group: Reference::Group(load.policies[group_index].id.clone()),
+            is_operator_policy: policy_index >= load.get_tenant_policy_count(),
+        }
     }
+
+    /// An operator policy often passes, so that the later tiers decide too.
+    fn choose_action(&self, actions: &[Action], random: &mut StdRng) -> Action {
+        if self.is_operator_policy && random.random_bool(0.6) { Action::Pass } else { choose_value(actions, random) }
+    }
+
+    /// Returns the rules that permit or revoke tracked connections.
+    pub fn create_connection_rules(&self, random: &mut StdRng) -> [Rule; 2] {
+        [protocol::TCP, protocol::UDP].map(|protocol| {
+            let action = self.choose_action(&WEIGHTED_ACTIONS, random);
+            Rule {
+                protocol: Some(protocol),
+                destination_reference: choose_value(&[Some(&self.set), Some(&self.group), None, None], random).cloned(),
+                destination_ports: PortRange::single(CONNECTION_PORT),
+                ..Rule::new(create_id(format!("connections-{protocol}")), 10, Direction::Egress, action)
+            }
+        })
+    }
+
+    /// Returns a TCP rule for the set's members and a UDP rule for the group's.
+    pub fn create_member_rules(&self, random: &mut StdRng) -> [Rule; 2] {
+        [protocol::TCP, protocol::UDP].map(|protocol| {
+            let action = self.choose_action(&WEIGHTED_ACTIONS, random);
+            Rule {
+                protocol: Some(protocol),
+                source_reference: Some(if protocol == protocol::TCP { &self.set } else { &self.group }.clone()),
+                destination_ports: PortRange::single(MEMBER_PORT),
+                ..Rule::new(create_id(format!("members-{protocol}")), 10, Direction::Ingress, action)
+            }
+        })
+    }
+
+    pub fn create_random_rule(&self, index: usize, random: &mut StdRng) -> Rule {
+        let (direction, action) =
+            (choose_value(&Direction::ALL, random), self.choose_action(&Action::TERMINAL, random));
+        let prefix = random.random_bool(0.6).then(|| choose_value(&PREFIXES, random).parse().expect("a valid prefix"));
+        let first = random.random_range(1..=LAST_RANDOM_PORT);
+        Rule {
+            protocol: Some(choose_value(&[protocol::TCP, protocol::UDP], random)),
+            source: prefix.filter(|_| direction == Direction::Ingress),
+            destination: prefix.filter(|_| direction == Direction::Egress),
+            destination_ports: PortRange { first, last: random.random_range(first..=LAST_RANDOM_PORT) },
+            ..Rule::new(create_id(format!("random-{index}")), random.random_range(0..3), direction, action)
+        }
+    }
+}
+
+pub fn choose_member_address(random: &mut StdRng) -> IpAddr {
+    get_member_address(random.random_range(0..MEMBER_ADDRESS_COUNT))
+}
+
+/// Returns a packet whose verdict depends on the members of a set or a group.
+pub fn create_member_packet(random: &mut StdRng) -> Packet {
+    let (protocol, peer) = match random.random_range(0..8) {
+        0 => (protocol::TCP, Padding::get_address(random.random_range(0..2 * SET_PADDING_COUNT))),
+        1 => (protocol::TCP, choose_value(&PEERS, random).parse().expect("a valid address")),
+        2..4 => (protocol::TCP, choose_member_address(random)),
+        _ => (protocol::UDP, choose_member_address(random)),
+    };
+    create_ingress_packet(protocol, peer, MEMBER_PORT, random)
 }
 
 pub fn create_marker_packet(policy_index: usize, generation: u32, random: &mut StdRng) -> Packet {
@@ -82,7 +141,7 @@ pub fn create_random_packet(load: &Load, view: &VmView, random: &mut StdRng) -> 
     let policy_index = view.policy_indexes.choose(random).copied().unwrap_or(0);
     let policy = &load.policies[policy_index];
     let padding = *policy.padding.lock();
-    match random.random_range(0..10) {
+    match random.random_range(0..14) {
         0..3 => create_reply_packet(view, random),
         3..6 => {
             let generation = policy.generation.load(Ordering::Relaxed).saturating_sub(random.random_range(0..2));
@@ -92,6 +151,7 @@ pub fn create_random_packet(load: &Load, view: &VmView, random: &mut StdRng) -> 
             let peer = Padding::get_address(random.random_range(0..=padding.count));
             create_ingress_packet(protocol::UDP, peer, padding.port, random)
         }
+        10.. => create_member_packet(random),
         _ => {
             let peer = choose_value(&PEERS, random).parse().expect("a valid address");
             let protocol = choose_value(&[protocol::TCP, protocol::UDP], random);

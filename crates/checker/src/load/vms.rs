@@ -1,5 +1,6 @@
 //! Drives one VM through attachments, migrations, aborts, cold moves, and deletion with reuse of its id.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use tokio::time::sleep;
 use super::policies::WIDE_POLICY_INDEX;
 use super::writes::Confirmation;
 use super::{Load, MigrationStep, RETRY_DELAY, VmTarget, traffic};
-use crate::history::{Operation, Promise, Record, Release, Write};
+use crate::history::{Operation, Promise, Record, Release, VmSpecification, Write};
 
 const ACTIONS_PER_SECOND: u32 = 50;
 const MIN_ACTION_INTERVAL: Duration = Duration::from_millis(800);
@@ -28,13 +29,14 @@ struct Driver<'a> {
     load: &'a Arc<Load>,
     vm: &'a VmTarget,
     index: usize,
+    address: Option<IpAddr>,
     random: StdRng,
     confirmations: JoinSet<()>,
 }
 
 pub async fn drive_vm(load: Arc<Load>, index: usize) {
     let (vm, random) = (&load.vms[index], load.create_random("driver", index));
-    let mut driver = Driver { load: &load, vm, index, random, confirmations: JoinSet::new() };
+    let mut driver = Driver { load: &load, vm, index, address: None, random, confirmations: JoinSet::new() };
     let interval = MIN_ACTION_INTERVAL.max(Duration::from_secs(load.vms.len() as u64) / ACTIONS_PER_SECOND);
     loop {
         if load.is_overdue() {
@@ -117,17 +119,24 @@ impl Driver<'_> {
     async fn put_vm(&mut self) {
         let (load, random) = (self.load, &mut self.random);
         let previous_indexes = self.vm.view.lock().policy_indexes.clone();
-        let mut indexes = previous_indexes.clone();
+        let (mut indexes, tenant_policy_count) = (previous_indexes.clone(), load.get_tenant_policy_count());
         while indexes == previous_indexes {
             let count = random.random_range(1..=3);
-            indexes = rand::seq::index::sample(random, load.policies.len() - 1, count).iter().map(|i| i + 1).collect();
+            indexes = rand::seq::index::sample(random, tenant_policy_count - 1, count).iter().map(|i| i + 1).collect();
             indexes.extend(random.random_bool(0.25).then_some(WIDE_POLICY_INDEX));
             indexes.shuffle(random);
         }
+        let mut operator_count = random.random_range(0..2);
+        if random.random_bool(0.2) {
+            indexes.insert(0, random.random_range(tenant_policy_count..load.policies.len()));
+            operator_count += 1;
+        }
+        if self.address.is_none() || random.random() {
+            self.address = Some(traffic::choose_member_address(random));
+        }
         let policies = indexes.iter().map(|index| load.policies[*index].id.clone()).collect();
-        let operator_count = random.random_range(0..2);
         self.vm.view.lock().policy_indexes = indexes;
-        self.change_rules(Operation::PutVm { policies, operator_count }).await;
+        self.change_rules(Operation::PutVm(VmSpecification { policies, operator_count, address: self.address })).await;
     }
 
     /// Returns at commit, so that the next call can overtake the acknowledgement.
@@ -135,7 +144,7 @@ impl Driver<'_> {
         let pending = self.load.commit_write(&self.vm.id, operation, self.random.random()).await;
         let (load, index, mut random) = (self.load.clone(), self.index, StdRng::from_rng(&mut self.random));
         self.confirmations.spawn(async move {
-            load.finish_write(pending, Confirmation::RepeatWrite, Duration::MAX).await;
+            load.clone().confirm_shared_change(pending, StdRng::from_rng(&mut random)).await;
             let packet = traffic::create_random_packet(&load, &load.vms[index].view.lock(), &mut random);
             load.probe_recent_hosts(&load.vms[index], packet, RECENT_HOST_COUNT);
         });

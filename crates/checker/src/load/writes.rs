@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use epochwall_client::types::{Change, ChangeState, Placement, PolicyPatch, VmSpec};
+use epochwall_client::types::{AddressSetPatch, Change, ChangeState, Placement, PolicyPatch, VmSpec};
 use epochwall_client::{ClientError, WriteOptions};
 use epochwall_policy::{Id, Rule, RuleSet};
 
 use super::{Load, RETRY_DELAY};
-use crate::history::{Commit, Operation, Promise, Record, Write};
+use crate::history::{Commit, Operation, Promise, Record, VmSpecification, Write};
 
 /// The documented ways to learn that a committed write is enforced.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -102,12 +102,26 @@ impl Load {
                 let remove = rules.iter().map(|rule| rule.id.clone()).collect();
                 client.patch_policy(id, &PolicyPatch { add: create_rule_set(rules.clone()), remove }, options).await
             }
-            Operation::PutVm { policies, operator_count } => {
-                let (operator_policies, policies) = policies.split_at(*operator_count);
-                let spec = VmSpec::new(self.tenant.clone(), policies.to_vec());
+            Operation::PutSet(content) => {
+                let addresses = content.prefixes.iter().copied().chain(content.iter_padding()).collect();
+                client.put_address_set(id, &addresses, options).await
+            }
+            Operation::PatchSet { add, remove } => {
                 client
-                    .put_vm(id, &VmSpec { operator_policies: Some(operator_policies.to_vec()), ..spec }, options)
+                    .patch_address_set(id, &AddressSetPatch { add: add.clone(), remove: remove.clone() }, options)
                     .await
+            }
+            Operation::PutFleetPolicies(policies) => client.put_fleet_policies(policies, options).await,
+            Operation::PutVm(VmSpecification { policies, operator_count, address }) => {
+                let (operator_policies, policies) = policies.split_at(*operator_count);
+                let spec = VmSpec {
+                    operator_policies: Some(operator_policies.to_vec()),
+                    addresses: address.map(|address| vec![address.into()]),
+                    // Probes use the same MAC and address for every VM.
+                    source_check: Some(false),
+                    ..VmSpec::new(self.tenant.clone(), policies.to_vec())
+                };
+                client.put_vm(id, &spec, options).await
             }
             Operation::DeleteVm => client.delete_vm(id, options).await,
             Operation::Place { host, expected_epoch } => {

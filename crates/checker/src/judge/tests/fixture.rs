@@ -48,7 +48,7 @@ pub fn create_reply(connection_index: u32) -> Packet {
 }
 
 pub fn create_policy_value(version: u64, port: u16) -> ReadValue {
-    let digest = compute_digest([create_web_rule(port), create_connection_rule(Action::Allow)].into_iter());
+    let digest = compute_digest([create_web_rule(port), create_connection_rule(Action::Allow)]);
     ReadValue::Policy { version, digest }
 }
 
@@ -58,7 +58,7 @@ pub fn create_vm_value(host: &str, epoch: u64, staged_epoch: Option<u64>) -> Rea
 }
 
 pub fn create_put_vm(policies: &[&str]) -> Operation {
-    Operation::PutVm { policies: policies.iter().map(create_id).collect(), operator_count: 0 }
+    Operation::PutVm(VmSpecification { policies: policies.iter().map(create_id).collect(), ..Default::default() })
 }
 
 pub fn create_placement(host: &str, expected_epoch: Option<u64>) -> Operation {

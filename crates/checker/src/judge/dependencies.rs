@@ -1,0 +1,193 @@
+//! Derives each VM's versions from its specification, the fleet policies, and the policies, sets and groups that apply.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use epochwall_policy::Id;
+
+use super::model::{Content, Model, ObjectState, Rejection, VmState, WriteResult};
+use crate::history::{Commit, FLEET_POLICIES_ID, NEVER, Promise, VmSpecification, Write};
+use crate::rules::{PolicyContent, SetContent, VmRules, create_id};
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum Dependency {
+    /// A policy, an address set or the list of fleet policies.
+    Object(Id),
+    Group(Id),
+    /// Of the VM states in which a group still had this address before its removal.
+    RemovedAddress(IpAddr),
+}
+
+impl Model {
+    pub(super) fn find_content(&self, id: &Id) -> Option<&Content> {
+        Some(&self.objects.get(id)?.last()?.content)
+    }
+
+    pub(super) fn find_policy(&self, id: &Id) -> Result<Arc<PolicyContent>, Rejection> {
+        match self.find_content(id) {
+            Some(Content::Policy(policy)) => Ok(policy.clone()),
+            _ => Err((Promise::Linearizability, "the policy did not exist")),
+        }
+    }
+
+    /// Returns the address set `id`, or the group of the policy `id`.
+    pub(super) fn find_set(&self, id: &Id) -> Result<(Dependency, Arc<SetContent>), Rejection> {
+        match self.find_content(id) {
+            Some(Content::Set(set)) => Ok((Dependency::Object(id.clone()), set.clone())),
+            Some(Content::Policy(_)) => {
+                Ok((Dependency::Group(id.clone()), self.groups.get(id).cloned().unwrap_or_default()))
+            }
+            _ => Err((Promise::Linearizability, "the set or group did not exist")),
+        }
+    }
+
+    pub(super) fn add_object_state(&mut self, write: &Write, commit: Commit, content: Content) -> WriteResult {
+        let cause = match content {
+            Content::Policy(_) => "policy",
+            Content::Set(_) => "set",
+            Content::FleetPolicies(_) => "fleet_policies",
+        };
+        let state = ObjectState { revision: commit.revision, version: commit.revision, sent: write.sent, content };
+        self.objects.entry(write.object.clone()).or_default().push(state);
+        self.update_dependents(&Dependency::Object(write.object.clone()), write, commit, cause)
+    }
+
+    /// Creates, edits or, with `incarnation` of `None`, deletes the VM. Its groups change in the same revision.
+    pub(super) fn change_vm(
+        &mut self,
+        write: &Write,
+        commit: Commit,
+        incarnation: Option<u64>,
+        specification: &VmSpecification,
+    ) -> WriteResult {
+        let vm_id = &write.object;
+        let previous = self.vms.get(vm_id).and_then(|vm| vm.states.last());
+        let previous = previous.map(|state| state.specification.clone()).unwrap_or_default();
+        let awaited_address = match incarnation {
+            Some(_) => specification.address.filter(|address| Some(*address) != previous.address),
+            None => previous.address,
+        };
+        if let Some(address) = awaited_address {
+            self.update_dependents(&Dependency::RemovedAddress(address), write, commit, "group")?;
+        }
+        let mut changed_groups = Vec::new();
+        for id in previous.policies.iter().chain(&specification.policies) {
+            let members = self.collect_members(id, Some((vm_id, specification)));
+            if self.groups.insert(id.clone(), members.clone()).unwrap_or_default() == members {
+                continue;
+            }
+            let group = Dependency::Group(id.clone());
+            if let Some(address) = previous.address.filter(|address| !members.prefixes.contains(&(*address).into())) {
+                for (dependent_id, state_index) in self.dependents.get(&group).cloned().unwrap_or_default() {
+                    self.add_dependent(Dependency::RemovedAddress(address), &dependent_id, state_index);
+                }
+            }
+            changed_groups.push(group);
+        }
+        self.add_vm_state(vm_id, write, commit, incarnation, Arc::new(specification.clone()), "vm")?;
+        // The list applies to the VMs that exist, so its changes wait for no earlier deletion.
+        if incarnation.is_none() {
+            self.dependents.entry(Dependency::Object(create_id(FLEET_POLICIES_ID))).or_default().remove(vm_id);
+        }
+        changed_groups.iter().try_for_each(|group| self.update_dependents(group, write, commit, "group"))
+    }
+
+    /// Recomputes the groups and the dependents after a restore has replaced every state.
+    pub(super) fn rebuild_dependencies(&mut self) {
+        self.groups = self.groups.keys().map(|id| (id.clone(), self.collect_members(id, None))).collect();
+        for vm_id in Vec::from_iter(self.vms.keys().cloned()) {
+            let states = &self.vms[&vm_id].states;
+            let state_index = states.len() - 1;
+            if states[state_index].incarnation.is_some()
+                && let Ok((_, dependencies)) = self.resolve_rules(&states[state_index].specification)
+            {
+                dependencies.into_iter().for_each(|dependency| self.add_dependent(dependency, &vm_id, state_index));
+            }
+        }
+    }
+
+    /// Returns the group of `policy_id`. `replacement` overrides the specification of one VM.
+    fn collect_members(&self, policy_id: &Id, replacement: Option<(&Id, &VmSpecification)>) -> Arc<SetContent> {
+        let (replaced_id, replacement) = replacement.unzip();
+        let other_vms = self.vms.iter().filter(|(id, _)| Some(*id) != replaced_id);
+        let specifications = other_vms.filter_map(|(_, vm)| Some(&*vm.states.last()?.specification)).chain(replacement);
+        let members = specifications.filter(|specification| specification.policies.contains(policy_id));
+        let mut prefixes: Vec<_> = members.filter_map(|specification| Some(specification.address?.into())).collect();
+        prefixes.sort_unstable();
+        prefixes.dedup();
+        Arc::new(SetContent { prefixes, ..SetContent::default() })
+    }
+
+    fn update_dependents(
+        &mut self,
+        dependency: &Dependency,
+        write: &Write,
+        commit: Commit,
+        cause: &'static str,
+    ) -> WriteResult {
+        for (vm_id, state_index) in self.dependents.get(dependency).cloned().unwrap_or_default() {
+            let states = &mut self.vms.get_mut(&vm_id).expect("a dependent VM has states").states;
+            let is_current = state_index + 1 == states.len();
+            let state = &mut states[state_index];
+            if state.revision == commit.revision {
+                continue;
+            }
+            // The state is obsolete also if an unacknowledged write has already ended the dependency.
+            state.obsolete_from = state.obsolete_from.min(write.acknowledged.unwrap_or(NEVER));
+            if is_current {
+                let (incarnation, specification) = (state.incarnation, state.specification.clone());
+                self.add_vm_state(&vm_id, write, commit, incarnation, specification, cause)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_vm_state(
+        &mut self,
+        vm_id: &Id,
+        write: &Write,
+        commit: Commit,
+        incarnation: Option<u64>,
+        specification: Arc<VmSpecification>,
+        cause: &'static str,
+    ) -> WriteResult {
+        let (rules, dependencies) =
+            incarnation.map(|_| self.resolve_rules(&specification)).transpose()?.unwrap_or_default();
+        let states = &mut self.vms.entry(vm_id.clone()).or_default().states;
+        if let Some(previous) = states.last_mut() {
+            previous.obsolete_from = previous.obsolete_from.min(write.acknowledged.unwrap_or(NEVER));
+        }
+        let (revision, sent, state_index) = (commit.revision, write.sent, states.len());
+        states.push(VmState { revision, sent, incarnation, cause, specification, rules, obsolete_from: NEVER });
+        dependencies.into_iter().for_each(|dependency| self.add_dependent(dependency, vm_id, state_index));
+        Ok(())
+    }
+
+    fn add_dependent(&mut self, dependency: Dependency, vm_id: &Id, state_index: usize) {
+        let last_index = self.dependents.entry(dependency).or_default().entry(vm_id.clone()).or_default();
+        *last_index = state_index.max(*last_index);
+    }
+
+    fn resolve_rules(&self, specification: &VmSpecification) -> Result<(VmRules, Vec<Dependency>), Rejection> {
+        let list_id = create_id(FLEET_POLICIES_ID);
+        let fleet_ids = match self.find_content(&list_id) {
+            Some(Content::FleetPolicies(ids)) => &**ids,
+            _ => &[],
+        };
+        let (operator_ids, own_ids) = (specification.policies.split_at_checked(specification.operator_count))
+            .ok_or((Promise::Linearizability, "operator_count exceeds the number of policies"))?;
+        let (mut rules, mut dependencies) = (VmRules::default(), vec![Dependency::Object(list_id)]);
+        for (tier, ids) in rules.tiers.iter_mut().zip([fleet_ids, operator_ids, own_ids]) {
+            *tier = ids.iter().map(|id| self.find_policy(id)).collect::<Result<_, _>>()?;
+            dependencies.extend(ids.iter().cloned().map(Dependency::Object));
+        }
+        for id in rules.tiers.iter().flatten().flat_map(|policy| policy.iter_references()) {
+            if rules.sets.iter().all(|(other_id, _)| other_id != id) {
+                let (dependency, set) = self.find_set(id)?;
+                rules.sets.push((id.clone(), set));
+                dependencies.push(dependency);
+            }
+        }
+        Ok((rules, dependencies))
+    }
+}
