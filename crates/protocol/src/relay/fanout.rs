@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::batching::to_microseconds;
 use super::pacing::Pacer;
+use super::transfers::PathState;
 use crate::messages::{ChainedEffect, Delivery, EffectKind, RelayTiming, Report, Slot};
 use crate::{LinkId, Revision, Time};
 
@@ -181,6 +182,13 @@ impl Fanout {
                     self.queues[priority as usize].push_back((slot, link.id));
                 }
             }
+        }
+    }
+
+    pub fn get_path_state(&self) -> PathState {
+        PathState {
+            idle_round_trip: self.pacer.get_idle_round_trip(),
+            has_paced_updates: !self.queues[Priority::Paced as usize].is_empty(),
         }
     }
 

@@ -102,8 +102,8 @@ impl Relay {
         {
             return Some(RelayAction::SendToStore(link, RelayToStore::Hosts(batch)));
         }
-        let (link, message) =
-            self.bodies.transfers.take_transfer(|link| self.slots_by_link.contains_key(&link), now)?;
+        let is_open = |link| self.slots_by_link.contains_key(&link);
+        let (link, message) = self.bodies.transfers.take_transfer(is_open, self.fanout.get_path_state(), now)?;
         Some(RelayAction::SendBodyToAgent(link, message))
     }
 
@@ -228,7 +228,7 @@ impl Relay {
                 self.batcher.add_event(slot, HostEvent::Abandoned { position, lease }, false, now);
             }
             AgentToRelay::Fetch(key) => self.bodies.handle_fetch(&self.stores, link, key, now),
-            AgentToRelay::BodyReceived => self.bodies.transfers.confirm_transfer(link),
+            AgentToRelay::BodyReceived => self.bodies.transfers.confirm_transfer(link, now),
             AgentToRelay::Ping => self.actions.push_back(RelayAction::SendToAgent(link, RelayToAgent::Pong)),
         }
     }

@@ -30,6 +30,10 @@ impl Pacer {
         window.max(MIN_WINDOW).saturating_sub(self.in_flight.len())
     }
 
+    pub fn get_idle_round_trip(&self) -> Duration {
+        self.idle_round_trip
+    }
+
     pub fn is_idle(&self) -> bool {
         self.in_flight.is_empty()
     }

@@ -1,7 +1,11 @@
 //! Limits the rule bodies that are on their way to agents. A thousand connections that each start a body at once overflow
 //! the queues of the network, and the effects that share those connections then wait for TCP's retransmission timer.
+//!
+//! The window grows while receipts are prompt, and shrinks when they are late. So it finds the rate of the slowest stage,
+//! be that the network or the hosts' processors, and keeps that stage's queue short. See journal/body-window.md.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -9,17 +13,36 @@ use crate::messages::BodyKey;
 use crate::timing::BODY_RECEIPT_TIMEOUT;
 use crate::{LinkId, Time};
 
-/// The unconfirmed bytes of each size class, which one body may exceed. It fills 10 Gbit/s at a round trip of 0.4 ms.
-const WINDOW_BYTES: usize = 512 << 10;
+/// The bounds of the unconfirmed bytes of each size class, which one body may exceed.
+const MIN_WINDOW_BYTES: usize = 512 << 10;
+const MAX_WINDOW_BYTES: usize = 16 << 20;
 /// Larger bodies have a window of their own, so that they never delay the staging of an ordinary VM.
 const SMALL_BODY_LIMIT_BYTES: usize = 128 << 10;
+/// A receipt is late after this many idle round trips, which TCP's slow start may need, plus [`QUEUEING_LIMIT`].
+const ROUND_TRIPS_PER_BODY: u32 = 4;
+const QUEUEING_LIMIT: Duration = Duration::from_millis(5);
+
+/// What the relay's updates show of the paths that the bodies share with them.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PathState {
+    pub idle_round_trip: Duration,
+    /// A wide change is being delivered.
+    pub has_paced_updates: bool,
+}
 
 #[derive(Clone, Debug)]
 struct SentBody {
     link: LinkId,
     size_bytes: usize,
-    /// When it stops counting, so that silent hosts cannot fill the window.
-    expires_at: Time,
+    sent_at: Time,
+    late_at: Time,
+}
+
+impl SentBody {
+    /// Returns when it stops counting, so that silent hosts cannot fill the window.
+    fn get_expiry_time(&self) -> Time {
+        self.late_at - QUEUEING_LIMIT + BODY_RECEIPT_TIMEOUT
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -30,10 +53,27 @@ struct SizeClass {
     turns: VecDeque<BodyKey>,
     /// Oldest first.
     in_flight: VecDeque<SentBody>,
+    in_flight_bytes: usize,
+    /// The window's size above [`MIN_WINDOW_BYTES`].
+    growth_bytes: usize,
+}
+
+impl SizeClass {
+    /// A whole window of prompt receipts grows the window by half, and one of late receipts halves it.
+    fn finish_transfer(&mut self, index: usize, now: Time) {
+        let sent = self.in_flight.remove(index).expect("index is within in_flight");
+        self.in_flight_bytes -= sent.size_bytes;
+        // A window that no body waits for is untested.
+        self.growth_bytes = match now < sent.late_at && !self.turns.is_empty() {
+            true => (self.growth_bytes + sent.size_bytes / 2).min(MAX_WINDOW_BYTES - MIN_WINDOW_BYTES),
+            false => self.growth_bytes.saturating_sub(sent.size_bytes / 2),
+        };
+    }
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct BodyTransfers {
+    /// Of the small and of the large bodies.
     classes: [SizeClass; 2],
     waiting_bytes: usize,
 }
@@ -57,10 +97,21 @@ impl BodyTransfers {
     }
 
     /// Returns the next encoded body that its window has room for. `is_open` tells the links that still exist.
-    pub fn take_transfer(&mut self, is_open: impl Fn(LinkId) -> bool, now: Time) -> Option<(LinkId, Bytes)> {
+    pub fn take_transfer(
+        &mut self,
+        is_open: impl Fn(LinkId) -> bool,
+        path: PathState,
+        now: Time,
+    ) -> Option<(LinkId, Bytes)> {
+        // Large bodies and their builds leave the network and the hosts' processors to a wide change.
+        if path.has_paced_updates {
+            self.classes[1].growth_bytes = 0;
+        }
         for class in self.classes.iter_mut().filter(|class| !class.turns.is_empty()) {
-            while class.in_flight.pop_front_if(|sent| now >= sent.expires_at).is_some() {}
-            let has_room = class.in_flight.iter().map(|sent| sent.size_bytes).sum::<usize>() < WINDOW_BYTES;
+            while class.in_flight.front().is_some_and(|sent| now >= sent.get_expiry_time()) {
+                class.finish_transfer(0, now);
+            }
+            let has_room = class.in_flight_bytes < MIN_WINDOW_BYTES + class.growth_bytes;
             while let Some(key) = class.turns.pop_front_if(|_| has_room) {
                 let (message, links) = class.waiting.get_mut(&key).expect("a body has a turn only while it waits");
                 let (message, link) = (message.clone(), links.pop_front().expect("a body waits only for a link"));
@@ -71,8 +122,9 @@ impl BodyTransfers {
                     class.turns.push_back(key);
                 }
                 if is_open(link) {
-                    let expires_at = now + BODY_RECEIPT_TIMEOUT;
-                    class.in_flight.push_back(SentBody { link, size_bytes: message.len(), expires_at });
+                    let late_at = now + ROUND_TRIPS_PER_BODY * path.idle_round_trip + QUEUEING_LIMIT;
+                    class.in_flight.push_back(SentBody { link, size_bytes: message.len(), sent_at: now, late_at });
+                    class.in_flight_bytes += message.len();
                     return Some((link, message));
                 }
             }
@@ -81,16 +133,16 @@ impl BodyTransfers {
     }
 
     /// Call this when the agent on `link` has confirmed a body. Its bodies arrive in the order of their sending.
-    pub fn confirm_transfer(&mut self, link: LinkId) {
+    pub fn confirm_transfer(&mut self, link: LinkId, now: Time) {
         let find_oldest = |class: &SizeClass| class.in_flight.iter().position(|sent| sent.link == link);
         let candidates = self.classes.iter_mut().filter_map(|class| Some((find_oldest(class)?, class)));
-        if let Some((index, class)) = candidates.min_by_key(|(index, class)| class.in_flight[*index].expires_at) {
-            class.in_flight.remove(index);
+        if let Some((index, class)) = candidates.min_by_key(|(index, class)| class.in_flight[*index].sent_at) {
+            class.finish_transfer(index, now);
         }
     }
 
     pub fn get_next_deadline(&self) -> Option<Time> {
         let blocked_classes = self.classes.iter().filter(|class| !class.turns.is_empty());
-        blocked_classes.filter_map(|class| class.in_flight.front()).map(|sent| sent.expires_at).min()
+        blocked_classes.filter_map(|class| class.in_flight.front()).map(SentBody::get_expiry_time).min()
     }
 }

@@ -356,3 +356,31 @@ fn large_body_for_many_hosts_is_paced_by_their_receipts_and_delays_no_small_one(
     fixture.run_for(25);
     assert_eq!(fixture.bodies, [(3, 400_000), (4, 400_000)], "silent hosts leave the window");
 }
+
+/// Confirms every sent body after `delay_ms`, `round_count` times. Returns the number of bodies that are then in flight.
+fn confirm_bodies(fixture: &mut RelayFixture, delay_ms: u64, round_count: usize) -> usize {
+    for _ in 0..round_count {
+        fixture.run_for(delay_ms);
+        for (link, _) in std::mem::take(&mut fixture.bodies) {
+            fixture.receive_from_agent(link, AgentToRelay::BodyReceived);
+        }
+    }
+    fixture.bodies.len()
+}
+
+#[test]
+fn body_window_grows_with_prompt_receipts_and_shrinks_for_late_ones_or_a_wide_change() {
+    let mut fixture = RelayFixture::new(100);
+    let fetch_on_every_link = |fixture: &mut RelayFixture| (0..100).for_each(|link| fixture.fetch(link, 5));
+    fetch_on_every_link(&mut fixture);
+    fixture.answer_fetch(FOLLOWER, 5, 600_000);
+    assert_eq!(fixture.bodies.len(), 1);
+    let grown_count = confirm_bodies(&mut fixture, 1, 5);
+    assert!(grown_count >= 8, "{grown_count}");
+    assert_eq!(confirm_bodies(&mut fixture, 10, 5), 1);
+
+    fetch_on_every_link(&mut fixture);
+    assert_eq!(confirm_bodies(&mut fixture, 1, 5), grown_count);
+    fixture.deliver(1, 2, 0..100);
+    assert_eq!(confirm_bodies(&mut fixture, 1, 3), 1, "the updates of the wide change are still queued");
+}
