@@ -8,6 +8,7 @@ use super::fleet_generator::{PRODUCTION_FLEET, STORM_FLEET, generate_fleet};
 use super::production::{SetPlan, add_production_events, add_sets};
 
 const DEFAULT_CHANGES_PER_SECOND: u32 = 300;
+const DEFAULT_WIDE_SET_INTERVAL_SECONDS: u64 = 5;
 const MAX_EVENT_COUNT: u64 = 20_000_000;
 /// The schedule holds every replacement's rules in memory, about 2 MB per second.
 const MAX_PRODUCTION_SECONDS: u32 = 3600;
@@ -39,6 +40,15 @@ pub struct ScenarioConfig {
     /// Omit the production scenario's groups, address sets and fleet policy.
     #[arg(long = "without-sets")]
     pub is_without_sets: bool,
+    /// Mean time between the wide changes that sets add to the production scenario. Half of them reach every VM.
+    #[arg(
+        long = "wide-set-interval",
+        value_name = "SECONDS",
+        default_value_t = DEFAULT_WIDE_SET_INTERVAL_SECONDS,
+        value_parser = clap::value_parser!(u64).range(1..=MAX_PRODUCTION_SECONDS.into()),
+        conflicts_with_all = ["is_edits_only", "is_without_sets"],
+    )]
+    pub wide_set_interval_seconds: u64,
     /// Rate of migrations besides the evacuation [default: 8,000 per 30,000 hosts].
     #[arg(long, value_parser = clap::value_parser!(u32).range(..=3_600_000))]
     pub migrations_per_hour: Option<u32>,
@@ -61,6 +71,7 @@ impl ScenarioConfig {
             changes_per_second: DEFAULT_CHANGES_PER_SECOND,
             is_edits_only: false,
             is_without_sets: false,
+            wide_set_interval_seconds: DEFAULT_WIDE_SET_INTERVAL_SECONDS,
             migrations_per_hour: None,
             abusive_changes_per_second: 0,
             seed: 1,
@@ -101,7 +112,8 @@ impl Scenario {
             Self::Production => add_production_events(&mut generator, &narrow_policies, config)?,
         }
         let has_sets = self == Self::Production && !config.is_edits_only && !config.is_without_sets;
-        let set_plan = has_sets.then(|| SetPlan::new(&mut generator, &narrow_policies));
+        let set_plan =
+            has_sets.then(|| SetPlan::new(&mut generator, &narrow_policies, config.wide_set_interval_seconds * 1000));
         workload.events = generator.events;
         workload.events.sort_by_key(|event| event.time_ms);
         if let Some(plan) = set_plan {

@@ -34,7 +34,7 @@ const IPV6_PERCENT: u32 = 10;
 const NARROW_CHANGES_PER_SECOND: f64 = 10.0;
 const NARROW_CHANGES: [(&str, Change); 3] =
     [("membership", Change::Membership), ("set_edit", Change::Set), ("one_rule", Change::Rule)];
-/// One of these happens in each second.
+/// One of these happens in each `wide_interval_ms` of [`SetPlan::new`].
 const WIDE_CHANGES: [(&str, usize, Change); 4] = [
     ("wide_membership", WIDE_REFERRER_INDEX, Change::Membership),
     ("fleet_edit", FLEET_REFERRER_INDEX, Change::Rule),
@@ -73,7 +73,7 @@ pub struct SetPlan {
 }
 
 impl SetPlan {
-    pub fn new(generator: &mut EventGenerator, narrow_policies: &[usize]) -> Self {
+    pub fn new(generator: &mut EventGenerator, narrow_policies: &[usize], wide_interval_ms: u64) -> Self {
         // Their order depends on the seed of the events.
         let mut narrow_policies = narrow_policies.to_vec();
         narrow_policies.sort_unstable();
@@ -87,8 +87,9 @@ impl SetPlan {
             let arrivals = generator.generate_arrivals(NARROW_CHANGES_PER_SECOND).into_iter().zip(referrer_indexes);
             changes.extend(arrivals.map(|(time_ms, index)| (time_ms, label, index, change)));
         }
-        for (second, &(label, index, change)) in (0..generator.duration_ms / 1000).zip(WIDE_CHANGES.iter().cycle()) {
-            changes.push((second * 1000 + generator.random.random_range(0..1000), label, index, change));
+        let start_times_ms = (0..generator.duration_ms / wide_interval_ms).map(|interval| interval * wide_interval_ms);
+        for (start_ms, &(label, index, change)) in start_times_ms.zip(WIDE_CHANGES.iter().cycle()) {
+            changes.push((start_ms + generator.random.random_range(0..wide_interval_ms), label, index, change));
         }
         changes.sort_by_key(|(time_ms, ..)| *time_ms);
         Self { random: generator.random.clone(), narrow_policies, changes }
