@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use epochwall_classifier::SetReplacement;
 use epochwall_clock::read_lease_clock;
 use epochwall_policy::Id;
 use epochwall_protocol::Time;
-use epochwall_protocol::agent::{Agent, AgentAction, Gate, IndexReplacement};
+use epochwall_protocol::agent::{Agent, AgentAction, Gate, GateIndex, IndexReplacement};
 
 use crate::logging::LoggedState;
 use crate::relay_links::RelayLink;
@@ -118,7 +119,11 @@ impl AgentNode {
 
 fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapath::IndexReplacement {
     let IndexReplacement { vm, version, position, index } = replacement;
-    epochwall_datapath::IndexReplacement { vm, version, position, index: index.0 }
+    let index = match index {
+        GateIndex::Policy(index) => epochwall_datapath::GateIndex::Policy { position, index: index.0 },
+        GateIndex::Set(reference, set) => epochwall_datapath::GateIndex::Set(SetReplacement::new(reference, set)),
+    };
+    epochwall_datapath::IndexReplacement { vm, version, index }
 }
 
 impl AgentCore {

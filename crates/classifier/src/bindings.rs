@@ -13,6 +13,23 @@ pub struct SetBindings {
     entries: Arc<[(Reference, AddressSet)]>,
 }
 
+/// A new set for one reference. Apply it only to clones of one [`SetBindings`]: they all get the same new id.
+pub struct SetReplacement {
+    bindings_id: u64,
+    reference: Reference,
+    set: AddressSet,
+}
+
+impl SetReplacement {
+    pub fn new(reference: Reference, set: AddressSet) -> Self {
+        Self { bindings_id: allocate_bindings_id(), reference, set }
+    }
+}
+
+fn allocate_bindings_id() -> u64 {
+    Lineage::<()>::start().get_id()
+}
+
 /// For each reference number of one index, the position of its set in one [`SetBindings`].
 #[derive(Clone, Default)]
 pub struct SetPositions(Vec<u32>);
@@ -37,8 +54,21 @@ impl SetBindings {
     }
 
     pub fn get(&self, reference: &Reference) -> Option<&AddressSet> {
-        let position = self.entries.binary_search_by(|(other, _)| other.cmp(reference)).ok()?;
-        Some(&self.entries[position].1)
+        Some(&self.entries[self.find_position(reference)?].1)
+    }
+
+    /// Existing clones keep the old set.
+    ///
+    /// # Panics
+    /// If the reference of `replacement` is not bound.
+    pub fn replace_set(&mut self, replacement: &SetReplacement) {
+        let position = self.find_position(&replacement.reference).expect("the replaced set's reference is bound");
+        Arc::make_mut(&mut self.entries)[position].1 = replacement.set.clone();
+        self.id = replacement.bindings_id;
+    }
+
+    fn find_position(&self, reference: &Reference) -> Option<usize> {
+        self.entries.binary_search_by(|(other, _)| other.cmp(reference)).ok()
     }
 
     /// Returns `None` if one of `references` is not bound.
@@ -67,7 +97,7 @@ impl FromIterator<(Reference, AddressSet)> for SetBindings {
         }
         entries.sort_by(|left, right| left.0.cmp(&right.0));
         entries.dedup_by(|next, previous| next.0 == previous.0);
-        Self { id: Lineage::<()>::start().get_id(), entries: entries.into() }
+        Self { id: allocate_bindings_id(), entries: entries.into() }
     }
 }
 

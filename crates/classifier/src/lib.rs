@@ -34,7 +34,7 @@ mod shape_search;
 mod sort;
 mod tables;
 
-pub use bindings::{BoundSets, SetBindings, SetPositions};
+pub use bindings::{BoundSets, SetBindings, SetPositions, SetReplacement};
 pub use index::{PolicyIndex, iter_fingerprints};
 pub use instruction_set::InstructionSet;
 pub use key::{Ipv4Key, Ipv6Key, Key, PacketKey};

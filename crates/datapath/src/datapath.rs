@@ -92,11 +92,11 @@ impl Datapath {
         });
     }
 
-    /// Changes policies of open gates, all at once, and keeps the lease. Returns when every worker has left older
+    /// Changes indexes of open gates, all at once, and keeps the lease. Returns when every worker has left older
     /// snapshots. The old indexes are released by the next change of the gates or the lease.
     ///
     /// # Panics
-    /// If an open gate has no policy at the `position` of its replacement.
+    /// If an open gate lacks the policy position or the reference of its replacement.
     pub fn replace_indexes(&self, replacements: Vec<IndexReplacement>) {
         let mut publisher = self.publisher.lock();
         let lease_deadline = publisher.inspect(|deadline, _| deadline);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use epochwall_classifier::{PolicyIndex, SetBindings};
+use epochwall_classifier::{PolicyIndex, SetBindings, SetReplacement};
 use epochwall_policy::{Id, Tier, VmIdentity};
 
 use crate::ConnectionTable;
@@ -42,14 +42,21 @@ impl Tiers {
     }
 }
 
-/// A change of one policy in an open gate.
+/// A change of one policy, set or group in an open gate.
 pub struct IndexReplacement {
     pub vm: Id,
     /// The gate's new version.
     pub version: u64,
-    /// An index of [`Gate::policies`].
-    pub position: usize,
-    pub index: Arc<PolicyIndex>,
+    pub index: GateIndex,
+}
+
+pub enum GateIndex {
+    /// `position` is an index of [`Gate::policies`].
+    Policy {
+        position: usize,
+        index: Arc<PolicyIndex>,
+    },
+    Set(SetReplacement),
 }
 
 /// The open gates, sorted by VM id.
@@ -78,7 +85,10 @@ impl Gates {
         let Ok(index) = self.find_position(replacement.vm.as_str()) else { return };
         let gate = &mut self.0[index];
         gate.version = replacement.version;
-        gate.policies[replacement.position].1 = replacement.index.clone();
+        match &replacement.index {
+            GateIndex::Policy { position, index } => gate.policies[*position].1 = index.clone(),
+            GateIndex::Set(set) => gate.sets.replace_set(set),
+        }
     }
 
     #[cfg(feature = "test-tools")]

@@ -17,7 +17,7 @@ use crate::pipeline::Pipeline;
 use crate::ports::synthetic::{SyntheticPort, Trace};
 use crate::ports::{FrameBuffers, NextPoll, Port};
 use crate::worker::Registration;
-use crate::{ConnectionTable, Datapath, DatapathConfig, Gate, IndexReplacement, read_clock};
+use crate::{ConnectionTable, Datapath, DatapathConfig, Gate, GateIndex, IndexReplacement, read_clock};
 
 /// Measures the turns of a port independently of the scheduler's accounting.
 struct TimedPort {
@@ -113,7 +113,8 @@ impl<'a> Host<'a> {
             let position = gate.policies.iter().position(|policy| policy.0 == *id)?;
             gate.policies[position].1 = index.clone();
             gate.version += 1;
-            Some(IndexReplacement { vm: gate.vm.clone(), version: gate.version, position, index: index.clone() })
+            let index = GateIndex::Policy { position, index: index.clone() };
+            Some(IndexReplacement { vm: gate.vm.clone(), version: gate.version, index })
         };
         self.datapath.replace_indexes(self.gates.iter_mut().filter_map(replace_index).collect());
     }

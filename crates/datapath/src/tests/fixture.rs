@@ -14,7 +14,7 @@ use crate::mask::select_bits;
 use crate::pipeline::Pipeline;
 use crate::publication::Publisher;
 use crate::verdict::Verdict;
-use crate::{ConnectionConfig, ConnectionTable, DatapathConfig, DropReason, Gate};
+use crate::{ConnectionConfig, ConnectionTable, DatapathConfig, DropReason, Gate, GateIndex, IndexReplacement};
 
 pub fn create_id(text: &str) -> Id {
     Id::new(text).unwrap()
@@ -108,6 +108,13 @@ impl TestVm {
         let gate = self.gate.clone();
         let replace_gates = move |gates: &mut Gates| *gates = Gates::new(std::slice::from_ref(&gate));
         self.publisher.publish(Duration::MAX, replace_gates, |_, _, _| ());
+    }
+
+    /// Changes the published gate in place.
+    pub fn replace_index(&mut self, index: GateIndex) {
+        let replacement = IndexReplacement { vm: self.gate.vm.clone(), version: self.gate.version + 1, index };
+        self.publisher.publish(Duration::MAX, move |gates: &mut Gates| gates.replace_index(&replacement), |_, _, _| ());
+        self.gate = self.publisher.inspect(|_, gates| gates.find("vm").unwrap().clone());
     }
 
     pub fn advance_seconds(&mut self, seconds: u64) {

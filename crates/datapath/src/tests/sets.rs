@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 
 use epochwall_address_set::{AddressDelta, AddressSet};
+use epochwall_classifier::SetReplacement;
 use epochwall_policy::Direction::{Egress, Ingress};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Action, Reference, Rule, RuleSet};
@@ -10,7 +11,7 @@ use epochwall_policy::{Action, Reference, Rule, RuleSet};
 use super::fixture::{TestVm, allow_port, create_id, create_rule};
 use super::frames::{FAMILIES, Packet};
 use crate::DropReason::*;
-use crate::{SetBindings, Tiers};
+use crate::{GateIndex, SetBindings, Tiers};
 
 fn get_reference() -> Reference {
     Reference::Group(create_id("web"))
@@ -73,6 +74,30 @@ fn a_new_member_of_a_block_list_loses_any_number_of_connections() {
         requests.iter().for_each(|request| vm.assert_forwarded(request));
         change_group(&mut vm, &[], &member);
         requests.iter().for_each(|request| vm.assert_dropped(&request.to_reply(), ConnectionRevoked));
+    }
+}
+
+#[test]
+fn replacing_a_set_in_place_reevaluates_tracked_connections() {
+    let replace_group = |vm: &mut TestVm, set: &AddressSet| {
+        vm.replace_index(GateIndex::Set(SetReplacement::new(get_reference(), set.clone())))
+    };
+    let members = FAMILIES.map(|ends| parse_host(ends[1]));
+    let allow_list = create_vm(&[&[create_group_rule(Action::Allow)]], Tiers::default());
+    let block_list = create_vm(&[&[create_group_rule(Action::Deny)], &[allow_port(Ingress, 22)]], Tiers::default());
+    let cases = [
+        (allow_list, &members[..], AddressDelta { removed: vec![members[0]], added: vec![] }),
+        (block_list, &[], AddressDelta { removed: vec![], added: vec![members[0]] }),
+    ];
+    for (mut vm, initial_members, delta) in cases {
+        let initial_set = AddressSet::from_prefixes(initial_members);
+        replace_group(&mut vm, &initial_set);
+        let [affected, unaffected] = FAMILIES.map(|ends| vm.connect(ends, Ingress, [9, 22]));
+        replace_group(&mut vm, &initial_set.apply_delta(&delta));
+        affected.iter().rev().for_each(|segment| vm.assert_dropped(segment, ConnectionRevoked));
+        unaffected.iter().rev().for_each(|segment| vm.assert_forwarded(segment));
+        replace_group(&mut vm, &AddressSet::from_prefixes(initial_members));
+        affected.iter().rev().for_each(|segment| vm.assert_forwarded(segment));
     }
 }
 

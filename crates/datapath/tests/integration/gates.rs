@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use epochwall_datapath::{Datapath, DatapathConfig, Gate, IndexReplacement};
+use epochwall_address_set::AddressSet;
+use epochwall_classifier::SetReplacement;
+use epochwall_datapath::{Datapath, DatapathConfig, Gate, GateIndex, IndexReplacement};
+use epochwall_policy::Reference;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -39,7 +42,11 @@ fn a_replacement_changes_one_index_of_an_open_gate_and_releases_the_old_one() {
     for (version, position) in (2..).zip([0, 1, 1, 0, 1, 0]) {
         let index = create_gate(&datapath, "a", version, 55).policies.remove(0).1;
         let old_index = std::mem::replace(&mut expected_indexes[position], Arc::downgrade(&index));
-        let create_replacement = |vm| IndexReplacement { vm: create_id(vm), version, position, index: index.clone() };
+        let create_replacement = |vm| IndexReplacement {
+            vm: create_id(vm),
+            version,
+            index: GateIndex::Policy { position, index: index.clone() },
+        };
         datapath.replace_indexes(["closed", "a"].map(create_replacement).into());
         // A pending change must reach the other snapshot with or without a renewal.
         if version % 2 == 1 {
@@ -51,6 +58,30 @@ fn a_replacement_changes_one_index_of_an_open_gate_and_releases_the_old_one() {
         let actual_indexes = gate.policies.iter().map(|(_, index)| Arc::as_ptr(index));
         assert!(actual_indexes.eq(expected_indexes.iter().map(|index| index.as_ptr())), "version {version}");
         assert!(datapath.get_gate("closed").is_none());
+    }
+}
+
+#[test]
+fn a_set_replacement_gives_both_snapshots_the_same_bindings() {
+    let datapath = Datapath::start(&DatapathConfig::default()).unwrap();
+    let references = [Reference::Set(create_id("web")), Reference::Group(create_id("web"))];
+    let mut expected_sets = BTreeMap::from(references.clone().map(|reference| (reference, AddressSet::default())));
+    let sets = expected_sets.clone().into_iter().collect();
+    datapath.publish(VALID_LEASE, vec![Gate { sets, ..create_gate(&datapath, "a", 1, 53) }]);
+    for (version, reference) in (2..8).zip(references.iter().cycle()) {
+        let previous_id = datapath.get_gate("a").unwrap().sets.get_id();
+        let set = AddressSet::from_prefixes(&[format!("192.0.2.{version}/32").parse().unwrap()]);
+        expected_sets.insert(reference.clone(), set.clone());
+        let index = GateIndex::Set(SetReplacement::new(reference.clone(), set));
+        datapath.replace_indexes(vec![IndexReplacement { vm: create_id("a"), version, index }]);
+        let first = datapath.get_gate("a").unwrap();
+        datapath.replace_indexes(Vec::new());
+        let second = datapath.get_gate("a").unwrap();
+        assert_ne!(first.sets.get_id(), previous_id);
+        for gate in [&first, &second] {
+            assert_eq!((gate.version, gate.sets.get_id()), (version, first.sets.get_id()));
+            assert!(gate.sets.iter().map(|(_, set)| set.get_id()).eq(expected_sets.values().map(AddressSet::get_id)));
+        }
     }
 }
 

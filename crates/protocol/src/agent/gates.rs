@@ -4,7 +4,7 @@ use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use super::session::Session;
-use super::{Agent, AgentAction, RuleIndex};
+use super::{Agent, AgentAction, IndexReplacement, RuleIndex};
 use crate::{Epoch, Revision, Time};
 
 /// A VM that has a connection table on this host.
@@ -16,11 +16,20 @@ pub(super) struct ConnectionTableRecord {
     pub is_running: bool,
 }
 
+/// Keeps the last replacement for each VM and position. Each VM's highest version comes last, and becomes its gate's.
+fn coalesce_replacements<I>(replacements: &mut Vec<IndexReplacement<I>>) {
+    replacements.reverse();
+    replacements.sort_by(|left, right| (&right.vm, right.position).cmp(&(&left.vm, left.position)));
+    replacements.dedup_by(|older, newer| older.position == newer.position && older.vm == newer.vm);
+    replacements.sort_by_key(|replacement| replacement.version);
+}
+
 impl<I: RuleIndex> Agent<I> {
     pub(super) fn update_gates(&mut self, now: Time) {
         self.vm_deadline = None;
         let closing_deadline = self.update_closing_deadline(now);
         if !self.index_replacements.is_empty() {
+            coalesce_replacements(&mut self.index_replacements);
             self.actions.push_back(AgentAction::ReplaceIndexes(std::mem::take(&mut self.index_replacements)));
         }
         if self.vms.list_unsettled().next().is_none()

@@ -145,9 +145,9 @@ impl<I> HostedVms<I> {
     }
 
     /// `visit` must leave each VM settled.
-    pub fn visit_settled_users(&mut self, policy: &DependencyId, mut visit: impl FnMut(&Id, &mut HostedVm<I>)) {
-        for id in self.users.get(policy).into_iter().flatten().filter(|id| !self.unsettled_ids.contains(*id)) {
-            visit(id, self.vms.get_mut(id).expect("a user of a policy is hosted"));
+    pub fn visit_settled_users(&mut self, dependency: &DependencyId, mut visit: impl FnMut(&Id, &mut HostedVm<I>)) {
+        for id in self.users.get(dependency).into_iter().flatten().filter(|id| !self.unsettled_ids.contains(*id)) {
+            visit(id, self.vms.get_mut(id).expect("a user of a dependency is hosted"));
         }
     }
 

@@ -76,15 +76,21 @@ pub struct Tiers {
     pub operator_count: usize,
 }
 
-/// A change of one policy in an open gate.
+/// A change of one policy, set or group in an open gate.
 #[derive(Clone, Debug)]
 pub struct IndexReplacement<I> {
     pub vm: Id,
     /// The gate's new version.
     pub version: Revision,
-    /// An index of [`Gate::policies`].
+    /// An index of the concatenation of [`Gate::policies`] and [`Gate::sets`].
     pub position: usize,
-    pub index: I,
+    pub index: GateIndex<I>,
+}
+
+#[derive(Clone, Debug)]
+pub enum GateIndex<I> {
+    Policy(I),
+    Set(Reference, AddressSet),
 }
 
 /// Each action must be complete before the next one begins.

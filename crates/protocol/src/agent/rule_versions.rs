@@ -73,18 +73,18 @@ impl<I: RuleIndex> RuleVersions<I> {
         self.skip_to_newest_complete();
     }
 
-    /// Changes the only version in place. Passes its new number and each position of `policy` to `visit`.
+    /// Changes the only version in place. Passes its new number and each position of `dependency` to `visit`.
     pub fn replace_index(
         &mut self,
-        policy: &DependencyId,
-        policy_version: Revision,
-        index: &I,
+        dependency: &DependencyId,
+        index_version: Revision,
+        index: &Index<I>,
         mut visit: impl FnMut(Revision, usize),
     ) {
         let [only] = self.versions.make_contiguous() else { panic!("a settled VM has one rule version") };
-        only.version = only.version.max(policy_version);
-        for (position, entry) in only.dependencies.iter_mut().enumerate().filter(|(_, (id, ..))| id == policy) {
-            *entry = (policy.clone(), policy_version, Some(Index::Rules(index.clone())));
+        only.version = only.version.max(index_version);
+        for (position, entry) in only.dependencies.iter_mut().enumerate().filter(|(_, (id, ..))| id == dependency) {
+            (entry.1, entry.2) = (index_version, Some(index.clone()));
             visit(only.version, position);
         }
     }

@@ -3,7 +3,7 @@
 use epochwall_policy::Id;
 
 use super::cache::{DependencyUpdate, Index};
-use super::{Agent, IndexReplacement, RuleIndex};
+use super::{Agent, GateIndex, IndexReplacement, RuleIndex};
 use crate::lineage::{Continuity, Position};
 use crate::messages::{Announcement, ChainedEffect, ContentSource, Effect, EffectKind, HostState, RuleChanges};
 use crate::state::DependencyId;
@@ -122,16 +122,16 @@ impl<I: RuleIndex> Agent<I> {
 
     /// Gives each affected VM its new version, and then follows the changed grants.
     fn apply_announcements(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
-        let mut indexed_policies = Vec::new();
+        let mut indexed_ids = Vec::new();
         for announcement in &changes.dependencies {
             match (&announcement.body.id, self.announce_dependency(announcement)) {
-                (id @ DependencyId::Policy(_), Some(true)) => indexed_policies.push(id),
+                (id, Some(true)) if self.get_gate_index(id).is_some() => indexed_ids.push(id),
                 (id, Some(_)) => self.vms.mark_users(id),
                 (_, None) => {}
             }
         }
         // The users of every other changed dependency are unsettled by now: a gate gets all of an effect or none.
-        indexed_policies.into_iter().for_each(|policy| self.replace_index(policy));
+        indexed_ids.into_iter().for_each(|id| self.replace_index(id));
         self.vms.visit_unsettled_vms(|_, vm| {
             vm.versions.add_version(&vm.view.identity, &vm.dependencies, &self.cache, previous_revision);
             false
@@ -157,19 +157,27 @@ impl<I: RuleIndex> Agent<I> {
         Some(self.cache.announce_version(&DependencyUpdate { id: id.clone(), version, edits }))
     }
 
-    /// Changes the gates of settled VMs in place, without visiting their other policies.
-    fn replace_index(&mut self, policy: &DependencyId) {
-        let (policy_version, Some(Index::Rules(index))) = self.cache.get_current(policy) else { return };
-        self.vms.visit_settled_users(policy, |id, vm| {
-            vm.versions.replace_index(policy, policy_version, &index, |version, position| {
+    /// Returns `None` if the announced version has no index, or one of the wrong kind.
+    fn get_gate_index(&self, dependency: &DependencyId) -> Option<GateIndex<I>> {
+        match (self.cache.get_current(dependency).1?, dependency.to_reference()) {
+            (Index::Rules(index), None) => Some(GateIndex::Policy(index)),
+            (Index::Addresses(set), Some(reference)) => Some(GateIndex::Set(reference, set)),
+            _ => None,
+        }
+    }
+
+    /// Changes the gates of settled VMs in place, without visiting their other dependencies.
+    fn replace_index(&mut self, dependency: &DependencyId) {
+        let (index_version, Some(index)) = self.cache.get_current(dependency) else { return };
+        let Some(gate_index) = self.get_gate_index(dependency) else { return };
+        self.vms.visit_settled_users(dependency, |id, vm| {
+            vm.versions.replace_index(dependency, index_version, &index, |version, position| {
                 vm.grants.minimum_version = version;
-                // Of a burst of edits in one update, only the last reaches the datapath.
-                self.index_replacements.retain(|earlier| earlier.position != position || earlier.vm != *id);
                 self.index_replacements.push(IndexReplacement {
                     vm: id.clone(),
                     version,
                     position,
-                    index: index.clone(),
+                    index: gate_index.clone(),
                 });
             });
         });

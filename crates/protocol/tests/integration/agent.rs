@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
+use epochwall_address_set::{AddressDelta, AddressSet};
+use epochwall_policy::Reference;
+use epochwall_protocol::Revision;
 use epochwall_protocol::agent::AgentAction;
 use epochwall_protocol::messages::*;
-use epochwall_protocol::state::GrantState;
+use epochwall_protocol::state::{Content, Delta, DependencyId, Edit, GrantState};
 
 use crate::agent_fixture::*;
 use crate::fixture::*;
@@ -247,4 +250,69 @@ fn lease_is_renewed_while_every_relay_is_silent() {
     fixture.silent_links.extend(0..100);
     fixture.run_for(30_000);
     assert!(fixture.agent.has_lease(fixture.now) && fixture.agent.get_dropped_vm_time().is_zero());
+}
+
+const SET: &str = "acme.clients";
+
+fn announce_set(revision: Revision, source: ContentSource) -> Announcement {
+    Announcement { body: BodyKey { id: DependencyId::Set(parse_id(SET)), ..create_key(SET, revision) }, source }
+}
+
+/// The gate of `vm` is open, with [`POLICY`] and the empty [`SET`], both at version 10.
+fn open_gate_with_set() -> AgentFixture {
+    let mut fixture = AgentFixture::open_session();
+    let mut changes = fixture.describe_vm("vm", &[POLICY]);
+    changes.references.push((parse_id(POLICY), vec![Reference::Set(parse_id(SET))]));
+    changes.dependencies.push(announce_set(10, ContentSource::Body));
+    fixture.send_changes(changes);
+    while let Some((link, key)) = fixture.fetches.pop() {
+        let content = match key.id {
+            DependencyId::Policy(_) => Content::Rules(build_rules([1])),
+            _ => Content::Addresses(AddressSet::default()),
+        };
+        fixture.receive(link, RelayToAgent::Body(Body { key, rules: Some((10, content)) }));
+    }
+    fixture.finish_build(&[1]);
+    fixture
+}
+
+/// Adds an edit of version `base` of [`SET`] to `chained`.
+fn add_set_edit(mut chained: ChainedEffect, base: Revision) -> ChainedEffect {
+    let Effect { revision, kind: EffectKind::Rules(changes), .. } = Arc::get_mut(&mut chained.effect).unwrap() else {
+        panic!("expected EffectKind::Rules")
+    };
+    let delta = AddressDelta { removed: vec![], added: vec![format!("192.0.2.{revision}/32").parse().unwrap()] };
+    let edit = Edit { base, version: *revision, delta: Delta::Addresses(delta) };
+    changes.dependencies.insert(0, announce_set(*revision, ContentSource::Edit(Arc::new(edit))));
+    chained
+}
+
+#[test]
+fn set_and_policy_edits_reach_a_settled_gate_in_one_replacement_action() {
+    let mut fixture = open_gate_with_set();
+    let mut effects =
+        Vec::from([10, 11].map(|base| add_set_edit(fixture.append_edit(POLICY, &[], &[base]), base.into())));
+    effects.push(fixture.append_edit(POLICY, &[], &[12]));
+    fixture.agent.handle_relay_message(0, RelayToAgent::Update(effects), fixture.now);
+    let mut batches = Vec::new();
+    while let Some(action) = fixture.agent.poll_action() {
+        assert!(!matches!(action, AgentAction::SetGates { .. }), "the gate was rebuilt");
+        if let AgentAction::ReplaceIndexes(batch) = action {
+            batches.push(Vec::from_iter(batch.iter().map(|replacement| (replacement.position, replacement.version))));
+        }
+    }
+    assert_eq!(batches, [[(1, 12), (0, 13)]]);
+}
+
+#[test]
+fn set_edit_waits_for_the_unindexed_policy_of_the_same_effect() {
+    let mut fixture = open_gate_with_set();
+    let effect = add_set_edit(fixture.append_edit(POLICY, &[1], &[2]), 10);
+    fixture.send_effect(effect);
+    assert_eq!((fixture.get_gate("vm"), fixture.replacement_count), (Some((10, vec![1])), 0));
+    fixture.finish_build(&[2]);
+    assert_eq!(fixture.get_gate("vm"), Some((11, vec![2])));
+    let effect = add_set_edit(fixture.append_effect(EffectKind::Rules(RuleChanges::default())), 11);
+    fixture.send_effect(effect);
+    assert_eq!((fixture.get_gate("vm"), fixture.replacement_count), (Some((12, vec![2])), 1));
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwall_policy::{Id, RuleDelta, RuleSet};
-use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, RuleIndex};
+use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, GateIndex, RuleIndex};
 use epochwall_protocol::lease::{LeaseCommand, LeaseTable, Member, SetKind, Witness, WitnessFeed, WitnessToStore};
 use epochwall_protocol::messages::*;
 use epochwall_protocol::state::{Content, Delta, DependencyId, Edit, GrantState};
@@ -314,8 +314,8 @@ impl AgentFixture {
                     for replacement in replacements {
                         let (version, priorities) = self.gates.get_mut(&replacement.vm).expect("the gate is open");
                         *version = replacement.version;
-                        if replacement.position == 0 {
-                            *priorities = replacement.index.priorities;
+                        if let (0, GateIndex::Policy(index)) = (replacement.position, replacement.index) {
+                            *priorities = index.priorities;
                         }
                         self.replacement_count += 1;
                     }

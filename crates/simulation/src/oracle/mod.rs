@@ -12,7 +12,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::RangeInclusive;
 
 use epochwall_policy::Id;
-use epochwall_protocol::agent::{Gate, IndexReplacement};
+use epochwall_protocol::agent::{Gate, GateIndex, IndexReplacement};
 use epochwall_protocol::command::{Command, Outcome, Request};
 use epochwall_protocol::lease::Datagram;
 use epochwall_protocol::lineage::Position;
@@ -194,7 +194,10 @@ impl Oracle {
             let published = gates.get(&vm).expect("an index is replaced only in an open gate");
             let gate = changed_gates.entry(vm).or_insert_with(|| published.gate.clone());
             gate.version = version;
-            gate.policies[position].1 = index;
+            match index {
+                GateIndex::Policy(index) => gate.policies[position].1 = index,
+                GateIndex::Set(reference, set) => gate.sets[position - gate.policies.len()] = (reference, set),
+            }
         }
         let gates = changed_gates.into_iter().map(|(vm, gate)| (vm, Some(gate))).collect();
         self.record_gates(process, session, *lease_deadline, gates, now);
