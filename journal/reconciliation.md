@@ -15,4 +15,16 @@ Known weaknesses:
 
 - The view is in memory, so an agent that restarts or reloads reports nothing. The plan names that host, and blocks every deletion.
 - A host that joined after the backup is unknown until it connects. A VM that moved there looks deleted until then.
-- A deletion has no expected epoch, so it can overtake a placement that is committed between its check and its own commit.
+
+## Where the conditions are checked
+
+The API server first checked that nothing had been written since the restore, and then proposed an ordinary command. `DeleteVm` has no
+expected epoch, so a deletion could overtake a placement that was committed in between.
+
+| Option | Result |
+|---|---|
+| Give `DeleteVm` an expected epoch | Not built. It closes that race only. A cutover keeps the staged epoch, a VM that reuses an id starts at epoch 0, and a creation with a deletion leaves version 0 |
+| **One command, `ReconcileVm`, whose conditions the state machine checks** | Chosen. No write can come between the check and the commit, and the retry loop is gone |
+
+Writing its tests found two more cases that needed no race. A saved plan overrode the cutover of a restored migration, and deleted a new VM
+that had reused the id.

@@ -174,7 +174,10 @@ impl From<Refusal> for ApiError {
             HostCordoned(_) => (CONFLICT, "host-cordoned"),
             TokenExists(_) => (CONFLICT, "token-exists"),
             LastOperatorToken(_) => (CONFLICT, "last-operator-token"),
-            SessionLive(_) | BaseMoved(_) | UploadIncomplete | Void => (CONFLICT, "conflict"),
+            NotRestored => (CONFLICT, "not-restored"),
+            WrittenSinceRestore { .. } | SessionLive(_) | BaseMoved(_) | UploadIncomplete | Void => {
+                (CONFLICT, "conflict")
+            }
         };
         Self::new(status, code, refusal)
     }

@@ -276,6 +276,19 @@ pub enum Command {
     SetFleetPolicies {
         policies: Vec<Id>,
     },
+    /// Repeats a write that a restore lost. Refused if that would override a write since the restore.
+    ReconcileVm {
+        id: Id,
+        write: LostWrite,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LostWrite {
+    Create(Box<VmEdit>),
+    Edit(Box<VmEdit>),
+    Place { host: Id },
+    Delete,
 }
 
 impl Command {
@@ -443,6 +456,10 @@ pub enum Refusal {
     FleetPolicy(Id),
     #[error("invalid fleet policies: {0}")]
     InvalidFleetPolicies(String),
+    #[error("the store has had no recent restore to reconcile")]
+    NotRestored,
+    #[error("VM {vm} was {change} after the restore")]
+    WrittenSinceRestore { vm: Id, change: &'static str },
     #[error("the entry is stale or repeated")]
     Void,
 }

@@ -43,6 +43,8 @@ pub enum Obstacle {
     CordonedHost,
     #[error("it may have moved to a host that did not report")]
     UnreportedHosts,
+    #[error("it was changed after the restore; use `vm place` if it exists, and otherwise `vm delete`")]
+    ChangedSinceRestore,
 }
 
 type Claim<'a> = (HostIndex, &'a InventoryVm);
@@ -101,7 +103,9 @@ impl Comparison<'_> {
         let restored_host = vm.get_placement().map(|grant| grant.host).or_else(source);
         let Some(((host, claim), obstacle)) = self.select_claim(claims) else {
             let has_lost_vm = self.inventories.get(&restored_host?)?.revision > self.restore.backup_revision;
-            let obstacle = (!self.is_complete).then_some(Obstacle::UnreportedHosts);
+            let obstacle = (!self.is_complete)
+                .then_some(Obstacle::UnreportedHosts)
+                .or((!self.tables.has_restored_spec(vm)).then_some(Obstacle::ChangedSinceRestore));
             let deletion =
                 Difference { vm: id.clone(), kind: DifferenceKind::Deleted, host: None, spec: None, obstacle };
             return (is_movable && has_lost_vm).then_some(deletion);

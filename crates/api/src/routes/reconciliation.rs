@@ -11,6 +11,7 @@ use epochwall_client::types::{
     DifferenceKind, Nic, ReconciliationPlan, ReconciliationQuery, UnreportedHost, VmDifference, VmSpec,
 };
 use epochwall_protocol::HostIndex;
+use epochwall_protocol::command::Refusal;
 use epochwall_protocol::messages::{HostQuery, Inventory};
 use epochwall_protocol::reconciliation::{self, Comparison, Difference};
 use epochwall_protocol::state::{self, DependencyId, Restore, Tables};
@@ -60,9 +61,7 @@ pub async fn plan_reconciliation(Extension(call): CallExtension) -> Result<Respo
 }
 
 pub fn require_restore(tables: &Tables) -> Result<&Restore> {
-    tables.restore.as_ref().ok_or_else(|| {
-        ApiError::new(StatusCode::CONFLICT, "not-restored", "the store has had no recent restore to reconcile")
-    })
+    Ok(tables.restore.as_ref().ok_or(Refusal::NotRestored)?)
 }
 
 async fn collect_inventories(call: &Call) -> Result<(BTreeMap<HostIndex, Inventory>, Vec<UnreportedHost>)> {

@@ -262,6 +262,7 @@ impl State {
             Command::SetVmPolicies { id, tenant, policies } => self.set_vm_policies(id, tenant, policies),
             Command::DeleteVm { id } => self.delete_vm(id),
             Command::PlaceVm { id, host, expected_epoch } => self.place_vm(id, &host, expected_epoch),
+            Command::ReconcileVm { id, write } => self.reconcile_vm(id, write),
             Command::PrepareMigration { id, target } => self.prepare_migration(id, &target),
             Command::FinishMigration { id, epoch, decision } => self.finish_migration(id, epoch, decision),
             Command::RecoverSource { id, epoch } => self.recover_source(id, epoch),

@@ -7,9 +7,8 @@ use epochwall_client::types::{
     DifferenceKind, Reconciliation, ReconciliationFailure, ReconciliationResult, VmDifference,
 };
 use epochwall_policy::Id;
-use epochwall_protocol::command::{Command, Idempotency, Outcome, Refusal, Request};
-use epochwall_protocol::state::{AuditNote, AuditScope, State};
-use epochwall_store::StoreError;
+use epochwall_protocol::command::{Command, Idempotency, LostWrite, Outcome, Request};
+use epochwall_protocol::state::{AuditNote, AuditScope};
 use futures_util::{StreamExt, stream};
 
 use super::require_restore;
@@ -81,77 +80,33 @@ impl Reconciler<'_> {
     /// The specification comes first, so that the VM's gate never opens under the backup's.
     async fn commit(self, difference: &VmDifference) -> Result<Outcome> {
         let VmDifference { vm: id, kind, host, spec, .. } = difference;
-        let check_placement = |state: &State| {
-            let vm = self.call.caller.find_vm(state, id)?;
-            require_unchanged(state.has_restored_placement(vm), id, "placed").map(|()| vm.latest_epoch)
-        };
-        let mut outcome = None;
         if let Some(spec) = spec {
-            let edit = add_defaults(convert_patch(spec.clone().into())?);
-            let build_edit = |state: &State| {
-                let version = if *kind == DifferenceKind::Created {
-                    require_unchanged(!require_restore(state)?.deleted_vms.contains(id), id, "deleted")?;
-                    require_unchanged(state.get_vm(id.as_str()).is_none(), id, "created").map(|()| 0)?
-                } else {
-                    let vm = self.call.caller.find_vm(state, id)?;
-                    require_unchanged(state.has_restored_spec(vm), id, "changed").map(|()| state.get_vm_version(vm))?
-                };
-                Ok((Command::EditVm { id: id.clone(), edit: Box::new(edit.clone()), tenant: None }, Some(version)))
-            };
-            outcome = Some(self.commit_step(0, &serde_json::json!({"spec": spec}), build_edit).await?);
+            let edit = Box::new(add_defaults(convert_patch(spec.clone().into())?));
+            let write = if *kind == DifferenceKind::Created { LostWrite::Create(edit) } else { LostWrite::Edit(edit) };
+            let outcome = self.commit_step(0, id, write, &serde_json::json!({"spec": spec})).await?;
+            if *kind == DifferenceKind::Changed {
+                return Ok(outcome);
+            }
         }
-        let build_command = |state: &State| {
-            let (id, expected_epoch) = (id.clone(), check_placement(state)?);
-            let command = match host.clone() {
-                Some(host) => Command::PlaceVm { id, host, expected_epoch },
-                None => Command::DeleteVm { id },
-            };
-            Ok((command, None))
-        };
-        match outcome.filter(|_| *kind == DifferenceKind::Changed) {
-            Some(outcome) => Ok(outcome),
-            None => self.commit_step(1, &serde_json::json!({"kind": kind, "host": host}), build_command).await,
-        }
+        let write = host.clone().map_or(LostWrite::Delete, |host| LostWrite::Place { host });
+        self.commit_step(1, id, write, &serde_json::json!({"kind": kind, "host": host})).await
     }
 
-    /// `build_command` checks the state, and returns the command with the version that the VM must still have.
     async fn commit_step(
         &self,
         step: usize,
+        id: &Id,
+        write: LostWrite,
         description: &serde_json::Value,
-        build_command: impl Fn(&State) -> Result<(Command, Option<u64>)>,
     ) -> Result<Outcome> {
         let derive_key = |own: Idempotency| Idempotency { key: own.key ^ (1 + 2 * self.index + step) as u128, ..own };
-        let idempotency = self.attempt.get_idempotency().map(derive_key);
         let note =
             AuditNote { scope: AuditScope::Vm, ..self.call.build_audit_note(description.to_string().as_bytes()) };
-        loop {
-            let next = self.call.read_local_state(|state| {
-                match idempotency.and_then(|key| state.find_repeated_result(key)) {
-                    Some(result) => Ok(Err(result?)),
-                    None => build_command(state).map(Ok),
-                }
-            })?;
-            let (command, expected_version) = match next {
-                Ok(write) => write,
-                Err(earlier_outcome) => return Ok(earlier_outcome),
-            };
-            let audit = Some(Box::new(note.clone()));
-            let request = Request { idempotency, expected_version, audit, ..self.attempt.build_request(command) };
-            match self.attempt.run_until_deadline(self.call.api.store.submit(request, || ())).await? {
-                // A change of one of its policies or groups also gives the VM a new version.
-                Err(StoreError::Refused(Refusal::VersionMismatch { .. } | Refusal::EpochMismatch { .. })) => {}
-                result => return self.attempt.finish(result),
-            }
-        }
-    }
-}
-
-fn require_unchanged(is_unchanged: bool, vm: &Id, change: &str) -> Result<()> {
-    match is_unchanged {
-        true => Ok(()),
-        false => {
-            Err(ApiError::new(StatusCode::CONFLICT, "conflict", format!("VM {vm} was {change} after the restore")))
-        }
+        let request = Request {
+            idempotency: self.attempt.get_idempotency().map(derive_key),
+            audit: Some(Box::new(note)),
+            ..self.attempt.build_request(Command::ReconcileVm { id: id.clone(), write })
+        };
+        self.attempt.finish(self.attempt.run_until_deadline(self.call.api.store.submit(request, || ())).await?)
     }
 }

@@ -131,4 +131,11 @@ fn unreported_host_blocks_deletions_and_a_plan_overrides_no_later_change() {
     let run = operator.run("cluster reconcile --plan plan.json");
     assert_contains(&run.expect(1, "1 failed, 1 blocked").stdout, "VM a was placed after the restore");
     assert_eq!(list_fields(&operator.get("/v1/vms")["items"], "host"), ["host-0", "host-1", "host-0", "host-2"]);
+
+    let deletion = operator.get("/v1/reconciliation?ignore_unreported_hosts=true");
+    operator.send("PATCH /v1/vms/c", json!({"policies": []})).expect(200);
+    assert_eq!(list_differences(&operator, "ignore_unreported_hosts=true"), ["c deleted null [] blocked"]);
+    let request = json!({"history_id": deletion["history_id"], "differences": deletion["differences"]});
+    let failures = json!([{"vm": "c", "detail": "VM c was changed after the restore"}]);
+    assert_eq!(operator.send("POST /v1/reconciliation", request).expect(200)["failures"], failures);
 }
