@@ -7,6 +7,7 @@ Needs root.
 import argparse
 import ipaddress
 import os
+import shutil
 import signal
 import socket
 import struct
@@ -210,6 +211,18 @@ def check_replaced_interface_is_not_attached_again(link: FilteredLink, host: Hos
     check_condition(host.run_local_command("port", "list") == [], "an interface was taken for its predecessor")
 
 
+def check_slow_attachment_succeeds(link: FilteredLink, host: Host) -> None:
+    """The runs of `tc` take longer together than the client's timeout for an ordinary request."""
+    slow_tc = host.namespace.directory / "tc"
+    slow_tc.write_text(f'#!/bin/sh\nsleep 1.5\nexec {shutil.which("tc")} "$@"\n')
+    slow_tc.chmod(0o755)
+    host.kill_agent()
+    host.agent_command[:0] = ["env", f"PATH={slow_tc.parent}:{os.environ['PATH']}"]
+    start_agent(host)
+    link.host.run_ip("link add slow-uplink up type veth peer name slow-peer")
+    attach_port(host, "slow-uplink")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_binary_option(parser)
@@ -226,6 +239,7 @@ def main() -> None:
             check_queue_overflow_is_counted,
             check_bridged_tap_as_uplink,
             check_replaced_interface_is_not_attached_again,
+            check_slow_attachment_succeeds,
         ):
             run_check(link, host)
             print(f"passed: {run_check.__name__}")

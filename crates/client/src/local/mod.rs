@@ -28,7 +28,8 @@ type Result<T> = std::result::Result<T, ClientError>;
 pub const AGENT_SOCKET_NAME: &str = "agent.sock";
 /// How long the agent may take, apart from a wait that the caller asks for.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a restart or a replay may take.
+/// How long a restart, a replay or a port request may take. The agent serves port requests one at a time, and an
+/// attachment runs `ip` and `tc` seven times, which may also load kernel modules.
 const LONG_OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 const RESTART_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -43,11 +44,11 @@ impl AgentClient {
     }
 
     pub async fn get_status(&self) -> Result<AgentStatus> {
-        self.send_json(Method::GET, "/v1/status", &()).await
+        self.get_json("/v1/status").await
     }
 
     pub async fn get_gate(&self, vm: &Id) -> Result<GateStatus> {
-        self.send_json(Method::GET, &format!("/v1/vms/{vm}"), &()).await
+        self.get_json(&format!("/v1/vms/{vm}")).await
     }
 
     /// Returns when the VM's gate is open at `epoch` or a later one.
@@ -58,29 +59,30 @@ impl AgentClient {
 
     /// Closes the gate of a paused VM and hands off to the holder of the staged `epoch`.
     pub async fn release_vm(&self, vm: &Id, epoch: u64) -> Result<GateStatus> {
-        self.send_json(Method::POST, &format!("/v1/vms/{vm}/release"), &StagedEpoch { epoch }).await
+        let body = encode_json(&StagedEpoch { epoch });
+        self.send_request(Method::POST, &format!("/v1/vms/{vm}/release"), body, Duration::ZERO).await
     }
 
     pub async fn list_ports(&self) -> Result<Vec<Port>> {
-        self.send_json(Method::GET, "/v1/ports", &()).await
+        self.send_request(Method::GET, "/v1/ports", Vec::new(), LONG_OPERATION_TIMEOUT).await
     }
 
     /// A `nic` of `None` is the VM's primary NIC.
     pub async fn attach_port(&self, vm: &Id, nic: Option<&Id>, spec: &PortSpec) -> Result<Port> {
-        self.send_json(Method::PUT, &format_port_path(vm, nic), spec).await
+        self.send_request(Method::PUT, &format_port_path(vm, nic), encode_json(spec), LONG_OPERATION_TIMEOUT).await
     }
 
     pub async fn detach_port(&self, vm: &Id, nic: Option<&Id>) -> Result<Port> {
-        self.send_json(Method::DELETE, &format_port_path(vm, nic), &()).await
+        self.send_request(Method::DELETE, &format_port_path(vm, nic), Vec::new(), LONG_OPERATION_TIMEOUT).await
     }
 
     pub async fn get_counters(&self, vm: &Id) -> Result<VmCounters> {
-        self.send_json(Method::GET, &format!("/v1/vms/{vm}/counters"), &()).await
+        self.get_json(&format!("/v1/vms/{vm}/counters")).await
     }
 
     /// Returns a sample of the VM's recent drops, oldest first.
     pub async fn list_drops(&self, vm: &Id) -> Result<Vec<DroppedPacket>> {
-        self.send_json(Method::GET, &format!("/v1/vms/{vm}/drops"), &()).await
+        self.get_json(&format!("/v1/vms/{vm}/drops")).await
     }
 
     /// Returns the verdict on each frame of a pcap or pcapng file. Nothing is transmitted.
@@ -108,13 +110,8 @@ impl AgentClient {
         }
     }
 
-    /// Sends `body` only with POST and PUT.
-    async fn send_json<T: DeserializeOwned>(&self, method: Method, path: &str, body: &impl Serialize) -> Result<T> {
-        let body = match method {
-            Method::POST | Method::PUT => serde_json::to_vec(body).expect("request types have string keys"),
-            _ => Vec::new(),
-        };
-        self.send_request(method, path, body, Duration::ZERO).await
+    async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.send_request(Method::GET, path, Vec::new(), Duration::ZERO).await
     }
 
     async fn send_request<T: DeserializeOwned>(
@@ -127,10 +124,12 @@ impl AgentClient {
         let request = Request::builder().method(method).uri(path).header(HOST, "agent");
         let request = request.header(CONTENT_TYPE, "application/json").body(Full::new(Bytes::from(body)));
         let request = request.map_err(|error| ClientError::Configuration(error.to_string()))?;
-        let response = tokio::time::timeout(wait + RESPONSE_TIMEOUT, self.exchange_messages(request)).await;
-        let (status, body) = response.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(|error| {
-            ClientError::AgentUnreachable { socket: self.socket.clone(), reason: error.to_string() }
-        })?;
+        let timeout = wait + RESPONSE_TIMEOUT;
+        let response = tokio::time::timeout(timeout, self.exchange_messages(request)).await;
+        let (status, body) =
+            response.unwrap_or_else(|_| Err(format!("no response within {timeout:?}").into())).map_err(|error| {
+                ClientError::AgentUnreachable { socket: self.socket.clone(), reason: error.to_string() }
+            })?;
         let describe_error = |error| ClientError::InvalidResponse(format!("HTTP {status}: {error}"));
         match status.is_success() {
             true => serde_json::from_slice(&body).map_err(describe_error),
@@ -149,6 +148,10 @@ impl AgentClient {
         let response = sender.send_request(request).await?;
         Ok((response.status(), response.into_body().collect().await?.to_bytes()))
     }
+}
+
+fn encode_json(body: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(body).expect("request types have string keys")
 }
 
 fn format_port_path(vm: &Id, nic: Option<&Id>) -> String {
