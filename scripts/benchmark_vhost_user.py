@@ -41,6 +41,8 @@ PATCH_INTERVAL_S, REPLACEMENT_INTERVAL_S = 0.001, 1
 @dataclass(frozen=True)
 class FrameCounts:
     offered: int
+    # The others found the uplink's ring full, because the back end was late.
+    sent: int
     delivered: int
 
 
@@ -55,10 +57,10 @@ class FrontEnds:
         self.sink.start_forwarding()
         self.generator.start_sending(packets_per_s, duration_s)
         disturb()
-        offered_count = self.generator.wait_for_offered_count()
+        offered_count, sent_count = self.generator.wait_for_counts()
         time.sleep(0.1)
-        counts = FrameCounts(offered_count, self.sink.stop_forwarding())
-        check_condition(counts.delivered <= counts.offered, f"frames were duplicated or late: {counts}")
+        counts = FrameCounts(offered_count, sent_count, self.sink.stop_forwarding())
+        check_condition(counts.delivered <= counts.sent, f"frames were duplicated or late: {counts}")
         return counts
 
 
@@ -170,6 +172,7 @@ class Benchmark:
             ("overloaded, delivered Mpps", overloaded.delivered / self.duration_s / 1e6),
             ("paced, offered Mpps", paced.offered / self.duration_s / 1e6),
             ("paced, loss in %", 100 * (1 - paced.delivered / paced.offered)),
+            ("paced, loss in % at the uplink's ring", 100 * (1 - paced.sent / paced.offered)),
         ):
             self.results[f"{name}: {figure}"].append(value)
 
@@ -183,7 +186,7 @@ class Benchmark:
         tasks = Path(f"/proc/{self.host.run_local_command('local', 'status')['process_id']}/task")
         return sum(int(path.read_text().split()[0]) for path in tasks.glob("*/schedstat")) / 1e9
 
-    def measure_agent_alone(self, queue_size: int) -> None:
+    def measure_agent_alone(self, queue_size: int, repeat_count: int) -> None:
         """Also checks the verdicts: the rules permit every frame, and without them none passes."""
         counters = self.host.run_local_command("local", "counters", VM_ID)
         check_condition(counters["ingress"]["dropped"] == {}, f"permitted frames were dropped: {counters['ingress']}")
@@ -191,8 +194,9 @@ class Benchmark:
             cpu_time_s = self.read_agent_cpu_time_s()
             time.sleep(1)
             self.results["Epochwall: idle agent, % of a core"].append(100 * (self.read_agent_cpu_time_s() - cpu_time_s))
-            counts = front_ends.count_frames(PACED_RATE, 2, lambda: self.host.run_local_command("local", "restart"))
-            self.results["Epochwall: paced, frames lost in a takeover"].append(counts.offered - counts.delivered)
+            for _ in range(repeat_count):
+                counts = front_ends.count_frames(PACED_RATE, 2, lambda: self.host.run_local_command("local", "restart"))
+                self.results["Epochwall: paced, frames lost in a takeover"].append(counts.offered - counts.delivered)
             self.cluster.call_api("PUT", f"policies/{VM_ID}", {"rules": []})
             check_condition(front_ends.count_frames(PACED_RATE, 0.3).delivered == 0, "frames passed without a rule")
 
@@ -225,11 +229,11 @@ def main() -> None:
         benchmark = Benchmark(testbed, arguments)
         for queue_size in arguments.queue_sizes * arguments.repeats:
             benchmark.measure_back_ends(queue_size)
-        benchmark.measure_agent_alone(max(arguments.queue_sizes))
+        benchmark.measure_agent_alone(max(arguments.queue_sizes), arguments.repeats)
         benchmark.measure_nftables(arguments.repeats)
         for name, values in sorted(benchmark.results.items()):
-            spread = f" ({min(values):.4g} to {max(values):.4g})" if len(values) > 1 else ""
-            print(f"{name:50} {statistics.median(values):.4g}{spread}")
+            samples = f" ({', '.join(f'{value:.4g}' for value in values)})" if len(values) > 1 else ""
+            print(f"{name:60} {statistics.median(values):.4g}{samples}")
 
 
 if __name__ == "__main__":

@@ -87,5 +87,7 @@ class Generator(InteractiveProcess):
     def start_sending(self, packets_per_s: float, duration_s: float) -> None:
         self.start_command(f"{packets_per_s} {duration_s}")
 
-    def wait_for_offered_count(self) -> int:
-        return int(self.wait_for_prompt())
+    def wait_for_counts(self) -> tuple[int, int]:
+        """Returns the number of frames that were offered, and of those that the ring had room for."""
+        offered_count, sent_count = map(int, self.wait_for_prompt().split())
+        return offered_count, sent_count

@@ -1,7 +1,7 @@
 // Replays a file of 64-byte frames into DPDK's port 0 at a set rate, which testpmd cannot do.
 //
 // Usage: dpdk_generator EAL_OPTIONS -- TRACE_FILE QUEUE_SIZE
-// Each input line is "PACKETS_PER_S DURATION_S". Its answer is the number of frames offered, and then a prompt. As on a
+// Each input line is "PACKETS_PER_S DURATION_S". Its answer is "OFFERED_COUNT SENT_COUNT", and then a prompt. As on a
 // wire, a frame that finds the ring full is lost.
 
 #include <inttypes.h>
@@ -58,7 +58,7 @@ static void start_port(uint16_t queue_size) {
     check_step(rte_eth_dev_start(0) == 0, "start port 0");
 }
 
-static void send_batch(struct trace *trace) {
+static uint16_t send_batch(struct trace *trace) {
     struct rte_mbuf **batch = &trace->frames[trace->next_index];
     trace->next_index = (trace->next_index + BATCH_SIZE) % trace->frame_count;
     for (unsigned index = 0; index < BATCH_SIZE; index++) {
@@ -69,19 +69,20 @@ static void send_batch(struct trace *trace) {
     }
     uint16_t sent_count = rte_eth_tx_burst(0, 0, batch, BATCH_SIZE);
     rte_pktmbuf_free_bulk(batch + sent_count, BATCH_SIZE - sent_count);
+    return sent_count;
 }
 
-static uint64_t offer_frames(struct trace *trace, double packets_per_s, double duration_s) {
-    uint64_t interval = rte_get_tsc_hz() / packets_per_s * BATCH_SIZE, due_time = rte_rdtsc(), offered_count = 0;
-    uint64_t end_time = due_time + (uint64_t)(duration_s * rte_get_tsc_hz());
+static void offer_frames(struct trace *trace, double packets_per_s, double duration_s) {
+    uint64_t interval = rte_get_tsc_hz() / packets_per_s * BATCH_SIZE, due_time = rte_rdtsc();
+    uint64_t end_time = due_time + (uint64_t)(duration_s * rte_get_tsc_hz()), offered_count = 0, sent_count = 0;
     for (uint64_t now = due_time; now < end_time; now = rte_rdtsc()) {
         if (now >= due_time) {
-            send_batch(trace);
+            sent_count += send_batch(trace);
             offered_count += BATCH_SIZE;
             due_time = RTE_MAX(due_time + interval, now - MAX_OVERDUE_BATCHES * interval);
         }
     }
-    return offered_count;
+    printf("%" PRIu64 " %" PRIu64 "\n", offered_count, sent_count);
 }
 
 int main(int argument_count, char **arguments) {
@@ -91,7 +92,7 @@ int main(int argument_count, char **arguments) {
     start_port(atoi(arguments[parsed_count + 2]));
     double packets_per_s, duration_s;
     while (printf("generator> ") > 0 && scanf("%lf %lf", &packets_per_s, &duration_s) == 2) {
-        printf("%" PRIu64 "\n", offer_frames(&trace, packets_per_s, duration_s));
+        offer_frames(&trace, packets_per_s, duration_s);
     }
     return EXIT_SUCCESS;
 }
