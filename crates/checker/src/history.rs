@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::path::Path;
 use std::sync::mpsc;
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use epochwall_policy::ipnet::IpNet;
@@ -36,6 +36,8 @@ pub enum Record {
     Restore(Restore),
     Probation(Probation),
     ClockStep(ClockStep),
+    /// The policy changes that a fault had delayed were acknowledged at this time, while it lasted.
+    Progress(Time),
     TimerDelay(TimerDelay),
     /// A violation that shows during the run, such as a node that exits or does not rejoin.
     Violation(Violation),
@@ -314,6 +316,7 @@ pub struct History {
     pub restores: Vec<Restore>,
     pub probations: Vec<Probation>,
     pub clock_steps: Vec<ClockStep>,
+    pub progress_times: Vec<Time>,
     pub timer_delays: Vec<TimerDelay>,
     pub violations: Vec<Violation>,
     pub end: Time,
@@ -338,6 +341,7 @@ impl History {
                 Record::Restore(restore) => history.restores.push(restore),
                 Record::Probation(probation) => history.probations.push(probation),
                 Record::ClockStep(step) => history.clock_steps.push(step),
+                Record::Progress(time) => history.progress_times.push(time),
                 Record::TimerDelay(delay) => history.timer_delays.push(delay),
                 Record::Violation(violation) => history.violations.push(violation),
                 Record::End(end) => return Ok(Self { end, ..history }),
@@ -375,7 +379,13 @@ impl Recorder {
     }
 
     pub fn read_clock(&self) -> Time {
-        self.start.elapsed().as_micros() as Time
+        convert_duration(self.start.elapsed())
+    }
+
+    /// Returns the time at which the wall clock showed `unix_time`, provided it has not been stepped since.
+    pub fn convert_unix_time(&self, unix_time: Duration) -> Time {
+        let age = (SystemTime::UNIX_EPOCH + unix_time).elapsed().unwrap_or_default();
+        self.read_clock().saturating_sub(convert_duration(age))
     }
 
     pub fn append(&self, record: Record) {
@@ -386,6 +396,10 @@ impl Recorder {
     pub fn report_violation(&self, promise: Promise, message: String) {
         self.append(Record::Violation(Violation { promise, time: self.read_clock(), message }));
     }
+}
+
+fn convert_duration(duration: Duration) -> Time {
+    Time::try_from(duration.as_micros()).unwrap_or(NEVER)
 }
 
 pub fn format_time(time: Time) -> String {

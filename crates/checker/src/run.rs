@@ -5,12 +5,15 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::value_parser;
-use epochwall_harness::cluster::{ClusterConfig, LocalCluster, Manifest, NodeOptions, Role};
+use epochwall_harness::cluster::{ClusterConfig, LocalCluster, Manifest, NodeOptions, Role, wait_until_ready};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
+use tokio::task::block_in_place;
 
-use crate::faults::{FakeClocks, FaultKind, block_file_size_signal, check_stall_support, inject_faults, select_kinds};
+use crate::faults::{
+    FakeClocks, FaultKind, FaultLog, block_file_size_signal, check_stall_support, inject_faults, select_kinds,
+};
 use crate::history::{FORMAT_VERSION, History, Promise, Record, Recorder, Settings};
 use crate::judge::{Report, judge_history};
 use crate::load::{Load, LoadSettings};
@@ -29,6 +32,12 @@ pub struct CheckOptions {
     /// With --cluster: judge P6 too, because no host will fail or be cut off
     #[arg(long, requires = "cluster")]
     expect_no_drops: bool,
+    /// With --cluster: judge every promise, given the faults that another tool appends to this file
+    #[arg(long, value_name = "FILE", requires = "cluster", conflicts_with_all = ["expect_no_drops", "duration"])]
+    fault_log: Option<PathBuf>,
+    /// With --cluster: also change the list of fleet policies, which applies to every VM of the cluster
+    #[arg(long = "fleet-policies", requires = "cluster")]
+    has_fleet_policies: bool,
     /// Judge a saved history.jsonl instead of running
     #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "directory", "duration", "faults", "hosts", "seed"])]
     history: Option<PathBuf>,
@@ -129,6 +138,10 @@ async fn record_history(
         host_count >= MIN_HOST_COUNT.into(),
         "the check needs {MIN_HOST_COUNT} hosts with a probe port, not {host_count}"
     );
+    let fault_log = options.fault_log.as_deref().map(FaultLog::create).transpose()?;
+    if fault_log.is_some() {
+        block_in_place(|| wait_until_ready(manifest))?;
+    }
     let lease_ms = manifest.create_client()?.get_cluster().await?.lease.duration_ms;
     let settings = Settings {
         format_version: FORMAT_VERSION,
@@ -137,7 +150,7 @@ async fn record_history(
         host_count,
         lease_ms,
         are_clocks_slewed: options.are_clocks_slewed,
-        are_faults_known: cluster.is_some() || options.expect_no_drops,
+        are_faults_known: cluster.is_some() || options.expect_no_drops || fault_log.is_some(),
     };
     let (recorder, writer) = Recorder::create(path, settings)?;
     let settings = LoadSettings {
@@ -146,9 +159,11 @@ async fn record_history(
         lease: Duration::from_millis(lease_ms),
         recovery_timeout: Duration::from_secs(options.recovery_timeout),
         owns_cluster: cluster.is_some(),
+        has_fleet_policies: cluster.is_some() || options.has_fleet_policies,
     };
     let load = Load::new(manifest, recorder, settings).await?;
-    eprintln!("Running the load on {host_count} hosts for {} s with seed {seed}.", options.duration);
+    eprintln!("Running the load on {host_count} hosts with seed {seed}.");
+    let mut fault_log_result = Ok(());
     let duration = Duration::from_secs(options.duration);
     match cluster {
         Some(cluster) => {
@@ -166,7 +181,10 @@ async fn record_history(
             }
         }
         None => {
-            load.run_during(tokio::time::sleep(duration)).await;
+            match fault_log {
+                Some(log) => load.run_during(async { fault_log_result = log.follow(&load, manifest).await }).await,
+                None => load.run_during(tokio::time::sleep(duration)).await,
+            }
             if let Err(error) = load.delete_objects().await {
                 eprintln!(
                     "warning: the check's VMs, policies and sets, named check-*, were not all deleted: {error:#}"
@@ -174,6 +192,8 @@ async fn record_history(
             }
         }
     }
+    // Without every fault the history cannot be judged, so it gets no end record.
+    fault_log_result?;
     load.recorder.append(Record::End(load.recorder.read_clock()));
     let result = writer.join().map_err(|_| anyhow!("the history writer panicked"))?;
     result.with_context(|| format!("cannot write {}", path.display()))

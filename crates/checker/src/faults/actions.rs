@@ -12,19 +12,18 @@ use rand::Rng;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use super::catalog::{Action, Scope};
+use super::catalog::Action;
 use super::disk::{choose_file_size_limit, damage_file, limit_file_size};
-use super::nodes::{Majorities, Targets, get_cluster_status, is_isolating};
+use super::nodes::{Majorities, Targets, get_cluster_status};
 use super::stall::DiskStall;
-use super::{Injector, retry_until_recovered};
-use crate::history::{Effect, Promise};
+use super::{Injector, retry_until_recovered, wait_for_progress};
+use crate::history::Effect;
 use crate::load::ReachedStep;
 
 /// One fault, ready to start.
 pub struct FaultPlan {
     pub name: String,
     pub action: Action,
-    pub scope: Scope,
     pub nodes: Vec<Id>,
     /// If only single links are cut, the nodes at their other ends.
     pub peers: Option<Vec<Id>>,
@@ -66,10 +65,7 @@ impl Injector<'_> {
         sleep(plan.duration).await;
         if plan.requires_progress {
             let _guard = self.locks.progress.read().await;
-            let check_progress = self.load.create_progress_check();
-            if let Err(error) = retry_until_recovered(self.load, async || check_progress()).await {
-                self.load.recorder.report_violation(Promise::Progress, format!("{}: {error:#}", plan.name));
-            }
+            wait_for_progress(self.load, &plan.name).await;
         }
     }
 
@@ -93,15 +89,7 @@ impl Injector<'_> {
         let from = self.load.recorder.read_clock();
         self.wait_for_end(plan).await;
         let targets = Targets { nodes: plan.nodes.clone(), peers: plan.peers.clone() };
-        Ok(match plan.scope {
-            _ if is_isolating(&targets, self.cluster.get_manifest()) => {
-                Effect::Isolation { from, until: self.load.recorder.read_clock() }
-            }
-            Scope::SourceToTarget => Effect::HandoffPartition,
-            Scope::HostToRelays | Scope::HostToRelaysAndStores => Effect::Outage,
-            _ if plan.peers.is_some() => Effect::Transparent,
-            _ => Effect::Outage,
-        })
+        Ok(targets.classify_partition(self.cluster.get_manifest(), from, self.load.recorder.read_clock()))
     }
 
     async fn pause_nodes(&self, plan: &mut FaultPlan) -> Result<()> {

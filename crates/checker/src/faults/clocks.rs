@@ -73,7 +73,7 @@ impl FakeClocks {
         loop {
             tokio::time::sleep(STEP_INTERVAL).await;
             for node in &manifest.nodes {
-                let is_faulty = load.faulty_nodes.lock().contains(&node.id);
+                let is_faulty = load.faulty_nodes.read().contains(&node.id);
                 if !random.random_bool(if is_faulty { FAULTY_NODE_STEP_PROBABILITY } else { STEP_PROBABILITY }) {
                     continue;
                 }

@@ -4,6 +4,7 @@ mod actions;
 mod catalog;
 mod clocks;
 mod disk;
+mod external;
 mod nodes;
 mod rollbacks;
 mod stall;
@@ -26,7 +27,8 @@ use self::catalog::{Action, Scope};
 pub use self::catalog::{FaultKind, select_kinds};
 pub use self::clocks::FakeClocks;
 pub use self::disk::block_file_size_signal;
-use self::nodes::{Majorities, Targets};
+pub use self::external::FaultLog;
+use self::nodes::Targets;
 use self::rollbacks::Backup;
 use self::stall::DiskStall;
 use crate::history::{Fault, Promise, Record, format_time};
@@ -144,18 +146,11 @@ impl Injector<'_> {
             block_in_place(|| std::thread::sleep(delay));
         }
 
-        let failed_nodes = match (kind.scope, &peers) {
-            // The hosts still reach these witnesses, but the leader cannot wait out a lease.
-            (Scope::LeaderToWitnesses | Scope::StoresToWitnesses, Some(witnesses)) => &witnesses[..],
-            (_, Some(_)) => &[],
-            (_, None) => &nodes,
-        };
-        let majorities = Majorities::find_remaining(failed_nodes, manifest);
+        let majorities = Targets { nodes: nodes.clone(), peers: peers.clone() }.find_majorities(manifest);
         let lease_count = *FAULT_LEASE_COUNTS.choose(&mut self.random).expect("the list is not empty");
         let mut plan = FaultPlan {
             name: kind.to_string(),
             action: kind.action,
-            scope: kind.scope,
             nodes,
             peers,
             majorities,
@@ -165,7 +160,9 @@ impl Injector<'_> {
             reached_step,
         };
         let start = load.recorder.read_clock();
-        load.faulty_nodes.lock().extend(plan.nodes.iter().filter(|_| kind.scope != Scope::AllNodes).cloned());
+        if kind.scope != Scope::AllNodes {
+            load.add_faulty_nodes(&plan.nodes);
+        }
         let result = self.run_action(&mut plan).await;
         let effect = result.as_ref().copied().unwrap_or_default();
         let FaultPlan { name, nodes, peers, .. } = plan;
@@ -183,24 +180,11 @@ impl Injector<'_> {
             result =
                 retry_until_recovered(load, async || nodes::check_rejoined(load, manifest, &awaited_nodes).await).await;
         }
-        load.faulty_nodes.lock().retain(|id| !nodes.contains(id));
+        load.remove_faulty_nodes(&nodes);
 
         let recovered = load.recorder.read_clock();
-        let (duration_ms, recovery_ms) = ((end - start) / 1000, (recovered - end) / 1000);
-        let names = nodes.iter().take(6).map(Id::as_str).collect::<Vec<_>>().join(" ");
-        let ellipsis = if nodes.len() > 6 { " …" } else { "" };
-        eprintln!("{}: {name} ({names}{ellipsis}) for {duration_ms} ms, recovery {recovery_ms} ms", format_time(start));
         let suspends_leases = !majorities.can_renew_leases();
-        load.recorder.append(Record::Fault(Fault {
-            name,
-            nodes,
-            peers,
-            start,
-            end,
-            recovered,
-            suspends_leases,
-            effect,
-        }));
+        record_fault(load, Fault { name, nodes, peers, start, end, recovered, suspends_leases, effect });
         if result.is_ok() {
             // The load's client must work off its backlog within the same timeout, although that is not timed.
             let answer = retry_until_recovered(load, async || Ok(load.client.get_cluster().await.map(drop)?));
@@ -216,6 +200,25 @@ impl Injector<'_> {
         let old_disk = self.old_disks.insert(id.clone(), copy_disk()?).map_or_else(copy_disk, Ok)?;
         sleep(MIN_SNAPSHOT_AGE).await;
         Ok(old_disk)
+    }
+}
+
+/// Also prints a line to standard error.
+fn record_fault(load: &Load, fault: Fault) {
+    let Fault { name, nodes, start, end, recovered, .. } = &fault;
+    let (duration_ms, recovery_ms) = ((end - start) / 1000, (recovered - end) / 1000);
+    let names = nodes.iter().take(6).map(Id::as_str).collect::<Vec<_>>().join(" ");
+    let ellipsis = if nodes.len() > 6 { " …" } else { "" };
+    eprintln!("{}: {name} ({names}{ellipsis}) for {duration_ms} ms, recovery {recovery_ms} ms", format_time(*start));
+    load.recorder.append(Record::Fault(fault));
+}
+
+/// Waits until each policy's latest write as of now is acknowledged, and reports a violation at the recovery timeout.
+async fn wait_for_progress(load: &Load, fault_name: &str) {
+    let check_progress = load.create_progress_check();
+    match retry_until_recovered(load, async || check_progress()).await {
+        Ok(()) => load.recorder.append(Record::Progress(load.recorder.read_clock())),
+        Err(error) => load.recorder.report_violation(Promise::Progress, format!("{fault_name}: {error:#}")),
     }
 }
 

@@ -1,5 +1,7 @@
 //! Chooses the nodes of a fault, and tells when they have rejoined.
 
+use std::collections::HashSet;
+
 use anyhow::{Context, Result, ensure};
 use epochwall_client::types::{Cluster, HostState, WitnessSetState};
 use epochwall_client::{create_http_client, load_tls_config};
@@ -9,6 +11,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::catalog::Scope;
+use crate::history::{Effect, Time};
 use crate::load::Load;
 
 pub fn list_ids(manifest: &Manifest, role: Role) -> Vec<Id> {
@@ -87,7 +90,7 @@ pub struct Majorities {
 }
 
 impl Majorities {
-    pub fn find_remaining(failed_nodes: &[Id], manifest: &Manifest) -> Self {
+    fn find_remaining(failed_nodes: &[Id], manifest: &Manifest) -> Self {
         let has_majority = |ids: &[Id]| 2 * ids.iter().filter(|id| !failed_nodes.contains(id)).count() > ids.len();
         let witnesses = &list_ids(manifest, Role::Witness);
         Self {
@@ -106,12 +109,42 @@ impl Majorities {
     }
 }
 
-/// Returns whether the fault keeps the hosts among its nodes from a majority of the stores and of the witnesses.
-pub fn is_isolating(targets: &Targets, manifest: &Manifest) -> bool {
-    let is_unreachable =
-        |id: &Id| targets.peers.as_ref().map_or(!targets.nodes.contains(id), |peers| peers.contains(id));
-    let unreachable_ids: Vec<_> = manifest.nodes.iter().map(|node| node.id.clone()).filter(is_unreachable).collect();
-    !Majorities::find_remaining(&unreachable_ids, manifest).can_renew_leases()
+impl Targets {
+    pub fn find_majorities(&self, manifest: &Manifest) -> Majorities {
+        let failed_nodes = match &self.peers {
+            None => self.nodes.clone(),
+            // The hosts still reach these witnesses, but the leader cannot wait out a lease.
+            Some(peers) if has_role(&self.nodes, Role::Store, manifest) => {
+                list_ids(manifest, Role::Witness).into_iter().filter(|id| peers.contains(id)).collect()
+            }
+            Some(_) => Vec::new(),
+        };
+        Majorities::find_remaining(&failed_nodes, manifest)
+    }
+
+    /// Returns the effect of a partition that was certainly in force from `from` until `until`.
+    pub fn classify_partition(&self, manifest: &Manifest, from: Time, until: Time) -> Effect {
+        let is_unreachable = |id: &Id| self.peers.as_ref().map_or(!self.nodes.contains(id), |peers| peers.contains(id));
+        let servers = [Role::Store, Role::Witness].map(|role| list_ids(manifest, role)).concat();
+        let unreachable_servers: Vec<_> = servers.into_iter().filter(is_unreachable).collect();
+        if !Majorities::find_remaining(&unreachable_servers, manifest).can_renew_leases() {
+            return Effect::Isolation { from, until };
+        }
+        let relays = list_ids(manifest, Role::Relay);
+        let relays = if relays.is_empty() { list_ids(manifest, Role::Store) } else { relays };
+        match &self.peers {
+            None => Effect::Outage,
+            Some(_) if !has_role(&self.nodes, Role::Agent, manifest) => Effect::Transparent,
+            Some(_) if relays.iter().all(is_unreachable) => Effect::Outage,
+            Some(peers) if has_role(peers, Role::Agent, manifest) => Effect::HandoffPartition,
+            Some(_) => Effect::Transparent,
+        }
+    }
+}
+
+fn has_role(ids: &[Id], role: Role, manifest: &Manifest) -> bool {
+    let ids: HashSet<_> = ids.iter().collect();
+    manifest.iter_nodes(role).any(|node| ids.contains(&node.id))
 }
 
 /// Fails unless the stores have a leader.
@@ -121,9 +154,11 @@ pub async fn get_cluster_status(load: &Load) -> Result<Cluster> {
     Ok(status)
 }
 
-/// Asks the agent itself, because the store's view of a host may be that of a second agent.
+/// Asks the agent itself if it is local, because the store's view of a host may be that of a second agent.
 pub async fn check_lease(load: &Load, host: &Id) -> Result<()> {
-    ensure!(load.agents[host].get_status().await?.lease_remaining_ms > 0, "{host} has no lease");
+    if let Some(agent) = load.agents.get(host) {
+        ensure!(agent.get_status().await?.lease_remaining_ms > 0, "{host} has no lease");
+    }
     Ok(())
 }
 
@@ -132,10 +167,12 @@ pub async fn check_rejoined(load: &Load, manifest: &Manifest, nodes: &[Id]) -> R
     let status = get_cluster_status(load).await?;
     ensure!(status.suspension.is_none(), "the store is suspended: {}", status.suspension.unwrap_or_default());
     let hosts = load.injector_client.list_all_hosts(&Default::default()).await?;
-    for id in nodes {
-        let role = manifest.find_node(id.as_str())?.role;
+    let live_ids: HashSet<_> = hosts.iter().filter(|host| host.state == HostState::Live).map(|host| &host.id).collect();
+    let awaited_ids: HashSet<_> = nodes.iter().collect();
+    for node in manifest.nodes.iter().filter(|node| awaited_ids.contains(&node.id)) {
+        let (id, role) = (&node.id, node.role);
         if role == Role::Agent {
-            ensure!(hosts.iter().any(|host| host.id == *id && host.state == HostState::Live), "{id} is not live");
+            ensure!(live_ids.contains(id), "{id} is not live");
             check_lease(load, id).await?;
             continue;
         }

@@ -15,6 +15,8 @@ const MAX_MESSAGE_LENGTH: usize = 600;
 #[derive(Debug, Default, Serialize)]
 pub struct Counts {
     pub faults: usize,
+    /// Faults during which the changes that they had delayed were seen to be acknowledged.
+    pub faults_with_progress: usize,
     pub clock_steps: usize,
     pub restores: usize,
     pub probations: usize,
@@ -73,6 +75,7 @@ impl Report {
         };
         let counts = Counts {
             faults: history.faults.len(),
+            faults_with_progress: history.progress_times.len(),
             clock_steps: history.clock_steps.len(),
             acknowledged_writes: history.writes.iter().filter(|write| write.acknowledged.is_some()).count(),
             restores: history.restores.len(),
@@ -168,6 +171,7 @@ impl fmt::Display for Report {
         writeln!(output, "Faults:      {}", format_counts(&self.faults))?;
         writeln!(output, "             {} in all; the longest recovery took {longest_recovery_ms} ms", counts.faults)?;
         let observations = [
+            ("faults with progress", counts.faults_with_progress as u64),
             ("clock steps", counts.clock_steps as u64),
             ("restores", counts.restores as u64),
             ("probations", counts.probations as u64),

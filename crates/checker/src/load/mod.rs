@@ -12,21 +12,22 @@ mod vms;
 mod writes;
 
 use std::collections::{HashMap, HashSet, VecDeque};
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use epochwall_client::Client;
 use epochwall_client::local::{AGENT_SOCKET_NAME, AgentClient};
+use epochwall_client::{Client, ClientError};
 use epochwall_harness::cluster::{Manifest, Role};
 use epochwall_harness::probe::Prober;
 use epochwall_policy::Id;
 use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::sync::{Notify, RwLock};
+use tokio::sync::{Notify, RwLock, Semaphore};
 use tokio::task::JoinSet;
 
 pub use self::steps::{MigrationStep, ReachedStep, StepWatchers};
@@ -42,6 +43,9 @@ const POLICIES_PER_SET: usize = 3;
 /// The timeout of one attempt. A write is repeated under its idempotency key until it has an outcome.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Creating thousands of VMs at once would queue the first writes for minutes.
+const MAX_CONCURRENT_CREATIONS: usize = 128;
+const MAX_CONCURRENT_CALLS: usize = 16;
 const TIMER_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_RECORDED_TIMER_DELAY: Duration = Duration::from_millis(100);
 
@@ -50,8 +54,9 @@ pub struct LoadSettings {
     pub seed: u64,
     pub lease: Duration,
     pub recovery_timeout: Duration,
-    /// Whether the check started the cluster. Only then does it use the agents' Unix sockets and set fleet policies.
+    /// Whether the check started the cluster. Only then does it use the agents' Unix sockets.
     pub owns_cluster: bool,
+    pub has_fleet_policies: bool,
 }
 
 pub struct Load {
@@ -66,7 +71,7 @@ pub struct Load {
     /// How often the stores have been rolled back. A write holds it shared until its outcome is known.
     pub rollback_count: RwLock<u32>,
     /// The VMs on the hosts among these are probed and changed more often.
-    pub faulty_nodes: Mutex<HashSet<Id>>,
+    pub faulty_nodes: parking_lot::RwLock<HashSet<Id>>,
     /// One socket for each host, so that the backlog of a resumed host cannot displace another host's replies.
     probers: HashMap<Id, Prober>,
     /// The probers of second agents, which get a copy of their hosts' probes.
@@ -76,6 +81,9 @@ pub struct Load {
     policies: Vec<PolicyTarget>,
     sets: Vec<Id>,
     vms: Vec<VmTarget>,
+    /// Held from a VM's first creation until it is placed.
+    creation_permits: Semaphore,
+    placed_vm_count: AtomicUsize,
     /// Set when the load stops. Everything must have completed by then.
     recovery_deadline: OnceLock<Instant>,
     stopped: Notify,
@@ -95,6 +103,8 @@ struct VmTarget {
     view: Mutex<VmView>,
     /// Ends the driver's pause, because the VM's host seems to have failed.
     alarm: Notify,
+    /// Ends the prober's pause, because a fault of a recent host has begun.
+    fault_started: Notify,
 }
 
 /// Where to aim probes. The judge does not use it.
@@ -123,6 +133,7 @@ impl Load {
             id: create_id(format!("{tenant}-vm{index}")),
             view: Mutex::default(),
             alarm: Notify::new(),
+            fault_started: Notify::new(),
         };
         let mut stores = Vec::new();
         for (node, url) in manifest.iter_nodes(Role::Store).zip(&manifest.api) {
@@ -142,7 +153,7 @@ impl Load {
             stores,
             steps: StepWatchers::default(),
             rollback_count: RwLock::default(),
-            faulty_nodes: Mutex::default(),
+            faulty_nodes: Default::default(),
             probers,
             duplicate_probers: Mutex::default(),
             agents: agents.collect(),
@@ -151,6 +162,8 @@ impl Load {
                 .map(|index| create_id(format!("{tenant}.s{index}")))
                 .collect(),
             vms: (0..vm_count).map(create_vm).collect(),
+            creation_permits: Semaphore::new(MAX_CONCURRENT_CREATIONS),
+            placed_vm_count: AtomicUsize::new(0),
             tenant,
             settings,
             recovery_deadline: OnceLock::new(),
@@ -163,7 +176,7 @@ impl Load {
         // These objects precede the first fault, so that every backup has them.
         join_all((0..self.sets.len()).map(|index| sets::create_set(self, index))).await;
         join_all((0..self.policies.len()).map(|index| policies::create_policy(self, index))).await;
-        if self.settings.owns_cluster {
+        if self.settings.has_fleet_policies {
             fleet::create_fleet_policies(self).await;
         }
         let start_load = async {
@@ -172,7 +185,7 @@ impl Load {
             for index in 0..self.sets.len() {
                 writers.spawn(sets::change_set(self.clone(), index));
             }
-            if self.settings.owns_cluster {
+            if self.settings.has_fleet_policies {
                 writers.spawn(fleet::change_fleet_policies(self.clone()));
             }
             for index in 0..self.vms.len() {
@@ -203,19 +216,16 @@ impl Load {
     /// Deletes the VMs, policies and sets that the load created.
     pub async fn delete_objects(&self) -> Result<()> {
         let options = epochwall_client::WriteOptions::without_waiting();
-        for vm in &self.vms {
-            self.client.delete_vm(&vm.id, &options).await?;
+        if self.settings.has_fleet_policies {
+            self.client.put_fleet_policies(&[], &options).await?;
         }
+        call_for_each(&self.vms, async |vm| self.client.delete_vm(&vm.id, &options).await).await?;
         // A policy cannot be deleted while another names its group.
-        for policy in &self.policies {
-            self.client.put_policy(&policy.id, &Default::default(), &options).await?;
-        }
-        for policy in &self.policies {
-            self.client.delete_policy(&policy.id, &options).await?;
-        }
-        for id in &self.sets {
-            self.client.delete_address_set(id, &options).await?;
-        }
+        let no_rules = Default::default();
+        call_for_each(&self.policies, async |policy| self.client.put_policy(&policy.id, &no_rules, &options).await)
+            .await?;
+        call_for_each(&self.policies, async |policy| self.client.delete_policy(&policy.id, &options).await).await?;
+        call_for_each(&self.sets, async |id| self.client.delete_address_set(id, &options).await).await?;
         Ok(())
     }
 
@@ -257,4 +267,18 @@ impl Load {
         }
         !self.is_stopped()
     }
+
+    /// As [`Self::pause`], but also returns on `event`.
+    async fn pause_until_notified(&self, mean: Duration, event: &Notify, random: &mut StdRng) -> bool {
+        tokio::select! {
+            is_running = self.pause(mean, random) => is_running,
+            () = event.notified() => true,
+        }
+    }
+}
+
+/// Makes a few calls at a time, and stops at the first error.
+async fn call_for_each<T, R>(items: &[T], call: impl AsyncFn(&T) -> Result<R, ClientError>) -> Result<(), ClientError> {
+    let calls = stream::iter(items).map(|item| call(item));
+    calls.buffer_unordered(MAX_CONCURRENT_CALLS).try_for_each(async |_| Ok(())).await
 }

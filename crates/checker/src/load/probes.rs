@@ -1,5 +1,6 @@
 //! Probes each VM on its current, staged and former hosts.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use epochwall_harness::probe::Prober;
 use epochwall_policy::Id;
 use rand::Rng;
 use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
+use rand::seq::IteratorRandom;
 
 use super::writes::{Confirmation, PendingWrite};
 use super::{Load, VmTarget, VmView, traffic};
@@ -18,6 +19,8 @@ const PROBE_ROUNDS_PER_SECOND: u32 = 1200;
 const PROBED_VM_COUNT: usize = 3;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(30);
 const FAULTY_HOST_PROBE_INTERVAL: Duration = Duration::from_millis(80);
+/// With more faulty nodes the interval grows in proportion, so that the total rate of probes stays bounded.
+const MAX_FULL_RATE_NODE_COUNT: usize = 50;
 
 impl Load {
     /// Returns whether the host answered from an open gate.
@@ -73,11 +76,16 @@ impl Load {
         is_affected: impl Fn(&VmView) -> bool,
         random: &mut StdRng,
     ) -> Vec<&VmTarget> {
-        let mut vms: Vec<_> = self.vms.iter().filter(|vm| is_affected(&vm.view.lock())).collect();
-        vms.shuffle(random);
-        vms.sort_by_cached_key(|vm| !self.has_faulty_host(&vm.view.lock()));
-        vms.truncate(PROBED_VM_COUNT);
-        vms
+        let (mut faulty_vms, mut healthy_vms) = (Vec::new(), Vec::new());
+        let faulty_nodes = self.faulty_nodes.read();
+        for vm in &self.vms {
+            let view = vm.view.lock();
+            if is_affected(&view) {
+                if view.has_any_host(&faulty_nodes) { &mut faulty_vms } else { &mut healthy_vms }.push(vm);
+            }
+        }
+        let samples = [faulty_vms, healthy_vms].map(|vms| vms.into_iter().choose_multiple(random, PROBED_VM_COUNT));
+        samples.into_iter().flatten().take(PROBED_VM_COUNT).collect()
     }
 
     /// Waits for a write that may affect any VM, and probes a sample of the VMs at its acknowledgement.
@@ -89,9 +97,26 @@ impl Load {
         }
     }
 
-    fn has_faulty_host(&self, view: &VmView) -> bool {
-        let faulty_nodes = self.faulty_nodes.lock();
-        view.recent_hosts.iter().any(|host| faulty_nodes.contains(host))
+    /// The VMs on the hosts among `nodes` are probed at once, and then probed and changed more often.
+    pub fn add_faulty_nodes(&self, nodes: &[Id]) {
+        self.faulty_nodes.write().extend(nodes.iter().cloned());
+        let faulty_nodes = self.faulty_nodes.read();
+        for vm in self.vms.iter().filter(|vm| vm.view.lock().has_any_host(&faulty_nodes)) {
+            vm.fault_started.notify_waiters();
+        }
+    }
+
+    pub fn remove_faulty_nodes(&self, nodes: &[Id]) {
+        let mut faulty_nodes = self.faulty_nodes.write();
+        for id in nodes {
+            faulty_nodes.remove(id);
+        }
+    }
+}
+
+impl VmView {
+    fn has_any_host(&self, hosts: &HashSet<Id>) -> bool {
+        self.recent_hosts.iter().any(|host| hosts.contains(host))
     }
 }
 
@@ -99,22 +124,26 @@ pub async fn watch_vm(load: Arc<Load>, index: usize) {
     let (vm, mut random) = (&load.vms[index], load.create_random("prober", index));
     let normal_interval = MIN_PROBE_INTERVAL.max(Duration::from_secs(load.vms.len() as u64) / PROBE_ROUNDS_PER_SECOND);
     let (mut interval, mut was_faulty) = (normal_interval, false);
-    while load.pause(interval, &mut random).await {
+    while load.pause_until_notified(interval, &vm.fault_started, &mut random).await {
         let view = vm.view.lock().clone();
-        let is_faulty = view.host.as_ref().is_some_and(|host| load.faulty_nodes.lock().contains(host));
+        let faulty_nodes = load.faulty_nodes.read();
+        let is_faulty = view.host.as_ref().is_some_and(|host| faulty_nodes.contains(host));
         if is_faulty && !was_faulty && random.random() {
             vm.alarm.notify_waiters();
         }
         was_faulty = is_faulty;
-        let has_faulty_host = load.has_faulty_host(&view);
-        interval = if has_faulty_host { normal_interval.min(FAULTY_HOST_PROBE_INTERVAL) } else { normal_interval };
+        let slowdown = u32::try_from(faulty_nodes.len().div_ceil(MAX_FULL_RATE_NODE_COUNT)).unwrap_or(u32::MAX);
+        interval = match view.has_any_host(&faulty_nodes) {
+            true => normal_interval.min(FAULTY_HOST_PROBE_INTERVAL * slowdown),
+            false => normal_interval,
+        };
         if random.random_bool(0.15) {
             load.open_connection(vm);
             continue;
         }
         let packet = traffic::create_random_packet(&load, &view, &mut random);
         for host in &view.recent_hosts {
-            if view.host.as_ref() == Some(host) || load.faulty_nodes.lock().contains(host) || random.random_bool(0.15) {
+            if view.host.as_ref() == Some(host) || faulty_nodes.contains(host) || random.random_bool(0.15) {
                 load.spawn_probe(&vm.id, host, packet);
             }
         }

@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 
-use super::{Load, RETRY_DELAY};
+use super::{Load, RETRY_DELAY, call_for_each};
 use crate::history::{FLEET_POLICIES_ID, Promise, Read, ReadValue, Record, VmValue};
 use crate::rules::{compute_digest, create_id};
 
@@ -72,7 +72,7 @@ impl Load {
     fn list_objects(&self) -> Vec<Object> {
         let policies = self.policies.iter().map(|policy| Object::Policy(policy.id.clone()));
         let sets = self.sets.iter().cloned().map(Object::Set);
-        let fleet_policies = self.settings.owns_cluster.then_some(Object::FleetPolicies);
+        let fleet_policies = self.settings.has_fleet_policies.then_some(Object::FleetPolicies);
         policies.chain(sets).chain(fleet_policies).chain(self.vms.iter().map(|vm| Object::Vm(vm.id.clone()))).collect()
     }
 }
@@ -118,13 +118,14 @@ pub async fn read_continuously(load: Arc<Load>, store_index: usize) {
 }
 
 pub async fn read_final_state(load: &Load, store_index: usize) {
-    for object in load.list_objects() {
-        while let Err(error) = load.read_object(store_index, &object, true).await {
-            if load.is_overdue() {
-                let message = format!("{} does not answer reads: {error}", load.stores[store_index].0);
-                return load.recorder.report_violation(Promise::Recovery, message);
-            }
-            tokio::time::sleep(RETRY_DELAY).await;
+    let read_until_answered = async |object: &Object| loop {
+        match load.read_object(store_index, object, true).await {
+            Err(_) if !load.is_overdue() => tokio::time::sleep(RETRY_DELAY).await,
+            result => return result,
         }
+    };
+    if let Err(error) = call_for_each(&load.list_objects(), read_until_answered).await {
+        let message = format!("{} does not answer reads: {error}", load.stores[store_index].0);
+        load.recorder.report_violation(Promise::Recovery, message);
     }
 }

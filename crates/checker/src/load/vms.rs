@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochwall_client::types::Vm;
@@ -15,7 +16,7 @@ use tokio::time::sleep;
 use super::policies::WIDE_POLICY_INDEX;
 use super::writes::Confirmation;
 use super::{Load, MigrationStep, RETRY_DELAY, VmTarget, traffic};
-use crate::history::{Operation, Promise, Record, Release, VmSpecification, Write};
+use crate::history::{Operation, Promise, Record, Release, VmSpecification, Write, format_time};
 
 const ACTIONS_PER_SECOND: u32 = 50;
 const MIN_ACTION_INTERVAL: Duration = Duration::from_millis(800);
@@ -38,6 +39,7 @@ pub async fn drive_vm(load: Arc<Load>, index: usize) {
     let (vm, random) = (&load.vms[index], load.create_random("driver", index));
     let mut driver = Driver { load: &load, vm, index, address: None, random, confirmations: JoinSet::new() };
     let interval = MIN_ACTION_INTERVAL.max(Duration::from_secs(load.vms.len() as u64) / ACTIONS_PER_SECOND);
+    let mut creation_permit = load.creation_permits.acquire().await.ok();
     loop {
         if load.is_overdue() {
             let message = format!("the gate of {} did not open on {:?}", vm.id, vm.view.lock().host);
@@ -48,6 +50,11 @@ pub async fn drive_vm(load: Arc<Load>, index: usize) {
             sleep(RETRY_DELAY).await;
             continue;
         };
+        if creation_permit.take().is_some()
+            && load.placed_vm_count.fetch_add(1, Ordering::Relaxed) + 1 == load.vms.len()
+        {
+            eprintln!("{}: placed all {} VMs", format_time(load.recorder.read_clock()), load.vms.len());
+        }
         if load.is_stopped() {
             // Nothing moves the VM any more, so its host must recover by itself.
             match driver.is_gate_open(&placed_vm).await {
@@ -56,11 +63,7 @@ pub async fn drive_vm(load: Arc<Load>, index: usize) {
             }
             continue;
         }
-        let is_running = tokio::select! {
-            is_running = load.pause(interval, &mut driver.random) => is_running,
-            () = vm.alarm.notified() => true,
-        };
-        if is_running {
+        if load.pause_until_notified(interval, &vm.alarm, &mut driver.random).await {
             driver.change_vm(&placed_vm).await;
         }
         while driver.confirmations.try_join_next().is_some() {}

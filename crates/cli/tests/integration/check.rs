@@ -1,12 +1,14 @@
 //! `epochwall check` on real clusters.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use epochwall_client::WriteOptions;
 use epochwall_harness::cluster::{ClusterConfig, LocalCluster};
+use epochwall_harness::workload::PartitionDirection;
 use serde_json::Value;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_epochwall");
@@ -67,6 +69,44 @@ fn a_cluster_keeps_its_promises_under_faults() {
     fs::write(&path, lines[..lines.len() - 1].join("\n")).unwrap();
     let output = create_command("--history", &path).output().unwrap();
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("no end record"));
+}
+
+#[test]
+fn a_partition_in_the_fault_log_must_end_the_leases_of_the_named_hosts() {
+    let cluster = LocalCluster::start(BINARY, &ClusterConfig::new(1, 0, 3).with_lease_ms(2000).with_proxies()).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let log_path = directory.path().join("faults.log");
+    let mut command = create_command("--fleet-policies --seed 1 --cluster", cluster.get_directory());
+    let check = command.arg("--fault-log").arg(&log_path).arg("--dir").arg(directory.path()).spawn().unwrap();
+    let (client, runtime) = (cluster.create_client().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while runtime.block_on(client.list_all_hosts(&Default::default())).unwrap().iter().all(|host| host.vm_count == 0) {
+        assert!(Instant::now() < deadline, "the check placed no VM");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let mut log = fs::File::options().append(true).open(&log_path).unwrap();
+    let mut append_event =
+        |event| writeln!(log, "{} {event}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis()).unwrap();
+    append_event("injecting partition host-0");
+    let partition = cluster.partition_nodes(&["host-0"], PartitionDirection::Both).unwrap();
+    append_event("injected");
+    std::thread::sleep(Duration::from_secs(5));
+    append_event("repairing");
+    drop(partition);
+    append_event("repaired");
+    append_event("finished");
+    let report = parse_report(&check.wait_with_output().unwrap(), 0);
+    for name in ["faults", "isolated_host_probes", "healthy_host_probes"] {
+        assert!(report["counts"][name].as_u64() > Some(0), "no {name} in {report}");
+    }
+    assert!(runtime.block_on(client.get_fleet_policies()).unwrap().policies.is_empty());
+
+    // The same history, had the log named the two hosts that stayed connected.
+    let path = directory.path().join("history.jsonl");
+    let history = fs::read_to_string(&path).unwrap().replace(r#""nodes":["host-0"]"#, r#""nodes":["host-1","host-2"]"#);
+    fs::write(&path, history).unwrap();
+    let doctored_report = parse_report(&create_command("--history", &path).output().unwrap(), 1);
+    assert!(doctored_report["violation_counts"]["Lease"].as_u64() > Some(0), "{doctored_report}");
 }
 
 #[tokio::test]
