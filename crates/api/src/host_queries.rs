@@ -1,9 +1,11 @@
 //! Asks agents directly, so that no query shares a link or a lock with effects and reports.
 
 use std::collections::{HashMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
+use epochwall_clock::read_authority_clock;
+use epochwall_pacing::RateLimiter;
 use epochwall_policy::Id;
 use epochwall_protocol::messages::HostQuery;
 use epochwall_protocol::state::Host;
@@ -13,7 +15,6 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::error::{ApiError, Result};
-use crate::rate_limiter::RateLimiter;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A link is kept so that repeated queries cost the host no handshake.
@@ -34,9 +35,9 @@ impl HostQueries {
     }
 
     pub fn admit_tenant(&self, tenant: &Id) -> Result<()> {
-        let (cost, now) = (Duration::from_secs(1) / TENANT_QUERIES_PER_SECOND, Instant::now());
+        let (cost, now) = (Duration::from_secs(1) / TENANT_QUERIES_PER_SECOND, read_authority_clock());
         let mut limiters = self.tenant_limiters.lock();
-        let limiter = limiters.entry(tenant.clone()).or_insert_with(|| RateLimiter::new(now));
+        let limiter = limiters.entry(tenant.clone()).or_default();
         limiter.acquire(cost, TENANT_BURST, now).map_err(|delay| {
             let detail =
                 format!("tenant {tenant} is limited to {TENANT_QUERIES_PER_SECOND} queries of hosts per second");

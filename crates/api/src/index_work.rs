@@ -1,15 +1,16 @@
 //! Charges a tenant's writes by the rules that they make a host index, so that no tenant builds up a backlog there.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use epochwall_clock::read_authority_clock;
+use epochwall_pacing::RateLimiter;
 use epochwall_policy::Id;
 use epochwall_protocol::HostIndex;
 use epochwall_protocol::state::{State, Vm};
 
 use crate::error::Result;
 use crate::limits::TenantPermit;
-use crate::rate_limiter::RateLimiter;
 
 /// A tenant may spend this much of its `indexed_rules_per_second` at once: by default, its whole quota of rules.
 const BURST: Duration = Duration::from_secs(10);
@@ -62,7 +63,7 @@ pub struct IndexBudget(HashMap<Account, RateLimiter>);
 impl IndexBudget {
     /// Charges all accounts of `work`, or none and returns how long until it would be admitted. Work that exceeds the
     /// burst is admitted once its accounts have no debt.
-    fn acquire(&mut self, work: &IndexWork, rules_per_second: u32, now: Instant) -> std::result::Result<(), Duration> {
+    fn acquire(&mut self, work: &IndexWork, rules_per_second: u32, now: Duration) -> std::result::Result<(), Duration> {
         let compute_cost = |rule_count: usize| Duration::from_secs(rule_count as u64) / rules_per_second.max(1);
         let compute_delay = |(account, rule_count): &(Account, usize)| {
             let debt = self.0.get(account).map_or(Duration::ZERO, |limiter| limiter.get_debt(now));
@@ -75,7 +76,7 @@ impl IndexBudget {
             self.0.retain(|_, limiter| !limiter.get_debt(now).is_zero());
         }
         for &(account, rule_count) in &work.rule_counts {
-            self.0.entry(account).or_insert_with(|| RateLimiter::new(now)).charge(compute_cost(rule_count), now);
+            self.0.entry(account).or_default().charge(compute_cost(rule_count), now);
         }
         Ok(())
     }
@@ -84,7 +85,7 @@ impl IndexBudget {
 impl TenantPermit {
     pub fn charge_index_work(&self, work: &IndexWork) -> Result<()> {
         let rate = self.quota.indexed_rules_per_second;
-        let result = self.tenant.index_budget.lock().acquire(work, rate, Instant::now());
+        let result = self.tenant.index_budget.lock().acquire(work, rate, read_authority_clock());
         let unit = "indexed rules per second on each host (quota indexed_rules_per_second)";
         result.map_err(|delay| self.tenant.describe_limit(delay, rate, unit))
     }
@@ -102,7 +103,7 @@ mod tests {
 
     #[test]
     fn default_quota_admits_frequent_large_replacements_and_refuses_a_flood() {
-        let (start, rate) = (Instant::now(), Quota::default().indexed_rules_per_second);
+        let (start, rate) = (Duration::ZERO, Quota::default().indexed_rules_per_second);
         let count_admitted = |rule_count, writes_per_second: u32| {
             let (mut budget, work) = (IndexBudget::default(), build_work(&[0], rule_count));
             let times =
@@ -115,7 +116,7 @@ mod tests {
 
     #[test]
     fn each_host_has_its_own_account_and_a_refusal_charges_none() {
-        let (mut budget, now) = (IndexBudget::default(), Instant::now());
+        let (mut budget, now) = (IndexBudget::default(), Duration::ZERO);
         assert_eq!(budget.acquire(&build_work(&[0], 30), 1, now), Ok(()));
         assert_eq!(budget.acquire(&build_work(&[1, 0], 10), 1, now), Err(Duration::from_secs(30)));
         assert_eq!(budget.acquire(&build_work(&[1], 10), 1, now), Ok(()));

@@ -6,9 +6,11 @@
 use std::num::NonZeroUsize;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::http::StatusCode;
+use epochwall_clock::read_authority_clock;
+use epochwall_pacing::RateLimiter;
 use epochwall_store::StoreError;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -18,7 +20,6 @@ use tokio::time::timeout_at;
 
 use crate::call::Call;
 use crate::error::{ApiError, Result};
-use crate::rate_limiter::RateLimiter;
 
 /// A tenant may spend this much of its `cpu_ms_per_second` at once. At the default, that parses its whole quota of rules.
 const CPU_BURST: Duration = Duration::from_secs(20);
@@ -51,12 +52,11 @@ pub struct JobQueue {
 
 impl JobQueue {
     pub fn new(concurrent_job_limit: usize) -> Self {
-        let cpu_time = Mutex::new(RateLimiter::new(Instant::now()));
-        Self { permits: Arc::new(Semaphore::new(concurrent_job_limit)), cpu_time }
+        Self { permits: Arc::new(Semaphore::new(concurrent_job_limit)), cpu_time: Mutex::default() }
     }
 
     fn get_debt(&self) -> Duration {
-        self.cpu_time.lock().get_debt(Instant::now())
+        self.cpu_time.lock().get_debt(read_authority_clock())
     }
 }
 
@@ -95,7 +95,7 @@ impl Call {
             self.admission.as_ref().map(|admission| (admission.tenant.jobs.clone(), admission.quota.cpu_ms_per_second));
         let is_background = account.as_ref().is_some_and(|(queue, _)| queue.get_debt() > BACKGROUND_DEBT);
         let run_job = move || {
-            let (start, start_cpu_time) = (Instant::now(), read_thread_cpu_time());
+            let (start, start_cpu_time) = (read_authority_clock(), read_thread_cpu_time());
             let result = job();
             if let Some((queue, cpu_ms_per_second)) = account {
                 let cost = (read_thread_cpu_time() - start_cpu_time) * 1000 / cpu_ms_per_second.max(1);

@@ -21,7 +21,6 @@ mod metrics;
 mod openapi;
 mod parameters;
 mod policy_writes;
-mod rate_limiter;
 mod responses;
 mod routes;
 mod sequencing;

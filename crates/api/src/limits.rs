@@ -2,9 +2,11 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use epochwall_client::MAX_BODY_BYTES;
+use epochwall_clock::read_authority_clock;
+use epochwall_pacing::RateLimiter;
 use epochwall_policy::Id;
 use epochwall_protocol::state::Quota;
 use parking_lot::Mutex;
@@ -13,7 +15,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::error::{ApiError, Result};
 use crate::index_work::IndexBudget;
 use crate::jobs::JobQueue;
-use crate::rate_limiter::RateLimiter;
 
 /// A tenant may spend this much of its rate at once.
 const BURST: Duration = Duration::from_secs(1);
@@ -87,10 +88,10 @@ impl TenantPermit {
 
     /// Delays a write that is part of a burst. Refuses it if that would take until `deadline`.
     pub async fn pace_write(&self, deadline: tokio::time::Instant) -> Result<()> {
-        let now = Instant::now();
-        let max_delay = deadline.into_std().saturating_duration_since(now);
+        let max_delay = deadline.saturating_duration_since(tokio::time::Instant::now());
         let cost = Duration::from_secs(1) / self.quota.changes_per_second.max(1) / PACED_RATE_FACTOR;
-        let result = self.tenant.proposals.lock().reserve(cost, UNPACED_BURST.max(cost), max_delay, now);
+        let result =
+            self.tenant.proposals.lock().reserve(cost, UNPACED_BURST.max(cost), max_delay, read_authority_clock());
         let delay = result.map_err(|delay| {
             let detail = "the tenant's earlier writes would delay this one past its timeout (quota changes_per_second)";
             ApiError::too_many_requests("rate-limited", delay, detail)
@@ -104,7 +105,7 @@ impl TenantPermit {
     /// Returns whether a write is within the tenant's guaranteed rate, and charges it if so.
     pub fn acquire_guaranteed_write(&self) -> bool {
         let cost = Duration::from_secs(1) / GUARANTEED_WRITES_PER_SECOND;
-        self.tenant.guaranteed_writes.lock().acquire(cost, BURST, Instant::now()).is_ok()
+        self.tenant.guaranteed_writes.lock().acquire(cost, BURST, read_authority_clock()).is_ok()
     }
 
     /// Charges a request whose small body makes the log carry `size_bytes` as if it had uploaded them.
@@ -114,22 +115,21 @@ impl TenantPermit {
 
     fn charge_upload(&self, size_bytes: usize) -> Result<()> {
         let cost = Duration::from_secs(size_bytes as u64) / UPLOAD_BYTES_PER_SECOND;
-        let result = self.tenant.uploaded_bytes.lock().acquire(cost, UPLOAD_BURST, Instant::now());
+        let result = self.tenant.uploaded_bytes.lock().acquire(cost, UPLOAD_BURST, read_authority_clock());
         let unit = "bytes per second of large requests";
         result.map_err(|delay| self.tenant.describe_limit(delay, UPLOAD_BYTES_PER_SECOND, unit))
     }
 }
 
 impl TenantLimits {
-    fn new(id: Id, now: Instant) -> Self {
-        let create_limiter = || Mutex::new(RateLimiter::new(now));
+    fn new(id: Id) -> Self {
         Self {
             id,
-            reads: create_limiter(),
-            writes: create_limiter(),
-            proposals: create_limiter(),
-            guaranteed_writes: create_limiter(),
-            uploaded_bytes: create_limiter(),
+            reads: Mutex::default(),
+            writes: Mutex::default(),
+            proposals: Mutex::default(),
+            guaranteed_writes: Mutex::default(),
+            uploaded_bytes: Mutex::default(),
             request_bytes: Arc::new(Semaphore::new(REQUEST_BUDGET_BYTES)),
             response_bytes: Arc::new(Semaphore::new(RESPONSE_BUDGET_BYTES)),
             upload_slots: Semaphore::new(CONCURRENT_UPLOAD_LIMIT),
@@ -154,15 +154,14 @@ impl TenantLimits {
 
 impl Limits {
     pub fn admit(&self, tenant: &Id, quota: Quota, is_write: bool) -> Result<TenantPermit> {
-        let now = Instant::now();
-        let create_limits = || Arc::new(TenantLimits::new(tenant.clone(), now));
+        let create_limits = || Arc::new(TenantLimits::new(tenant.clone()));
         let tenant = self.0.lock().entry(tenant.clone()).or_insert_with(create_limits).clone();
         let read_rate = quota.changes_per_second.saturating_mul(READS_PER_CHANGE).max(MIN_READS_PER_SECOND);
         let (limiter, rate, unit) = match is_write {
             true => (&tenant.writes, quota.changes_per_second, "changes per second (quota changes_per_second)"),
             false => (&tenant.reads, read_rate, "reads per second (derived from quota changes_per_second)"),
         };
-        let result = limiter.lock().acquire(Duration::from_secs(1) / rate.max(1), BURST, now);
+        let result = limiter.lock().acquire(Duration::from_secs(1) / rate.max(1), BURST, read_authority_clock());
         result.map_err(|delay| tenant.describe_limit(delay, rate, unit))?;
         let request_bytes = tenant.reserve_request_bytes(MIN_REQUEST_BYTES)?;
         Ok(TenantPermit { tenant, quota, request_bytes, response_bytes: Mutex::default() })

@@ -7,7 +7,6 @@
 #![forbid(unsafe_code)]
 
 pub mod agent;
-pub mod budget;
 pub mod command;
 pub mod leader;
 pub mod lease;

@@ -41,6 +41,7 @@ pub const BACKLOG_DELAY: Duration = Duration::from_millis(50);
 pub const REPORT_HOLD_LIMIT: Duration = Duration::from_millis(3);
 /// Allows the leader to send, and all relays together to send it, 20,000 messages per second. More load makes them larger.
 pub const LEADER_MESSAGE_COST: Duration = Duration::from_micros(50);
+pub const LEADER_MESSAGE_BURST: Duration = Duration::from_millis(20);
 /// A proposal that has had no effect after this long is made again.
 pub const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A preparation stops waiting for a host that has not received it within this time.
@@ -64,6 +65,8 @@ pub const AGENT_PING_INTERVAL: Duration = Duration::from_secs(5);
 pub const AGENT_PING_TIMEOUT: Duration = Duration::from_millis(1500);
 /// An agent without a working link tries one more relay after this long, and retries a failed one no sooner on average.
 pub const CONNECT_INTERVAL: Duration = Duration::from_millis(200);
+/// That delay doubles with each failure of the same relay, up to this mean.
+pub const CONNECT_BACKOFF_LIMIT: Duration = Duration::from_millis(3200);
 /// The mean time after which an agent with one working link opens another, so that agents without any go first.
 pub const SECOND_LINK_DELAY: Duration = Duration::from_millis(1500);
 /// The interval at which an agent repeats a request to open or end its session.

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use epochwall_clock::read_authority_clock;
-use epochwall_protocol::budget::MessageBudget;
+use epochwall_pacing::RateLimiter;
 use epochwall_protocol::messages::AgentToRelay;
 use epochwall_transport::Sender;
 use parking_lot::Mutex;
@@ -28,7 +28,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Shared by all of a host's links, and kept when they close, so that reconnecting gains nothing.
 #[derive(Default)]
 pub(crate) struct Throttle {
-    budget: Mutex<MessageBudget>,
+    budget: Mutex<RateLimiter>,
 }
 
 impl Throttle {
@@ -49,7 +49,7 @@ impl Throttle {
     }
 
     fn spend(&self, cost: Duration) {
-        self.budget.lock().spend(cost, read_authority_clock());
+        self.budget.lock().charge(cost, read_authority_clock());
     }
 
     /// Waits until the link of `sender` may be read. Returns false if it closed during the wait.
@@ -67,6 +67,6 @@ impl Throttle {
     }
 
     fn get_delay(&self) -> Option<Duration> {
-        self.budget.lock().get_delay(BURST, read_authority_clock())
+        self.budget.lock().get_debt(read_authority_clock()).checked_sub(BURST)
     }
 }

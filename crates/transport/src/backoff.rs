@@ -2,28 +2,26 @@
 
 use std::time::Duration;
 
-use rand::Rng;
+use epochwall_pacing::{add_jitter, compute_backoff};
 
-/// Capped exponential backoff with jitter, so that nodes that lost the same peer do not retry in step.
+/// Counts failed attempts. Each doubles the longest delay, from `initial` up to `maximum`.
 #[derive(Clone, Debug)]
 pub struct Backoff {
     initial: Duration,
     maximum: Duration,
-    /// Upper bound of the next delay; between `initial` and `maximum`.
-    ceiling: Duration,
+    retry_count: u32,
 }
 
 impl Backoff {
     pub fn new(initial: Duration, maximum: Duration) -> Self {
-        let initial = initial.min(maximum);
-        Self { initial, maximum, ceiling: initial }
+        Self { initial, maximum, retry_count: 0 }
     }
 
-    /// Returns a delay drawn uniformly from the upper half of the current ceiling, then doubles the ceiling.
+    /// Returns a random delay between a third of the longest delay and all of it.
     pub fn get_next_delay(&mut self) -> Duration {
-        let delay = rand::rng().random_range(self.ceiling / 2..=self.ceiling);
-        self.ceiling = self.ceiling.saturating_mul(2).min(self.maximum);
-        delay
+        let longest_delay = compute_backoff(self.initial, 2, self.retry_count, self.maximum);
+        self.retry_count = self.retry_count.saturating_add(1);
+        add_jitter(longest_delay / 3 * 2, rand::random())
     }
 
     /// Sleeps for [`Self::get_next_delay`].
@@ -33,7 +31,7 @@ impl Backoff {
 
     /// Returns to the initial delay. Call it after an attempt has succeeded.
     pub fn reset(&mut self) {
-        self.ceiling = self.initial;
+        self.retry_count = 0;
     }
 }
 
@@ -50,10 +48,10 @@ mod tests {
 
     #[test]
     fn delays_double_up_to_the_maximum_and_reset() {
-        let mut backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(50));
+        let mut backoff = Backoff::new(Duration::from_millis(12), Duration::from_millis(60));
         for _ in 0..2 {
-            for ceiling in [10, 20, 40, 50, 50].map(Duration::from_millis) {
-                assert!((ceiling / 2..=ceiling).contains(&backoff.get_next_delay()));
+            for ceiling in [12, 24, 48, 60, 60].map(Duration::from_millis) {
+                assert!((ceiling / 3..=ceiling).contains(&backoff.get_next_delay()));
             }
             backoff.reset();
         }

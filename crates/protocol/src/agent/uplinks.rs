@@ -5,22 +5,21 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_pacing::{add_jitter, compute_backoff};
 use epochwall_policy::Id;
 
 use super::relay_ranking::{compute_score, rank_relays};
 use super::{AgentAction, AgentConfig};
 use crate::messages::{AgentToRelay, Directory};
 use crate::timing::{
-    AGENT_PING_INTERVAL, AGENT_PING_TIMEOUT, CONNECT_INTERVAL, FETCH_CHECK_INTERVAL, RELAY_REMOVAL_TIMEOUT,
-    RETRANSMISSION_DELAY_LIMIT, SECOND_LINK_DELAY,
+    AGENT_PING_INTERVAL, AGENT_PING_TIMEOUT, CONNECT_BACKOFF_LIMIT, CONNECT_INTERVAL, FETCH_CHECK_INTERVAL,
+    RELAY_REMOVAL_TIMEOUT, RETRANSMISSION_DELAY_LIMIT, SECOND_LINK_DELAY,
 };
 use crate::{LinkId, Time};
 
 const LINK_COUNT: usize = 2;
 /// The most concurrent attempts to connect.
 const ATTEMPT_LIMIT: usize = 6;
-/// How often the delay before a failed relay is tried again doubles.
-const BACKOFF_DOUBLING_LIMIT: u32 = 4;
 /// A seed that the directory does not list is tried only after each listed relay has failed this often.
 const UNLISTED_FAILURE_COUNT: u32 = 2;
 
@@ -178,11 +177,12 @@ impl Uplinks {
     pub fn handle_link_closed(&mut self, id: LinkId, now: Time) {
         let Some(index) = self.links.iter().position(|link| link.id == id) else { return };
         let link = self.links.remove(index);
-        let backoff = self.add_jitter(CONNECT_INTERVAL, now);
+        let random = self.derive_random(now);
         let (count, retry_at) = self.failures.entry(link.address).or_default();
         // A relay that is full accepts the link and closes it, so only a link that has carried something ends the series.
         *count = if link.update_count > 0 { 0 } else { count.saturating_add(1) };
-        *retry_at = now + backoff * (1 << count.saturating_sub(1).min(BACKOFF_DOUBLING_LIMIT));
+        let backoff = compute_backoff(CONNECT_INTERVAL, 2, count.saturating_sub(1), CONNECT_BACKOFF_LIMIT);
+        *retry_at = now + add_jitter(backoff, random);
         self.schedule_selection(now);
     }
 
@@ -303,9 +303,9 @@ impl Uplinks {
         let planned_at = self.second_link_at.take();
         let address = self.choose_address(has_working_link, now).filter(|_| attempt_count < ATTEMPT_LIMIT)?.clone();
         let due_at = match has_working_link {
-            true => {
-                *self.second_link_at.insert(planned_at.unwrap_or_else(|| now + self.add_jitter(SECOND_LINK_DELAY, now)))
-            }
+            true => *self
+                .second_link_at
+                .insert(planned_at.unwrap_or_else(|| now + add_jitter(SECOND_LINK_DELAY, self.derive_random(now)))),
             // A lost packet stalls an attempt for a second, so the next one does not wait for its timeout.
             false if attempt_count > 0 => self.next_attempt_at + CONNECT_INTERVAL * attempt_count as u32,
             false => self.next_attempt_at,
@@ -314,7 +314,8 @@ impl Uplinks {
             return Some(due_at);
         }
         let failure_count = self.failures.get(&address).map_or(0, |&(count, _)| count);
-        self.next_attempt_at = now + self.add_jitter(CONNECT_INTERVAL, now) * (1 + 4 * failure_count.min(3)) / 4;
+        self.next_attempt_at =
+            now + add_jitter(CONNECT_INTERVAL, self.derive_random(now)) * (1 + 4 * failure_count.min(3)) / 4;
         self.second_link_at = None;
         actions.push_back(AgentAction::Connect { link: self.next_link, address: address.clone() });
         self.links.push(Uplink {
@@ -363,8 +364,8 @@ impl Uplinks {
         candidates.min_by_key(get_rank).map(|(_, address)| address)
     }
 
-    /// Returns between a half and one and a half times `duration`.
-    fn add_jitter(&self, duration: Duration, now: Time) -> Duration {
-        duration * (50 + (compute_score(&self.host, &now.as_nanos().to_string()) % 100) as u32) / 100
+    /// Differs between hosts and between times, and is the same in a replay.
+    fn derive_random(&self, now: Time) -> u64 {
+        compute_score(&self.host, &now.as_nanos().to_string())
     }
 }

@@ -5,15 +5,17 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 
+use epochwall_pacing::RateLimiter;
+
 use super::hedging::HedgeDelays;
 use super::routes::{RelayIndex, Route, Routes};
-use crate::budget::MessageBudget;
 use crate::lineage::Position;
 use crate::messages::{Delivery, Effect, EffectKind, HostState, RuleChanges};
 use crate::state::State;
 use crate::store::{EffectLog, Replica, build_host_state};
 use crate::timing::{
-    LEADER_MESSAGE_COST, RELAY_SUSPICION_TIMEOUT, RETRANSMISSION_BURST, RETRANSMISSION_COST, RETRANSMISSION_DELAY_LIMIT,
+    LEADER_MESSAGE_BURST, LEADER_MESSAGE_COST, RELAY_SUSPICION_TIMEOUT, RETRANSMISSION_BURST, RETRANSMISSION_COST,
+    RETRANSMISSION_DELAY_LIMIT,
 };
 use crate::{HostIndex, Revision, Time};
 
@@ -57,9 +59,9 @@ pub(super) struct Deliveries {
     batches: Vec<Vec<Delivery>>,
     /// The relays whose batch is not empty.
     due_relays: VecDeque<RelayIndex>,
-    budget: MessageBudget,
+    budget: RateLimiter,
     /// Lateness can mean overload, which retransmissions would worsen.
-    retransmission_budget: MessageBudget,
+    retransmission_budget: RateLimiter,
     pub retransmission_count: u64,
     pub state_count: u64,
 }
@@ -211,14 +213,14 @@ impl Deliveries {
         let hedge_at = self.hedge_timers.peek().map(|Reverse((time, _))| *time);
         let retransmit_at = self.retransmission_timers.peek().map(|Reverse((time, _))| *time);
         let state_at = self.state_queue.front().map(|_| Time::ZERO);
-        let send_at = self.due_relays.front().map(|_| self.budget.get_available_time());
+        let send_at = self.due_relays.front().map(|_| self.budget.get_available_time(LEADER_MESSAGE_BURST));
         [hedge_at, retransmit_at, state_at, send_at].into_iter().flatten().min()
     }
 
     /// Returns the next relay's batch. Under overload, batches wait and grow instead of becoming more frequent.
     pub fn take_batch(&mut self, now: Time) -> Option<(RelayIndex, Vec<Delivery>)> {
-        let relay = self.due_relays.pop_front_if(|_| self.budget.is_available(now))?;
-        self.budget.spend(LEADER_MESSAGE_COST, now);
+        let relay = self.due_relays.pop_front_if(|_| self.budget.is_available(LEADER_MESSAGE_BURST, now))?;
+        self.budget.charge(LEADER_MESSAGE_COST, now);
         let batch = &mut self.batches[relay as usize];
         let rest = batch.split_off(batch.len().min(BATCH_DELIVERY_LIMIT));
         if !rest.is_empty() {
@@ -236,9 +238,9 @@ impl Deliveries {
     }
 
     fn retransmit_within_budget(&mut self, replica: &Replica, routes: &mut Routes, host: HostIndex, now: Time) {
-        if self.retransmission_budget.get_delay(RETRANSMISSION_BURST, now).is_none() || self.is_current(replica, host) {
+        if self.retransmission_budget.is_available(RETRANSMISSION_BURST, now) || self.is_current(replica, host) {
             let effect_count = self.retransmit_effects(replica, routes, host, now);
-            self.retransmission_budget.spend(RETRANSMISSION_COST * effect_count, now);
+            self.retransmission_budget.charge(RETRANSMISSION_COST * effect_count, now);
         } else {
             self.start_timer(host, now + RETRANSMISSION_DELAY_LIMIT);
         }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use epochwall_pacing::compute_backoff;
+
 use crate::timing::{HEDGE_DELAY_RANGE, RETRANSMISSION_DELAY_LIMIT};
 
 /// Entries whose host counts are within this factor share a delay.
@@ -39,7 +41,7 @@ impl HedgeDelays {
 
     /// Returns the time from a host's retransmission number `attempt_count` to its next one.
     pub fn get_backoff(&self, attempt_count: u32) -> Duration {
-        self.0[0].saturating_mul(BACKOFF_FACTOR.saturating_pow(attempt_count)).min(RETRANSMISSION_DELAY_LIMIT)
+        compute_backoff(self.0[0], BACKOFF_FACTOR, attempt_count, RETRANSMISSION_DELAY_LIMIT)
     }
 }
 

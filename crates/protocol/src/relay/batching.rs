@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use crate::budget::MessageBudget;
+use epochwall_pacing::RateLimiter;
+
 use crate::messages::{Confirmation, HostBatch, HostEvent, RelayTiming, Slot};
-use crate::timing::{LEADER_MESSAGE_COST, REPORT_HOLD_LIMIT};
+use crate::timing::{LEADER_MESSAGE_BURST, LEADER_MESSAGE_COST, REPORT_HOLD_LIMIT};
 use crate::{Revision, Time};
 
 /// A confirmation joins one of this many latest groups, or starts its own.
@@ -17,7 +18,7 @@ pub(super) struct ReportBatcher {
     due_at: Option<Time>,
     /// When the report behind each of `batch.timings` was read.
     answer_times: Vec<Time>,
-    budget: MessageBudget,
+    budget: RateLimiter,
 }
 
 impl ReportBatcher {
@@ -41,13 +42,13 @@ impl ReportBatcher {
     }
 
     pub fn get_next_deadline(&self) -> Option<Time> {
-        self.due_at.map(|due_at| due_at.max(self.budget.get_available_time()))
+        self.due_at.map(|due_at| due_at.max(self.budget.get_available_time(LEADER_MESSAGE_BURST)))
     }
 
     /// `relay_count` relays share the leader. Under overload, their batches wait and grow.
     pub fn take_due_batch(&mut self, relay_count: usize, now: Time) -> Option<HostBatch> {
-        self.due_at.take_if(|due_at| now >= *due_at && self.budget.is_available(now))?;
-        self.budget.spend(LEADER_MESSAGE_COST * relay_count as u32, now);
+        self.due_at.take_if(|due_at| now >= *due_at && self.budget.is_available(LEADER_MESSAGE_BURST, now))?;
+        self.budget.charge(LEADER_MESSAGE_COST * relay_count as u32, now);
         for ((_, timing), answered_at) in self.batch.timings.iter_mut().zip(self.answer_times.drain(..)) {
             timing.batch_us = to_microseconds(now.saturating_sub(answered_at));
         }
