@@ -19,13 +19,21 @@ struct Arguments {
     /// Number of expiries and agent restarts.
     #[arg(long, default_value_t = 0)]
     failures: u8,
+    /// Number of staged replacements, whose last entries are logged in every order.
+    #[arg(long, default_value_t = 0)]
+    uploads: u8,
+    /// Add a second VM with a policy of its own to the first host.
+    #[arg(long)]
+    neighbor: bool,
     #[arg(long, default_value_t = 8)]
     threads: usize,
 }
 
 fn main() -> ExitCode {
-    let Arguments { hosts, placements, changes, failures, threads } = Arguments::parse();
-    let (bounds, start) = (Bounds::new(hosts, placements, changes, failures), Instant::now());
+    let Arguments { hosts, placements, changes, failures, uploads, neighbor, threads } = Arguments::parse();
+    let bounds =
+        Bounds { upload_count: uploads, has_neighbor: neighbor, ..Bounds::new(hosts, placements, changes, failures) };
+    let start = Instant::now();
     let result = search_states(bounds, threads);
     println!("{bounds:?}: {result:?} in {:.1?}", start.elapsed());
     if result.counterexample.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -2,10 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use epochwall_policy::Id;
 use epochwall_protocol::Revision;
 use epochwall_protocol::command::{Command, Outcome, Refusal, Request};
-use epochwall_protocol::state::{DependencyId, Dependent, UploadChunk, UploadPlan, Uploadable, Write};
+use epochwall_protocol::state::{DependencyId, Dependent, Tables, UploadChunk};
 
 use super::Cluster;
 
@@ -46,11 +45,8 @@ pub(super) struct StagedWrites {
 impl Cluster {
     /// Starts the `PutPolicy` or `PutAddressSet` command as an upload.
     pub fn start_upload(&mut self, command: Command, author: Author) {
-        let mut plan = match command {
-            Command::PutPolicy { id, rules } => self.plan_upload(&id, rules),
-            Command::PutAddressSet { id, addresses } => self.plan_upload(&id, addresses),
-            _ => panic!("{command:?} cannot be uploaded"),
-        };
+        let tables = Tables::clone(self.get_state());
+        let mut plan = self.oracle.ledger.plan_upload(&tables, command);
         let extend = |chunk: UploadChunk| Command::ExtendUpload { upload: 0, chunk };
         let last_chunk = plan.chunks.pop().map(extend);
         let (prepare, commit) = (Some(Command::PrepareUpload { upload: 0 }), Some(plan.build_commit_command(0)));
@@ -67,13 +63,6 @@ impl Cluster {
             commands: commands.chain(ending.into_iter().flatten()).collect(),
             author,
         });
-    }
-
-    fn plan_upload<C: Uploadable>(&mut self, id: &Id, content: C) -> UploadPlan {
-        let current = C::get_table(self.get_state()).get(id).map(|record| &**record);
-        let plan = Write::Put(content.clone()).plan_upload(id, current).expect("a replacement has a plan");
-        self.oracle.ledger.uploads.insert((plan.id.clone(), plan.base, plan.digest), content.into_content());
-        plan
     }
 
     /// Has the VM's hosts index the policies of the `PutVm` command first, and fetch what those name.

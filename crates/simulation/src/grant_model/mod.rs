@@ -1,4 +1,5 @@
-//! An exhaustive search over the real store, relay and agent machines, for one VM and one policy.
+//! An exhaustive search over the real store, relay and agent machines, for one VM and one policy, and optionally a
+//! neighbor on the first host.
 //!
 //! Leases are assumed safe, which [`crate::lease_model`] checks: a lease lasts exactly until its session ends. Reports
 //! reach the leader at once, so changes are acknowledged as early as possible. Everything else is a choice: when a
@@ -6,6 +7,7 @@
 
 mod host;
 mod leases;
+mod uploads;
 mod world;
 
 use epochwall_protocol::state::Decision;
@@ -23,11 +25,15 @@ pub struct Bounds {
     pub change_count: u8,
     /// Expiries and restarts.
     pub failure_count: u8,
+    /// Staged replacements of the policy.
+    pub upload_count: u8,
+    /// The first host also has a VM with the policy and one of its own, so that its VMs can lag separately.
+    pub has_neighbor: bool,
 }
 
 impl Bounds {
     pub const fn new(host_count: usize, placement_count: u8, change_count: u8, failure_count: u8) -> Self {
-        Self { host_count, placement_count, change_count, failure_count }
+        Self { host_count, placement_count, change_count, failure_count, upload_count: 0, has_neighbor: false }
     }
 }
 
@@ -46,7 +52,14 @@ pub enum Step {
         host: usize,
     },
     ChangePolicy(Edit),
+    ChangeNeighborPolicy(Edit),
     DetachPolicy,
+    /// Logs the start of an upload, and all of its chunks but the last.
+    BeginUpload,
+    /// Logs the entry at `index` of those that the uploads have left: a last chunk, a preparation, a freeing or a commit.
+    ContinueUpload {
+        index: usize,
+    },
     Expire {
         host: usize,
     },
@@ -66,6 +79,7 @@ pub enum Step {
     },
     FinishBuild {
         host: usize,
+        index: usize,
     },
     Release {
         host: usize,

@@ -18,6 +18,7 @@ use epochwall_protocol::{Epoch, LinkId, Revision, Term, Time};
 
 use super::host::{Host, Output};
 use super::leases::{add_floor, install_witness};
+use super::uploads::UploadEntries;
 use super::{Bounds, Step};
 use crate::oracle::Oracle;
 use crate::workload::{Edit, LinearIndex, load_bulk, parse_id, put_policy, put_vm};
@@ -29,6 +30,8 @@ const LEASE: Duration = Duration::from_secs(5);
 const HANDOFF_TIMEOUT: Duration = Duration::from_millis(250);
 const VM: &str = "vm";
 const POLICY: &str = "policy";
+/// The id of the second VM, and of its own policy.
+const NEIGHBOR: &str = "neighbor";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Delivery {
@@ -50,6 +53,8 @@ pub struct World {
     /// The last migration whose source the leader has proposed to recover.
     recovered_epoch: Epoch,
     proposals: Vec<Arc<Request>>,
+    /// Follows from the log.
+    upload_entries: UploadEntries,
     unacknowledged: BTreeSet<Revision>,
     hosts: Vec<Arc<Host>>,
     deliveries: Vec<Delivery>,
@@ -102,6 +107,7 @@ impl World {
             effects: vec![VecDeque::new(); budget.host_count],
             recovered_epoch: 0,
             proposals: Vec::new(),
+            upload_entries: UploadEntries::default(),
             unacknowledged: BTreeSet::new(),
             hosts: (0..budget.host_count).map(|index| Arc::new(Host::new(index, &mut oracle))).collect(),
             deliveries: Vec::new(),
@@ -113,9 +119,11 @@ impl World {
             world.perform_store_actions();
         }
         world.run_internal_steps();
-        world.commit(
-            load_bulk([put_policy(POLICY, Edit::Patch, 0), put_vm(VM, &[POLICY])], Some(&world.hosts[0].id)).into(),
-        );
+        let mut commands = vec![put_policy(POLICY, Edit::Patch, 0), put_vm(VM, &[POLICY])];
+        if budget.has_neighbor {
+            commands.extend([put_policy(NEIGHBOR, Edit::Patch, 0), put_vm(NEIGHBOR, &[NEIGHBOR, POLICY])]);
+        }
+        world.commit(load_bulk(commands, Some(&world.hosts[0].id)).into());
         world.run_internal_steps();
         world
     }
@@ -147,7 +155,7 @@ impl World {
         for (host, machines) in self.hosts.iter().enumerate() {
             let Host { agent, builds, now, lagging_revision, .. } = &**machines;
             steps.extend((1..=self.effects[host].len()).map(|effect_count| Step::Synchronize { host, effect_count }));
-            steps.extend(builds.front().map(|_| Step::FinishBuild { host }));
+            steps.extend((0..builds.len()).map(|index| Step::FinishBuild { host, index }));
             if agent.list_vm_statuses(*now).any(|status| status.is_handing_off) {
                 steps.push(Step::TimeOutHandoff { host });
             }
@@ -183,7 +191,12 @@ impl World {
         if self.budget.change_count > 0 {
             steps.extend([Edit::Patch, Edit::Build].map(Step::ChangePolicy));
             steps.extend(vm.spec.iter().flat_map(|spec| &spec.policies).map(|_| Step::DetachPolicy));
+            if self.budget.has_neighbor {
+                steps.extend([Edit::Patch, Edit::Build].map(Step::ChangeNeighborPolicy));
+            }
         }
+        steps.extend((self.budget.upload_count > 0).then_some(Step::BeginUpload));
+        steps.extend((0..self.upload_entries.len()).map(|index| Step::ContinueUpload { index }));
         for host in hosts.filter(|_| self.budget.failure_count > 0) {
             steps.extend([Step::Crash { host }, Step::Upgrade { host }]);
             steps.extend(self.oracle.ledger.sessions.get(&self.hosts[host].id).map(|_| Step::Expire { host }));
@@ -211,6 +224,20 @@ impl World {
             Step::Delete => self.change_placement(Command::DeleteVm { id }),
             Step::Create { host } => self.change_placement(load_bulk([put_vm(VM, &[POLICY])], Some(&get_id(host)))),
             Step::ChangePolicy(edit) => self.change_rules(put_policy(POLICY, edit, serial)),
+            Step::ChangeNeighborPolicy(edit) => self.change_rules(put_policy(NEIGHBOR, edit, serial)),
+            Step::BeginUpload => {
+                self.budget.upload_count -= 1;
+                let state = self.store.get_state().expect("the store has a state");
+                let plan = self.oracle.ledger.plan_upload(state, put_policy(POLICY, Edit::Build, serial));
+                self.upload_entries
+                    .add_upload(plan, serial + 1)
+                    .into_iter()
+                    .for_each(|entry| self.commit(entry.into()));
+            }
+            Step::ContinueUpload { index } => {
+                let entry = self.upload_entries.take_entry(index);
+                self.commit(entry.into());
+            }
             Step::DetachPolicy => self.change_rules(put_vm(VM, &[])),
             Step::Expire { host } => {
                 let index = self.get_state().find_host(get_id(host).as_str()).expect("the host has a session");
@@ -231,8 +258,8 @@ impl World {
                 let message = StoreToRelay::Deliver(self.effects[host].drain(..effect_count).collect());
                 self.update_host(host, |host, _| host.receive_store_message(message));
             }
-            Step::FinishBuild { host } => self.update_host(host, |host, _| {
-                let (build, rules) = host.builds.pop_front().expect("the step was listed");
+            Step::FinishBuild { host, index } => self.update_host(host, |host, _| {
+                let (build, rules) = host.builds.remove(index).expect("the step was listed");
                 host.agent.handle_index_built(build, LinearIndex(rules), host.now);
             }),
             Step::Release { host: index } => {

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::command::{BulkVm, Command, Outcome, Request};
-use epochwall_protocol::state::{Content, Decision, DependencyId, GrantState, Tables, VmSpec};
+use epochwall_protocol::state::{
+    Content, Decision, DependencyId, GrantState, Tables, UploadPlan, Uploadable, VmSpec, Write,
+};
 use epochwall_protocol::{Epoch, HistoryId, Revision, SessionId};
 
 use super::dependencies::{GateContents, GroupKey, Members};
@@ -77,6 +79,22 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// Returns the upload that has the effect of the `PutPolicy` or `PutAddressSet` command on `tables`.
+    pub fn plan_upload(&mut self, tables: &Tables, command: Command) -> UploadPlan {
+        match command {
+            Command::PutPolicy { id, rules } => self.plan_replacement(tables, &id, rules),
+            Command::PutAddressSet { id, addresses } => self.plan_replacement(tables, &id, addresses),
+            _ => panic!("{command:?} cannot be uploaded"),
+        }
+    }
+
+    fn plan_replacement<C: Uploadable>(&mut self, tables: &Tables, id: &Id, content: C) -> UploadPlan {
+        let current = C::get_table(tables).get(id).map(|record| &**record);
+        let plan = Write::Put(content.clone()).plan_upload(id, current).expect("a replacement has a plan");
+        self.uploads.insert((plan.id.clone(), plan.base, plan.digest), content.into_content());
+        plan
+    }
+
     /// Records a request that was accepted at `revision`. Fails if it should have been refused.
     pub(super) fn record(&mut self, revision: Revision, request: &Request, outcome: Outcome) -> Result<(), String> {
         if let Some(idempotency) = request.idempotency {
