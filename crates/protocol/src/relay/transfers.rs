@@ -21,6 +21,10 @@ const SMALL_BODY_LIMIT_BYTES: usize = 128 << 10;
 /// A receipt is late after this many idle round trips, which TCP's slow start may need, plus [`QUEUEING_LIMIT`].
 const ROUND_TRIPS_PER_BODY: u32 = 4;
 const QUEUEING_LIMIT: Duration = Duration::from_millis(5);
+/// Lasting congestion raises the measured idle round trip too, and must not make late receipts look prompt.
+const ROUND_TRIP_LIMIT: Duration = Duration::from_millis(3);
+/// More distinct bodies wait when many hosts start. That lasts longer than a lease, whose datagrams a full queue would lose.
+const GROWTH_BODY_LIMIT: usize = 4;
 
 /// What the relay's updates show of the paths that the bodies share with them.
 #[derive(Clone, Copy, Debug)]
@@ -59,14 +63,17 @@ struct SizeClass {
 }
 
 impl SizeClass {
-    /// A whole window of prompt receipts grows the window by half, and one of late receipts halves it.
+    /// A whole window of prompt receipts grows the window by half. A single late one takes a quarter of the growth away, so
+    /// that most receipts stay prompt, and a missing one, which may mean lost packets, takes all of it.
     fn finish_transfer(&mut self, index: usize, now: Time) {
         let sent = self.in_flight.remove(index).expect("index is within in_flight");
         self.in_flight_bytes -= sent.size_bytes;
-        // A window that no body waits for is untested.
-        self.growth_bytes = match now < sent.late_at && !self.turns.is_empty() {
-            true => (self.growth_bytes + sent.size_bytes / 2).min(MAX_WINDOW_BYTES - MIN_WINDOW_BYTES),
-            false => self.growth_bytes.saturating_sub(sent.size_bytes / 2),
+        self.growth_bytes = if now >= sent.get_expiry_time() || !(1..=GROWTH_BODY_LIMIT).contains(&self.turns.len()) {
+            0
+        } else if now >= sent.late_at {
+            self.growth_bytes * 3 / 4
+        } else {
+            (self.growth_bytes + sent.size_bytes / 2).min(MAX_WINDOW_BYTES - MIN_WINDOW_BYTES)
         };
     }
 }
@@ -107,6 +114,7 @@ impl BodyTransfers {
         if path.has_paced_updates {
             self.classes[1].growth_bytes = 0;
         }
+        let prompt_delay = ROUND_TRIPS_PER_BODY * path.idle_round_trip.min(ROUND_TRIP_LIMIT) + QUEUEING_LIMIT;
         for class in self.classes.iter_mut().filter(|class| !class.turns.is_empty()) {
             while class.in_flight.front().is_some_and(|sent| now >= sent.get_expiry_time()) {
                 class.finish_transfer(0, now);
@@ -122,7 +130,7 @@ impl BodyTransfers {
                     class.turns.push_back(key);
                 }
                 if is_open(link) {
-                    let late_at = now + ROUND_TRIPS_PER_BODY * path.idle_round_trip + QUEUEING_LIMIT;
+                    let late_at = now + prompt_delay;
                     class.in_flight.push_back(SentBody { link, size_bytes: message.len(), sent_at: now, late_at });
                     class.in_flight_bytes += message.len();
                     return Some((link, message));

@@ -384,3 +384,14 @@ fn body_window_grows_with_prompt_receipts_and_shrinks_for_late_ones_or_a_wide_ch
     fixture.deliver(1, 2, 0..100);
     assert_eq!(confirm_bodies(&mut fixture, 1, 3), 1, "the updates of the wide change are still queued");
 }
+
+#[test]
+fn body_window_does_not_grow_while_many_distinct_bodies_wait() {
+    let mut fixture = RelayFixture::new(100);
+    for revision in 10..18 {
+        (0..100).for_each(|link| fixture.fetch(link, revision));
+        fixture.answer_fetch(FOLLOWER, revision, 100_000);
+    }
+    let initial_count = fixture.bodies.len();
+    assert_eq!((initial_count, confirm_bodies(&mut fixture, 1, 10)), (6, 6));
+}
