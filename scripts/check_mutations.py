@@ -138,7 +138,15 @@ def list_simulation_checks(executables: Executables, mutation: Mutation, seed_co
 
 def list_model_checks(executables: Executables) -> list[list[str]]:
     search = [executables.check_grant_model, "--threads=1"]
-    return [[*search, "--changes=1", "--failures=0"], [*search, "--changes=0", "--failures=1"]]
+    one_host = [*search, "--hosts=1", "--placements=0"]
+    return [
+        [*one_host, "--changes=3", "--neighbor"],
+        [*one_host, "--changes=1", "--uploads=1"],
+        [*one_host, "--changes=0", "--uploads=2"],
+        [*search, "--placements=1", "--changes=0", "--uploads=1"],
+        [*search, "--changes=1", "--failures=0"],
+        [*search, "--changes=0", "--failures=1"],
+    ]
 
 
 def find_detection(mutation_index: int, checks: list[list[str]]) -> str | None:
