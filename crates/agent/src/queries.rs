@@ -47,6 +47,11 @@ impl AgentNode {
                 let view = core.agent.find_final_view(history);
                 Box::new(move || encode(&view.map(|view| view.build_inventory(backup_revision))))
             }
+            HostQuery::Connection { vm, epoch, origin, header, is_revoked } => {
+                let status = core.agent.find_vm_status(&vm, read_lease_clock()).filter(|status| status.epoch == epoch);
+                let table = status.and_then(|_| core.tables.get(&vm).cloned());
+                Box::new(move || encode(&table.map(|table| table.has_connection(origin, &header, is_revoked))))
+            }
         }
     }
 }

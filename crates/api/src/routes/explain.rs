@@ -1,22 +1,27 @@
-//! The verdict of a VM's port for one packet, under the committed rules.
+//! The verdict of a VM's port for one packet, under the committed rules and the host's connection table.
 
 mod matches;
+
+use std::time::Duration;
 
 use axum::Extension;
 use axum::response::Response;
 use epochwall_client::types::{Explanation, PacketQuery, Verdict};
 use epochwall_datapath::{Decision, DropReason, Prediction, is_identity_declared, predict_verdict};
-use epochwall_policy::{Action, Direction, Id, PacketHeader, PolicyMatch, TieredMatch, protocol};
-use epochwall_protocol::state::{State, Tables};
+use epochwall_policy::{Action, Direction, Id, NicIdentity, PacketHeader, PolicyMatch, TieredMatch, protocol};
+use epochwall_protocol::messages::HostQuery;
+use epochwall_protocol::state::{Host, State, Tables};
+use tokio::time::{Instant, timeout_at};
 
 use self::matches::Matcher;
-use crate::call::{CallExtension, encode_json};
+use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::parameters::{PathId, parse_query};
 
 const DEFAULT_SOURCE_PORT: u16 = 49_152;
+const CONNECTION_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Returns the verdict on the first packet of a connection, and the check or rule that decides it.
+/// Returns the verdict on a packet, and the check, rule or tracked connection that decides it.
 #[utoipa::path(get, path = "/v1/vms/{id}/explain", tag = "vms", params(PathId, PacketQuery),
     responses((status = 200, description = "The verdict.", body = Explanation)))]
 pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
@@ -27,55 +32,124 @@ pub async fn explain_packet(Extension(call): CallExtension, PathId(id): PathId) 
         |state: &State| Ok((Tables::clone(state), state.get_tenant_vms(&call.caller.find_vm(state, &id)?.spec.tenant)));
     let (tables, tenant_vms) = call.read_state(read_tables).await?;
     let caller = call.caller.clone();
-    call.run_blocking(move || {
+    let build_explanations = move || {
         let vm = caller.find_vm(&tables, &id)?;
         let identity = vm.spec.identity.find_nic(packet.nic.as_ref().map(Id::as_str));
         let identity =
             identity.ok_or_else(|| ApiError::invalid(format!("`nic` is not one of the additional_nics of VM {id}")))?;
-        let placement = vm.get_placement();
         let matcher = Matcher { tables: &tables, vm, tenant_vms: &tenant_vms, caller: &caller };
-        let TieredMatch { mut passes, decision: mut found } = matcher.find_match(packet.direction, &header);
-        let action = found.as_ref().map(|(_, found)| found.rule.action);
-        let find_action =
-            |direction, header: &PacketHeader| Some(matcher.find_match(direction, header).decision?.1.rule.action);
-        let Prediction { decision, mut exceptions } =
-            predict_verdict(identity, packet.direction, &header, action, find_action);
-        if !matches!(decision, Decision::Rule(_)) {
-            found = None;
-            passes.clear();
+        let (explanation, opening_header) = explain_untracked_packet(&matcher, identity, packet.direction, &header);
+        let tracked = opening_header.zip(vm.get_placement()).map(|(header, grant)| {
+            let origin = if packet.direction == Direction::Egress { Direction::Ingress } else { Direction::Egress };
+            let is_revoked = explanation.verdict == Verdict::Forward;
+            TrackedCase {
+                host: tables.get_host(grant.host).clone(),
+                query: HostQuery::Connection { vm: id.clone(), epoch: grant.epoch, origin, header, is_revoked },
+                explanation: explain_tracked_packet(&matcher, origin, &header, is_revoked),
+            }
+        });
+        Ok((explanation, tracked))
+    };
+    let (mut explanation, tracked) = call.run_blocking(build_explanations).await?;
+    if let Some(tracked) = tracked {
+        match query_connection(&call, &tracked).await {
+            Some(true) => explanation = tracked.explanation,
+            Some(false) => {}
+            None => explanation.reason += "; the host's connection table was not available",
         }
-        let (tier, found) = found.unzip();
-        let rule = found.as_ref().and_then(|found| matcher.get_readable_rule(found));
-        let mut reason = describe_decision(decision, packet.direction, found.as_ref());
-        let mut drop_reason = decision.get_drop_reason();
-        if !is_identity_declared(identity) {
-            reason = format!(
-                "a port drops every frame until the VM has mac and addresses, or source_check false; then {reason}"
-            );
-            exceptions = Vec::from_iter(drop_reason.is_none().then_some("it comes through the probe port or a replay"));
-            drop_reason = Some(DropReason::IdentityUndeclared);
-        } else if drop_reason.is_none() {
-            exceptions.push(match placement {
-                Some(_) => "the VM's gate is closed, or its connection table is full",
-                None => "the VM is still not placed",
-            });
-        }
-        Ok(encode_json(&Explanation {
-            verdict: if drop_reason.is_some() { Verdict::Drop } else { Verdict::Forward },
-            reason,
-            drop_reason: drop_reason.map(|reason| reason.to_string()),
-            exceptions: exceptions.into_iter().map(str::to_owned).collect(),
-            policy: found.as_ref().map(|found| found.policy.clone()),
-            members: matcher.list_members(rule.as_ref(), &header),
-            rule,
-            tier,
-            passes: passes.into_iter().map(|(tier, found)| matcher.describe_pass(tier, found, &header)).collect(),
-            version: tables.get_vm_version(vm),
-            epoch: placement.map_or(0, |grant| grant.epoch),
-            host: placement.map(|grant| tables.get_host(grant.host).id.clone()),
-        }))
-    })
-    .await
+    }
+    Ok(encode_json(&explanation))
+}
+
+/// The explanation that holds if `host` answers `query` with true.
+struct TrackedCase {
+    host: Host,
+    query: HostQuery,
+    explanation: Explanation,
+}
+
+/// Returns `None` if the host does not answer in time, or if the tenant has used up its queries of hosts.
+async fn query_connection(call: &Call, TrackedCase { host, query, .. }: &TrackedCase) -> Option<bool> {
+    let queries = &call.api.host_queries;
+    call.caller.get_tenant().into_iter().try_for_each(|tenant| queries.admit_tenant(tenant)).ok()?;
+    let deadline = call.deadline.min(Instant::now() + CONNECTION_QUERY_TIMEOUT);
+    timeout_at(deadline, queries.query_host(host, query)).await.ok()?.ok()?
+}
+
+/// Also returns the first packet of the connection whose table entry would reverse the verdict.
+fn explain_untracked_packet(
+    matcher: &Matcher,
+    identity: &NicIdentity,
+    direction: Direction,
+    header: &PacketHeader,
+) -> (Explanation, Option<PacketHeader>) {
+    let mut found = matcher.find_match(direction, header);
+    let get_action = |found: &TieredMatch| found.decision.as_ref().map(|(_, found)| found.rule.action);
+    let find_action = |direction, header: &PacketHeader| get_action(&matcher.find_match(direction, header));
+    let Prediction { decision, mut exceptions, mut opening_header } =
+        predict_verdict(identity, direction, header, get_action(&found), find_action);
+    if !matches!(decision, Decision::Rule(_)) {
+        found = TieredMatch { passes: Vec::new(), decision: None };
+    }
+    let mut reason = describe_decision(decision, direction, found.decision.as_ref().map(|(_, found)| found));
+    let mut drop_reason = decision.get_drop_reason();
+    if !is_identity_declared(identity) {
+        reason = format!(
+            "a port drops every frame until the VM has mac and addresses, or source_check false; then {reason}"
+        );
+        exceptions = Vec::from_iter(drop_reason.is_none().then_some("it comes through the probe port or a replay"));
+        drop_reason = Some(DropReason::IdentityUndeclared);
+        opening_header = None;
+    } else if drop_reason.is_none() {
+        exceptions.push(match matcher.vm.get_placement() {
+            Some(_) => "the VM's gate is closed, or its connection table is full",
+            None => "the VM is still not placed",
+        });
+    }
+    (build_explanation(matcher, found, header, reason, drop_reason, &exceptions), opening_header)
+}
+
+/// `origin` and `header` are those of the connection's first packet, whose rule decides.
+fn explain_tracked_packet(
+    matcher: &Matcher,
+    origin: Direction,
+    header: &PacketHeader,
+    is_revoked: bool,
+) -> Explanation {
+    let (state, drop_reason, exception) = match is_revoked {
+        true => ("no longer allow", Some(DropReason::ConnectionRevoked), "that connection's entry has expired"),
+        false => ("allow", None, "that connection has ended, or the VM's gate is closed"),
+    };
+    let reason = format!("it belongs to a tracked connection that its destination opened, and that the rules {state}");
+    build_explanation(matcher, matcher.find_match(origin, header), header, reason, drop_reason, &[exception])
+}
+
+/// `header` is the one that `found` matches.
+fn build_explanation(
+    matcher: &Matcher,
+    TieredMatch { passes, decision }: TieredMatch,
+    header: &PacketHeader,
+    reason: String,
+    drop_reason: Option<DropReason>,
+    exceptions: &[&str],
+) -> Explanation {
+    let (tier, found) = decision.unzip();
+    let rule = found.as_ref().and_then(|found| matcher.get_readable_rule(found));
+    let placement = matcher.vm.get_placement();
+    Explanation {
+        verdict: if drop_reason.is_some() { Verdict::Drop } else { Verdict::Forward },
+        reason,
+        drop_reason: drop_reason.map(|reason| reason.to_string()),
+        exceptions: exceptions.iter().map(ToString::to_string).collect(),
+        policy: found.map(|found| found.policy),
+        members: matcher.list_members(rule.as_ref(), header),
+        rule,
+        tier,
+        passes: passes.into_iter().map(|(tier, found)| matcher.describe_pass(tier, found, header)).collect(),
+        version: matcher.tables.get_vm_version(matcher.vm),
+        epoch: placement.map_or(0, |grant| grant.epoch),
+        host: placement.map(|grant| matcher.tables.get_host(grant.host).id.clone()),
+    }
 }
 
 /// `found` is the rule that decides, if one does.

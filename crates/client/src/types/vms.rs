@@ -301,7 +301,7 @@ pub enum Verdict {
     Drop,
 }
 
-/// What the VM's port decides for a packet outside any tracked connection, under the committed rules.
+/// What the VM's port decides for a packet, under the committed rules and its tracked connections.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
     pub verdict: Verdict,

@@ -13,13 +13,14 @@ use std::{fmt, fs};
 
 use bytes::Bytes;
 pub(crate) use entry::Entry;
-use epochwall_policy::{Id, RuleSet};
+use epochwall_policy::{Direction, Id, PacketHeader, RuleSet};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 pub(crate) use store::ConnectionStore;
 pub use transfer::ImportError;
 
 use crate::clock::{read_clock, to_milliseconds};
 use crate::filter::VmState;
+use crate::flow::{FlowKey, to_bits};
 use crate::{ConnectionConfig, DropRecord, VmCounters};
 
 /// Raise this with any change to the layout or the meaning of an entry's fields.
@@ -121,6 +122,23 @@ impl ConnectionTable {
         policies.reserve_rows(connections);
         MappedMutexGuard::unlock_fair(state);
         result
+    }
+
+    /// Returns whether a connection whose first packet had `header` and direction `origin` decides every packet with its
+    /// key. It does not if a SYN would replace it. `is_revoked` says whether the rules deny that first packet.
+    pub fn has_connection(&self, origin: Direction, header: &PacketHeader, is_revoked: bool) -> bool {
+        let PacketHeader { source, destination, protocol, source_port, destination_port } = *header;
+        let addresses = [source, destination].map(to_bits);
+        let key = FlowKey::new(origin, source.is_ipv6(), protocol, addresses, [source_port, destination_port]);
+        let now = to_milliseconds(read_clock());
+        let has_entry = |VmState { connections, .. }: &mut VmState| {
+            connections.find(&key, connections.hash_key(&key), now).is_some_and(|index| {
+                let entry = connections.get(index);
+                let is_replaceable = entry.is_closed() || is_revoked && connections.is_replaceable(index, now);
+                entry.get_origin() == origin && !is_replaceable
+            })
+        };
+        self.access_state(has_entry).unwrap_or(false)
     }
 
     pub fn get_counters(&self) -> VmCounters {

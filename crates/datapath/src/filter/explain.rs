@@ -43,6 +43,8 @@ pub struct Prediction {
     pub decision: Decision,
     /// The conditions under which the port gives the opposite verdict. Each depends on the payload or the port's state.
     pub exceptions: Vec<&'static str>,
+    /// The first packet of the connection whose table entry would reverse the verdict. It travels in the other direction.
+    pub opening_header: Option<PacketHeader>,
 }
 
 /// What a header leaves open.
@@ -87,14 +89,16 @@ pub fn predict_verdict(
             exceptions.push(condition);
         }
     }
+    let mut opening_header = None;
     if let Decision::Rule(_) = decision {
-        let opposite_action =
-            sample.get_opening_header().map(|header| find_action(reverse_direction(direction), &header));
-        match (is_forwarded, opposite_action) {
+        let candidate = sample.get_opening_header();
+        match (is_forwarded, candidate.map(|header| find_action(reverse_direction(direction), &header))) {
             (true, Some(None | Some(Action::Deny))) => {
+                opening_header = candidate;
                 exceptions.push("it belongs to a tracked connection that its destination opened under earlier rules")
             }
             (false, Some(Some(Action::Allow))) => {
+                opening_header = candidate;
                 exceptions.push("it belongs to a tracked connection that its destination opened")
             }
             (false, _) if is_icmp_error(header.source.is_ipv6(), header.protocol, header.source_port as u8) => {
@@ -103,7 +107,7 @@ pub fn predict_verdict(
             _ => {}
         }
     }
-    Prediction { decision, exceptions }
+    Prediction { decision, exceptions, opening_header }
 }
 
 struct Sample<'a> {

@@ -76,7 +76,7 @@ fn the_prediction_is_a_new_ports_verdict_and_names_an_exception_where_a_used_por
             let mut new_vm = TestVm::new(rules);
             new_vm.set_identity(identity.clone());
             for packet in &packets {
-                let Prediction { decision, exceptions } = predict_packet(&identity, rules, packet);
+                let Prediction { decision, exceptions, .. } = predict_packet(&identity, rules, packet);
                 let expected = decision.get_drop_reason().map_or(Verdict::Forward, Verdict::Drop);
                 new_vm.clear_state();
                 assert_eq!(new_vm.send_packet(packet), expected, "{packet:?}");
@@ -111,7 +111,7 @@ fn a_prediction_names_only_the_exceptions_that_can_apply() {
         ),
     ];
     for (rules, packet, expected, expected_text) in cases {
-        let Prediction { decision, exceptions } = predict_packet(&identity, rules, &packet);
+        let Prediction { decision, exceptions, .. } = predict_packet(&identity, rules, &packet);
         assert_eq!((decision, exceptions.len()), (expected, usize::from(expected_text.is_some())), "{packet:?}");
         assert!(
             exceptions.iter().zip(expected_text).all(|(condition, text)| condition.contains(text)),

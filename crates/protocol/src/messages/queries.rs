@@ -1,6 +1,6 @@
 //! What a store node asks an agent. A query has a link of its own, so it shares no queue with effects and reports.
 
-use epochwall_policy::Id;
+use epochwall_policy::{Direction, Id, PacketHeader};
 use serde::{Deserialize, Serialize};
 
 use crate::state::{DependencyId, VmSpec};
@@ -13,6 +13,9 @@ pub enum HostQuery {
     Traffic { vm: Id, epoch: Epoch },
     /// The host's last [`Inventory`] before `history`.
     Inventory { history: HistoryId, backup_revision: Revision },
+    /// A `bool`: whether the table of `vm` at `epoch` has a connection whose first packet had `header` and direction
+    /// `origin`. `is_revoked` says whether the committed rules deny that packet.
+    Connection { vm: Id, epoch: Epoch, origin: Direction, header: PacketHeader, is_revoked: bool },
 }
 
 /// What a host held when its last session of a history ended. It is the host's claim, and proves nothing.

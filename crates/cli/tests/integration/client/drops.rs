@@ -1,9 +1,11 @@
 //! A VM's counters and recent drops, through the API.
 
 use epochwall_harness::cluster::ClusterConfig;
+use epochwall_harness::probe::{Prober, create_tcp_header};
+use epochwall_policy::Direction;
 use serde_json::{Value, json};
 
-use super::fixture::{SHARED, TestCluster, User, assert_contains, create_rule, wait_until};
+use super::fixture::{RUNTIME, SHARED, TestCluster, User, assert_contains, create_rule, wait_until};
 
 fn create_deny_rule(port: u16) -> Value {
     let mut rule = create_rule(port);
@@ -79,4 +81,45 @@ fn queries_are_limited_for_each_tenant_and_name_a_silent_host() {
     assert!(!problem.to_string().contains("127."), "{problem}");
     cluster.kill_node("host-0").unwrap();
     operator.run("vm drops globex-vm").expect(7, "does not answer at 127.");
+}
+
+#[test]
+fn explain_gives_the_ports_verdict_in_a_tracked_and_in_a_revoked_connection() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(60_000));
+    cluster.create_vm("acme", "host-0");
+    let operator = cluster.get_operator();
+    operator
+        .send("PUT /v1/vms/acme-vm", json!({"tenant": "acme", "policies": ["acme.web"], "source_check": false}))
+        .expect(200);
+    let explain_reply = |port: u16| {
+        let ends = format!("source=10.0.0.5&source_port=80&destination=203.0.113.9&destination_port={port}");
+        operator.get(&format!("/v1/vms/acme-vm/explain?direction=egress&protocol=tcp&{ends}"))
+    };
+    let prober = RUNTIME.block_on(Prober::new(cluster.get_manifest())).unwrap();
+    let check_reply = |port: u16, expected: &str| {
+        let explanation = explain_reply(port);
+        let header = create_tcp_header(([10, 0, 0, 5], 80), ([203, 0, 113, 9], port));
+        let reply = RUNTIME.block_on(prober.send_packet("host-0", "acme-vm", Direction::Egress, &header)).unwrap();
+        assert_eq!(
+            [explanation["verdict"] == "forward", reply.is_forwarded()],
+            [expected == "forward"; 2],
+            "{explanation}"
+        );
+        assert_eq!(explanation["drop_reason"].as_str().unwrap_or("forward"), expected);
+        explanation
+    };
+    assert!(cluster.is_forwarded("host-0", "acme-vm", 80));
+    assert_eq!(check_reply(50_000, "forward")["rule"]["id"], "port-80");
+    check_reply(50_001, "no_matching_rule");
+
+    let egress_rule = json!({"id": "egress", "priority": 1, "direction": "egress", "action": "allow"});
+    operator.send("PUT /v1/policies/acme.web", json!({"rules": [egress_rule]})).expect(200);
+    check_reply(50_000, "connection_revoked");
+    // The second packet has an entry that the VM opened.
+    for _ in 0..2 {
+        assert_eq!(check_reply(50_001, "forward")["rule"]["id"], "egress");
+    }
+
+    cluster.pause_node("host-0").unwrap();
+    assert_contains(explain_reply(50_000)["reason"].as_str().unwrap(), "connection table was not available");
 }
