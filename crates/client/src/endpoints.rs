@@ -161,8 +161,21 @@ impl Client {
         self.write(Method::POST, &(format_path("hosts", id)? + "/fence"), Some(fence), options).await
     }
 
+    /// The result lacks a leader only if no node reaches one. It is then the state of the most advanced node.
     pub async fn get_cluster(&self) -> Result<Cluster> {
-        self.read("/v1/cluster", NO_QUERY).await
+        const PATH: &str = "/v1/cluster";
+        let mut cluster: Cluster = self.read(PATH, NO_QUERY).await?;
+        if cluster.leader.is_none() {
+            // A node that is cut off from the others answers too.
+            let mut reads = self.read_from_each_node::<Cluster>(PATH);
+            let get_rank = |cluster: &Cluster| (cluster.leader.is_some(), cluster.revision);
+            while cluster.leader.is_none()
+                && let Some(result) = reads.join_next().await
+            {
+                cluster = result.ok().flatten().filter(|other| get_rank(other) > get_rank(&cluster)).unwrap_or(cluster);
+            }
+        }
+        Ok(cluster)
     }
 
     pub async fn add_voter(&self, id: impl Display) -> Result<Voters> {

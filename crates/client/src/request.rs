@@ -12,6 +12,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::nodes::{Node, Nodes};
@@ -25,6 +26,8 @@ use crate::{
 const TIMEOUT_GRACE: Duration = Duration::from_secs(2);
 /// How long a refusal waits for an overdue attempt, which may be its cause and have the real answer.
 const OVERDUE_ANSWER_TIMEOUT: Duration = Duration::from_millis(750);
+/// How long each node has to answer [`Client::read_from_each_node`].
+const NODE_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// How a write is applied and awaited.
@@ -113,7 +116,7 @@ impl Client {
     /// Opens about `count` connections to the leader, so that later concurrent calls need no TLS handshake.
     pub async fn open_connections(&self, count: usize) -> Result<(), ClientError> {
         self.get_identity().await?;
-        let mut calls = tokio::task::JoinSet::new();
+        let mut calls = JoinSet::new();
         for client in std::iter::repeat_n(self.clone(), count) {
             calls.spawn(async move { client.get_identity().await.map(drop) });
         }
@@ -122,6 +125,22 @@ impl Client {
 
     pub(crate) async fn read<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T, ClientError> {
         decode_json(self.read_stream(path, query).await?).await
+    }
+
+    /// Starts one attempt on each node, if there are several. An attempt that fails returns `None`.
+    pub(crate) fn read_from_each_node<T: DeserializeOwned + Send + 'static>(&self, path: &str) -> JoinSet<Option<T>> {
+        let (node_count, timeout) = (self.nodes.nodes.len(), self.timeout.min(NODE_READ_TIMEOUT));
+        let deadline = Instant::now() + timeout;
+        let read_from_node = |index: usize| {
+            let (client, headers, body) = (self.clone(), HeaderMap::new(), Bytes::new());
+            let call = Call { method: Method::GET, target: format!("{path}?"), headers, body, timeout };
+            let attempt = async move {
+                let response = client.send_attempt(&client.nodes.nodes[index], &call, deadline).await.ok()?;
+                decode_json(response).await.ok()
+            };
+            async move { timeout_at(deadline, attempt).await.ok()? }
+        };
+        (0..node_count).filter(|_| node_count > 1).map(read_from_node).collect()
     }
 
     pub(crate) async fn read_stream(

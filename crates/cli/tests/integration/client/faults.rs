@@ -142,3 +142,17 @@ fn idle_connections_beyond_the_descriptor_limit_lock_nobody_out() {
         .run("vm create web-1 --tenant acme --host host-0 --timeout-ms 5000")
         .expect(0, "open on host-0");
 }
+
+#[test]
+fn status_names_the_leader_although_the_first_store_node_is_revoked() {
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 1));
+    let operator = cluster.get_operator();
+    let certificate = operator.run("certificate show certificates/store-0.pem").expect_json();
+    operator.run("cluster transfer-leadership store-1").expect(0, "store-1");
+    operator
+        .run(&format!("cluster revoke-certificate {}", certificate["serial"].as_str().unwrap()))
+        .expect(0, "revoked");
+    wait_until("store-0 has no leader", || operator.get("/v1/cluster")["leader"].is_null());
+    let leader = operator.run("cluster status --json").expect_json()["leader"].clone();
+    assert!(leader == "store-1" || leader == "store-2", "{leader}");
+}
