@@ -184,3 +184,14 @@ The present protocol has more states, because effects in flight and a floor's ti
 
 The machines do not implement `Hash`, so an agent is identified by its `Debug` text, without two message counters. The first
 search never ended: a timeout step stayed enabled for a deleted VM, and advanced the clock forever.
+
+## A VM that leaves a host and returns
+
+Seed 10136 broke P2 once a migration's target kept its confirmed rule version. The VM left a cut-off host, a change was acknowledged without that host, and the VM was placed on it again.
+The host got one whole state in place of the removal and the new grant, kept its old version, and opened it on a handoff. A whole state now discards a VM of which it shows none of the host's earlier grants.
+
+## A replaced set after a restore and a recovery
+
+Three of 100,000 seeds (63427, 75126, 88346) did not converge within 40 s. Each had a power loss during a restore's suspension, a dead host, and a replaced witness set.
+The attestation cost 30.5 s, and the set's 10 s wait began only after it, because sessions that lost entries opened may use any set. But the verification already
+outlasts those sessions' leases. The wait now starts once the known sessions have left the set, and only the retirement itself waits for the verification.

@@ -80,14 +80,8 @@ impl Fencing {
             .filter(|_| !self.is_paused)
             .filter_map(|host| self.describe_host(state, progress, host))
             .collect();
-        // After a recovery, sessions that the log does not know may still use any set.
-        let has_unknown_sessions = state.lineage.continuity == Continuity::Recovered;
         let pending_views = state.leases.list_sets().iter().filter_map(|set| match set.status {
-            SetStatus::Replaced { revision }
-                if has_unknown_sessions || progress.acknowledgements.is_pending(revision) =>
-            {
-                Some(revision - 1)
-            }
+            SetStatus::Replaced { revision } if progress.acknowledgements.is_pending(revision) => Some(revision - 1),
             _ => None,
         });
         let input = FencerInput {

@@ -2,7 +2,7 @@
 
 use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Condition;
-use epochwall_protocol::lease::{LeaseCommand, MAX_RAISED_LEASE};
+use epochwall_protocol::lease::{LeaseCommand, MAX_RAISED_LEASE, SetStatus};
 use epochwall_protocol::lineage::Continuity;
 use epochwall_simulation::cluster::{Cluster, Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::{Edit, put_vm};
@@ -24,6 +24,24 @@ fn store_that_lost_no_entry_serves_again_and_drops_no_traffic() {
         let backup = scenario.take_backup();
         scenario.lose_disks(backup);
         scenario.enforce_change("web", LEASE * 2);
+    });
+}
+
+#[test]
+fn replaced_set_outlasts_a_recovery_and_is_retired_as_soon_as_it_ends() {
+    run_scenario(configure_spare_witnesses(1), |scenario| {
+        let has_replaced_set = |cluster: &Cluster| {
+            cluster.get_state().leases.list_sets().iter().any(|set| matches!(set.status, SetStatus::Replaced { .. }))
+        };
+        let member = scenario.list_witness_members()[0];
+        scenario.stop_nodes([member], Exit::Crash);
+        scenario.run_until(TIMEOUT, has_replaced_set).unwrap();
+        scenario.wait(LEASE / 5);
+        let backup = scenario.take_backup();
+        scenario.lose_disks(backup);
+        scenario.run_until(TIMEOUT, Cluster::is_log_verified).unwrap();
+        assert!(has_replaced_set(scenario));
+        scenario.run_until(LEASE / 5, |cluster| !has_replaced_set(cluster)).unwrap();
     });
 }
 

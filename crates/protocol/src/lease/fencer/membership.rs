@@ -10,6 +10,7 @@ use crate::lease::feed::WitnessStatus;
 use crate::lease::sets::{Member, MemberTag, SetId, SetKind, SetStatus, WitnessSet};
 use crate::lease::table::{LeaseCommand, LeaseTable};
 use crate::lease::witness::WitnessPhase;
+use crate::lineage::Continuity;
 use crate::{LinkId, Time, add_drift_margin};
 
 /// A witness whose last status is older than this is unhealthy.
@@ -246,7 +247,7 @@ impl Membership {
                 _ => continue,
             };
             let (since, proposed_at) = self.retirements.entry(set.id).or_insert((now, None));
-            if now >= *since + wait && claim_proposal(proposed_at, now) {
+            if now >= *since + wait && !is_set_needed(table, set) && claim_proposal(proposed_at, now) {
                 context.propose(LeaseCommand::RetireSet { set: set.id });
             }
         }
@@ -258,6 +259,15 @@ impl Membership {
             status.table.is_some_and(|(history, _)| history == table.get_history()) && status.inherited_wait.is_zero()
         };
         statuses.filter(has_left).count() >= set.get_majority()
+    }
+}
+
+/// Returns whether a suspension still depends on `set`. The wait before its retirement runs meanwhile.
+fn is_set_needed(table: &LeaseTable, set: &WitnessSet) -> bool {
+    match set.status {
+        // Sessions that the log does not know may use the set. The verification outlasts their leases.
+        SetStatus::Replaced { .. } => table.get_settings().lineage.continuity == Continuity::Recovered,
+        _ => false,
     }
 }
 
