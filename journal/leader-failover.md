@@ -45,3 +45,32 @@ Each fault cost exactly one term. The second and later rows also have the new di
 With the whole cluster and the client on two cores beside 16, 28 or 40 spinning processes, no run had an election, nor did any at 6bbaf7d. From 28 on, both releases are past their capacity, with or
 without hedging. At 16, the new protocol fell behind in five of seven runs with unlimited hedging and in one of four without any, and 6bbaf7d in neither of two; the other load on those cores varied.
 That comparison was not repeated with the limit.
+
+## Under the production scenario
+
+With 1,000 hosts, a killed leader cost 384 to 506 ms and a paused one 411 to 976, although the election took under 10 ms of that. `Server-Timing` showed 535 ms between the leader and the hosts.
+
+| Cause | Change |
+|---|---|
+| A secondary relay repeats a report that is as old as the last effect that it carried. If it came first, the new leader sent a long chain or the whole state, which needs fetches | That report starts a timer of 40 ms, which the primary's report cancels |
+| Relays fetch from the first follower, which can be the paused leader, and waited 500 ms for it | A store node whose pings lag another's by 100 ms ranks last |
+| A restarted follower held fetches while it replayed its log, also for 500 ms | It refuses them after 40 ms |
+
+They were not measured apart. `scripts/benchmark_fleet.py failures` and `link-cuts`, three runs each on an idle 32-core machine, with the 5 s lease. No run had a failed operation,
+a violation, a drop on a healthy host, a probation or an extra election. Times are in ms.
+
+| Period | Slowest change | Narrow p99 |
+|---|---|---|
+| No fault, six runs | 69 to 125 | 9 to 12 |
+| Leader killed | 361, 159, 217 | 17 to 19 |
+| Leader paused | 379, 369, 375 | 301 to 304 |
+| Leader cut off | 353, 362, 364 | 303 to 315 |
+| Leader cut off from the relays | 878, 888, 891 | 791 to 801 |
+| Relay killed; paused | 81, 69, 62; 68, 83, 72 | 14 to 20 |
+| Relay cut off from the stores | 89, 67, 81 | 9 to 12 |
+| Relay stopped for 200 of every 400 ms | 348, 202, 190 | 12 to 21 |
+| Every relay restarted | 164, 188, 173 | 29 to 39 |
+| Host silent; rack silent | 3,789, 5,054, 4,818; 5,091, 5,082, 5,025 | |
+
+The leader avoids a relay for 3 s after 40 ms of silence. That leaves the stuttering period's p99 near the usual one, but its maximum still misses the goal, as does the killed leader's.
+Both periods contain a `large_replace_most` event, which was their slowest change in runs on a loaded machine. A control without faults over the same seconds was not run.
