@@ -7,4 +7,5 @@ pub mod grant_model;
 pub mod lease_model;
 pub mod oracle;
 pub mod random_run;
+pub mod restore_model;
 pub mod workload;

@@ -14,5 +14,6 @@ mod one_way_links;
 mod outages;
 mod random_runs;
 mod releases;
+mod restore_model;
 mod scenario;
 mod sessions;
