@@ -120,10 +120,10 @@ impl AgentNode {
 fn convert_replacement(replacement: IndexReplacement<Index>) -> epochwall_datapath::IndexReplacement {
     let IndexReplacement { vm, version, position, index } = replacement;
     let index = match index {
-        GateIndex::Policy(index) => epochwall_datapath::GateIndex::Policy { position, index: index.0 },
-        GateIndex::Set(reference, set) => epochwall_datapath::GateIndex::Set(SetReplacement::new(reference, set)),
+        GateIndex::Rules(index) => epochwall_datapath::GateIndex::Policy(index.0),
+        GateIndex::Addresses(set) => epochwall_datapath::GateIndex::Set(SetReplacement::new(set)),
     };
-    epochwall_datapath::IndexReplacement { vm, version, index }
+    epochwall_datapath::IndexReplacement { vm, version, position, index }
 }
 
 impl AgentCore {

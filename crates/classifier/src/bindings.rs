@@ -13,16 +13,15 @@ pub struct SetBindings {
     entries: Arc<[(Reference, AddressSet)]>,
 }
 
-/// A new set for one reference. Apply it only to clones of one [`SetBindings`]: they all get the same new id.
+/// A new version of one bound set. Apply it only to clones of one [`SetBindings`]: they all get the same new id.
 pub struct SetReplacement {
     bindings_id: u64,
-    reference: Reference,
     set: AddressSet,
 }
 
 impl SetReplacement {
-    pub fn new(reference: Reference, set: AddressSet) -> Self {
-        Self { bindings_id: allocate_bindings_id(), reference, set }
+    pub fn new(set: AddressSet) -> Self {
+        Self { bindings_id: allocate_bindings_id(), set }
     }
 }
 
@@ -54,21 +53,17 @@ impl SetBindings {
     }
 
     pub fn get(&self, reference: &Reference) -> Option<&AddressSet> {
-        Some(&self.entries[self.find_position(reference)?].1)
+        let position = self.entries.binary_search_by(|(other, _)| other.cmp(reference)).ok()?;
+        Some(&self.entries[position].1)
     }
 
     /// Existing clones keep the old set.
     ///
     /// # Panics
-    /// If the reference of `replacement` is not bound.
-    pub fn replace_set(&mut self, replacement: &SetReplacement) {
-        let position = self.find_position(&replacement.reference).expect("the replaced set's reference is bound");
+    /// If `position` is not a position of [`Self::iter`].
+    pub fn replace_set(&mut self, position: usize, replacement: &SetReplacement) {
         Arc::make_mut(&mut self.entries)[position].1 = replacement.set.clone();
         self.id = replacement.bindings_id;
-    }
-
-    fn find_position(&self, reference: &Reference) -> Option<usize> {
-        self.entries.binary_search_by(|(other, _)| other.cmp(reference)).ok()
     }
 
     /// Returns `None` if one of `references` is not bound.

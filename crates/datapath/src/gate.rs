@@ -47,15 +47,13 @@ pub struct IndexReplacement {
     pub vm: Id,
     /// The gate's new version.
     pub version: u64,
+    /// An index of the concatenation of [`Gate::policies`] and [`Gate::sets`].
+    pub position: usize,
     pub index: GateIndex,
 }
 
 pub enum GateIndex {
-    /// `position` is an index of [`Gate::policies`].
-    Policy {
-        position: usize,
-        index: Arc<PolicyIndex>,
-    },
+    Policy(Arc<PolicyIndex>),
     Set(SetReplacement),
 }
 
@@ -86,8 +84,8 @@ impl Gates {
         let gate = &mut self.0[index];
         gate.version = replacement.version;
         match &replacement.index {
-            GateIndex::Policy { position, index } => gate.policies[*position].1 = index.clone(),
-            GateIndex::Set(set) => gate.sets.replace_set(set),
+            GateIndex::Policy(index) => gate.policies[replacement.position].1 = index.clone(),
+            GateIndex::Set(set) => gate.sets.replace_set(replacement.position - gate.policies.len(), set),
         }
     }
 

@@ -113,8 +113,8 @@ impl<'a> Host<'a> {
             let position = gate.policies.iter().position(|policy| policy.0 == *id)?;
             gate.policies[position].1 = index.clone();
             gate.version += 1;
-            let index = GateIndex::Policy { position, index: index.clone() };
-            Some(IndexReplacement { vm: gate.vm.clone(), version: gate.version, index })
+            let index = GateIndex::Policy(index.clone());
+            Some(IndexReplacement { vm: gate.vm.clone(), version: gate.version, position, index })
         };
         self.datapath.replace_indexes(self.gates.iter_mut().filter_map(replace_index).collect());
     }

@@ -111,8 +111,9 @@ impl TestVm {
     }
 
     /// Changes the published gate in place.
-    pub fn replace_index(&mut self, index: GateIndex) {
-        let replacement = IndexReplacement { vm: self.gate.vm.clone(), version: self.gate.version + 1, index };
+    pub fn replace_index(&mut self, position: usize, index: GateIndex) {
+        let replacement =
+            IndexReplacement { vm: self.gate.vm.clone(), version: self.gate.version + 1, position, index };
         self.publisher.publish(Duration::MAX, move |gates: &mut Gates| gates.replace_index(&replacement), |_, _, _| ());
         self.gate = self.publisher.inspect(|_, gates| gates.find("vm").unwrap().clone());
     }

@@ -80,7 +80,7 @@ fn a_new_member_of_a_block_list_loses_any_number_of_connections() {
 #[test]
 fn replacing_a_set_in_place_reevaluates_tracked_connections() {
     let replace_group = |vm: &mut TestVm, set: &AddressSet| {
-        vm.replace_index(GateIndex::Set(SetReplacement::new(get_reference(), set.clone())))
+        vm.replace_index(vm.gate.policies.len(), GateIndex::Set(SetReplacement::new(set.clone())))
     };
     let members = FAMILIES.map(|ends| parse_host(ends[1]));
     let allow_list = create_vm(&[&[create_group_rule(Action::Allow)]], Tiers::default());

@@ -42,11 +42,8 @@ fn a_replacement_changes_one_index_of_an_open_gate_and_releases_the_old_one() {
     for (version, position) in (2..).zip([0, 1, 1, 0, 1, 0]) {
         let index = create_gate(&datapath, "a", version, 55).policies.remove(0).1;
         let old_index = std::mem::replace(&mut expected_indexes[position], Arc::downgrade(&index));
-        let create_replacement = |vm| IndexReplacement {
-            vm: create_id(vm),
-            version,
-            index: GateIndex::Policy { position, index: index.clone() },
-        };
+        let create_replacement =
+            |vm| IndexReplacement { vm: create_id(vm), version, position, index: GateIndex::Policy(index.clone()) };
         datapath.replace_indexes(["closed", "a"].map(create_replacement).into());
         // A pending change must reach the other snapshot with or without a renewal.
         if version % 2 == 1 {
@@ -68,12 +65,14 @@ fn a_set_replacement_gives_both_snapshots_the_same_bindings() {
     let mut expected_sets = BTreeMap::from(references.clone().map(|reference| (reference, AddressSet::default())));
     let sets = expected_sets.clone().into_iter().collect();
     datapath.publish(VALID_LEASE, vec![Gate { sets, ..create_gate(&datapath, "a", 1, 53) }]);
-    for (version, reference) in (2..8).zip(references.iter().cycle()) {
+    for (version, (position, reference)) in
+        (2..8).zip((datapath.get_gate("a").unwrap().policies.len()..).zip(&references).cycle())
+    {
         let previous_id = datapath.get_gate("a").unwrap().sets.get_id();
         let set = AddressSet::from_prefixes(&[format!("192.0.2.{version}/32").parse().unwrap()]);
         expected_sets.insert(reference.clone(), set.clone());
-        let index = GateIndex::Set(SetReplacement::new(reference.clone(), set));
-        datapath.replace_indexes(vec![IndexReplacement { vm: create_id("a"), version, index }]);
+        let index = GateIndex::Set(SetReplacement::new(set));
+        datapath.replace_indexes(vec![IndexReplacement { vm: create_id("a"), version, position, index }]);
         let first = datapath.get_gate("a").unwrap();
         datapath.replace_indexes(Vec::new());
         let second = datapath.get_gate("a").unwrap();

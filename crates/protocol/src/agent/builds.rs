@@ -4,7 +4,7 @@
 //! one that is less urgent or of a larger class, and no queue starves. Within a queue, the owners of the policies share
 //! the slots by start-time fair queueing, with the rule count as the cost.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::{Agent, AgentAction, EditResult, RuleIndex};
 use crate::state::DependencyId;
@@ -149,8 +149,7 @@ impl<I: RuleIndex> Agent<I> {
         if !self.cache.take_has_work() {
             return;
         }
-        let blocked_vms = self.vms.list_unsettled().filter(|(_, vm)| !vm.is_active_and_open());
-        let urgent_ids: BTreeSet<_> = blocked_vms.flat_map(|(_, vm)| &vm.dependencies.ids).collect();
+        let urgent_ids = self.vms.list_urgent_dependencies();
         // The keys of the bodies arrive with the session's terms.
         if self.get_renewer().is_some() {
             for Task { id, key, .. } in self.cache.start_fetches(&urgent_ids) {

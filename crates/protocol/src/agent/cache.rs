@@ -39,7 +39,7 @@ pub(super) struct DependencyUpdate {
 
 /// What a gate searches. An address set needs no build.
 #[derive(Clone, Debug)]
-pub(super) enum Index<I> {
+pub enum Index<I> {
     Rules(I),
     Addresses(AddressSet),
 }
@@ -47,7 +47,8 @@ pub(super) enum Index<I> {
 impl<I: RuleIndex> Index<I> {
     /// Returns `None` if `content` needs a build.
     fn from_content(content: &Content) -> Option<Self> {
-        if let Content::Addresses(addresses) = content { Some(Self::Addresses(addresses.clone())) } else { None }
+        let Content::Addresses(addresses) = content else { return None };
+        Some(Self::Addresses(addresses.clone()))
     }
 
     fn apply_delta(&self, delta: &Delta) -> Option<Self> {

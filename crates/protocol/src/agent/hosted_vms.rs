@@ -6,9 +6,9 @@ use std::ops::Deref;
 use epochwall_policy::{Id, Reference};
 use serde::{Deserialize, Serialize};
 
-use super::Tiers;
 use super::grants::GrantTracker;
 use super::rule_versions::RuleVersions;
+use super::{RuleIndex, Tiers};
 use crate::messages::{RuleChanges, VmView};
 use crate::state::{DependencyId, FleetPolicies};
 use crate::{Epoch, Revision};
@@ -68,8 +68,9 @@ pub(super) struct HostedVms<I> {
     /// Every other VM has one active grant and an open, current gate, and waits for nothing.
     unsettled_ids: BTreeSet<Id>,
     pub graph: DependencyGraph,
-    /// The VMs that have each dependency, as of the last call of `index_dependencies`.
-    users: BTreeMap<DependencyId, Vec<Id>>,
+    /// The VMs that have each dependency, with its position in [`Dependencies::ids`], as of the last call of
+    /// `index_dependencies`. A VM is listed twice for a fleet policy that is also attached.
+    users: BTreeMap<DependencyId, Vec<(Id, usize)>>,
 }
 
 impl<I> Default for HostedVms<I> {
@@ -112,7 +113,7 @@ impl<I> HostedVms<I> {
 
     pub fn remove(&mut self, id: &Id) -> Option<Box<HostedVm<I>>> {
         self.unsettled_ids.remove(id);
-        self.users.values_mut().for_each(|users| users.retain(|user| user != id));
+        self.users.values_mut().for_each(|users| users.retain(|(user, _)| user != id));
         self.vms.remove(id)
     }
 
@@ -125,10 +126,8 @@ impl<I> HostedVms<I> {
                 vm.dependencies = dependencies;
                 self.unsettled_ids.insert(id.clone());
             }
-            for dependency in &vm.dependencies.ids {
-                let users = self.users.entry(dependency.clone()).or_default();
-                // A fleet policy may also be attached.
-                users.extend((users.last() != Some(id)).then(|| id.clone()));
+            for (position, dependency) in vm.dependencies.ids.iter().enumerate() {
+                self.users.entry(dependency.clone()).or_default().push((id.clone(), position));
             }
         }
         let is_needed = |policy: &Id| self.users.contains_key(&DependencyId::Policy(policy.clone()));
@@ -141,13 +140,33 @@ impl<I> HostedVms<I> {
     }
 
     pub fn mark_users(&mut self, dependency: &DependencyId) {
-        self.unsettled_ids.extend(self.users.get(dependency).into_iter().flatten().cloned());
+        self.unsettled_ids.extend(self.users.get(dependency).into_iter().flatten().map(|(id, _)| id.clone()));
     }
 
-    /// `visit` must leave each VM settled.
-    pub fn visit_settled_users(&mut self, dependency: &DependencyId, mut visit: impl FnMut(&Id, &mut HostedVm<I>)) {
-        for id in self.users.get(dependency).into_iter().flatten().filter(|id| !self.unsettled_ids.contains(*id)) {
-            visit(id, self.vms.get_mut(id).expect("a user of a dependency is hosted"));
+    /// Returns the dependencies of the VMs that lack an open gate or have several grants.
+    pub fn list_urgent_dependencies(&self) -> BTreeSet<&DependencyId>
+    where
+        I: RuleIndex,
+    {
+        let blocked_vms = self.list_unsettled().filter(|(_, vm)| !vm.is_active_and_open());
+        let blocked_ids: Vec<_> = blocked_vms.map(|(id, _)| id).collect();
+        if blocked_ids.is_empty() {
+            return BTreeSet::new();
+        }
+        // Unlike the VMs' own lists, these keys need no sorting.
+        let is_blocked = |(id, _): &(Id, usize)| blocked_ids.binary_search(&id).is_ok();
+        self.users.iter().filter(|(_, users)| users.iter().any(is_blocked)).map(|(id, _)| id).collect()
+    }
+
+    /// `visit` also gets the position of `dependency`, and must leave each VM settled.
+    pub fn visit_settled_users(
+        &mut self,
+        dependency: &DependencyId,
+        mut visit: impl FnMut(&Id, &mut HostedVm<I>, usize),
+    ) {
+        let users = self.users.get(dependency).into_iter().flatten();
+        for (id, position) in users.filter(|(id, _)| !self.unsettled_ids.contains(id)) {
+            visit(id, self.vms.get_mut(id).expect("a user of a dependency is hosted"), *position);
         }
     }
 

@@ -26,7 +26,7 @@ use epochwall_address_set::AddressSet;
 use epochwall_policy::{Id, Reference, RuleDelta, RuleSet, VmIdentity};
 
 pub use self::builds::BuildPriority;
-pub use self::cache::{EditJob, EditResult};
+pub use self::cache::{EditJob, EditResult, Index as GateIndex};
 pub use self::grants::{ReleaseError, TABLE_DELIVERY_TIMEOUT, TransferAdmission};
 pub use self::inventory::FinalView;
 pub use self::restart::SavedAgent;
@@ -85,12 +85,6 @@ pub struct IndexReplacement<I> {
     /// An index of the concatenation of [`Gate::policies`] and [`Gate::sets`].
     pub position: usize,
     pub index: GateIndex<I>,
-}
-
-#[derive(Clone, Debug)]
-pub enum GateIndex<I> {
-    Policy(I),
-    Set(Reference, AddressSet),
 }
 
 /// Each action must be complete before the next one begins.

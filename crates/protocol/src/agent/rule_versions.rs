@@ -73,25 +73,18 @@ impl<I: RuleIndex> RuleVersions<I> {
         self.skip_to_newest_complete();
     }
 
-    /// Changes the only version in place. Passes its new number and each position of `dependency` to `visit`.
-    pub fn replace_index(
-        &mut self,
-        dependency: &DependencyId,
-        index_version: Revision,
-        index: &Index<I>,
-        mut visit: impl FnMut(Revision, usize),
-    ) {
-        let [only] = self.versions.make_contiguous() else { panic!("a settled VM has one rule version") };
-        only.version = only.version.max(index_version);
-        for (position, entry) in only.dependencies.iter_mut().enumerate().filter(|(_, (id, ..))| id == dependency) {
-            (entry.1, entry.2) = (index_version, Some(index.clone()));
-            visit(only.version, position);
-        }
+    /// Changes the only version in place, and returns its new number. `position` is an index of [`Dependencies::ids`].
+    pub fn replace_index(&mut self, position: usize, index_version: Revision, index: Index<I>) -> Revision {
+        assert_eq!(self.versions.len(), 1, "a settled VM has one rule version");
+        let RuleVersion { version, dependencies, .. } = &mut self.versions[0];
+        (dependencies[position].1, dependencies[position].2) = (index_version, Some(index));
+        *version = index_version.max(*version);
+        *version
     }
 
     pub fn supply_index(&mut self, dependency: &DependencyId, index_version: Revision, index: &Index<I>) {
         for (position, version) in self.versions.iter_mut().enumerate() {
-            let is_match = |(id, version, _): &&mut (_, Revision, _)| id == dependency && *version == index_version;
+            let is_match = |(id, version, _): &&mut (_, Revision, _)| *version == index_version && id == dependency;
             for (_, _, slot) in version.dependencies.iter_mut().filter(is_match) {
                 *slot = Some(index.clone());
                 self.has_changed |= position == 0;
@@ -142,6 +135,8 @@ impl<I: RuleIndex> RuleVersions<I> {
     /// Returns `None` unless the first version is complete and at least `minimum_version`.
     pub fn build_gate(&self, epoch: Epoch, minimum_version: Revision) -> Option<Gate<I>> {
         let first = self.versions.front().filter(|first| first.version >= minimum_version)?;
+        // While a host loads, most calls end here, before any allocation.
+        first.is_complete().then_some(())?;
         let (mut policies, mut sets) = (Vec::with_capacity(first.dependencies.len()), Vec::new());
         for (id, _, index) in &first.dependencies {
             match (id, index.clone()?) {

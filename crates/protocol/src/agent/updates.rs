@@ -3,7 +3,7 @@
 use epochwall_policy::Id;
 
 use super::cache::{DependencyUpdate, Index};
-use super::{Agent, GateIndex, IndexReplacement, RuleIndex};
+use super::{Agent, IndexReplacement, RuleIndex};
 use crate::lineage::{Continuity, Position};
 use crate::messages::{Announcement, ChainedEffect, ContentSource, Effect, EffectKind, HostState, RuleChanges};
 use crate::state::DependencyId;
@@ -125,7 +125,7 @@ impl<I: RuleIndex> Agent<I> {
         let mut indexed_ids = Vec::new();
         for announcement in &changes.dependencies {
             match (&announcement.body.id, self.announce_dependency(announcement)) {
-                (id, Some(true)) if self.get_gate_index(id).is_some() => indexed_ids.push(id),
+                (id, Some(true)) if self.has_expected_kind(id) => indexed_ids.push(id),
                 (id, Some(_)) => self.vms.mark_users(id),
                 (_, None) => {}
             }
@@ -157,29 +157,19 @@ impl<I: RuleIndex> Agent<I> {
         Some(self.cache.announce_version(&DependencyUpdate { id: id.clone(), version, edits }))
     }
 
-    /// Returns `None` if the announced version has no index, or one of the wrong kind.
-    fn get_gate_index(&self, dependency: &DependencyId) -> Option<GateIndex<I>> {
-        match (self.cache.get_current(dependency).1?, dependency.to_reference()) {
-            (Index::Rules(index), None) => Some(GateIndex::Policy(index)),
-            (Index::Addresses(set), Some(reference)) => Some(GateIndex::Set(reference, set)),
-            _ => None,
-        }
+    /// A body of the wrong kind must close its gates, which only the path for unsettled VMs does.
+    fn has_expected_kind(&self, dependency: &DependencyId) -> bool {
+        matches!(self.cache.get_current(dependency).1, Some(Index::Rules(_)))
+            == matches!(dependency, DependencyId::Policy(_))
     }
 
     /// Changes the gates of settled VMs in place, without visiting their other dependencies.
     fn replace_index(&mut self, dependency: &DependencyId) {
         let (index_version, Some(index)) = self.cache.get_current(dependency) else { return };
-        let Some(gate_index) = self.get_gate_index(dependency) else { return };
-        self.vms.visit_settled_users(dependency, |id, vm| {
-            vm.versions.replace_index(dependency, index_version, &index, |version, position| {
-                vm.grants.minimum_version = version;
-                self.index_replacements.push(IndexReplacement {
-                    vm: id.clone(),
-                    version,
-                    position,
-                    index: gate_index.clone(),
-                });
-            });
+        self.vms.visit_settled_users(dependency, |id, vm, position| {
+            let version = vm.versions.replace_index(position, index_version, index.clone());
+            vm.grants.minimum_version = version;
+            self.index_replacements.push(IndexReplacement { vm: id.clone(), version, position, index: index.clone() });
         });
     }
 }

@@ -314,7 +314,7 @@ impl AgentFixture {
                     for replacement in replacements {
                         let (version, priorities) = self.gates.get_mut(&replacement.vm).expect("the gate is open");
                         *version = replacement.version;
-                        if let (0, GateIndex::Policy(index)) = (replacement.position, replacement.index) {
+                        if let (0, GateIndex::Rules(index)) = (replacement.position, replacement.index) {
                             *priorities = index.priorities;
                         }
                         self.replacement_count += 1;

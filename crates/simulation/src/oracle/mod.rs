@@ -195,8 +195,8 @@ impl Oracle {
             let gate = changed_gates.entry(vm).or_insert_with(|| published.gate.clone());
             gate.version = version;
             match index {
-                GateIndex::Policy(index) => gate.policies[position].1 = index,
-                GateIndex::Set(reference, set) => gate.sets[position - gate.policies.len()] = (reference, set),
+                GateIndex::Rules(index) => gate.policies[position].1 = index,
+                GateIndex::Addresses(set) => gate.sets[position - gate.policies.len()].1 = set,
             }
         }
         let gates = changed_gates.into_iter().map(|(vm, gate)| (vm, Some(gate))).collect();
