@@ -9,6 +9,7 @@ use epochwall_client::types::{Change, ChangeState, Fence, Host, HostFilter, Host
 use epochwall_policy::Id;
 use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::Leader;
+use epochwall_protocol::messages::DropCause;
 use epochwall_protocol::state::State;
 use epochwall_protocol::store::Replica;
 use epochwall_protocol::{HostIndex, Time};
@@ -185,7 +186,11 @@ fn describe_host(leader: &Leader, state: &Replica, index: HostIndex, now: Time) 
         applied_revision: status.applied_revision.unwrap_or(0),
         vm_count: state.get_host_vms(index).len(),
         closed_gate_count: status.closed_gate_count as u32,
-        dropped_vm_seconds: status.dropped_vm_ms as f64 / 1000.0,
+        dropped_vm_seconds: status.dropped_vm_ms.get_total() as f64 / 1000.0,
+        dropped_vm_seconds_by_cause: (DropCause::ALL.into_iter().zip(status.dropped_vm_ms.0))
+            .filter(|&(_, time_ms)| time_ms > 0)
+            .map(|(cause, time_ms)| (cause.get_name().to_owned(), time_ms as f64 / 1000.0))
+            .collect(),
         last_renewal_ms: status.silence.map(|silence| silence.as_millis() as u64),
         is_on_probation: state.leases.is_on_probation(index),
         is_cordoned: state.cordoned_hosts.contains(&index),

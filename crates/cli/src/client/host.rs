@@ -142,6 +142,7 @@ impl HostCommand {
 }
 
 fn format_host(host: &Host) -> String {
+    let causes = host.dropped_vm_seconds_by_cause.iter().map(|(cause, seconds)| format!("; {cause} {seconds:.3}"));
     format_fields([
         ("Host", host.id.to_string()),
         ("Rack", host.failure_domain.clone()),
@@ -153,6 +154,6 @@ fn format_host(host: &Host) -> String {
         ("Applied revision", host.applied_revision.to_string()),
         ("VMs", host.vm_count.to_string()),
         ("Closed gates", host.closed_gate_count.to_string()),
-        ("Dropped VM-seconds", format!("{:.3}", host.dropped_vm_seconds)),
+        ("Dropped VM-seconds", format!("{:.3}{}", host.dropped_vm_seconds, causes.collect::<String>())),
     ])
 }

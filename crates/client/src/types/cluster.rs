@@ -1,5 +1,7 @@
 //! Hosts, relays and store nodes.
 
+use std::collections::BTreeMap;
+
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -29,6 +31,9 @@ pub struct Host {
     pub closed_gate_count: u32,
     /// Cumulative for the agent process.
     pub dropped_vm_seconds: f64,
+    /// The parts of `dropped_vm_seconds` that are not zero: `no_session`, `lagging_rules`, `overdue_change`, `late_renewal`.
+    #[serde(default)]
+    pub dropped_vm_seconds_by_cause: BTreeMap<String, f64>,
     /// The time since a witness last renewed the host, as of about a second ago. Null if none knows of a renewal.
     pub last_renewal_ms: Option<u64>,
     /// The host has delayed changes repeatedly, and gets short leases until it has been prompt for a minute.

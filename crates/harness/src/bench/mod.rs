@@ -1,6 +1,7 @@
 //! The fleet benchmark: loads a workload into a cluster, replays its events open-loop, and checks the probes.
 
 mod driver;
+mod drops;
 mod faults;
 mod fleet;
 mod history;
@@ -22,13 +23,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use epochwall_client::Client;
-use epochwall_client::types::{HostFilter, HostState};
 use epochwall_policy::Id;
 
 use self::driver::Driver;
+use self::drops::{Drops, ProbationMonitor, read_drop_counters};
 use self::faults::Faults;
 use self::load::TenantTokens;
-use self::report::{DroppedSeconds, sum_dropped_seconds};
 pub use self::report::{LatencySummary, Report};
 use self::schedule::Schedule;
 pub use self::timer::sleep_precisely;
@@ -108,11 +108,13 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
     let check_nodes = || local_cluster.as_deref().map_or(Ok(()), LocalCluster::check_running);
     // Encoding the rules takes every core, so loading has a runtime of its own.
     let loaded = tokio::runtime::Runtime::new()?.block_on(async {
-        let dropped_before_load = read_dropped_seconds(&manifest.create_client()?).await?;
-        anyhow::Ok((dropped_before_load, load::load_fleet(&manifest, &workload, config).await?))
+        let client = manifest.create_client()?;
+        let (dropped_before_load, monitor) = (read_drop_counters(&client).await?, ProbationMonitor::start(&client));
+        let loaded = load::load_fleet(&manifest, &workload, config).await?;
+        anyhow::Ok((dropped_before_load, monitor.finish().await, loaded))
     });
     check_nodes()?;
-    let (dropped_before_load, (load_times, tokens)) = loaded?;
+    let (dropped_before_load, load_probation_hosts, (load_times, tokens)) = loaded?;
 
     let create_runtime =
         |thread_count| tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build();
@@ -124,9 +126,10 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
     let mut report = runtime.block_on(async {
         let client = manifest.create_client()?;
         wait_for_renewals(&client).await?;
-        let dropped_before = read_dropped_seconds(&client).await?;
-        let (load_dropped_seconds, _) =
-            sum_dropped_seconds(&dropped_before_load, &dropped_before, |host| !faults.is_faulty(host));
+        let dropped_before = read_drop_counters(&client).await?;
+        let load_drops = Drops::from_counters(&dropped_before_load, &dropped_before, |host| !faults.is_faulty(host));
+        let load_dropped_seconds = load_drops.get_total_seconds();
+        let probation_monitor = ProbationMonitor::start(&client);
         client.open_connections(connection_count).await?;
         let tenant_clients = create_tenant_clients(&manifest, &workload, &client, &tokens)?;
         let prober = Prober::new(&manifest).await?;
@@ -151,11 +154,16 @@ pub fn run_benchmark(binary: &Path, workload: Workload, config: &BenchConfig) ->
         let mut findings = verify::verify_history(&workload, &history);
         let mut report = Report::new(&workload, &history, config.window, driver.start_unix_time_ms);
         (report.usage, report.driver_cpu_percent) = (usage, cpu_share * 100.0);
-        report.load_dropped_vm_seconds = load_dropped_seconds;
+        (report.load_dropped_vm_seconds, report.load_drops) = (load_dropped_seconds, load_drops);
+        report.load_probation_host_count = load_probation_hosts.len();
         // A workload may end with a store outage, and its latencies are still worth reporting.
         let read_final_state = async {
             wait_for_renewals(&client).await?;
-            let dropped_after = read_dropped_seconds(&client).await?;
+            let dropped_after = read_drop_counters(&client).await?;
+            let probation_hosts = probation_monitor.finish().await;
+            report.probation_host_count = probation_hosts.len();
+            report.healthy_probation_host_count =
+                probation_hosts.iter().filter(|host| !driver.faults.is_faulty(host)).count();
             findings.read_back_policies(&client, READ_BACK_POLICY_COUNT).await?;
             report.record_dropped_seconds(&dropped_before, &dropped_after, |host| !driver.faults.is_faulty(host));
             load::revoke_tokens(&client, &tokens).await
@@ -233,15 +241,6 @@ async fn wait_for_renewals(client: &Client) -> Result<()> {
     let lease = Duration::from_millis(client.get_cluster().await?.lease.duration_ms);
     tokio::time::sleep(lease / 4).await;
     Ok(())
-}
-
-/// Returns each host's counter, or `None` for a host that is not live and may therefore not have reported it.
-async fn read_dropped_seconds(client: &Client) -> Result<DroppedSeconds> {
-    let hosts = client.list_all_hosts(&HostFilter::default()).await?;
-    Ok(hosts
-        .into_iter()
-        .map(|host| (host.id, (host.state == HostState::Live).then_some(host.dropped_vm_seconds)))
-        .collect())
 }
 
 fn read_own_cpu_seconds() -> f64 {

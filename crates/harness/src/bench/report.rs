@@ -1,12 +1,13 @@
 //! The figures of a run.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use epochwall_policy::Id;
 use serde::Serialize;
 
+use super::drops::{DropCounters, Drops};
 use super::history::{History, Operation, Sample, Status, to_milliseconds};
 use super::hops::HopSummary;
 use super::load::LoadTimes;
@@ -116,6 +117,16 @@ pub struct Report {
     unverified_probe_count: usize,
     /// Hosts without a fault that were not live at the end, so that `dropped_vm_seconds` lacks their share.
     unreported_host_count: usize,
+    /// The details of `load_dropped_vm_seconds`.
+    pub(super) load_drops: Drops,
+    /// The details of `dropped_vm_seconds`.
+    drops: Drops,
+    /// The hosts that were on probation at some time of the loading.
+    pub(super) load_probation_host_count: usize,
+    /// The same for the replay.
+    pub(super) probation_host_count: usize,
+    /// Those of them that had no fault.
+    pub(super) healthy_probation_host_count: usize,
     pub crashed_node_count: usize,
     violations: BTreeMap<ViolationKind, usize>,
     failed_operations: usize,
@@ -236,36 +247,16 @@ impl Report {
 
     pub(super) fn record_dropped_seconds(
         &mut self,
-        before: &DroppedSeconds,
-        after: &DroppedSeconds,
+        before: &DropCounters,
+        after: &DropCounters,
         is_healthy: impl Fn(&Id) -> bool,
     ) {
-        (self.faulty_dropped_vm_seconds, _) = sum_dropped_seconds(before, after, |host| !is_healthy(host));
-        let (total_seconds, unreported_host_count) = sum_dropped_seconds(before, after, is_healthy);
-        (self.dropped_vm_seconds, self.unreported_host_count) = (Some(total_seconds), unreported_host_count);
+        self.faulty_dropped_vm_seconds =
+            Drops::from_counters(before, after, |host| !is_healthy(host)).get_total_seconds();
+        self.drops = Drops::from_counters(before, after, is_healthy);
+        self.dropped_vm_seconds = Some(self.drops.get_total_seconds());
+        self.unreported_host_count = self.drops.unreported_host_count;
     }
-}
-
-/// Each host's counter, or `None` for a host that is not live.
-pub(super) type DroppedSeconds = HashMap<Id, Option<f64>>;
-
-/// Returns the growth of the healthy hosts' counters, and the number of healthy hosts that have none in `after`.
-pub(super) fn sum_dropped_seconds(
-    before: &DroppedSeconds,
-    after: &DroppedSeconds,
-    is_healthy: impl Fn(&Id) -> bool,
-) -> (f64, usize) {
-    let (mut total_seconds, mut unreported_host_count) = (0.0, 0);
-    for (host, seconds) in after.iter().filter(|(host, _)| is_healthy(host)) {
-        let initial_seconds = before.get(host).copied().flatten().unwrap_or(0.0);
-        match *seconds {
-            // A lower counter belongs to a new process.
-            Some(seconds) if seconds < initial_seconds => total_seconds += seconds,
-            Some(seconds) => total_seconds += seconds - initial_seconds,
-            None => unreported_host_count += 1,
-        }
-    }
-    (total_seconds, unreported_host_count)
 }
 
 impl fmt::Display for Report {
@@ -325,6 +316,9 @@ impl fmt::Display for Report {
             ("unanswered_probe_count", self.unanswered_probe_count),
             ("unverified_probe_count", self.unverified_probe_count),
             ("unreported_host_count", self.unreported_host_count),
+            ("load_probation_host_count", self.load_probation_host_count),
+            ("probation_host_count", self.probation_host_count),
+            ("healthy_probation_host_count", self.healthy_probation_host_count),
             ("crashed_node_count", self.crashed_node_count),
         ];
         for (name, count) in exceptions.into_iter().filter(|(_, count)| *count > 0) {

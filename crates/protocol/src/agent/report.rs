@@ -10,7 +10,7 @@ use super::hosted_vms::HostedVm;
 use super::{Agent, AgentAction, RuleIndex};
 use crate::command::HandoffResult;
 use crate::lineage::Position;
-use crate::messages::{AgentToRelay, Report, SessionKey, VmStatus};
+use crate::messages::{AgentToRelay, DropCause, DropTimes, Report, SessionKey, VmStatus};
 use crate::state::GrantState;
 use crate::{LinkId, Revision, Time};
 
@@ -22,7 +22,8 @@ const OUTAGE_REPORT_STEP_MS: u64 = 1000;
 /// Sums the time for which running VMs had no open gate or no lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct OutageMeter {
-    pub total: Duration,
+    /// In the order of [`DropCause::ALL`].
+    pub totals: [Duration; DropCause::ALL.len()],
     measured_at: Time,
     running_count: u32,
     /// The running VMs whose gate is open.
@@ -31,7 +32,7 @@ pub(super) struct OutageMeter {
 
 impl OutageMeter {
     pub fn new(now: Time) -> Self {
-        Self { total: Duration::ZERO, measured_at: now, running_count: 0, open_count: 0 }
+        Self { totals: Default::default(), measured_at: now, running_count: 0, open_count: 0 }
     }
 
     pub fn count_gates(&mut self, running_count: usize, open_count: usize) {
@@ -66,7 +67,7 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     pub fn get_dropped_vm_time(&self) -> Duration {
-        self.outage.total
+        self.outage.totals.iter().sum()
     }
 
     pub fn list_vm_statuses(&self, now: Time) -> impl Iterator<Item = VmStatus> {
@@ -86,9 +87,14 @@ impl<I: RuleIndex> Agent<I> {
     /// Call this before the lease or a gate changes.
     pub(super) fn measure_outage(&mut self, now: Time) {
         let lease_deadline = self.get_lease_deadline();
+        let gate_cause = if self.has_session() { DropCause::LaggingRules } else { DropCause::NoSession };
+        let is_refused = self.get_required_revision().is_some();
+        let lease_cause = if is_refused { DropCause::OverdueChange } else { DropCause::LateRenewal };
         let meter = &mut self.outage;
-        meter.total += now.saturating_sub(meter.measured_at) * (meter.running_count - meter.open_count);
-        meter.total += now.saturating_sub(meter.measured_at.max(lease_deadline)) * meter.open_count;
+        meter.totals[gate_cause as usize] +=
+            now.saturating_sub(meter.measured_at) * (meter.running_count - meter.open_count);
+        meter.totals[lease_cause as usize] +=
+            now.saturating_sub(meter.measured_at.max(lease_deadline)) * meter.open_count;
         meter.measured_at = meter.measured_at.max(now);
     }
 
@@ -120,13 +126,13 @@ impl<I: RuleIndex> Agent<I> {
         } else {
             self.vms.iter().map(|(id, vm)| vm.build_status(id, false)).collect()
         };
-        let dropped_vm_ms = self.outage.total.as_millis() as u64;
+        let dropped_vm_ms = DropTimes(self.outage.totals.map(|total| total.as_millis() as u64));
         let outage_step_ms = OUTAGE_REPORT_STEP_MS * u64::from(self.outage.running_count.max(1));
         if !std::mem::take(&mut self.has_new_view)
             && let Some(old) = &mut session.report
             && (&old.lagging, &old.preparing, &old.statuses) == (&lagging, &preparing, &statuses)
             && (dropped_vm_ms == old.dropped_vm_ms
-                || !statuses.is_empty() && dropped_vm_ms < old.dropped_vm_ms + outage_step_ms)
+                || !statuses.is_empty() && dropped_vm_ms.get_total() < old.dropped_vm_ms.get_total() + outage_step_ms)
         {
             old.received = session.received;
             return false;

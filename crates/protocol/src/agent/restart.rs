@@ -68,7 +68,8 @@ impl SavedAgent {
         let convert_version = |(id, version)| (DependencyId::Policy(id), version);
         let convert_rules = |(id, version, rules)| (DependencyId::Policy(id), version, Content::Rules(rules));
         let mut outage = OutageMeter::new(convert_time(saved.outage.measured_at));
-        outage.total = saved.outage.total;
+        // Release 0.1 did not record the causes.
+        outage.totals[crate::messages::DropCause::LateRenewal as usize] = saved.outage.total;
         outage.count_gates(saved.outage.running_count as usize, saved.outage.open_count as usize);
         Self {
             secrets: saved.secrets,

@@ -6,7 +6,7 @@ use epochwall_policy::Id;
 
 use super::Leader;
 use crate::lease::WitnessHealth;
-use crate::messages::Report;
+use crate::messages::{DropTimes, Report};
 use crate::state::State;
 use crate::store::Replica;
 use crate::timing::RELAY_DISCONNECT_TIMEOUT;
@@ -20,7 +20,7 @@ pub struct HostStatus {
     pub applied_revision: Option<Revision>,
     /// The number of VMs that are placed on the host and whose gate is not reported open.
     pub closed_gate_count: usize,
-    pub dropped_vm_ms: u64,
+    pub dropped_vm_ms: DropTimes,
     /// The time since its last renewal, if a witness knows of one.
     pub silence: Option<Duration>,
 }
@@ -78,7 +78,7 @@ impl Leader {
                 .map(|(id, _)| id.clone()),
             applied_revision: report.map(|_| if is_current { state.revision } else { enforced }),
             closed_gate_count: count_closed_gates(state, host, report),
-            dropped_vm_ms: self.reports.find_report(host).map_or(0, |report| report.dropped_vm_ms),
+            dropped_vm_ms: self.reports.find_report(host).map(|report| report.dropped_vm_ms).unwrap_or_default(),
             silence: self.fencing.fencer.get_silence(host, now),
         }
     }

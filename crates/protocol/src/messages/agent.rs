@@ -63,7 +63,43 @@ pub struct Report {
     /// Omits each VM whose only grant is active with an open gate.
     pub statuses: Vec<VmStatus>,
     /// The time for which VMs that had been forwarding were not, summed over VMs and over the life of the agent.
-    pub dropped_vm_ms: u64,
+    pub dropped_vm_ms: DropTimes,
+}
+
+/// Why a running VM was not forwarded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DropCause {
+    /// The host had no session.
+    NoSession,
+    /// The VM's gate was closed, because its rules were not indexed in time.
+    LaggingRules,
+    /// The lease had ended, and the witnesses required an overdue change.
+    OverdueChange,
+    /// The lease had ended, and no renewal was answered in time.
+    LateRenewal,
+}
+
+impl DropCause {
+    pub const ALL: [Self; 4] = [Self::NoSession, Self::LaggingRules, Self::OverdueChange, Self::LateRenewal];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::NoSession => "no_session",
+            Self::LaggingRules => "lagging_rules",
+            Self::OverdueChange => "overdue_change",
+            Self::LateRenewal => "late_renewal",
+        }
+    }
+}
+
+/// Milliseconds, in the order of [`DropCause::ALL`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DropTimes(pub [u64; DropCause::ALL.len()]);
+
+impl DropTimes {
+    pub fn get_total(&self) -> u64 {
+        self.0.into_iter().fold(0, u64::saturating_add)
+    }
 }
 
 impl Report {

@@ -47,7 +47,16 @@ fn build_report() -> Report {
     };
     let statuses = (0..3).map(build_status).collect();
     let (lagging, preparing) = (vec![60..=61], vec![62]);
-    Report { session: SESSION, sequence: 10, era: 11, received: 12, lagging, preparing, statuses, dropped_vm_ms: 13 }
+    Report {
+        session: SESSION,
+        sequence: 10,
+        era: 11,
+        received: 12,
+        lagging,
+        preparing,
+        statuses,
+        dropped_vm_ms: DropTimes([13, 14, 15, 16]),
+    }
 }
 
 fn build_directory() -> Arc<Directory> {

@@ -60,7 +60,7 @@ fn build_report(session: SessionKey, era: Era, sequence: u64, status_count: usiz
         lagging: Vec::new(),
         preparing: Vec::new(),
         statuses: vec![status; status_count],
-        dropped_vm_ms: sequence,
+        dropped_vm_ms: epochwall_protocol::messages::DropTimes([sequence, 0, 0, 0]),
     };
     AgentToRelay::Report { update_count: 0, report: Some(report) }
 }
@@ -181,7 +181,7 @@ async fn check_flood(
             entry_count: fixture.get_revision() - first_revision,
             body_count: body_count.load(Ordering::Relaxed),
             pong_count: pong_count.load(Ordering::Relaxed),
-            report_sequence: status.unwrap().dropped_vm_ms,
+            report_sequence: status.unwrap().dropped_vm_ms.get_total(),
         });
     }
     // Each link may overdraw the budget by one message, and the setup can leave a few entries and replies behind.
