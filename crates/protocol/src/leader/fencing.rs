@@ -8,7 +8,9 @@ use super::acknowledgements::Acknowledgements;
 use super::delivery::Deliveries;
 use super::reports::Reports;
 use super::routes::Routes;
-use crate::lease::{AwaitedChanges, Fencer, FencerConfig, FencerInput, LISTING_DELAY, LateHost, SetStatus};
+use crate::lease::{
+    AwaitedChanges, BACKLOG_TIMEOUT, Fencer, FencerConfig, FencerInput, LISTING_DELAY, LateHost, SetStatus,
+};
 use crate::lineage::Continuity;
 use crate::state::{GrantState, State};
 use crate::timing::SESSION_RETRY_INTERVAL;
@@ -78,7 +80,7 @@ impl Fencing {
         let late_hosts: Vec<_> = hosts
             .into_iter()
             .filter(|_| !self.is_paused)
-            .filter_map(|host| self.describe_host(state, progress, host))
+            .filter_map(|host| self.describe_host(state, progress, host, now))
             .collect();
         let pending_views = state.leases.list_sets().iter().filter_map(|set| match set.status {
             SetStatus::Replaced { revision } if progress.acknowledgements.is_pending(revision) => Some(revision - 1),
@@ -106,18 +108,23 @@ impl Fencing {
     }
 
     /// Returns `None` if nothing waits on the host.
-    fn describe_host(&self, state: &State, progress: &Progress, host: HostIndex) -> Option<LateHost> {
+    fn describe_host(&self, state: &State, progress: &Progress, host: HostIndex, now: Time) -> Option<LateHost> {
         let session = state.get_session_id(host)?;
         let revisions = progress.acknowledgements.get_awaited_revisions(host);
         let revocation = self.revocations.get(&host).copied();
         let oldest_change = revisions
             .first()
             .and_then(|&revision| Some((revision, progress.acknowledgements.get_start_time(revision)?)));
+        let is_overdue = |&revision: &Revision| {
+            progress.acknowledgements.get_start_time(revision).is_some_and(|time| now >= time + BACKLOG_TIMEOUT)
+        };
+        let overdue_revisions = &revisions[..revisions.partition_point(is_overdue)];
         let awaited = oldest_change.into_iter().chain(revocation).min().map(|(oldest, since)| AwaitedChanges {
             oldest,
             since,
+            overdue: overdue_revisions.last().copied().unwrap_or(oldest),
             newest: revisions.last().copied().max(revocation.map(|(revision, _)| revision)).unwrap_or(oldest),
-            has_received: progress.deliveries.get_received(host) >= oldest,
+            received: progress.deliveries.get_received(host),
         });
         let blocks_recovery = awaited.is_some() && state.lineage.continuity == Continuity::Recovered;
         let needs_expiry = revocation.is_some() || self.open_requests.contains_key(&host) || blocks_recovery;

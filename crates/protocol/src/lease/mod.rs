@@ -20,8 +20,8 @@ pub use feed::{
     ApprovalAges, FenceAnswer, HostAnswer, StoreToWitness, TableUpdate, WitnessFeed, WitnessStatus, WitnessToStore,
 };
 pub use fencer::{
-    AwaitedChanges, FenceStatus, Fencer, FencerAction, FencerConfig, FencerInput, LISTING_DELAY, LateHost,
-    WitnessHealth,
+    AwaitedChanges, BACKLOG_TIMEOUT, FenceStatus, Fencer, FencerAction, FencerConfig, FencerInput, LISTING_DELAY,
+    LateHost, WitnessHealth,
 };
 pub use renewer::{Renewer, RenewerAction};
 pub use sets::{Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};

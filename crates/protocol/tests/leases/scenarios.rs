@@ -190,6 +190,35 @@ fn no_host_goes_on_probation_for_a_build_a_relay_a_rack_or_general_overload() {
 }
 
 #[test]
+fn a_host_that_works_off_a_backlog_keeps_its_lease_until_the_backlog_timeout() {
+    let timeout_ms = BACKLOG_TIMEOUT.as_millis() as u64;
+    for (lag_ms, keeps_lease) in [(500, true), (timeout_ms, true), (timeout_ms + 3 * LEASE_MS, false)] {
+        let mut world = World::start(9, 3, 20);
+        while world.hosts[0].lag_ms < lag_ms {
+            world.hosts[0].lag_ms += 50;
+            run_changes(&mut world, 0..1, 100);
+        }
+        run_changes(&mut world, 0..1, 20_000);
+        assert_eq!(world.hosts[0].lapsed_ms == 0, keeps_lease, "lag_ms {lag_ms}");
+        assert!(!keeps_lease || !world.table.is_on_probation(0), "lag_ms {lag_ms}");
+        assert!(world.hosts[0].latencies_ms.iter().all(|&latency_ms| latency_ms < timeout_ms + 2 * LEASE_MS));
+    }
+}
+
+#[test]
+fn hosts_of_one_failure_domain_that_stall_in_turn_avoid_probation() {
+    let mut world = World::start(9, 3, 20);
+    world.hosts[..4].iter_mut().for_each(|host| host.failure_domain = "shared".into());
+    for index in (0..4).cycle().take(60) {
+        run_intermittent_fault(&mut world, index..index + 1, (700, 100), 800, |host, is_faulty| {
+            host.is_paused = is_faulty
+        });
+    }
+    assert_eq!(world.table.list_probation_hosts().count(), 0);
+    assert!(world.hosts.iter().all(|host| host.lapsed_ms == 0));
+}
+
+#[test]
 fn probation_is_capped_and_a_prompt_host_makes_room() {
     let mut world = World::start(10, 3, 8);
     for count in 1..=3 {

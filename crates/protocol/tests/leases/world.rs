@@ -56,6 +56,8 @@ pub struct Host {
     pub is_cut_from_relays: bool,
     /// It receives changes, and enforces none.
     pub is_building: bool,
+    /// It receives each change this long after its commit, unless the change is acknowledged earlier.
+    pub lag_ms: u64,
     pub is_path_healthy: bool,
     pub needs_expiry: bool,
     pub failure_domain: String,
@@ -69,6 +71,14 @@ pub struct Host {
     awaited: BTreeMap<Revision, u64>,
     pub latencies_ms: Vec<u64>,
     pub lapsed_ms: u64,
+}
+
+impl Host {
+    /// Returns the newest unacknowledged change that is at least `age_ms` old.
+    fn find_change_before(&self, now_ms: u64, age_ms: u64) -> Option<Revision> {
+        let old_changes = self.awaited.iter().take_while(|&(_, time_ms)| time_ms + age_ms <= now_ms);
+        old_changes.last().map(|(&revision, _)| revision)
+    }
 }
 
 enum Event {
@@ -131,6 +141,7 @@ impl World {
             is_paused: false,
             is_cut_from_relays: false,
             is_building: false,
+            lag_ms: 0,
             is_path_healthy: true,
             needs_expiry: false,
             failure_domain: format!("rack-{index}"),
@@ -383,7 +394,10 @@ impl World {
             host.announced = 0;
         }
         host.renewer.as_mut().unwrap().set_view(self.table.get_witness_view());
-        host.received = host.changed;
+        host.received = match host.awaited.is_empty() || host.lag_ms == 0 {
+            true => host.changed,
+            false => host.find_change_before(self.now_ms, host.lag_ms).unwrap_or(host.received),
+        };
         if !host.is_building {
             host.enforced = host.received;
             host.reported = host.received;
@@ -405,8 +419,9 @@ impl World {
             let awaited = awaited.map(|((&oldest, &since_ms), &newest)| AwaitedChanges {
                 oldest,
                 since: self.leader_clock.read(since_ms),
+                overdue: host.find_change_before(self.now_ms, BACKLOG_TIMEOUT.as_millis() as u64).unwrap_or(oldest),
                 newest,
-                has_received: host.received >= oldest,
+                received: host.received,
             });
             let is_late = |awaited: AwaitedChanges| {
                 watched_hosts.contains(&index) || self.get_leader_time() >= awaited.since + LISTING_DELAY

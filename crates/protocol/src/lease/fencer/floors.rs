@@ -184,14 +184,18 @@ impl HostTracker {
         // A host that has just met a floor gets the time to renew.
         let since = awaited.since.max(self.met_at).max(self.cut_off_at).max(blame.since);
         // A host that has missed two renewals loses nothing by a floor.
-        if heard_at >= since + lease || silence >= lease * 2 / 3 {
+        if silence >= lease * 2 / 3 {
             return Some((floor, false));
         }
-        let since = since.max(blame.steady_since);
+        let has_waited = |delay| heard_at >= (since + lease).min(since.max(blame.steady_since) + delay);
         if table.is_on_probation(late.host) {
-            return (heard_at >= since + PROBATION_FLOOR_DELAY).then_some((floor, false));
+            return has_waited(PROBATION_FLOOR_DELAY).then_some((floor, false));
         }
-        (!awaited.has_received && heard_at >= since + FLOOR_DELAY).then_some((floor, true))
+        // This floor requires only progress, so that a host which tenants keep busy retains its lease.
+        let revision = awaited.overdue.max(awaited.received).clamp(self.progress + 1, awaited.newest);
+        let is_early = heard_at < since + lease;
+        (!is_early || !awaited.has_received() && has_waited(FLOOR_DELAY))
+            .then_some((Floor { revision, ..floor }, is_early))
     }
 }
 
@@ -239,7 +243,7 @@ impl Floors {
 
     pub fn raise_floors(&mut self, context: &mut Context, input: &FencerInput, blame: Option<Blame>) {
         let is_at_risk = |late: &&LateHost| {
-            late.awaited.is_some_and(|awaited| !awaited.has_received)
+            late.awaited.is_some_and(|awaited| !awaited.has_received())
                 && !context.table.is_on_probation(late.host)
                 && self.hosts.get(&late.host).is_none_or(|tracker| !tracker.is_fenced())
         };

@@ -25,6 +25,8 @@ use probation::Probation;
 
 /// A host that has been awaited for this long belongs in [`FencerInput::late_hosts`].
 pub const LISTING_DELAY: Duration = Duration::from_millis(150);
+/// A host that keeps making progress may work off a backlog for this long before a floor requires it.
+pub const BACKLOG_TIMEOUT: Duration = Duration::from_secs(15);
 /// A proposal that has had no effect is repeated after this long.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(300);
 /// After a longer gap between ticks, the leader itself may have caused the lateness that it sees.
@@ -70,9 +72,18 @@ pub struct AwaitedChanges {
     pub oldest: Revision,
     /// When the wait for `oldest` began.
     pub since: Time,
+    /// The newest change that has waited for [`BACKLOG_TIMEOUT`], or else `oldest`.
+    pub overdue: Revision,
     pub newest: Revision,
-    /// The host has received `oldest`, and is building its indexes.
-    pub has_received: bool,
+    /// The revision through which the host has reported its changes received.
+    pub received: Revision,
+}
+
+impl AwaitedChanges {
+    /// Returns whether the host has received `oldest`, and is building its indexes.
+    fn has_received(&self) -> bool {
+        self.received >= self.oldest
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -1,19 +1,23 @@
 //! Gives short leases to a host that delays changes again and again, so that only its own VMs pay for its stalls.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Blame, Context, FencerInput, LateHost, expire_proposals};
 use crate::lease::table::LeaseCommand;
 use crate::{HostIndex, Revision, SessionId, Time};
 
-/// A shorter delay is not held against a host.
+/// A shorter time without progress is not held against a host.
 const MIN_DELAY: Duration = Duration::from_millis(300);
 /// The most that one delay counts for, so that a single failure never leads to probation.
 const MAX_DELAY: Duration = Duration::from_millis(1500);
 /// A host goes on probation once its delays within `DELAY_WINDOW` add up to this.
 const DELAY_LIMIT: Duration = Duration::from_secs(3);
 const DELAY_WINDOW: Duration = Duration::from_secs(30);
+/// This many hosts of one failure domain that are late within `COMMON_CAUSE_WINDOW` indicate a common cause.
+const COMMON_CAUSE_HOST_COUNT: usize = 3;
+const COMMON_CAUSE_WINDOW: Duration = Duration::from_secs(5);
 /// Probation ends once the host has been prompt for this long.
 const QUIET_PERIOD: Duration = Duration::from_secs(60);
 /// When no more hosts may go on probation, one that has been prompt for this long makes room.
@@ -48,6 +52,8 @@ pub(super) struct Probation {
     proposals: BTreeMap<HostIndex, Time>,
     /// The last time that too many hosts were late.
     overloaded_at: Time,
+    /// The hosts of each failure domain that were late most recently, oldest first, each with that time.
+    recent_hosts: BTreeMap<Arc<str>, Vec<(HostIndex, Time)>>,
 }
 
 impl Probation {
@@ -95,7 +101,7 @@ impl Probation {
         }
         for late in input.late_hosts {
             if let Some(since) = self.quiet_since.get_mut(&late.host)
-                && late.awaited.is_some_and(|awaited| !awaited.has_received && now >= awaited.since + lease / 2)
+                && late.awaited.is_some_and(|awaited| !awaited.has_received() && now >= awaited.since + lease / 2)
             {
                 *since = now;
             }
@@ -120,21 +126,18 @@ impl Probation {
     fn record_delays(&mut self, context: &Context, input: &FencerInput, blame: Option<Blame>) -> Vec<HostIndex> {
         let Context { table, now, .. } = *context;
         // A host that has received the change is building a tenant's rules, which is not its fault.
-        let get_start = |late: &LateHost| Some(late.awaited.filter(|awaited| !awaited.has_received)?.since);
+        let get_start = |late: &LateHost| Some(late.awaited.filter(|awaited| !awaited.has_received())?.since);
         let late_hosts = input.late_hosts.iter().filter(|late| !table.is_on_probation(late.host));
         let late_hosts: Vec<_> = late_hosts.filter_map(|late| Some((late, get_start(late)?))).collect();
         let overdue_hosts: Vec<_> = late_hosts.into_iter().filter(|&(_, start)| now >= start + MIN_DELAY).collect();
         if overdue_hosts.len() > get_coincidence_limit(input.session_count) {
             self.overloaded_at = now;
         }
-        let mut domain_counts: BTreeMap<&str, usize> = BTreeMap::new();
-        for (late, _) in &overdue_hosts {
-            *domain_counts.entry(&late.failure_domain).or_default() += 1;
-        }
+        self.update_recent_hosts(overdue_hosts.iter().map(|&(late, _)| late), now);
         let mut offenders = Vec::new();
         for &(late, start) in &overdue_hosts {
             let is_excused = !late.is_path_healthy
-                || domain_counts[&*late.failure_domain] > 1
+                || self.has_common_cause(late, now)
                 || blame.is_none_or(|blame| start < blame.steady_since.max(self.overloaded_at));
             if is_excused && !self.delays.contains_key(&late.host) && self.overloaded_at >= start {
                 continue;
@@ -148,6 +151,8 @@ impl Probation {
                 }
                 last => {
                     let start = last.map_or(start, |last| start.max(last.end));
+                    // A host that works off a backlog reports progress all the time, however late it is.
+                    delays.pop_if(|last| last.end < last.start + MIN_DELAY);
                     delays.push(Delay { position, start, end: now, is_excused });
                 }
             }
@@ -157,5 +162,24 @@ impl Probation {
             }
         }
         offenders
+    }
+
+    fn update_recent_hosts<'a>(&mut self, late_hosts: impl Iterator<Item = &'a LateHost>, now: Time) {
+        self.recent_hosts.retain(|_, hosts| {
+            hosts.retain(|&(_, time)| now < time + COMMON_CAUSE_WINDOW);
+            !hosts.is_empty()
+        });
+        for late in late_hosts {
+            let hosts = self.recent_hosts.entry(late.failure_domain.clone()).or_default();
+            hosts.retain(|&(host, _)| host != late.host);
+            hosts.push((late.host, now));
+            hosts.drain(..hosts.len().saturating_sub(COMMON_CAUSE_HOST_COUNT));
+        }
+    }
+
+    /// Hosts that share an overloaded resource are late in turn as often as at once.
+    fn has_common_cause(&self, late: &LateHost, now: Time) -> bool {
+        let hosts = &self.recent_hosts[&late.failure_domain];
+        hosts.len() >= COMMON_CAUSE_HOST_COUNT || hosts.iter().any(|&(host, time)| host != late.host && time == now)
     }
 }
