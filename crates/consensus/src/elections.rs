@@ -41,8 +41,10 @@ pub(crate) async fn run_elections(node: Arc<Node>) -> anyhow::Result<()> {
         let replace_leader = async {
             let Some(instance) = instance else { return std::future::pending().await };
             instance.suspected_since.send_replace(None);
+            // The vote has just come from its leader, which may exit before this node has a link to it.
+            let mut alive_at = Instant::now();
             loop {
-                let activity = wait_for_failure(&node, &instance, vote).await;
+                let activity = wait_for_failure(&node, &instance, vote, &mut alive_at).await;
                 campaign(&node, &instance, activity).await;
             }
         };
@@ -56,11 +58,11 @@ pub(crate) async fn run_elections(node: Arc<Node>) -> anyhow::Result<()> {
 }
 
 /// Returns the last activity, once the leader or the election of `vote` seems to have failed.
-async fn wait_for_failure(node: &Node, instance: &Instance, vote: Option<Vote>) -> Activity {
+async fn wait_for_failure(node: &Node, instance: &Instance, vote: Option<Vote>, alive_at: &mut Instant) -> Activity {
     let election_timeout = node.config.get_election_timeout();
     let leader_id = vote.filter(|vote| vote.committed).map(|vote| vote.leader_id.voted_for);
-    let wait_for_last_message = async |raft_id| {
-        wait_for_exit(node, instance, raft_id).await;
+    let mut wait_for_last_message = async |raft_id| {
+        wait_for_exit(node, instance, raft_id, alive_at).await;
         // Messages that the leader sent before it exited may still be unread.
         wait_for_silence(node, instance, get_step(node)).await
     };
@@ -89,8 +91,10 @@ async fn wait_for_silence(node: &Node, instance: &Instance, duration: Duration) 
 }
 
 /// Returns once an idle link to the leader has closed and a new one has failed. The kernel does that for a dead process.
-async fn wait_for_exit(node: &Node, instance: &Instance, leader_id: RaftId) {
-    let mut was_connected = false;
+///
+/// A failure counts for one election timeout after `alive_at`, so that it outlasts a late message of the dead leader, and a
+/// leader that is only unreachable from here is not suspected for ever.
+async fn wait_for_exit(node: &Node, instance: &Instance, leader_id: RaftId, alive_at: &mut Instant) {
     loop {
         let start = Instant::now();
         // A node with an empty disk follows its leader before it has a membership.
@@ -102,10 +106,10 @@ async fn wait_for_exit(node: &Node, instance: &Instance, leader_id: RaftId) {
             Ok(mut link) => {
                 link.sender.send(&Request::Idle);
                 let _ = link.receiver.receive_encoded().await;
-                was_connected = true;
+                *alive_at = Instant::now();
                 sleep_until(start + get_step(node)).await;
             }
-            Err(_) if was_connected => return,
+            Err(_) if Instant::now() < *alive_at + node.config.get_election_timeout() => return,
             Err(_) => sleep(node.config.get_election_timeout()).await,
         }
     }

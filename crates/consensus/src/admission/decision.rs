@@ -69,6 +69,8 @@ pub enum WaitReason {
     NotVoter,
     #[error("there is no leader, and the voters' votes or logs are still changing")]
     ChangingReports,
+    #[error("there is no leader, but a majority of the voters has lost nothing and can elect one")]
+    Election,
 }
 
 /// The cluster that a node with an empty disk belongs to.
@@ -82,12 +84,13 @@ pub fn find_cluster_id(reports: &[Report]) -> Result<u64, WaitReason> {
 }
 
 /// `reports` includes this node's own, and none from another cluster. `silent_addresses` are the configured peers
-/// that did not answer.
+/// that did not answer. `awaits_election` is false once the others have had their time to elect a leader.
 pub fn decide_admission(
     own_name: &Id,
     reports: &[Report],
     previous_reports: &[Report],
     silent_addresses: &[String],
+    awaits_election: bool,
 ) -> Decision {
     let get_term = |report: &&Report| report.vote.map(|vote| vote.leader_id.term);
     if let Some(leader) = reports.iter().filter(|report| report.is_leader).max_by_key(get_term)
@@ -143,6 +146,9 @@ pub fn decide_admission(
     if !membership.get_joint_config().iter().all(|voters| is_majority(voters, is_proven)) {
         let nonces = voter_names.iter().filter_map(|name| find_report(name)).map(|report| report.process_nonce);
         term = enter_era(term, nonces.fold(0, u64::wrapping_add));
+    } else if awaits_election && !is_proven(raft_id) {
+        // A busy leader reports as none. A recovery would depose it, and is not needed to get another.
+        return Decision::Wait(WaitReason::Election);
     }
     Decision::Recover(Recovery { raft_id, vote: Vote::new(term, NO_CANDIDATE), required_log_id: winner.last_log_id })
 }

@@ -4,7 +4,7 @@
 //! 2. There is a leader: it takes a new Raft id, and the leader replaces the old one by a membership change.
 //! 3. There is no leader and every voter answers: it resumes its voter id with the highest vote, and supports only
 //!    candidates whose logs are as advanced as the most advanced one. If a majority lacks marks, it starts a new era
-//!    (see [`TERMS_PER_ERA`](crate::TERMS_PER_ERA)).
+//!    (see [`TERMS_PER_ERA`](crate::TERMS_PER_ERA)). Otherwise that majority first gets time to elect a leader.
 
 mod decision;
 mod peer_query;
@@ -31,6 +31,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const IDLE_POLL_DELAY: Duration = Duration::from_millis(200);
 /// Longer than an election, which is no cause for a warning.
 const FIRST_WARNING_DELAY: Duration = Duration::from_secs(1);
+/// How long a node waits for voters that could elect a leader without it. They may be unable to reach each other.
+const ELECTION_WAIT: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Admits the node, and repeats that whenever it loses its leader or its membership.
@@ -39,13 +41,15 @@ pub(crate) async fn run_admission(node: Arc<Node>) -> anyhow::Result<()> {
         tracing::info!(raft_id, "the high-water mark proves that the disk is current");
         start_instance(&node, cluster_id, raft_id, None).await?;
     }
-    let mut admission = AdmissionTask { node, peer_query: PeerQuery::default(), previous_reports: Vec::new() };
+    let mut admission =
+        AdmissionTask { node, peer_query: PeerQuery::default(), previous_reports: Vec::new(), election_deadline: None };
     let mut next_warning = Instant::now() + FIRST_WARNING_DELAY;
     loop {
         admission.finish_recovery().await?;
         if admission.is_established_voter() {
             admission.peer_query = PeerQuery::default();
             admission.previous_reports.clear();
+            admission.election_deadline = None;
             next_warning = Instant::now() + FIRST_WARNING_DELAY;
         } else if let Some(reason) = admission.run_round().await? {
             if Instant::now() >= next_warning {
@@ -64,6 +68,8 @@ struct AdmissionTask {
     node: Arc<Node>,
     peer_query: PeerQuery,
     previous_reports: Vec<Report>,
+    /// Set from the first [`WaitReason::Election`] until there is a leader.
+    election_deadline: Option<Instant>,
 }
 
 impl AdmissionTask {
@@ -94,11 +100,16 @@ impl AdmissionTask {
             Ok(cluster_id) => cluster_id,
             Err(reason) => return Ok(Some(reason)),
         };
-        let decision = decide_admission(&node.own_peer.name, &reports, &self.previous_reports, &silent_addresses);
-
+        let awaits_election = self.election_deadline.is_none_or(|deadline| Instant::now() < deadline);
+        let decision =
+            decide_admission(&node.own_peer.name, &reports, &self.previous_reports, &silent_addresses, awaits_election);
+        if decision == Decision::Wait(WaitReason::Election) {
+            self.election_deadline.get_or_insert(Instant::now() + ELECTION_WAIT);
+        }
         self.previous_reports = reports;
         match decision {
             Decision::Join { leader, membership } => {
+                self.election_deadline = None;
                 self.join_leader(cluster_id, &leader, &membership).await?;
                 return Ok(find_voter_id(&membership, &node.own_peer.name).is_none().then_some(WaitReason::NotVoter));
             }

@@ -88,14 +88,30 @@ async fn a_leader_hands_over_to_its_only_responsive_follower() {
     cluster.write_entry(2).await;
 }
 
-#[tokio::test]
-async fn a_leader_that_exits_is_replaced_without_the_election_timeout() {
+/// Returns three running voters without a leader.
+async fn start_without_election_timeout() -> Cluster {
     let mut cluster = Cluster::create(3, 3).await;
     // Only a detected exit can start an election before the test times out.
     let election_timeout = TEST_TIMEOUT + std::time::Duration::from_secs(10);
     cluster.stores.iter_mut().for_each(|store| store.config.election_timeout_ms = election_timeout.as_millis() as u64);
     cluster.start_stores(0..3).await;
     wait_until("every store runs Raft", || (0..3).all(|index| cluster.get_raft_id(index).is_some())).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_leader_that_exits_before_its_followers_link_to_it_is_replaced_without_the_election_timeout() {
+    let mut cluster = start_without_election_timeout().await;
+    cluster.block_connections(&[1, 2], &[0]);
+    cluster.get_consensus(0).node.get_instance().unwrap().raft.trigger().elect(false).await.unwrap();
+    wait_until("every store follows store 0", || (0..3).all(|index| cluster.get_status(index).leader.is_some())).await;
+    cluster.kill_stores([0]).await;
+    wait_until("another store leads", || cluster.find_leader().is_some()).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_exits_is_replaced_without_the_election_timeout() {
+    let mut cluster = start_without_election_timeout().await;
     cluster.get_consensus(0).node.get_instance().unwrap().raft.trigger().elect(false).await.unwrap();
     wait_until("store 0 leads", || cluster.get_status(0).is_leader).await;
     // After a transfer, both followers have their membership, and link to the leader at once.

@@ -1,6 +1,6 @@
 //! One voter returns with an old, empty or damaged disk.
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, ELECTION_TIMEOUT};
 use super::{check_concurrently, wait_until};
 
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +73,30 @@ async fn a_voter_that_lost_entries_forms_no_majority() {
 #[tokio::test]
 async fn a_voter_that_lost_entries_rejoins_under_a_new_id() {
     check_concurrently(FAULTS, check_rejoin_under_new_id).await;
+}
+
+/// The two intact voters have no leader when store 1 returns.
+async fn check_return_during_election(is_election_possible: bool) {
+    let mut cluster = create_fault(Fault::DamagedLog).await;
+    cluster.start_stores([2]).await;
+    cluster.wait_until_converged().await;
+    let membership = cluster.get_consensus(0).node.storage.get_membership().unwrap();
+    cluster.block_connections(&[0, 2], &[0, 2]);
+    wait_until("no store leads", || cluster.find_leader().is_none()).await;
+    cluster.start_stores([1]).await;
+    if is_election_possible {
+        tokio::time::sleep(2 * ELECTION_TIMEOUT).await;
+        cluster.heal_network();
+    }
+    wait_until("store 1 runs Raft", || cluster.get_raft_id(1).is_some()).await;
+    assert_eq!(membership.get_node(&cluster.get_raft_id(1).unwrap()).is_none(), is_election_possible);
+    cluster.heal_network();
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn a_returning_voter_resumes_its_id_only_if_the_intact_majority_elects_no_leader() {
+    check_concurrently([true, false], check_return_during_election).await;
 }
 
 #[tokio::test]
