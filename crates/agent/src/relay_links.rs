@@ -11,6 +11,8 @@ use crate::AgentNode;
 
 /// A larger message is decoded on another thread, and later messages overtake it. The agent orders effects itself.
 const INLINE_DECODE_BYTE_LIMIT: usize = 128 << 10;
+/// A longer update is applied in parts, so that a backlog of any length delays a renewal by a few milliseconds of CPU time.
+const EFFECT_BATCH_SIZE: usize = 16;
 
 /// Dropping it closes the link.
 pub(crate) struct RelayLink {
@@ -55,7 +57,7 @@ async fn read_messages(
     node.core.lock().relay_links.entry(id).and_modify(|entry| entry.sender = Some(link.sender));
     let mut decodings = JoinSet::new();
     loop {
-        let message: RelayToAgent = tokio::select! {
+        let mut message: RelayToAgent = tokio::select! {
             biased;
             Some(result) = decodings.join_next() => result.unwrap_or(Err(TransportError::Closed))?,
             encoded = link.receiver.receive_encoded() => match encoded? {
@@ -66,6 +68,16 @@ async fn read_messages(
                 }
             },
         };
+        if let RelayToAgent::Update(effects) = &mut message
+            && effects.len() > EFFECT_BATCH_SIZE
+        {
+            let mut remaining = std::mem::take(effects).into_iter();
+            while remaining.len() > EFFECT_BATCH_SIZE {
+                let batch = remaining.by_ref().take(EFFECT_BATCH_SIZE).collect();
+                node.update(|agent, now| agent.handle_partial_update(batch, now));
+            }
+            effects.extend(remaining);
+        }
         node.update(|agent, now| agent.handle_relay_message(id, message, now));
     }
 }

@@ -122,6 +122,18 @@ impl<I: RuleIndex> Agent<I> {
         self.perform_renewer_actions();
     }
 
+    /// Applies the first effects of a long update, and reports the progress. The caller can renew the lease before it passes
+    /// the rest to [`Self::handle_relay_message`].
+    pub fn handle_partial_update(&mut self, effects: Vec<ChainedEffect>, now: Time) {
+        self.measure_outage(now);
+        let position = self.get_position();
+        self.apply_update(effects, now);
+        if self.get_position() != position {
+            self.uplinks.request_reports();
+        }
+        self.reconcile(now);
+    }
+
     /// Returns whether datagrams must be read as they arrive. Otherwise they may wait until the next deadline.
     pub fn needs_prompt_datagrams(&self, now: Time) -> bool {
         self.get_renewer().is_some_and(|renewer| renewer.needs_prompt_replies(now))
