@@ -219,6 +219,21 @@ fn hosts_of_one_failure_domain_that_stall_in_turn_avoid_probation() {
 }
 
 #[test]
+fn a_host_of_a_congested_failure_domain_may_build_until_the_backlog_timeout() {
+    let timeout_ms = BACKLOG_TIMEOUT.as_millis() as u64;
+    let mut world = World::start(9, 3, 20);
+    for host in &mut world.hosts[..4] {
+        (host.failure_domain, host.lag_ms) = ("shared".into(), 500);
+    }
+    run_changes(&mut world, 0..4, LEASE_MS);
+    world.hosts[0].is_building = true;
+    run_changes(&mut world, 0..4, timeout_ms - 1000);
+    assert!(world.hosts.iter().all(|host| host.lapsed_ms == 0));
+    run_changes(&mut world, 0..4, 1500 + LEASE_MS);
+    assert!(world.hosts[0].latencies_ms.iter().any(|&latency_ms| latency_ms > timeout_ms));
+}
+
+#[test]
 fn probation_is_capped_and_a_prompt_host_makes_room() {
     let mut world = World::start(10, 3, 8);
     for count in 1..=3 {

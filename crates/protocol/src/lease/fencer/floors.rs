@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Blame, Context, FenceStatus, FencerAction, FencerInput, LateHost, claim_proposal};
+use super::congestion::Congestion;
+use super::{BACKLOG_TIMEOUT, Blame, Context, FenceStatus, FencerAction, FencerInput, LateHost, claim_proposal};
 use crate::lease::feed::HostAnswer;
 use crate::lease::sets::MemberTag;
 use crate::lease::table::{Floor, LeaseCommand, LeaseTable};
@@ -49,6 +50,8 @@ struct HostTracker {
     session: SessionId,
     /// The highest revision that the host has reported or claimed.
     progress: Revision,
+    /// The highest revision that it has reported received, and since when that is known.
+    received: (Revision, Time),
     /// The revision of the last `Enforced` action.
     announced: Revision,
     unmet: Option<UnmetFloor>,
@@ -146,12 +149,14 @@ impl HostTracker {
 
     /// Returns the floor that the host is due, and whether it is early: only the cap on such floors allows it.
     /// `session_age` bounds the silence, which the witnesses count from the host's previous session.
+    /// `is_congested` says that several hosts of its failure domain have been late.
     fn choose_floor(
         &mut self,
         context: &Context,
         late: &LateHost,
         blame: Option<Blame>,
         session_age: Duration,
+        is_congested: bool,
     ) -> Option<(Floor, bool)> {
         let Context { table, sets, now, .. } = *context;
         let lease = table.get_lease();
@@ -191,11 +196,17 @@ impl HostTracker {
         if table.is_on_probation(late.host) {
             return has_waited(PROBATION_FLOOR_DELAY).then_some((floor, false));
         }
-        // This floor requires only progress, so that a host which tenants keep busy retains its lease.
-        let revision = awaited.overdue.max(awaited.received).clamp(self.progress + 1, awaited.newest);
+        // These floors require only progress, so that a host which tenants keep busy retains its lease.
+        let create_floor =
+            |revision: Revision| Floor { revision: revision.clamp(self.progress + 1, awaited.newest), ..floor };
+        if is_congested {
+            let active_at = if awaited.has_received() { now } else { self.received.1 };
+            let is_due = heard_at >= (active_at + lease).min(awaited.since + BACKLOG_TIMEOUT).max(since + lease);
+            return is_due.then(|| (create_floor(awaited.overdue), false));
+        }
         let is_early = heard_at < since + lease;
-        (!is_early || !awaited.has_received() && has_waited(FLOOR_DELAY))
-            .then_some((Floor { revision, ..floor }, is_early))
+        let is_due = !is_early || !awaited.has_received() && has_waited(FLOOR_DELAY);
+        is_due.then(|| (create_floor(awaited.overdue.max(awaited.received)), is_early))
     }
 }
 
@@ -216,6 +227,9 @@ impl Floors {
             let tracker = self.track_session(late.host, late.session);
             tracker.is_late = true;
             tracker.record_progress(late.reported_revision);
+            if let Some(awaited) = late.awaited.filter(|awaited| awaited.received > tracker.received.0) {
+                tracker.received = (awaited.received, context.now);
+            }
         }
         let mut bars = Vec::new();
         self.hosts.retain(|&host, tracker| {
@@ -241,7 +255,13 @@ impl Floors {
         }
     }
 
-    pub fn raise_floors(&mut self, context: &mut Context, input: &FencerInput, blame: Option<Blame>) {
+    pub fn raise_floors(
+        &mut self,
+        context: &mut Context,
+        input: &FencerInput,
+        blame: Option<Blame>,
+        congestion: &Congestion,
+    ) {
         let is_at_risk = |late: &&LateHost| {
             late.awaited.is_some_and(|awaited| !awaited.has_received())
                 && !context.table.is_on_probation(late.host)
@@ -254,7 +274,8 @@ impl Floors {
             let changed_at = self.session_change_times.get(&late.host);
             let session_age = changed_at.map_or(Duration::MAX, |&time| context.now.saturating_sub(time));
             if let Some(tracker) = self.hosts.get_mut(&late.host)
-                && let Some((floor, is_early)) = tracker.choose_floor(context, late, blame, session_age)
+                && let Some((floor, is_early)) =
+                    tracker.choose_floor(context, late, blame, session_age, congestion.is_congested(late))
                 && (allows_early_floors || !is_early)
                 && floor > context.table.get_floor(late.host)
                 && claim_proposal(&mut tracker.proposed_at, context.now)

@@ -3,6 +3,7 @@
 //! Its state is soft, and lasts one term. What it concludes follows from committed entries and stays true, so its
 //! commands and actions are safe in any term.
 
+mod congestion;
 mod floors;
 mod membership;
 mod probation;
@@ -18,10 +19,11 @@ use super::sets::{Member, MemberTag, SetKind};
 use super::table::{LeaseCommand, LeaseTable};
 use super::witness::STATUS_INTERVAL;
 use crate::{HostIndex, LinkId, Revision, SessionId, Time};
+use congestion::Congestion;
 use floors::Floors;
 use membership::Membership;
 pub use membership::WitnessHealth;
-use probation::Probation;
+use probation::{Probation, list_overdue_hosts};
 
 /// A host that has been awaited for this long belongs in [`FencerInput::late_hosts`].
 pub const LISTING_DELAY: Duration = Duration::from_millis(150);
@@ -161,6 +163,7 @@ pub struct Fencer {
     floors: Floors,
     membership: Membership,
     probation: Probation,
+    congestion: Congestion,
     blame: Option<Blame>,
     ticked_at: Time,
     approval_ages: ApprovalAges,
@@ -178,6 +181,7 @@ impl Fencer {
             floors: Floors::default(),
             membership: Membership::new(now),
             probation: Probation::default(),
+            congestion: Congestion::default(),
             blame: None,
             ticked_at: now,
             approval_ages: BTreeMap::new(),
@@ -199,9 +203,10 @@ impl Fencer {
         let is_store_set_used =
             || 2 * count_store_set_users(&self.sets.1, table, &self.approval_ages) >= input.session_count;
         self.membership.update_sets(context, input, self.config.witness_limit, is_store_set_used);
+        self.congestion.record_hosts(list_overdue_hosts(context, input).map(|(late, _)| late), now);
         self.floors.update_hosts(context, input);
         if !self.membership.is_installing(now) {
-            self.floors.raise_floors(context, input, self.blame);
+            self.floors.raise_floors(context, input, self.blame, &self.congestion);
         }
         let mut queries = Vec::from_iter(self.floors.poll_query(now).map(StoreToWitness::Query));
         if now >= self.age_query_at {
@@ -217,7 +222,7 @@ impl Fencer {
                 context.actions.push_back(FencerAction::Send(link, query.clone()));
             }
         }
-        self.probation.update_hosts(context, input, self.blame, self.config.probation_lease);
+        self.probation.update_hosts(context, input, self.blame, &self.congestion, self.config.probation_lease);
     }
 
     /// `id` and `kind` follow from the peer's certificate.

@@ -1,9 +1,9 @@
 //! Gives short leases to a host that delays changes again and again, so that only its own VMs pay for its stalls.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
+use super::congestion::Congestion;
 use super::{Blame, Context, FencerInput, LateHost, expire_proposals};
 use crate::lease::table::LeaseCommand;
 use crate::{HostIndex, Revision, SessionId, Time};
@@ -15,9 +15,6 @@ const MAX_DELAY: Duration = Duration::from_millis(1500);
 /// A host goes on probation once its delays within `DELAY_WINDOW` add up to this.
 const DELAY_LIMIT: Duration = Duration::from_secs(3);
 const DELAY_WINDOW: Duration = Duration::from_secs(30);
-/// This many hosts of one failure domain that are late within `COMMON_CAUSE_WINDOW` indicate a common cause.
-const COMMON_CAUSE_HOST_COUNT: usize = 3;
-const COMMON_CAUSE_WINDOW: Duration = Duration::from_secs(5);
 /// Probation ends once the host has been prompt for this long.
 const QUIET_PERIOD: Duration = Duration::from_secs(60);
 /// When no more hosts may go on probation, one that has been prompt for this long makes room.
@@ -31,6 +28,18 @@ fn get_probation_limit(session_count: usize) -> usize {
 /// Returns how many hosts can be late at once by coincidence. More than that indicates a common cause.
 fn get_coincidence_limit(session_count: usize) -> usize {
     (session_count / 200).max(2)
+}
+
+/// Returns the hosts, apart from those on probation, that have lacked a change for `MIN_DELAY`, each with its start time.
+pub(super) fn list_overdue_hosts<'a>(
+    context: &Context,
+    input: &FencerInput<'a>,
+) -> impl Iterator<Item = (&'a LateHost, Time)> {
+    input.late_hosts.iter().filter(|late| !context.table.is_on_probation(late.host)).filter_map(|late| {
+        // A host that has received the change is building a tenant's rules, which is not its fault.
+        let start = late.awaited.filter(|awaited| !awaited.has_received())?.since;
+        (context.now >= start + MIN_DELAY).then_some((late, start))
+    })
 }
 
 /// A time in which a host lacked a change and made no progress.
@@ -52,8 +61,6 @@ pub(super) struct Probation {
     proposals: BTreeMap<HostIndex, Time>,
     /// The last time that too many hosts were late.
     overloaded_at: Time,
-    /// The hosts of each failure domain that were late most recently, oldest first, each with that time.
-    recent_hosts: BTreeMap<Arc<str>, Vec<(HostIndex, Time)>>,
 }
 
 impl Probation {
@@ -62,6 +69,7 @@ impl Probation {
         context: &mut Context,
         input: &FencerInput,
         blame: Option<Blame>,
+        congestion: &Congestion,
         lease: Option<Duration>,
     ) {
         let Context { table, now, .. } = *context;
@@ -78,7 +86,7 @@ impl Probation {
         if lease.is_none() {
             return;
         }
-        for host in self.record_delays(context, input, blame) {
+        for host in self.record_delays(context, input, blame, congestion) {
             let admission_count = self.proposals.keys().filter(|&&host| !table.is_on_probation(host)).count();
             if self.proposals.contains_key(&host) {
                 continue;
@@ -123,21 +131,23 @@ impl Probation {
     }
 
     /// Returns the late hosts whose delays have reached the limit.
-    fn record_delays(&mut self, context: &Context, input: &FencerInput, blame: Option<Blame>) -> Vec<HostIndex> {
-        let Context { table, now, .. } = *context;
-        // A host that has received the change is building a tenant's rules, which is not its fault.
-        let get_start = |late: &LateHost| Some(late.awaited.filter(|awaited| !awaited.has_received())?.since);
-        let late_hosts = input.late_hosts.iter().filter(|late| !table.is_on_probation(late.host));
-        let late_hosts: Vec<_> = late_hosts.filter_map(|late| Some((late, get_start(late)?))).collect();
-        let overdue_hosts: Vec<_> = late_hosts.into_iter().filter(|&(_, start)| now >= start + MIN_DELAY).collect();
+    fn record_delays(
+        &mut self,
+        context: &Context,
+        input: &FencerInput,
+        blame: Option<Blame>,
+        congestion: &Congestion,
+    ) -> Vec<HostIndex> {
+        let now = context.now;
+        let overdue_hosts: Vec<_> = list_overdue_hosts(context, input).collect();
         if overdue_hosts.len() > get_coincidence_limit(input.session_count) {
             self.overloaded_at = now;
         }
-        self.update_recent_hosts(overdue_hosts.iter().map(|&(late, _)| late), now);
         let mut offenders = Vec::new();
         for &(late, start) in &overdue_hosts {
             let is_excused = !late.is_path_healthy
-                || self.has_common_cause(late, now)
+                || congestion.is_congested(late)
+                || congestion.has_overdue_neighbor(late, now)
                 || blame.is_none_or(|blame| start < blame.steady_since.max(self.overloaded_at));
             if is_excused && !self.delays.contains_key(&late.host) && self.overloaded_at >= start {
                 continue;
@@ -162,24 +172,5 @@ impl Probation {
             }
         }
         offenders
-    }
-
-    fn update_recent_hosts<'a>(&mut self, late_hosts: impl Iterator<Item = &'a LateHost>, now: Time) {
-        self.recent_hosts.retain(|_, hosts| {
-            hosts.retain(|&(_, time)| now < time + COMMON_CAUSE_WINDOW);
-            !hosts.is_empty()
-        });
-        for late in late_hosts {
-            let hosts = self.recent_hosts.entry(late.failure_domain.clone()).or_default();
-            hosts.retain(|&(host, _)| host != late.host);
-            hosts.push((late.host, now));
-            hosts.drain(..hosts.len().saturating_sub(COMMON_CAUSE_HOST_COUNT));
-        }
-    }
-
-    /// Hosts that share an overloaded resource are late in turn as often as at once.
-    fn has_common_cause(&self, late: &LateHost, now: Time) -> bool {
-        let hosts = &self.recent_hosts[&late.failure_domain];
-        hosts.len() >= COMMON_CAUSE_HOST_COUNT || hosts.iter().any(|&(host, time)| host != late.host && time == now)
     }
 }
