@@ -18,7 +18,6 @@ impl AgentNode {
     pub fn update<T>(self: &Arc<Self>, handle_event: impl FnOnce(&mut Agent<Index>, Time) -> T) -> T {
         let mut core = self.core.lock();
         let (before, now) = (LoggedState::read(&core.agent), read_lease_clock());
-        self.read_due_datagrams(&mut core, now);
         let result = handle_event(&mut core.agent, now);
         while let Some(action) = core.agent.poll_action() {
             self.perform_action(&mut core, action);

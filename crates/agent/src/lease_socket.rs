@@ -5,8 +5,9 @@
 use std::sync::Arc;
 
 use epochwall_protocol::Time;
+use epochwall_protocol::agent::Agent;
 
-use crate::{AgentCore, AgentNode};
+use crate::{AgentNode, Index};
 
 impl AgentNode {
     pub(crate) async fn run_timer(self: Arc<Self>) {
@@ -14,7 +15,7 @@ impl AgentNode {
             // Lets waiting messages go first, so that a link whose answer has arrived does not time out.
             tokio::task::yield_now().await;
             self.core.lock().deadline = None;
-            self.update(|_, _| ());
+            self.handle_timeout();
         }
     }
 
@@ -23,18 +24,28 @@ impl AgentNode {
             self.prompt_datagrams_needed.notified().await;
             while self.read(|agent, now| agent.needs_prompt_datagrams(now)) {
                 self.lease_socket.wait_readable().await;
-                self.update(|_, _| ());
+                self.handle_timeout();
             }
         }
     }
 
-    /// Runs before every event, because a link with a backlog of messages leaves the tasks above no turn. Handling those
-    /// messages also repeats the renewal, which keeps moving the timer.
-    pub(crate) fn read_due_datagrams(&self, core: &mut AgentCore, now: Time) {
-        let (agent, is_due) = (&mut core.agent, core.deadline.is_none_or(|deadline| now >= deadline));
-        if is_due || agent.needs_prompt_datagrams(now) {
-            self.lease_socket.receive_all(|datagram| agent.handle_lease_datagram(datagram, now));
-            agent.handle_timeout(now);
-        }
+    /// Like [`Self::update`], for a task whose backlog of events leaves the tasks above no turn. Handling those events also
+    /// repeats the renewal, which keeps moving the timer.
+    pub(crate) fn update_after_datagrams(self: &Arc<Self>, handle_event: impl FnOnce(&mut Agent<Index>, Time)) {
+        self.update(|agent, now| {
+            if now >= agent.get_next_deadline() || agent.needs_prompt_datagrams(now) {
+                self.read_datagrams(agent, now);
+            }
+            handle_event(agent, now);
+        });
+    }
+
+    fn handle_timeout(self: &Arc<Self>) {
+        self.update(|agent, now| self.read_datagrams(agent, now));
+    }
+
+    fn read_datagrams(&self, agent: &mut Agent<Index>, now: Time) {
+        self.lease_socket.receive_all(|datagram| agent.handle_lease_datagram(datagram, now));
+        agent.handle_timeout(now);
     }
 }

@@ -74,10 +74,10 @@ async fn read_messages(
             let mut remaining = std::mem::take(effects).into_iter();
             while remaining.len() > EFFECT_BATCH_SIZE {
                 let batch = remaining.by_ref().take(EFFECT_BATCH_SIZE).collect();
-                node.update(|agent, now| agent.handle_partial_update(batch, now));
+                node.update_after_datagrams(|agent, now| agent.handle_partial_update(batch, now));
             }
             effects.extend(remaining);
         }
-        node.update(|agent, now| agent.handle_relay_message(id, message, now));
+        node.update_after_datagrams(|agent, now| agent.handle_relay_message(id, message, now));
     }
 }
