@@ -17,7 +17,7 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connector::LimitedConnector;
@@ -38,7 +38,7 @@ const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(900);
 const HEDGE_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a failed node is passed over, even if another node names it as the leader.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
-/// The number of requests to one node that wait in the pool for a connection. Any others wait in [`Node::send_request`].
+/// The number of requests to one node that wait in the pool for a connection. Any others wait in [`Node::wait_for_pool`].
 const MAX_POOL_WAITER_COUNT: usize = 32;
 
 /// A pool of HTTP/1.1 connections over TLS.
@@ -114,12 +114,16 @@ impl Node {
 
     /// Keeps the pool's queue short, without limiting the requests that have a connection. The pool scans its whole queue
     /// whenever a request leaves it, and a health probe that is queued behind a backlog would time out.
+    pub async fn wait_for_pool(&self) -> SemaphorePermit<'_> {
+        self.pool_waiters.acquire().await.expect("the semaphore is never closed")
+    }
+
+    /// Releases `permit`, which is from [`Self::wait_for_pool`], once the request has a connection.
     pub async fn send_request(
-        &self,
         http: &HttpClient,
         mut request: Request<Full<Bytes>>,
+        permit: SemaphorePermit<'_>,
     ) -> Result<Response<Incoming>, hyper_util::client::legacy::Error> {
-        let permit = self.pool_waiters.acquire().await.expect("the semaphore is never closed");
         let mut connection = capture_connection(&mut request);
         let mut response = pin!(http.request(request));
         tokio::select! {

@@ -250,6 +250,12 @@ impl Client {
     }
 
     async fn send_attempt(&self, node: &Node, call: &Call, deadline: Instant) -> Result<Response<Incoming>, Failure> {
+        // A request that is abandoned after it was sent closes its connection. If a backlog could use up the grace period,
+        // every request would need a new handshake, and the backlog would never shrink.
+        let permit = timeout_at(deadline, node.wait_for_pool()).await.map_err(|_| Failure {
+            was_sent: false,
+            ..Failure::from_message(node, "the request timed out while it waited for a connection")
+        })?;
         let timeout_ms = deadline.saturating_duration_since(Instant::now()).as_micros().div_ceil(1000);
         let uri = format!("{}{}timeout_ms={timeout_ms}", node.url, call.target);
         let request = http::Request::builder().method(&call.method).uri(uri).body(Full::new(call.body.clone()));
@@ -258,8 +264,7 @@ impl Client {
         request.headers_mut().insert(AUTHORIZATION, self.authorization.clone());
         request.headers_mut().insert(FAILOVER_HEADER, HeaderValue::from_static("true"));
         let sent_at = Instant::now();
-        let response = node
-            .send_request(&self.nodes.http, request)
+        let response = Node::send_request(&self.nodes.http, request, permit)
             .await
             .map_err(|error| Failure::from_http_error(node, &error))?;
         node.record_response(sent_at);

@@ -1,14 +1,15 @@
 //! What callers see while hosts and store nodes fail.
 
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
 
-use epochwall_client::Client;
+use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use serde_json::Value::Null;
 use serde_json::json;
 
 use super::fixture::{
-    BINARY, RUNTIME, TestCluster, assert_contains, create_rule, list_fields, wait_until, write_script,
+    BINARY, RUNTIME, SHARED, TestCluster, assert_contains, create_rule, list_fields, wait_until, write_script,
 };
 
 #[test]
@@ -155,4 +156,25 @@ fn status_names_the_leader_although_the_first_store_node_is_revoked() {
     wait_until("store-0 has no leader", || operator.get("/v1/cluster")["leader"].is_null());
     let leader = operator.run("cluster status --json").expect_json()["leader"].clone();
     assert!(leader == "store-1" || leader == "store-2", "{leader}");
+}
+
+#[test]
+fn a_write_that_waits_behind_a_backlog_until_its_timeout_is_never_sent() {
+    // Nothing accepts on this port, so no handshake completes and the first requests fill the pool's queue.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("https://{}", listener.local_addr().unwrap());
+    let client = Client::new(&[url], &SHARED.get_manifest().ca_file, "token").unwrap();
+    let (id, options) = ("web-1", WriteOptions::with_timeout(Duration::from_millis(100)));
+    let result = RUNTIME.block_on(async {
+        let backlog = futures_util::future::join_all((0..100).map(|_| client.get_identity()));
+        tokio::select! {
+            biased;
+            _ = backlog => panic!("the backlog ended before the write's timeout"),
+            result = async {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                client.delete_vm(id, &options).await
+            } => result,
+        }
+    });
+    assert!(matches!(&result, Err(ClientError::Unreachable(reason)) if reason.contains("waited")), "{result:?}");
 }
