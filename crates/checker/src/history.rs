@@ -354,6 +354,7 @@ impl History {
 /// Writes records on a thread of its own, so that a slow disk does not delay the timestamps.
 pub struct Recorder {
     start: Instant,
+    start_unix_time: Duration,
     sender: mpsc::Sender<Record>,
 }
 
@@ -373,7 +374,7 @@ impl Recorder {
             }
             Ok(writer.flush()?)
         });
-        let recorder = Self { start: Instant::now(), sender };
+        let recorder = Self { start_unix_time: SystemTime::UNIX_EPOCH.elapsed()?, start: Instant::now(), sender };
         recorder.append(Record::Start(settings));
         Ok((recorder, thread))
     }
@@ -382,10 +383,9 @@ impl Recorder {
         convert_duration(self.start.elapsed())
     }
 
-    /// Returns the time at which the wall clock showed `unix_time`, provided it has not been stepped since.
+    /// Returns the time at which the wall clock showed `unix_time`, provided it has not been stepped since time 0.
     pub fn convert_unix_time(&self, unix_time: Duration) -> Time {
-        let age = (SystemTime::UNIX_EPOCH + unix_time).elapsed().unwrap_or_default();
-        self.read_clock().saturating_sub(convert_duration(age))
+        convert_duration(unix_time.saturating_sub(self.start_unix_time))
     }
 
     pub fn append(&self, record: Record) {
