@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod chunk_pacer;
 mod history;
 mod links;
 mod machine;

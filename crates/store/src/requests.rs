@@ -76,6 +76,7 @@ impl Store {
         }
         let admission = &self.0.write_limits;
         let _permit = admission.writes.try_acquire().map_err(|_| StoreError::Overloaded)?;
+        admission.uploads.record_proposal(&request.command);
         let is_chunk = matches!(request.command, Command::ExtendUpload { .. });
         let data = request.encode();
         drop(request);

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::sync::{Arc, Weak};
 
+use epochwall_clock::read_authority_clock;
 use epochwall_policy::Id;
 use epochwall_protocol::Revision;
 use epochwall_protocol::command::{Command, Outcome, Refusal, Request};
@@ -11,6 +12,7 @@ use epochwall_protocol::state::{DependencyId, Upload, UploadChunk, UploadId, Upl
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, Semaphore, oneshot};
 
+use crate::chunk_pacer::ChunkPacer;
 use crate::{Store, StoreError};
 
 /// The uncommitted chunks of all uploads, and so the most that a small write can wait for.
@@ -18,6 +20,7 @@ const WINDOW_CHUNK_COUNT: usize = 6;
 
 pub(crate) struct Uploads {
     window: Arc<Semaphore>,
+    pacer: Mutex<ChunkPacer>,
     /// One upload of each tenant competes for the window, whose queue is first in, first out.
     tenant_locks: KeyedLocks<Option<Id>>,
     write_locks: KeyedLocks<DependencyId>,
@@ -26,7 +29,22 @@ pub(crate) struct Uploads {
 impl Default for Uploads {
     fn default() -> Self {
         let window = Arc::new(Semaphore::new(WINDOW_CHUNK_COUNT));
-        Self { window, tenant_locks: KeyedLocks(Mutex::default()), write_locks: KeyedLocks(Mutex::default()) }
+        Self {
+            window,
+            pacer: Mutex::default(),
+            tenant_locks: KeyedLocks(Mutex::default()),
+            write_locks: KeyedLocks(Mutex::default()),
+        }
+    }
+}
+
+impl Uploads {
+    /// Call this for every proposed `command`.
+    pub(crate) fn record_proposal(&self, command: &Command) {
+        use Command::{BeginUpload, CommitUpload, ExtendUpload, PrepareUpload};
+        if !matches!(command, BeginUpload { .. } | ExtendUpload { .. } | PrepareUpload { .. } | CommitUpload { .. }) {
+            self.pacer.lock().record_other_write(read_authority_clock());
+        }
     }
 }
 
@@ -97,6 +115,10 @@ impl Store {
         let mut proposals = Vec::with_capacity(chunks.len());
         for chunk in chunks {
             let permit = uploads.window.clone().acquire_owned().await;
+            let delay = uploads.pacer.lock().reserve_chunk(read_authority_clock());
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
             let request = Request::from(Command::ExtendUpload { upload: guard.upload, chunk });
             let (store, (queued_sender, queued)) = (self.clone(), oneshot::channel());
             proposals.push(tokio::spawn(async move {
