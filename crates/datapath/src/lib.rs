@@ -42,3 +42,4 @@ pub use ports::vhost_user::VhostUserDevice;
 pub use ports::vm_port::{PortCounters, PortDevices, PortStatus};
 pub use statistics::{DropRecord, PacketCounters, VmCounters};
 pub use verdict::DropReason;
+pub use worker::unpin_all_threads;

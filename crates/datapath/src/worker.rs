@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
 use crate::pipeline::Pipeline;
 use crate::ports::{FrameBuffers, NextPoll, Port, create_frame_buffers};
@@ -143,7 +143,22 @@ pub(crate) fn pin_thread(cpu: usize) -> io::Result<()> {
 
 /// A thread that a pinned worker starts would otherwise share the worker's CPU.
 pub(crate) fn use_main_thread_cpus() {
-    let _ = sched_getaffinity(Some(rustix::process::getpid())).and_then(|cpus| sched_setaffinity(None, &cpus));
+    unpin_thread(None);
+}
+
+/// Lets every thread of the process use the CPUs of the main thread.
+///
+/// The last thread to exit frees the address space, which takes 10 ms or more. A pinned worker would take that time
+/// from a successor's worker on the same CPU.
+pub fn unpin_all_threads() {
+    for task in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+        unpin_thread(task.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?)));
+    }
+}
+
+/// A `thread_id` of `None` is the calling thread.
+fn unpin_thread(thread_id: Option<Pid>) {
+    let _ = sched_getaffinity(Some(rustix::process::getpid())).and_then(|cpus| sched_setaffinity(thread_id, &cpus));
 }
 
 struct ScheduledPort {
@@ -234,5 +249,18 @@ impl Scheduler {
             }
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pinned_thread_is_unpinned_by_another_thread() {
+        let main_cpus = sched_getaffinity(Some(rustix::process::getpid())).unwrap();
+        pin_thread(rustix::thread::sched_getcpu()).unwrap();
+        std::thread::spawn(unpin_all_threads).join().unwrap();
+        assert_eq!(sched_getaffinity(None).unwrap(), main_cpus);
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use epochwall_datapath::{ConnectionTable, Descriptors};
+use epochwall_datapath::{ConnectionTable, Descriptors, unpin_all_threads};
 use epochwall_protocol::agent::SavedAgent;
 use sd_notify::NotifyState;
 use tokio::net::{UnixListener, UnixStream};
@@ -100,6 +100,7 @@ impl AgentNode {
         if let Err(error) = sd_notify::notify(&[NotifyState::MainPid(successor_id as u32)]) {
             tracing::warn!(%error, "cannot tell systemd of the successor");
         }
+        unpin_all_threads();
         std::process::exit(0)
     }
 
