@@ -16,7 +16,7 @@ import statistics
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from itertools import count, cycle
 from pathlib import Path
@@ -46,10 +46,25 @@ class FrameCounts:
     delivered: int
 
 
+def list_pinned_threads(process_id: int) -> Iterator[Path]:
+    for task in Path(f"/proc/{process_id}/task").iterdir():
+        with suppress(ProcessLookupError):
+            if len(os.sched_getaffinity(int(task.name))) == 1:
+                yield task
+
+
 @dataclass(frozen=True)
 class FrontEnds:
     generator: Generator
     sink: Testpmd
+    back_end_process_id: int
+
+    def read_cpu_waits_ms(self) -> list[float]:
+        """Returns how long the pinned threads of the back end and of the sink have been runnable without a CPU."""
+        return [
+            sum(int((task / "schedstat").read_text().split()[1]) / 1e6 for task in list_pinned_threads(process_id))
+            for process_id in (self.back_end_process_id, self.sink.process.pid)
+        ]
 
     def count_frames(
         self, packets_per_s: float, duration_s: float, disturb: Callable[[], object] = lambda: None
@@ -102,7 +117,7 @@ class Benchmark:
         self.cluster.create_vm(VM_ID, self.host, self.rules, VM_MAC, ["0.0.0.0/0"])
         self.results = defaultdict[str, list[float]](list)
 
-    def start_front_ends(self, cleanup: ExitStack, uplink_queue_size: int) -> FrontEnds:
+    def start_front_ends(self, cleanup: ExitStack, uplink_queue_size: int) -> tuple[Generator, Testpmd]:
         """They become ready once a back end has connected."""
         devices = []
         for path, size in zip(self.sockets, (uplink_queue_size, GUEST_QUEUE_SIZE), strict=True):
@@ -114,22 +129,25 @@ class Benchmark:
         options = ("--forward-mode=rxonly", f"--rxd={GUEST_QUEUE_SIZE}")
         sink = Testpmd(self.testbed.directory / "sink.log", cleanup, self.receiver_core, devices[1:], *options)
         wait_until(lambda: all(path.exists() for path in self.sockets), "the front ends listen")
-        return FrontEnds(generator, sink)
+        return generator, sink
 
-    def attach_agent(self, cleanup: ExitStack) -> None:
+    def attach_agent(self, cleanup: ExitStack) -> int:
+        """Returns the process id, as `attach_testpmd` does."""
         uplink, guest = self.sockets
         self.host.run_local_command("port", "attach", VM_ID, "--vhost-user", guest, "--uplink-vhost-user", uplink)
         cleanup.callback(self.host.run_local_command, "port", "detach", VM_ID)
+        return self.read_agent_process_id()
 
-    def attach_testpmd(self, cleanup: ExitStack) -> None:
+    def attach_testpmd(self, cleanup: ExitStack) -> int:
         devices = [f"net_vhost{index},iface={path},client=1" for index, path in enumerate(self.sockets)]
-        Testpmd(self.testbed.directory / "back-end.log", cleanup, self.filter_core, devices).start_forwarding()
+        back_end = Testpmd(self.testbed.directory / "back-end.log", cleanup, self.filter_core, devices)
+        back_end.start_forwarding()
+        return back_end.process.pid
 
     @contextmanager
-    def connect_back_end(self, attach_back_end: Callable[[ExitStack], None], queue_size: int) -> Iterator[FrontEnds]:
+    def connect_back_end(self, attach_back_end: Callable[[ExitStack], int], queue_size: int) -> Iterator[FrontEnds]:
         with ExitStack() as cleanup:
-            front_ends = self.start_front_ends(cleanup, queue_size)
-            attach_back_end(cleanup)
+            front_ends = FrontEnds(*self.start_front_ends(cleanup, queue_size), attach_back_end(cleanup))
             wait_until(lambda: front_ends.count_frames(PACED_RATE, 0.3).delivered > 0, "the back end forwards")
             yield front_ends
 
@@ -166,13 +184,19 @@ class Benchmark:
 
     def measure_rates(self, name: str, front_ends: FrontEnds) -> None:
         overloaded = front_ends.count_frames(UNLIMITED_RATE, self.duration_s)
+        waits_before_ms = front_ends.read_cpu_waits_ms()
         paced = front_ends.count_frames(PACED_RATE, self.duration_s)
+        waits_ms = [
+            after - before for before, after in zip(waits_before_ms, front_ends.read_cpu_waits_ms(), strict=True)
+        ]
         for figure, value in (
             ("overloaded, offered Mpps", overloaded.offered / self.duration_s / 1e6),
             ("overloaded, delivered Mpps", overloaded.delivered / self.duration_s / 1e6),
             ("paced, offered Mpps", paced.offered / self.duration_s / 1e6),
             ("paced, loss in %", 100 * (1 - paced.delivered / paced.offered)),
             ("paced, loss in % at the uplink's ring", 100 * (1 - paced.sent / paced.offered)),
+            ("paced, back end's wait for its CPU in ms", waits_ms[0]),
+            ("paced, sink's wait for its CPU in ms", waits_ms[1]),
         ):
             self.results[f"{name}: {figure}"].append(value)
 
@@ -182,8 +206,11 @@ class Benchmark:
         with self.connect_back_end(self.attach_testpmd, queue_size) as front_ends:
             self.measure_rates(f"testpmd, ring {queue_size}", front_ends)
 
+    def read_agent_process_id(self) -> int:
+        return int(self.host.run_local_command("local", "status")["process_id"])
+
     def read_agent_cpu_time_s(self) -> float:
-        tasks = Path(f"/proc/{self.host.run_local_command('local', 'status')['process_id']}/task")
+        tasks = Path(f"/proc/{self.read_agent_process_id()}/task")
         return sum(int(path.read_text().split()[0]) for path in tasks.glob("*/schedstat")) / 1e9
 
     def measure_agent_alone(self, queue_size: int, repeat_count: int) -> None:
@@ -233,7 +260,7 @@ def main() -> None:
         benchmark.measure_nftables(arguments.repeats)
         for name, values in sorted(benchmark.results.items()):
             samples = f" ({', '.join(f'{value:.4g}' for value in values)})" if len(values) > 1 else ""
-            print(f"{name:60} {statistics.median(values):.4g}{samples}")
+            print(f"{name:66} {statistics.median(values):.4g}{samples}")
 
 
 if __name__ == "__main__":
