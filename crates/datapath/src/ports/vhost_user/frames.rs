@@ -116,6 +116,8 @@ fn convert_header(features: Features, frame: &[u8]) -> Option<([u8; LONG_HEADER_
 #[inline(always)]
 fn write_to_buffer(buffer: VolatileSlice<'_>, features: Features, frame: &[u8]) -> Option<usize> {
     let (header, payload) = convert_header(features, frame)?;
+    // A new mapping, as after a takeover, has no page table entries. A read fault fills 16, and a write fault only one.
+    buffer.get_ref::<u8>(0).ok()?.load();
     buffer.subslice(LONG_HEADER_LENGTH, payload.len()).ok()?.copy_from(payload);
     buffer.get_ref::<[u32; 3]>(0).ok()?.store(bytemuck::cast(header));
     Some(LONG_HEADER_LENGTH + payload.len())
