@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use az::WrappingAs;
 use epochwall_datapath::{ConnectionTable, Datapath, TABLE_FILE_VERSION};
 use epochwall_policy::Id;
 use epochwall_protocol::Epoch;
@@ -72,7 +73,11 @@ fn prepare_directory(runtime_directory: Option<&Path>, data_directory: &Path) ->
         ensure!(is_private, "another user can write to {}", path.display());
     }
     // A worker must never wait for a disk, and the times in an entry are valid for one boot.
-    ensure!(rustix::fs::statfs(&directory)?.f_type as u64 == TMPFS_MAGIC, "{} is not in a tmpfs", parent.display());
+    ensure!(
+        rustix::fs::statfs(&directory)?.f_type.wrapping_as::<u64>() == TMPFS_MAGIC,
+        "{} is not in a tmpfs",
+        parent.display()
+    );
     Ok(directory)
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use az::SaturatingAs;
 use epochwall_client::local::PacketCounts;
 use epochwall_client::types::VmTraffic;
 use epochwall_datapath::{DropRecord, VmCounters};
@@ -58,7 +59,7 @@ impl TrafficHistories {
 }
 
 fn read_unix_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().saturating_as::<u64>()
 }
 
 /// A copy that takes microseconds to make. Describing it can take milliseconds.

@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, StatusCode};
+use az::SaturatingAs;
 use epochwall_policy::Id;
 use epochwall_protocol::command::{Command, Refusal};
 use epochwall_protocol::compute_digest;
@@ -16,14 +17,15 @@ pub fn generate_token(id: Id, role: TokenRole, is_read_only: bool, validity: Opt
     let [high, low] = rand::random::<[u128; 2]>();
     let secret = format!("ew_{high:032x}{low:032x}");
     let created_unix_time_ms = read_unix_time_ms();
-    let expires_unix_time_ms = validity.map(|validity| created_unix_time_ms + validity.as_millis() as u64);
+    let expires_unix_time_ms =
+        validity.map(|validity| created_unix_time_ms + validity.as_millis().saturating_as::<u64>());
     let token = Token { id, role, created_unix_time_ms, expires_unix_time_ms, is_read_only };
     let digest = compute_digest(secret.as_bytes());
     (secret, Command::CreateToken { digest, token })
 }
 
 pub fn read_unix_time_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis().saturating_as::<u64>())
 }
 
 pub fn has_expired(token: &Token) -> bool {

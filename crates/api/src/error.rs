@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
+use az::SaturatingAs;
 use epochwall_client::types::{Change, ChangeState, Problem};
 use epochwall_protocol::command::Refusal;
 use epochwall_store::StoreError;
@@ -60,7 +61,7 @@ impl ApiError {
 
     pub fn too_many_requests(code: &str, retry_after: Duration, detail: impl Display) -> Self {
         let mut error = Self::new(StatusCode::TOO_MANY_REQUESTS, code, detail);
-        error.0.retry_after_ms = Some(retry_after.as_micros().div_ceil(1000) as u64);
+        error.0.retry_after_ms = Some(retry_after.as_micros().div_ceil(1000).saturating_as::<u64>());
         error
     }
 

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::Az;
 use epochwall_client::MAX_BODY_BYTES;
 use epochwall_clock::read_authority_clock;
 use epochwall_pacing::RateLimiter;
@@ -78,7 +79,7 @@ impl TenantPermit {
 
     /// Adds `size_bytes` to the memory that the response holds.
     pub fn reserve_response(&self, size_bytes: usize) -> Result<()> {
-        let permit_count = size_bytes.min(RESPONSE_BUDGET_BYTES) as u32;
+        let permit_count = size_bytes.min(RESPONSE_BUDGET_BYTES).az::<u32>();
         let permit = self.tenant.response_bytes.clone().try_acquire_many_owned(permit_count).map_err(|_| {
             self.tenant.describe_limit(BUSY_RETRY_DELAY, RESPONSE_BUDGET_BYTES, "bytes of unread responses")
         })?;
@@ -147,7 +148,7 @@ impl TenantLimits {
     }
 
     fn reserve_request_bytes(&self, size_bytes: usize) -> Result<OwnedSemaphorePermit> {
-        let permit = self.request_bytes.clone().try_acquire_many_owned(size_bytes as u32);
+        let permit = self.request_bytes.clone().try_acquire_many_owned(size_bytes.az::<u32>());
         permit.map_err(|_| self.describe_limit(BUSY_RETRY_DELAY, REQUEST_BUDGET_BYTES, "bytes of outstanding requests"))
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::body::{Body, HttpBody};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, ETAG};
 use axum::response::{IntoResponse, Response};
+use az::SaturatingAs;
 use bytes::Bytes;
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{AddressSet, Rule, RuleSet};
@@ -35,7 +36,7 @@ pub struct Streamed;
 pub fn charge_response(call: Arc<Call>, mut response: Response) -> Result<Response> {
     let Some(admission) = call.admission.as_ref().filter(|_| call.method.is_safe()) else { return Ok(response) };
     let length = response.body().size_hint().exact();
-    let mut size_bytes = length.map_or(usize::MAX, |length| length as usize);
+    let mut size_bytes = length.map_or(usize::MAX, |length| length.saturating_as::<usize>());
     if length.is_none() || response.extensions().get::<Streamed>().is_some() {
         size_bytes = size_bytes.min(STREAM_BUFFER_BYTES);
     }

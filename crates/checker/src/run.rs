@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use az::SaturatingAs;
 use clap::value_parser;
 use epochwall_harness::cluster::{ClusterConfig, LocalCluster, Manifest, NodeOptions, Role, wait_until_ready};
 use rand::SeedableRng;
@@ -145,7 +146,7 @@ async fn record_history(
     let lease_ms = manifest.create_client()?.get_cluster().await?.lease.duration_ms;
     let settings = Settings {
         format_version: FORMAT_VERSION,
-        unix_time_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
+        unix_time_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis().saturating_as::<u64>(),
         seed,
         host_count,
         lease_ms,

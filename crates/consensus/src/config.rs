@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use az::SaturatingAs;
 use clap::value_parser;
 use openraft::SnapshotPolicy;
 
@@ -50,7 +51,7 @@ impl ConsensusConfig {
         openraft::Config {
             election_timeout_min: self.election_timeout_ms / 2,
             election_timeout_max: self.election_timeout_ms,
-            heartbeat_interval: self.get_heartbeat_interval().as_millis() as u64,
+            heartbeat_interval: self.get_heartbeat_interval().as_millis().saturating_as::<u64>(),
             // `elections` starts every campaign.
             enable_elect: false,
             enable_pre_vote: Some(true),

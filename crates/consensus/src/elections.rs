@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use az::Az;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{TransferLeaderRequest, VoteRequest};
 use openraft::type_config::alias::SerdeInstantOf;
@@ -127,7 +128,7 @@ async fn campaign(node: &Node, instance: &Instance, activity: Activity) {
     let membership = instance.get_membership();
     let rank =
         membership.membership().voter_ids().filter(|id| *id < instance.raft_id && Some(*id) != leader_id).count();
-    let mut campaign_at = Instant::now() + step * rank as u32;
+    let mut campaign_at = Instant::now() + step * rank.az::<u32>();
     while read_activity(node, instance) == activity && !node.status.borrow().is_leader {
         if Instant::now() >= campaign_at && instance.may_campaign() {
             // An error means that Raft has stopped, which the status task reports.

@@ -1,5 +1,6 @@
 //! Prometheus metrics.
 
+use az::SaturatingAs;
 use openraft::LogIdOptionExt;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -40,7 +41,7 @@ impl Metrics {
 
     pub fn update_gauges(&self, node: &Node) {
         for (gauge, (_, _, read_value)) in self.gauges.iter().zip(GAUGES) {
-            gauge.set(read_value(node) as i64);
+            gauge.set(read_value(node).saturating_as::<i64>());
         }
     }
 

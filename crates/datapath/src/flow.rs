@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use az::WrappingAs;
 use bytemuck::{Pod, Zeroable};
 use epochwall_policy::{Direction, PacketHeader};
 
@@ -33,7 +34,8 @@ impl FlowKey {
     /// `addresses` and `ports` are the source and the destination of a packet that travels in `direction`.
     #[inline(always)]
     pub fn new(direction: Direction, is_ipv6: bool, protocol: u8, addresses: [u128; 2], ports: [u16; 2]) -> Self {
-        let [local, remote] = orient_pair(direction, addresses).map(|address| [address as u64, (address >> 64) as u64]);
+        let [local, remote] =
+            orient_pair(direction, addresses).map(|address| [address.wrapping_as::<u64>(), (address >> 64) as u64]);
         let [local_port, remote_port] = orient_pair(direction, ports).map(u64::from);
         let family = if is_ipv6 { Self::IPV6 } else { 0 };
         Self { local, remote, transport: local_port | remote_port << 16 | u64::from(protocol) << 32 | family }
@@ -53,7 +55,7 @@ impl FlowKey {
 
     #[inline(always)]
     pub fn get_protocol(&self) -> u8 {
-        (self.transport >> 32) as u8
+        (self.transport >> 32).wrapping_as::<u8>()
     }
 
     /// Returns the source and the destination of this connection's packets in `direction`.
@@ -66,11 +68,14 @@ impl FlowKey {
     #[inline(always)]
     pub fn get_ports(&self, direction: Direction) -> [u16; 2] {
         if self.transport & Self::ECHO == 0 {
-            return orient_pair(direction, [self.transport as u16, (self.transport >> 16) as u16]);
+            return orient_pair(
+                direction,
+                [self.transport.wrapping_as::<u16>(), (self.transport >> 16).wrapping_as::<u16>()],
+            );
         }
-        let is_request = (self.transport >> 24) as u8 == direction as u8;
+        let is_request = (self.transport >> 24).wrapping_as::<u8>() == direction as u8;
         let [request, reply] = get_echo_types(self.is_ipv6());
-        [if is_request { request } else { reply }, (self.transport >> 16) as u8].map(u16::from)
+        [if is_request { request } else { reply }, (self.transport >> 16).wrapping_as::<u8>()].map(u16::from)
     }
 
     pub fn to_header(self, direction: Direction) -> PacketHeader {
@@ -113,7 +118,7 @@ pub(crate) fn get_echo_types(is_ipv6: bool) -> [u8; 2] {
 
 #[inline(always)]
 pub(crate) fn to_address(bits: u128, is_ipv6: bool) -> IpAddr {
-    if is_ipv6 { Ipv6Addr::from_bits(bits).into() } else { Ipv4Addr::from_bits(bits as u32).into() }
+    if is_ipv6 { Ipv6Addr::from_bits(bits).into() } else { Ipv4Addr::from_bits(bits.wrapping_as::<u32>()).into() }
 }
 
 #[inline(always)]

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use az::SaturatingAs;
 use epochwall_policy::{Direction, Id, PacketHeader};
 use serde::Serialize;
 
@@ -123,7 +124,8 @@ impl DropLog {
     /// Sets the record's `sequence` and `unix_time_ms`.
     pub fn append(&mut self, record: DropRecord) {
         let sequence = self.records.back().map_or(1, |last| last.sequence + 1);
-        let unix_time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let unix_time_ms =
+            SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis().saturating_as::<u64>();
         if self.records.len() == Self::CAPACITY {
             self.records.pop_front();
         }

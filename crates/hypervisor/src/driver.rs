@@ -14,6 +14,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
+use az::SaturatingAs;
 use serde::Serialize;
 
 use crate::firewall::{Firewall, Placement};
@@ -88,7 +89,7 @@ impl<F: Firewall> Driver<F> {
             self.firewall.cut_over(epoch).await.context("the source QEMU did not confirm quit; repeat this command")?;
         }
         self.target.resume_vm().await.context("the target QEMU did not confirm cont; repeat this command")?;
-        self.finish_migration(epoch, Some(started_at.elapsed().as_micros() as u64)).await
+        self.finish_migration(epoch, Some(started_at.elapsed().as_micros().saturating_as::<u64>())).await
     }
 
     /// Returns the VM to its source, unless the target may have run it.

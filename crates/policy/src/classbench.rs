@@ -1,5 +1,6 @@
 //! The ClassBench filter format: `@source destination low : high low : high protocol/mask [flags/mask]`.
 
+use az::Az;
 use ipnet::IpNet;
 
 use crate::{
@@ -66,7 +67,7 @@ fn parse_filter(index: usize, line: &str) -> Result<Filter, String> {
         destination_ports: parse_range("destination_ports", destination_first, destination_last)?,
         protocol: match parse_masked(protocol) {
             Some((_, 0)) => None,
-            Some((number @ 0..=0xff, 0xff)) => Some(number as u8),
+            Some((number @ 0..=0xff, 0xff)) => Some(number.az::<u8>()),
             _ => return Err(format!("protocol {}: use a value with mask 0xFF, or 0x00/0x00", quote(protocol))),
         },
         ..Rule::new(Id::from_validated(&format!("r{index}")), priority, Direction::Ingress, Action::Allow)

@@ -19,6 +19,7 @@ pub struct Id(SmolStr);
 #[error("invalid id {0}: {ID_SYNTAX}")]
 pub struct IdError(String);
 
+#[expect(clippy::cast_possible_truncation, reason = "the value fits, and a constant cannot call `az`")]
 const IS_ID_BYTE: [bool; 256] = {
     let mut table = [false; 256];
     let mut byte = 0;

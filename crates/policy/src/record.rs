@@ -17,6 +17,7 @@ mod extension;
 use std::hint::select_unpredictable;
 use std::net::IpAddr;
 
+use az::Az;
 use extension::{Extension, encode_extension, is_extension_needed};
 
 use crate::{Action, Direction, Id, PortRange, PrefixBits, Reference, ReferenceTable, Rule, RuleFields};
@@ -48,7 +49,7 @@ static NETWORK_MASKS: [u128; 129] = {
 pub(crate) fn encode_rule(rule: &Rule, output: &mut Vec<u8>) {
     let start = output.len();
     let id = rule.id.as_str().as_bytes();
-    output.extend([0, id.len() as u8]);
+    output.extend([0, id.len().az::<u8>()]);
     output.extend_from_slice(id);
 
     let select_flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
@@ -65,7 +66,7 @@ pub(crate) fn encode_rule(rule: &Rule, output: &mut Vec<u8>) {
     output.push(
         count_port_values(rule.source_ports)
             | count_port_values(rule.destination_ports) << 2
-            | (priority.len() as u8) << 4,
+            | priority.len().az::<u8>() << 4,
     );
     output.extend_from_slice(priority);
     output.extend(rule.protocol);
@@ -91,8 +92,10 @@ pub(crate) fn encode_rule(rule: &Rule, output: &mut Vec<u8>) {
 
 /// Returns the first byte of a record that has `length` bytes before any padding.
 fn encode_length(length: usize) -> u8 {
-    length.checked_sub(MIN_PADDED_LENGTH).map_or(length, |excess| MIN_PADDED_LENGTH + excess.div_ceil(LENGTH_UNIT))
-        as u8
+    length
+        .checked_sub(MIN_PADDED_LENGTH)
+        .map_or(length, |excess| MIN_PADDED_LENGTH + excess.div_ceil(LENGTH_UNIT))
+        .az::<u8>()
 }
 
 /// Returns the length of a record. Its first byte counts bytes up to [`MIN_PADDED_LENGTH`], and then units.

@@ -7,6 +7,7 @@ mod summary;
 
 use std::{fmt, net::IpAddr, sync::Arc};
 
+use az::Az;
 pub(crate) use builder::RuleCollector;
 pub use change::{RuleDelta, RulePatch, is_delta_patchable};
 use serde::{Deserialize, Serialize};
@@ -160,7 +161,7 @@ fn find_chunk_index(chunks: &[Chunk], id: &[u8]) -> usize {
 }
 
 fn count_bytes(chunks: &[Chunk]) -> u32 {
-    chunks.iter().map(|chunk| chunk.len() as u32).sum()
+    chunks.iter().map(|chunk| chunk.len().az::<u32>()).sum()
 }
 
 impl PartialEq for RuleSet {

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use az::WrappingAs;
 use ipnet::IpNet;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
@@ -157,7 +158,7 @@ impl RuleGenerator {
         let host_bits = self.choose(&[0, u128::MAX, any_bits]);
         match prefix {
             IpNet::V4(prefix) => {
-                (prefix.network() | (prefix.hostmask() & Ipv4Addr::from_bits(host_bits as u32))).into()
+                (prefix.network() | (prefix.hostmask() & Ipv4Addr::from_bits(host_bits.wrapping_as::<u32>()))).into()
             }
             IpNet::V6(prefix) => (prefix.network() | (prefix.hostmask() & Ipv6Addr::from_bits(host_bits))).into(),
         }

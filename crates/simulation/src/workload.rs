@@ -3,6 +3,7 @@
 use std::net::Ipv4Addr;
 use std::sync::LazyLock;
 
+use az::Az;
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{
     Action, AddressSet, Direction, Id, MAX_PATCHED_RULES, Reference, Rule, RuleDelta, RulePatch, RuleSet, VmIdentity,
@@ -54,13 +55,13 @@ fn build_rules(prefix: &str, rule_count: u32) -> RuleSet {
 /// The rules differ for each `serial`.
 pub fn put_policy(id: &str, edit: Edit, serial: u64) -> Command {
     static LARGE_SETS: LazyLock<[RuleSet; 2]> =
-        LazyLock::new(|| ["a", "b"].map(|text| build_rules(text, LARGE_RULE_COUNT as u32)));
+        LazyLock::new(|| ["a", "b"].map(|text| build_rules(text, LARGE_RULE_COUNT.az::<u32>())));
     let build_marker = |rule_count| build_rules(&format!("r{serial}"), rule_count);
     let rules = match edit {
         Edit::Patch => build_marker(1),
         Edit::PatchAndRebuild => build_marker(2),
         Edit::Build => build_marker(3),
-        Edit::Fetch => (LARGE_SETS[serial as usize % 2]
+        Edit::Fetch => (LARGE_SETS[serial.az::<usize>() % 2]
             .apply_patch(&RulePatch { add: build_marker(1), remove: Vec::new() }))
         .expect("the marker has a new id"),
     };

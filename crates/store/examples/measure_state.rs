@@ -7,6 +7,7 @@ use std::hint::black_box;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use az::Az;
 use clap::Parser;
 use epochwall_harness::workload::{EventKind, NamedSet, Scenario, ScenarioConfig, Workload};
 use epochwall_policy::{Digest, Id, NicIdentity, RulePatch, RuleSet};
@@ -154,7 +155,7 @@ fn main() -> anyhow::Result<()> {
     println!("{:<22} {:>9} {:>9} {:>9} {:>9} {:>9}", "entry, in µs", "count", "mean", "p50", "p99", "max");
     for (label, durations) in &mut benchmark.durations {
         durations.sort_unstable();
-        let mean = durations.iter().sum::<Duration>() / durations.len() as u32;
+        let mean = durations.iter().sum::<Duration>() / durations.len().az::<u32>();
         let [p50, p99, max] = [50, 99, 100].map(|percent| durations[(durations.len() - 1) * percent / 100]);
         let cells = [mean, p50, p99, max].map(|duration| format!("{:>9.1}", duration.as_secs_f64() * 1e6));
         println!("{label:<22} {:>9} {}", durations.len(), cells.join(" "));

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
+use az::SaturatingAs;
 use epochwall_consensus::{CommittedEntry, StateMachine};
 use epochwall_policy::Id;
 use epochwall_protocol::HistoryId;
@@ -22,7 +23,7 @@ const REVISION_JUMP: u64 = 1 << 40;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 fn read_unix_time_us() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros().saturating_as::<u64>()
 }
 
 pub fn create_tables(lease: Duration) -> Tables {

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use az::Az;
 use bytes::{Buf, Bytes};
 
 use crate::TransportError;
@@ -50,7 +51,7 @@ impl Outbox {
                 }
                 let length = message.len().min(batch_limit - batch.len() - HEADER_BYTES);
                 let is_last = length == message.len();
-                let header = lane_flag | if is_last { LAST_FLAG } else { 0 } | length as u32;
+                let header = lane_flag | if is_last { LAST_FLAG } else { 0 } | length.az::<u32>();
                 batch.extend_from_slice(&header.to_be_bytes());
                 batch.extend_from_slice(&message[..length]);
                 self.queued_bytes -= length;

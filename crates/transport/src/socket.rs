@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use az::Az;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
@@ -72,7 +73,7 @@ fn defer_port_allocation(socket: &TcpSocket) -> io::Result<()> {
             libc::IPPROTO_IP,
             libc::IP_BIND_ADDRESS_NO_PORT,
             (&raw const enabled).cast(),
-            size_of::<libc::c_int>() as libc::socklen_t,
+            size_of::<libc::c_int>().az::<libc::socklen_t>(),
         )
     };
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }

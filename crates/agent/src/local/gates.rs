@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
+use az::SaturatingAs;
 use epochwall_client::DEFAULT_TIMEOUT_MS;
 use epochwall_client::local::{AgentStatus, GateStatus, GrantState, OpenQuery};
 use epochwall_client::types::StagedEpoch;
@@ -46,7 +47,7 @@ pub(super) async fn get_status(State(node): NodeState) -> Json<AgentStatus> {
         host: node.endpoint.get_identity().id,
         process_id: std::process::id(),
         session: agent.get_session_key().map(|key| key.id),
-        lease_remaining_ms: agent.get_lease_deadline().saturating_sub(now).as_millis() as u64,
+        lease_remaining_ms: agent.get_lease_deadline().saturating_sub(now).as_millis().saturating_as::<u64>(),
         gates: node.list_gates(agent, now).collect(),
     }))
 }

@@ -7,6 +7,7 @@ use axum::extract::Path;
 use axum::extract::rejection::PathRejection;
 use axum::http::StatusCode;
 use axum::response::Response;
+use az::SaturatingAs;
 use epochwall_client::types::{
     Change, LeaseDuration, LeaseSettings, Witness, WitnessSet, WitnessSetKind, WitnessSetState,
 };
@@ -96,8 +97,8 @@ pub fn describe_leases(state: &State, health: &[WitnessHealth]) -> LeaseSettings
     probation_hosts.sort();
     let view = state.leases.get_witness_view();
     LeaseSettings {
-        duration_ms: state.leases.get_lease().as_millis() as u64,
-        max_duration_ms: state.leases.get_max_lease().as_millis() as u64,
+        duration_ms: state.leases.get_lease().as_millis().saturating_as::<u64>(),
+        max_duration_ms: state.leases.get_max_lease().as_millis().saturating_as::<u64>(),
         witnesses: view.sets.iter().take(1).flat_map(|set| &set.members).map(|member| member.id.clone()).collect(),
         witness_sets: state.leases.list_sets().iter().map(describe_set).collect(),
         probation_hosts,

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use az::SaturatingAs;
 use epochwall_harness::cluster::{LocalCluster, Partition, RestartDisk, Role};
 use epochwall_harness::workload::PartitionDirection;
 use epochwall_policy::Id;
@@ -39,7 +40,8 @@ impl<'a> Injector<'a> {
         if plan.action == Action::RestoreShorterLease {
             let status = retry_until_recovered(load, async || get_cluster_status(load).await).await?;
             duration = Duration::from_millis(status.lease.max_duration_ms);
-            let set_lease = async || Ok(load.injector_client.set_lease(duration.as_millis() as u64).await?);
+            let set_lease =
+                async || Ok(load.injector_client.set_lease(duration.as_millis().saturating_as::<u64>()).await?);
             retry_until_recovered(load, set_lease).await?;
             sleep(load.settings.lease).await;
         }

@@ -17,6 +17,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use az::SaturatingAs;
 use epochwall_client::local::{AGENT_SOCKET_NAME, AgentClient};
 use epochwall_client::{Client, ClientError};
 use epochwall_harness::cluster::{Manifest, Role};
@@ -246,7 +247,10 @@ impl Load {
             tokio::time::sleep_until(deadline.into()).await;
             let delay = deadline.elapsed();
             if delay >= MIN_RECORDED_TIMER_DELAY {
-                self.recorder.append(Record::TimerDelay(TimerDelay { time, delay_ms: delay.as_millis() as u64 }));
+                self.recorder.append(Record::TimerDelay(TimerDelay {
+                    time,
+                    delay_ms: delay.as_millis().saturating_as::<u64>(),
+                }));
             }
         }
     }

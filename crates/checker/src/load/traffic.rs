@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::Ordering;
 
+use az::Az;
 use epochwall_policy::{Action, Direction, PortRange, Reference, Rule, protocol};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -27,7 +28,7 @@ pub fn get_generation_port(generation: u32) -> u16 {
 }
 
 fn get_marker_address(policy_index: usize) -> IpAddr {
-    Ipv4Addr::from_bits(Ipv4Addr::new(198, 18, 0, 1).to_bits() + policy_index as u32).into()
+    Ipv4Addr::from_bits(Ipv4Addr::new(198, 18, 0, 1).to_bits() + policy_index.az::<u32>()).into()
 }
 
 pub fn create_marker_rule(policy_index: usize, generation: u32) -> Rule {

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use az::Az;
 use epochwall_classifier::{InstructionSet, Ipv4Key, Ipv6Key, Key, Lookup, Outcome, PolicyIndex};
 use epochwall_policy::{Direction, RuleSet, classbench, ipnet::IpNet};
 use serde::Serialize;
@@ -78,11 +79,11 @@ pub fn run_benchmark(args: &ClassifyArgs) -> anyhow::Result<()> {
     let (packets_per_second, outcomes) = if args.ipv6 {
         measure_lookups(instruction_set, &indexes, &headers, duration, |[source, destination, ports @ .., protocol]| {
             let [source, destination] = [source, destination].map(embed_address);
-            Ipv6Key::new(source, destination, protocol as u8, ports[0] as u16, ports[1] as u16)
+            Ipv6Key::new(source, destination, protocol.az::<u8>(), ports[0].az::<u16>(), ports[1].az::<u16>())
         })
     } else {
         measure_lookups(instruction_set, &indexes, &headers, duration, |[source, destination, ports @ .., protocol]| {
-            Ipv4Key::new(source, destination, protocol as u8, ports[0] as u16, ports[1] as u16)
+            Ipv4Key::new(source, destination, protocol.az::<u8>(), ports[0].az::<u16>(), ports[1].az::<u16>())
         })
     };
     if let Some(path) = &args.matches {
@@ -205,7 +206,7 @@ fn parse_header(line: &str, policy_count: usize) -> anyhow::Result<Header> {
         *field = parse_column(column)?;
     }
     if policy_count > 1 {
-        header.policy_index = parse_column(("policy index", policy_count as u32 - 1))? as usize;
+        header.policy_index = parse_column(("policy index", policy_count.az::<u32>() - 1))? as usize;
     }
     Ok(header)
 }

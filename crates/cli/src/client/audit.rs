@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail};
+use az::SaturatingAs;
 use clap::{Args, Subcommand};
 use epochwall_client::types::{AuditPage, AuditQuery, AuditRecord};
 use epochwall_client::{ClientError, MAX_PAGE_SIZE};
@@ -88,7 +89,7 @@ struct AuditReader {
 impl AuditReader {
     fn new(AuditFilter { after, since, tenant, author, resource, fail_on_gap }: AuditFilter) -> Self {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let since_unix_time_ms = since.map(|since| now.saturating_sub(since).as_millis() as u64);
+        let since_unix_time_ms = since.map(|since| now.saturating_sub(since).as_millis().saturating_as::<u64>());
         let query = AuditQuery { after, limit: Some(MAX_PAGE_SIZE), tenant, author, resource, since_unix_time_ms };
         Self { query, should_fail_on_gap: fail_on_gap, reported_gap: None }
     }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use az::SaturatingAs;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgMatches, Args, Command, FromArgMatches};
 use epochwall_consensus::ConsensusConfig;
@@ -182,7 +183,7 @@ fn write_store_metrics(store: &Store, writer: &mut MetricWriter) -> fmt::Result 
     let help = "1 if this node can renew certificates while it leads";
     writer.write_gauge("store_has_certificate_issuer", help, store.can_renew_certificates().into())?;
     if let Some(tables) = store.get_tables() {
-        let now_ms = read_unix_time().as_millis() as u64;
+        let now_ms = read_unix_time().as_millis().saturating_as::<u64>();
         let overdue = tables.list_certificates(..).filter(|(_, certificate)| certificate.is_overdue(now_ms));
         writer.write_gauge("store_overdue_certificates", "Nodes whose renewal is overdue", overdue.count() as f64)?;
         writer.write_gauge("store_revision", "Last applied revision", tables.revision as f64)?;

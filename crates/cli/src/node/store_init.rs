@@ -16,6 +16,7 @@ use epochwall_store::{RestoreOptions, create_tables, read_stopped_node, restore_
 
 use super::parse_address;
 
+#[expect(clippy::cast_possible_truncation, reason = "the value fits, and a constant cannot call `az`")]
 const LEASE_RANGE_MS: std::ops::RangeInclusive<u64> = 500..=MAX_LEASE.as_millis() as u64;
 
 /// Create a cluster, or restore one. Run this once, for one voter; the others start with empty data directories

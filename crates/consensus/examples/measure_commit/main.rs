@@ -220,6 +220,7 @@ impl Cluster {
     }
 }
 
+#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a cast from a float saturates")]
 fn format_percentiles(label: &str, mut durations: Vec<Duration>) -> String {
     durations.sort();
     let get_milliseconds = |fraction: f64| {

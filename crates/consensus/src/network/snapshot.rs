@@ -4,6 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::Az;
 use epochwall_transport::Link;
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse};
 use tokio::task::spawn_blocking;
@@ -18,9 +19,9 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_RESTORED_BYTES_PER_SECOND: u64 = 10 << 20;
 
 pub async fn send_snapshot(mut link: Link, snapshot: SnapshotFile) -> anyhow::Result<SnapshotResponse<Types>> {
-    for offset in (0..snapshot.length).step_by(CHUNK_BYTES as usize) {
+    for offset in (0..snapshot.length).step_by(CHUNK_BYTES.az::<usize>()) {
         let (file, length) = (Arc::clone(&snapshot.file), CHUNK_BYTES.min(snapshot.length - offset));
-        let chunk = spawn_blocking(move || file.read_at(offset, length as usize)).await??;
+        let chunk = spawn_blocking(move || file.read_at(offset, length.az::<usize>())).await??;
         run_with_timeout(CHUNK_TIMEOUT, link.sender.wait_until_drained()).await?;
         link.sender.send_encoded(chunk.into());
     }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
+use az::Az;
 
 /// The version of the snapshot, the log and the mark.
 pub const FORMAT_VERSION: u32 = 1;
@@ -88,7 +89,7 @@ pub struct RangeReader {
 
 impl Read for RangeReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = buffer.len().min((self.end - self.offset) as usize);
+        let length = buffer.len().min((self.end - self.offset).az::<usize>());
         self.file.run(|file| file.read_exact_at(&mut buffer[..length], self.offset))?;
         self.offset += length as u64;
         Ok(length)

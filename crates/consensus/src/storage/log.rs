@@ -6,6 +6,7 @@ use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, Weak, mpsc};
 
+use az::Az;
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
@@ -49,7 +50,7 @@ impl Index {
     /// The number of entries before `index`.
     fn count_before(&self, index: u64) -> usize {
         let first_index = self.entries.front().map_or(0, |entry| entry.log_id.index);
-        index.saturating_sub(first_index).min(self.entries.len() as u64) as usize
+        index.saturating_sub(first_index).min(self.entries.len() as u64).az::<usize>()
     }
 
     fn find_entry(&mut self, log_id: LogId) -> Option<&mut Entry> {

@@ -7,6 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use az::WrappingAs;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +44,7 @@ impl MarkFile {
             let owner = fs::symlink_metadata(directory)?.uid();
             ensure!(owner == user_id, "{} belongs to user {owner}; set --runtime-directory", directory.display());
         }
-        if rustix::fs::statfs(directory)?.f_type as u64 != TMPFS_MAGIC {
+        if rustix::fs::statfs(directory)?.f_type.wrapping_as::<u64>() != TMPFS_MAGIC {
             tracing::warn!(
                 directory = %directory.display(),
                 "--runtime-directory is not memory-backed; never restore it together with the data directory"

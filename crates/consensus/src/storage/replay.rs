@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, BufReader, Read};
 use std::sync::Arc;
 
+use az::Az;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::file::RangeReader;
@@ -38,7 +39,7 @@ pub struct Replay {
 pub fn replay_segments(mut segments: Vec<Segment>, snapshot_log_id: Option<LogId>) -> io::Result<Replay> {
     let mut first_needed = 0;
     for (position, segment) in segments.iter().enumerate() {
-        let bytes = segment.file.read_at(0, HEADER_BYTES.min(segment.length as usize))?;
+        let bytes = segment.file.read_at(0, HEADER_BYTES.min(segment.length.az::<usize>()))?;
         if Header::decode(segment.number, 0, &bytes).is_some_and(|header| header.index < snapshot_log_id.next_index()) {
             first_needed = position;
         }
@@ -101,7 +102,7 @@ impl Replay {
                 return Some(());
             }
             Kind::Truncation => {
-                self.entries.truncate(header.index.saturating_sub(first_index) as usize);
+                self.entries.truncate(header.index.saturating_sub(first_index).az::<usize>());
                 self.has_conflicting_tail &= header.index > first_index;
                 return Some(());
             }
@@ -124,7 +125,7 @@ impl Replay {
     /// Examines the bytes from `offset` on, which are all zero in an undamaged log.
     fn scan_remainder(&mut self, segment: &Segment, offset: u64) -> io::Result<()> {
         for chunk_offset in (offset..segment.length).step_by(READ_BUFFER_BYTES) {
-            let length = (READ_BUFFER_BYTES + HEADER_BYTES).min((segment.length - chunk_offset) as usize);
+            let length = (READ_BUFFER_BYTES + HEADER_BYTES).min((segment.length - chunk_offset).az::<usize>());
             let chunk = segment.file.read_at(chunk_offset, length)?;
             if chunk.iter().fold(0, |bits, byte| bits | byte) == 0 {
                 continue;

@@ -9,6 +9,8 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use az::Az;
+
 use super::file::{DataFile, FORMAT_VERSION, MAX_DIRTY_BYTES, add_path, check_format_version, sync_directory};
 
 /// The first segments are smaller, so that a small cluster starts quickly.
@@ -28,7 +30,7 @@ pub struct Segment {
 impl Segment {
     pub fn create(directory: &Path, number: u64, length: u64) -> io::Result<Self> {
         let file = DataFile::create(directory.join(format!("log-{FORMAT_VERSION}-{number:012}")))?;
-        let zeros = vec![0; FIRST_SEGMENT_BYTES as usize];
+        let zeros = vec![0; FIRST_SEGMENT_BYTES.az::<usize>()];
         for offset in (0..length).step_by(zeros.len()) {
             if offset.is_multiple_of(MAX_DIRTY_BYTES as u64) {
                 file.sync_data()?;

@@ -8,6 +8,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
+use az::Az;
 use bytes::Buf;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
@@ -66,8 +67,8 @@ impl SnapshotFile {
             let chunk_length = chunk.len();
             reader.consume(chunk_length);
         }
-        let prefix = file.read_at(0, PREFIX_BYTES as usize)?;
-        let checksum = file.read_at(length - CHECKSUM_BYTES, CHECKSUM_BYTES as usize)?;
+        let prefix = file.read_at(0, PREFIX_BYTES.az::<usize>())?;
+        let checksum = file.read_at(length - CHECKSUM_BYTES, CHECKSUM_BYTES.az::<usize>())?;
         let Some(mut fields) = prefix.strip_prefix(MAGIC).filter(|_| checksum == hasher.finalize().to_le_bytes())
         else {
             return Err(create_error("checksum mismatch".to_owned()));
@@ -122,7 +123,7 @@ impl PartialSnapshot {
 
 impl Write for PartialSnapshot {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let remaining_bytes = MAX_DIRTY_BYTES - self.length as usize % MAX_DIRTY_BYTES;
+        let remaining_bytes = MAX_DIRTY_BYTES - self.length.az::<usize>() % MAX_DIRTY_BYTES;
         let bytes = &bytes[..bytes.len().min(remaining_bytes)];
         self.file.write_at(self.length, bytes)?;
         self.hasher.update(bytes);
@@ -183,7 +184,7 @@ impl SnapshotStore {
         let header = (cluster_id, meta.last_log_id, meta.last_membership);
         let header = postcard::to_stdvec(&header).map_err(io::Error::other)?;
         let mut writer = BufWriter::with_capacity(MAX_DIRTY_BYTES, self.create_partial()?);
-        for part in [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &(header.len() as u32).to_le_bytes(), &header] {
+        for part in [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &header.len().az::<u32>().to_le_bytes(), &header] {
             writer.write_all(part)?;
         }
         write_state(&mut writer)?;

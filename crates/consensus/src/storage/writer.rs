@@ -6,6 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Instant;
 use std::{fs, io};
 
+use az::Az;
 use openraft::storage::IOFlushed;
 use openraft::{EntryPayload, LogIdOptionExt};
 
@@ -243,7 +244,7 @@ impl Writer {
         let header = Header {
             kind,
             starts_batch: self.unsynced_bytes == 0,
-            payload_length: payload.len() as u32,
+            payload_length: payload.len().az::<u32>(),
             payload_checksum: crc32fast::hash(payload),
             sequence: self.next_sequence,
             term,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use az::{SaturatingAs, WrappingAs};
 use bytes::Bytes;
 use epochwall_policy::Id;
 use epochwall_transport::certificates::{Authority, CertificateRequest};
@@ -63,7 +64,7 @@ impl Cluster {
             transport.source_address = Some(get_source_address(index));
             let config = ConsensusConfig {
                 runtime_directory: Some(directory.path().join(format!("runtime-{index}"))),
-                election_timeout_ms: ELECTION_TIMEOUT.as_millis() as u64,
+                election_timeout_ms: ELECTION_TIMEOUT.as_millis().saturating_as::<u64>(),
                 ..ConsensusConfig::new(directory.path().join(format!("data-{index}")))
             };
             let proxy = Proxy::start(index, blocked_pairs.clone()).await;
@@ -278,7 +279,7 @@ impl Cluster {
             loop {
                 self.proposal_count += 1;
                 let mut content = format!("entry {}.", self.proposal_count).into_bytes();
-                content.resize(length.max(content.len()), self.proposal_count as u8);
+                content.resize(length.max(content.len()), self.proposal_count.wrapping_as::<u8>());
                 let content = Bytes::from(content);
                 match self.get_consensus(self.wait_for_leader().await).propose(content.clone()).await {
                     Ok(position) => return self.acknowledged.push((position, content)),

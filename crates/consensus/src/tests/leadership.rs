@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use az::SaturatingAs;
 use tokio::time::timeout;
 
 use super::cluster::{Cluster, ELECTION_TIMEOUT};
@@ -93,7 +94,10 @@ async fn start_without_election_timeout() -> Cluster {
     let mut cluster = Cluster::create(3, 3).await;
     // Only a detected exit can start an election before the test times out.
     let election_timeout = TEST_TIMEOUT + std::time::Duration::from_secs(10);
-    cluster.stores.iter_mut().for_each(|store| store.config.election_timeout_ms = election_timeout.as_millis() as u64);
+    cluster
+        .stores
+        .iter_mut()
+        .for_each(|store| store.config.election_timeout_ms = election_timeout.as_millis().saturating_as::<u64>());
     cluster.start_stores(0..3).await;
     wait_until("every store runs Raft", || (0..3).all(|index| cluster.get_raft_id(index).is_some())).await;
     cluster

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
+use az::Az;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -12,7 +13,7 @@ use tokio::sync::watch;
 pub type BlockedPairs = watch::Sender<HashSet<(usize, usize)>>;
 
 pub fn get_source_address(index: usize) -> IpAddr {
-    Ipv4Addr::new(127, 0, 0, 10 + index as u8).into()
+    Ipv4Addr::new(127, 0, 0, 10 + index.az::<u8>()).into()
 }
 
 pub struct Proxy {

@@ -1,5 +1,7 @@
 //! No majority of admitted voters is left.
 
+use az::SaturatingAs;
+
 use super::cluster::{Cluster, ELECTION_TIMEOUT};
 use super::{check_concurrently, wait_until};
 
@@ -89,7 +91,10 @@ async fn the_intact_prefixes_of_torn_logs_recover() {
     wait_until("every log has the entry", || (0..3).all(is_applied)).await;
     cluster.power_off_stores(0..3).await;
     (0..3).for_each(|index| cluster.corrupt_file(index, "log", b"torn"));
-    cluster.stores.iter_mut().for_each(|store| store.config.election_timeout_ms = ELECTION_TIMEOUT.as_millis() as u64);
+    cluster
+        .stores
+        .iter_mut()
+        .for_each(|store| store.config.election_timeout_ms = ELECTION_TIMEOUT.as_millis().saturating_as::<u64>());
     cluster.start_stores(0..3).await;
     cluster.wait_until_converged().await;
 }

@@ -36,6 +36,7 @@ impl ChangeStream {
 
     /// Applies changes on schedule for one [`SLICE`]. Once per second another thread builds a replacement for the
     /// large policy.
+    #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a cast from a float saturates")]
     pub fn apply_changes(&mut self, host: &mut Host<'_>) {
         let (start, interval) = (Instant::now(), Duration::from_secs(1) / CHANGES_PER_SECOND);
         for number in 1..=SLICE.div_duration_f64(interval) as u32 {

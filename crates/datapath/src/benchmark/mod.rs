@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use az::Az;
 use changes::ChangeStream;
 use clap::{ValueEnum, value_parser};
 use comparison::{SLICE, Usage, compare_hosts};
@@ -88,6 +89,7 @@ struct Summary {
 }
 
 /// `samples` must not be empty.
+#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a cast from a float saturates")]
 fn summarize(samples: impl IntoIterator<Item = f64>) -> Summary {
     let mut samples: Vec<f64> = samples.into_iter().collect();
     samples.sort_by(f64::total_cmp);
@@ -121,11 +123,11 @@ impl PipelineBenchmark {
             Scenario::Transfer => return self.measure_transfers(&config, &workload),
             Scenario::DeniedFlood => return self.measure_drop_logging(&config, &workload),
             Scenario::HostileNeighbor => workload.make_first_vm_hostile(self.seed),
-            Scenario::NewConnections => config.connections.max_connections = flow_count as u32,
+            Scenario::NewConnections => config.connections.max_connections = flow_count.az::<u32>(),
             _ => {}
         }
         if scenario != Scenario::NewConnections {
-            config.connections.max_connections = config.connections.max_connections.max(2 * flow_count as u32);
+            config.connections.max_connections = config.connections.max_connections.max(2 * flow_count.az::<u32>());
         }
         let mut host = Host::start(&config, &workload, self.seed, |number, vm, random| match (scenario, number) {
             (Scenario::NewConnections, _) => workload.generate_opening_trace(vm, flow_count, random),
@@ -201,7 +203,7 @@ impl PipelineBenchmark {
             // The ports go to the workers in rotation.
             let same_worker =
                 actual.worker_times.iter().skip(vm % usize::from(self.workers)).step_by(self.workers.into());
-            let equal_share = same_worker.clone().sum::<Duration>() / same_worker.count() as u32;
+            let equal_share = same_worker.clone().sum::<Duration>() / same_worker.count().az::<u32>();
             actual.worker_times[vm].div_duration_f64(equal_share)
         };
         let get_rate_ratio =

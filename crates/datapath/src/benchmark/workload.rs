@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use az::Az;
 use epochwall_classifier::PolicyIndex;
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{
@@ -81,7 +82,7 @@ impl Workload {
             workload.policies.push(Policy::new(number, rules));
         }
         for number in 0..VM_COUNT {
-            let address = workload.expand_address(0x0a00_0001 + number as u32, 0);
+            let address = workload.expand_address(0x0a00_0001 + number.az::<u32>(), 0);
             let identity = NicIdentity {
                 mac: Some(MacAddress(DEFAULT_MAC)),
                 addresses: vec![address.into()],

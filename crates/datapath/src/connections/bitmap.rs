@@ -1,5 +1,7 @@
 //! A set of entry indexes.
 
+use az::Az;
+
 #[derive(Default)]
 pub(super) struct Bitmap {
     words: Vec<u64>,
@@ -50,6 +52,6 @@ impl Bitmap {
             word_index += 1;
             word = *self.words.get(word_index)?;
         }
-        Some(word_index as u32 * 64 + word.trailing_zeros())
+        Some(word_index.az::<u32>() * 64 + word.trailing_zeros())
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{Ordering, compiler_fence};
 
+use az::WrappingAs;
 use bytemuck::{Pod, Zeroable};
 use epochwall_policy::{Action, Direction, protocol};
 
@@ -199,9 +200,9 @@ impl Entry {
     #[inline]
     fn advance_exchange(&mut self, is_reply: bool, now: u64) -> u8 {
         if self.flags & ANSWERED == 0 {
-            self.next_sequence = now as u32;
+            self.next_sequence = now.wrapping_as::<u32>();
             if is_reply { self.flags | ANSWERED } else { self.flags }
-        } else if (now as u32).wrapping_sub(self.next_sequence).cast_signed() >= STREAM_DELAY {
+        } else if now.wrapping_as::<u32>().wrapping_sub(self.next_sequence).cast_signed() >= STREAM_DELAY {
             self.flags | ESTABLISHED
         } else if is_reply {
             self.flags

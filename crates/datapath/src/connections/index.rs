@@ -1,5 +1,6 @@
 //! Maps hashes to entry indexes, one cache line per bucket. Unlike a library's map, it lets a batch prefetch.
 
+use az::WrappingAs;
 use bytemuck::{Pod, Zeroable};
 
 use crate::memory::{MappedArray, prefetch};
@@ -30,7 +31,10 @@ impl Bucket {
         use std::arch::x86_64::{__m128i, _mm_cmpeq_epi8, _mm_movemask_epi8, _mm_set1_epi8};
         let vectors: &[__m128i; 4] = bytemuck::cast_ref(self);
         // SAFETY: every x86-64 CPU has SSE2.
-        unsafe { _mm_movemask_epi8(_mm_cmpeq_epi8(vectors[0], _mm_set1_epi8(tag as i8))) as u32 & ALL_SLOTS }
+        unsafe {
+            _mm_movemask_epi8(_mm_cmpeq_epi8(vectors[0], _mm_set1_epi8(tag.wrapping_as::<i8>()))).wrapping_as::<u32>()
+                & ALL_SLOTS
+        }
     }
 
     #[inline(always)]

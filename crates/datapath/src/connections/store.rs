@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::task::Waker;
 
+use az::{Az, WrappingAs};
 use epochwall_policy::Direction;
 
 use super::bitmap::Bitmap;
@@ -87,14 +88,14 @@ impl ConnectionStore {
     pub fn hash_key(&self, key: &FlowKey) -> u32 {
         let fold = |left: u64, right: u64| {
             let product = u128::from(left) * u128::from(right);
-            product as u64 ^ (product >> 64) as u64
+            product.wrapping_as::<u64>() ^ (product >> 64) as u64
         };
         let seeds = &self.seeds;
         let addresses = fold(key.local[0] ^ seeds[0], key.remote[0] ^ seeds[1])
             ^ fold(key.local[1] ^ seeds[2], key.remote[1] ^ seeds[3]);
         let mixed = fold(addresses ^ seeds[4], key.transport ^ seeds[5]);
         // A fixed multiplier spreads consecutive ports evenly whatever the seeds are.
-        fold(mixed, 0x9e37_79b9_7f4a_7c15) as u32
+        fold(mixed, 0x9e37_79b9_7f4a_7c15).wrapping_as::<u32>()
     }
 
     #[inline(always)]
@@ -304,7 +305,7 @@ impl ConnectionStore {
 
     /// Call this when entries may have become revoked.
     pub fn restart_revocation_search(&mut self) {
-        self.unsearched_count = self.entries.len() as u32;
+        self.unsearched_count = self.entries.len().az::<u32>();
     }
 
     /// Returns the next entry to check for revocation, while the table is full and short of evictable entries.
@@ -319,7 +320,7 @@ impl ConnectionStore {
         }
         self.unsearched_count -= 1;
         self.revocation_cursor =
-            ((u64::from(self.revocation_cursor) + REVOCATION_STRIDE) % u64::from(self.used_count)) as u32;
+            ((u64::from(self.revocation_cursor) + REVOCATION_STRIDE) % u64::from(self.used_count)).az::<u32>();
         Some(self.revocation_cursor)
     }
 

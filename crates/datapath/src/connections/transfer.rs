@@ -6,6 +6,7 @@
 
 use std::task::{Context, Poll};
 
+use az::WrappingAs;
 use bytes::{Buf, BufMut};
 use epochwall_policy::protocol;
 
@@ -59,7 +60,7 @@ impl Record {
                 chunk.put_u64_le(low);
                 chunk.put_u64_le(high);
             } else {
-                chunk.put_u32_le(low as u32);
+                chunk.put_u32_le(low.wrapping_as::<u32>());
             }
         }
     }
@@ -175,7 +176,7 @@ impl ConnectionStore {
         let mut imported = Entry::new(record.key, hash, record.flags);
         // Other protocols keep a time there, which is of the exporter's clock.
         let is_tcp = record.key.get_protocol() == protocol::TCP;
-        imported.next_sequence = if is_tcp { record.next_sequence } else { now as u32 };
+        imported.next_sequence = if is_tcp { record.next_sequence } else { now.wrapping_as::<u32>() };
         let longest_time = self.timeouts.get_timeout(&imported) + self.timeouts.get_expiry_slack(&imported);
         imported.expiry = now + longest_time.min(record.remaining_time.into());
         let is_removal = record.remaining_time == 0;

@@ -1,5 +1,6 @@
 //! Checks that the source of an egress frame, and the destination of an ingress one, is the VM's own.
 
+use az::WrappingAs;
 use epochwall_policy::{Direction, NicIdentity};
 
 use crate::DropReason;
@@ -101,9 +102,9 @@ impl<'a> AddressCheck<'a> {
     /// Whether `bits` is a link-local address that the guest may have generated (RFC 7217). It has not if the address
     /// is derived from a MAC or short enough to be configured, or if the VM declares its link-local address.
     pub fn may_be_random_link_local(&self, bits: u128) -> bool {
-        let is_derived = (bits >> 24) as u16 == 0xfffe;
+        let is_derived = (bits >> 24).wrapping_as::<u16>() == 0xfffe;
         bits >> 64 == LINK_LOCAL_PREFIX >> 64
-            && (bits >> 32) as u32 != 0
+            && (bits >> 32).wrapping_as::<u32>() != 0
             && !is_derived
             && !self.identity.addresses.iter().any(|prefix| is_link_local(to_bits(prefix.addr())))
     }

@@ -1,6 +1,7 @@
 //! Predicts a port's verdict for a packet of which only the header is known, by running the port's own checks on
 //! sample packets.
 
+use az::{Az, WrappingAs};
 use epochwall_policy::{Action, Direction, NicIdentity, PacketHeader, protocol};
 
 use super::addresses::{AddressCheck, BROADCAST_MAC};
@@ -101,7 +102,9 @@ pub fn predict_verdict(
                 opening_header = candidate;
                 exceptions.push("it belongs to a tracked connection that its destination opened")
             }
-            (false, _) if is_icmp_error(header.source.is_ipv6(), header.protocol, header.source_port as u8) => {
+            (false, _)
+                if is_icmp_error(header.source.is_ipv6(), header.protocol, header.source_port.wrapping_as::<u8>()) =>
+            {
                 exceptions.push("it quotes a permitted connection of the VM")
             }
             _ => {}
@@ -181,8 +184,8 @@ impl Sample<'_> {
                 payload.extend(message.into_iter().chain(DHCP_COOKIE));
             }
             protocol::ICMP | protocol::ICMPV6 => {
-                let icmp_type = source_port as u8;
-                payload[..4].copy_from_slice(&[icmp_type, destination_port as u8, 0, 0]);
+                let icmp_type = source_port.wrapping_as::<u8>();
+                payload[..4].copy_from_slice(&[icmp_type, destination_port.wrapping_as::<u8>(), 0, 0]);
                 if icmp_type != LISTENER_REPORT_V2 {
                     let target = if icmp_type == NEIGHBOR_ADVERTISEMENT { source } else { destination };
                     payload.extend(to_bits(target).to_be_bytes());
@@ -198,7 +201,7 @@ impl Sample<'_> {
             payload.push(1);
         }
         if protocol == protocol::UDP {
-            let length = payload.len() as u16;
+            let length = payload.len().az::<u16>();
             payload[4..6].copy_from_slice(&length.to_be_bytes());
         }
         payload

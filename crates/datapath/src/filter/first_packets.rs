@@ -2,6 +2,7 @@
 //! may affect by reading about two bytes of each.
 
 use arrayvec::ArrayVec;
+use az::{Az, WrappingAs};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Direction, Rule};
 use fearless_simd::{Level, dispatch, prelude::*, u16x32};
@@ -50,7 +51,7 @@ fn create_row(
 ) -> [u16; COLUMN_COUNT] {
     let [local, remote] = orient_pair(direction, addresses);
     let words = if is_ipv6 { [remote >> 80, remote >> 64, remote] } else { [remote >> 16, remote, local] };
-    let [first, second, third] = words.map(|word| word as u16);
+    let [first, second, third] = words.map(|word| word.wrapping_as::<u16>());
     [first, second, third, ports[1], ports[0], (direction as u16) << 8 | u16::from(protocol)]
 }
 
@@ -122,7 +123,7 @@ impl FirstPackets {
                     lanes &= column[line_index].match_range(simd, lowest, span);
                 }
                 for lane in iter_bits(lanes) {
-                    candidates.try_push((line_index * LINE_LENGTH + lane) as u32).ok()?;
+                    candidates.try_push((line_index * LINE_LENGTH + lane).az::<u32>()).ok()?;
                 }
             }
             Some(())

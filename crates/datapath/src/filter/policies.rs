@@ -15,6 +15,7 @@
 use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
+use az::WrappingAs;
 use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Outcome, PolicyIndex, SetPositions};
 use epochwall_policy::{Action, Direction, Id, Rule, Tier};
 
@@ -223,7 +224,7 @@ impl PolicyTracker {
     pub(super) fn classify(&self, gate: &Gate, queries: &mut [Query<'_>]) -> Vec<PassHit> {
         let mut passes = Vec::new();
         self.classify_family(gate, queries, &mut passes, false, |[source, destination], protocol, ports| {
-            Ipv4Key::new(source as u32, destination as u32, protocol, ports[0], ports[1])
+            Ipv4Key::new(source.wrapping_as::<u32>(), destination.wrapping_as::<u32>(), protocol, ports[0], ports[1])
         });
         self.classify_family(gate, queries, &mut passes, true, |[source, destination], protocol, ports| {
             Ipv6Key::new(source, destination, protocol, ports[0], ports[1])

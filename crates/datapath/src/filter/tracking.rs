@@ -2,6 +2,7 @@
 //! misses overlap.
 
 use arrayvec::ArrayVec;
+use az::Az;
 use epochwall_policy::Action;
 
 use super::policies::Query;
@@ -46,7 +47,7 @@ impl VmState {
             );
         }
         let mut stateless = 0u64;
-        for index in iter_bits(!untracked & ((1u128 << packets.len()) - 1) as u64) {
+        for index in iter_bits(!untracked & ((1u128 << packets.len()) - 1).az::<u64>()) {
             let (packet, entry_index) = (&packets[index], entry_indexes[index]);
             let entry = self.connections.get(entry_index);
             if entry.has_action(Action::Allow) {

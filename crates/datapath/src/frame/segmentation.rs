@@ -3,6 +3,7 @@
 //! A virtio header cannot describe a tunnel. A packet socket reports such a frame as plain TCP or UDP, and the kernel
 //! then refuses to transmit it, because the outer protocol is another. The innermost checksum stays deferred.
 
+use az::Az;
 use epochwall_policy::{Direction, protocol};
 use etherparse::checksum::Sum16BitWords;
 
@@ -73,7 +74,7 @@ impl<'a> OffloadedFrame<'a> {
             return None;
         }
         let headers = &self.bytes[..checksum_start + transport_length];
-        let virtio_header = virtio::create_checksum_header(checksum_start as u16, checksum_offset as u16);
+        let virtio_header = virtio::create_checksum_header(checksum_start.az::<u16>(), checksum_offset.az::<u16>());
         let (prefix_length, segment_count) =
             (virtio_header.len() + headers.len(), payload.len().div_ceil(segment_size));
         let mut output = Vec::with_capacity(payload.len() + segment_count * prefix_length);
@@ -87,10 +88,10 @@ impl<'a> OffloadedFrame<'a> {
             if protocol == protocol::TCP {
                 update_tcp_header(transport, index * segment_size, index + 1 == segment_count);
             } else {
-                write_u16(transport, 4, transport.len() as u16);
+                write_u16(transport, 4, transport.len().az::<u16>());
             }
             // The field of a deferred checksum holds the sum of the pseudo-header, which includes the length.
-            let length_change = [!(inner.payload.len() as u16), transport.len() as u16].map(u16::to_be_bytes);
+            let length_change = [!inner.payload.len().az::<u16>(), transport.len().az::<u16>()].map(u16::to_be_bytes);
             let pseudo_header_sum = Sum16BitWords::new()
                 .add_slice(&transport[checksum_offset..][..2])
                 .add_slice(length_change.as_flattened());
@@ -136,7 +137,7 @@ impl<'a> OffloadedFrame<'a> {
     /// checksum's start will add up to once it is written, in the byte order of the frame.
     fn update_tunnel_header(&self, frame: &mut [u8], inner_sum: u16) {
         let tunnel_offset = ETHERNET_HEADER_LENGTH + self.outer.payload_offset;
-        let length = (frame.len() - tunnel_offset) as u16;
+        let length = (frame.len() - tunnel_offset).az::<u16>();
         let headers = &mut frame[tunnel_offset..self.segmentation.checksum_start];
         let mut sum = Sum16BitWords::new().add_2bytes(inner_sum.to_ne_bytes());
         let checksum_offset = match self.outer.protocol {
@@ -162,7 +163,7 @@ impl<'a> OffloadedFrame<'a> {
 
 /// `payload_offset` is the position of the segment's data in the frame's.
 fn update_tcp_header(header: &mut [u8], payload_offset: usize, is_last: bool) {
-    let sequence = read_u32(header, 4).wrapping_add(payload_offset as u32);
+    let sequence = read_u32(header, 4).wrapping_add(payload_offset.az::<u32>());
     header[4..8].copy_from_slice(&sequence.to_be_bytes());
     if payload_offset > 0 {
         header[13] &= !TCP_CONGESTION_WINDOW_REDUCED;
@@ -176,12 +177,12 @@ fn update_tcp_header(header: &mut [u8], payload_offset: usize, is_last: bool) {
 fn update_ip_header(packet: &mut [u8], datagram: &Datagram<'_>, segment_index: usize) {
     let length = packet.len();
     if datagram.is_ipv6 {
-        write_u16(packet, 4, (length - 40) as u16);
+        write_u16(packet, 4, (length - 40).az::<u16>());
         return;
     }
     let header = &mut packet[..datagram.payload_offset];
-    write_u16(header, 2, length as u16);
-    write_u16(header, 4, read_u16(header, 4).wrapping_add(segment_index as u16));
+    write_u16(header, 2, length.az::<u16>());
+    write_u16(header, 4, read_u16(header, 4).wrapping_add(segment_index.az::<u16>()));
     write_u16(header, 10, 0);
     write_u16(header, 10, Sum16BitWords::new().add_slice(header).ones_complement().to_be());
 }

@@ -1,5 +1,6 @@
 //! Transport headers, and the packets that ICMP errors quote.
 
+use az::Az;
 use epochwall_policy::{Direction, protocol};
 
 use super::network::{Datagram, parse_ipv4, parse_ipv6};
@@ -34,7 +35,7 @@ pub(crate) fn parse_flow(datagram: &Datagram<'_>, direction: Direction) -> Resul
                 return Err(DropReason::InvalidTcpFlags);
             }
             let remote_sequence = read_u32(header, if direction == Direction::Ingress { 4 } else { 8 });
-            let sequence_length = (payload.len() - header_length) as u16 + u16::from(tcp_flags & FIN != 0);
+            let sequence_length = (payload.len() - header_length).az::<u16>() + u16::from(tcp_flags & FIN != 0);
             Ok(Flow { key, remote_sequence, sequence_length, tcp_flags, can_open: tcp_flags & (SYN | ACK) == SYN })
         }
         protocol::UDP if !is_fragment && usize::from(read_u16(payload, 4)) != payload.len() => {

@@ -8,6 +8,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::ptr;
 
 use arrayvec::ArrayVec;
+use az::{Az, WrappingAs};
 use libc::c_int;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, netdevice, sockopt};
@@ -52,11 +53,11 @@ impl KernelDevice {
             // With no protocol, the socket receives nothing until it is bound to the interface.
             let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
             let descriptor = rustix::net::socket_with(AddressFamily::PACKET, SocketType::RAW, flags, None)?;
-            let interface_index = netdevice::name_to_index(&descriptor, name)? as c_int;
+            let interface_index = netdevice::name_to_index(&descriptor, name)?.az::<c_int>();
             for option in [libc::PACKET_VNET_HDR, libc::PACKET_AUXDATA, libc::PACKET_IGNORE_OUTGOING] {
                 set_packet_option::<c_int>(&descriptor, option, &1)?;
             }
-            let mr_type = libc::PACKET_MR_PROMISC as u16;
+            let mr_type = libc::PACKET_MR_PROMISC.az::<u16>();
             let membership = libc::packet_mreq { mr_ifindex: interface_index, mr_type, mr_alen: 0, mr_address: [0; 8] };
             set_packet_option(&descriptor, libc::PACKET_ADD_MEMBERSHIP, &membership)?;
             // Without CAP_NET_ADMIN the system's maximum applies.
@@ -81,10 +82,10 @@ impl KernelDevice {
             let descriptor = OwnedFd::from(File::options().read(true).write(true).open("/dev/net/tun")?);
             // SAFETY: all zeros is a valid `ifreq`.
             let mut request: libc::ifreq = unsafe { zeroed() };
-            request.ifr_name.iter_mut().zip(name.bytes()).for_each(|(target, byte)| *target = byte as _);
-            request.ifr_ifru.ifru_flags = (libc::IFF_TAP | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as _;
+            request.ifr_name.iter_mut().zip(name.bytes()).for_each(|(target, byte)| *target = byte.wrapping_as());
+            request.ifr_ifru.ifru_flags = (libc::IFF_TAP | libc::IFF_NO_PI | libc::IFF_VNET_HDR).az();
             let offloads = libc::c_ulong::from(libc::TUN_F_CSUM | libc::TUN_F_TSO4 | libc::TUN_F_TSO6);
-            let header_length = virtio::HEADER_LENGTH as c_int;
+            let header_length = virtio::HEADER_LENGTH.az::<c_int>();
             // SAFETY: each request gets the argument type that it documents, and the pointers outlive the calls.
             unsafe {
                 check_result(libc::ioctl(descriptor.as_raw_fd(), libc::TUNSETIFF, &raw mut request))?;
@@ -139,7 +140,7 @@ impl KernelDevice {
         // SAFETY: every pointer in the first `capacity` messages refers to live, exclusively borrowed memory of the
         // stated length.
         let count = check_result(unsafe {
-            libc::recvmmsg(self.descriptor.as_raw_fd(), messages.as_mut_ptr(), capacity as _, 0, ptr::null_mut())
+            libc::recvmmsg(self.descriptor.as_raw_fd(), messages.as_mut_ptr(), capacity.az(), 0, ptr::null_mut())
         })?;
         let received = messages[..count].iter().zip(&controls).zip(buffers.chunks_exact_mut(FRAME_CAPACITY));
         for ((message, control), buffer) in received {
@@ -156,7 +157,7 @@ impl KernelDevice {
     /// its interface's statistics.
     pub(super) fn take_overflow_count(&self) -> u64 {
         let mut statistics = libc::tpacket_stats { tp_packets: 0, tp_drops: 0 };
-        let mut length = size_of_val(&statistics) as libc::socklen_t;
+        let mut length = size_of_val(&statistics).az::<libc::socklen_t>();
         // SAFETY: the kernel writes at most `length` bytes to `statistics`.
         let result = check_result(unsafe {
             let (descriptor, value) = (self.descriptor.as_raw_fd(), (&raw mut statistics).cast());
@@ -188,7 +189,7 @@ impl KernelDevice {
                 libc::sendmmsg(
                     self.descriptor.as_raw_fd(),
                     remaining.as_mut_ptr(),
-                    remaining.len() as _,
+                    remaining.len().az(),
                     libc::MSG_NOSIGNAL as _,
                 )
             });
@@ -220,14 +221,14 @@ fn check_result(result: c_int) -> Result<usize, Errno> {
 fn set_packet_option<T>(socket: &OwnedFd, option: c_int, value: &T) -> Result<usize, Errno> {
     // SAFETY: the kernel reads at most the stated length from `value`.
     check_result(unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::SOL_PACKET, option, ptr::from_ref(value).cast(), size_of::<T>() as _)
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_PACKET, option, ptr::from_ref(value).cast(), size_of::<T>().az())
     })
 }
 
 fn bind_to_interface(socket: &OwnedFd, interface_index: c_int) -> Result<usize, Errno> {
     let address = libc::sockaddr_ll {
-        sll_family: libc::AF_PACKET as u16,
-        sll_protocol: (libc::ETH_P_ALL as u16).to_be(),
+        sll_family: libc::AF_PACKET.az::<u16>(),
+        sll_protocol: libc::ETH_P_ALL.az::<u16>().to_be(),
         sll_ifindex: interface_index,
         sll_hatype: 0,
         sll_pkttype: 0,
@@ -235,5 +236,5 @@ fn bind_to_interface(socket: &OwnedFd, interface_index: c_int) -> Result<usize, 
         sll_addr: [0; 8],
     };
     // SAFETY: the kernel reads the stated length from `address`.
-    check_result(unsafe { libc::bind(socket.as_raw_fd(), (&raw const address).cast(), size_of_val(&address) as _) })
+    check_result(unsafe { libc::bind(socket.as_raw_fd(), (&raw const address).cast(), size_of_val(&address).az()) })
 }

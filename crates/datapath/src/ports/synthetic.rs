@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
+use az::{Az, WrappingAs};
 use epochwall_policy::{Direction, Id, PacketHeader, VmIdentity, protocol};
 use etherparse::{Icmpv4Type, Icmpv6Type, IpNumber, PacketBuilder};
 
@@ -33,7 +34,7 @@ pub(crate) fn write_frame(output: &mut Vec<u8>, mac: [u8; 6], header: &PacketHea
         (source, destination) => panic!("source {source} and destination {destination} differ in family"),
     };
     let PacketHeader { source_port, destination_port, .. } = *header;
-    let (type_u8, code_u8, bytes5to8) = (source_port as u8, destination_port as u8, [0; 4]);
+    let (type_u8, code_u8, bytes5to8) = (source_port.wrapping_as::<u8>(), destination_port.wrapping_as::<u8>(), [0; 4]);
     let result = match (header.protocol, header.source.is_ipv6()) {
         (protocol::TCP, _) => {
             let mut segment = etherparse::TcpHeader::new(source_port, destination_port, 1, u16::MAX);
@@ -119,7 +120,7 @@ impl Trace {
         }
         let batch = self.batches.last_mut().expect("a batch is open");
         batch.expected |= u64::from(is_forwarded) << batch.frame_lengths.len();
-        batch.frame_lengths.push((self.bytes.len() - start) as u8);
+        batch.frame_lengths.push((self.bytes.len() - start).az::<u8>());
     }
 
     /// Adds the three packets that establish each flow.
@@ -225,7 +226,7 @@ impl Port for SyntheticPort {
         }
         // A worker that was late catches up on at most this much.
         let earliest = pipeline.now.saturating_sub(Duration::from_millis(10));
-        self.next_poll = self.next_poll.max(earliest) + self.frame_interval * frames.len() as u32;
+        self.next_poll = self.next_poll.max(earliest) + self.frame_interval * frames.len().az::<u32>();
         if self.next_poll <= pipeline.now { NextPoll::Immediately } else { NextPoll::At(self.next_poll) }
     }
 }

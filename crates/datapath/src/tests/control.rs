@@ -1,3 +1,4 @@
+use az::Az;
 use epochwall_policy::Direction::{Egress, Ingress};
 use epochwall_policy::{Action, Direction, NicIdentity};
 
@@ -36,7 +37,7 @@ pub fn create_dhcp_message(ends: [&'static str; 2], direction: Direction, is_req
         ([68, 67], [&[message_type, 1, 6, 0, 7, 7, 7, 7][..], &[0; 20], &VM_MAC, &[0; 202], &options].concat())
     };
     ports.rotate_left(usize::from(!is_request));
-    Packet::create_udp(ends, direction, ports, message.len() as u16).with_bytes(8, &message)
+    Packet::create_udp(ends, direction, ports, message.len().az::<u16>()).with_bytes(8, &message)
 }
 
 fn create_quarantined_vm() -> TestVm {
@@ -135,7 +136,7 @@ fn igmp_and_mld_are_exempt_only_on_the_link_and_when_well_formed() {
                 Packet { hop_limit: 2, ..packet.clone() },
                 Packet { destination: remote, ..packet.clone() },
                 packet.with_bytes(0, &[99]),
-                padded.to_fragment(message.len() as u16 + u16::from(message[0]), 0..message.len() / 8 * 8),
+                padded.to_fragment(message.len().az::<u16>() + u16::from(message[0]), 0..message.len() / 8 * 8),
                 padded,
             ] {
                 vm.assert_dropped(&packet, DeniedByRule);

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 
+use az::Az;
 use epochwall_policy::{Direction, protocol};
 
 use crate::flow::reverse_direction;
@@ -99,7 +100,7 @@ impl Packet {
     }
 
     pub fn to_fragment(&self, identification: u16, range: std::ops::Range<usize>) -> Self {
-        let (start, has_more) = (range.start as u16, u16::from(range.end < self.payload.len()));
+        let (start, has_more) = (range.start.az::<u16>(), u16::from(range.end < self.payload.len()));
         let mut fragment = Self { payload: self.payload[range].to_vec(), ..self.clone() };
         if self.is_ipv6() {
             let fields = [&[0][..], &(start | has_more).to_be_bytes(), &u32::from(identification).to_be_bytes()];
@@ -112,12 +113,12 @@ impl Packet {
 
     pub fn to_ip_bytes(&self) -> Vec<u8> {
         let header = if self.is_ipv6() {
-            [&[0x60, 0, 0, 0][..], &(self.payload.len() as u16).to_be_bytes(), &[self.protocol, self.hop_limit]]
+            [&[0x60, 0, 0, 0][..], &self.payload.len().az::<u16>().to_be_bytes(), &[self.protocol, self.hop_limit]]
                 .concat()
         } else {
             let header_length = 20 + self.ipv4_options.len();
-            let total_length = ((header_length + self.payload.len()) as u16).to_be_bytes();
-            let version = 0x40 | (header_length / 4) as u8;
+            let total_length = (header_length + self.payload.len()).az::<u16>().to_be_bytes();
+            let version = 0x40 | (header_length / 4).az::<u8>();
             [&[version, 0][..], &total_length, &self.ipv4_fragment, &[self.hop_limit, self.protocol, 0, 0]].concat()
         };
         [header, get_octets(self.source), get_octets(self.destination), self.ipv4_options.clone(), self.payload.clone()]

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use az::Az;
 use epochwall_address_set::{AddressDelta, AddressSet};
 use epochwall_classifier::PolicyIndex;
 use epochwall_policy::ipnet::IpNet;
@@ -199,7 +200,7 @@ fn after_each_random_change_of_members_rules_or_tiers_batches_agree_with_a_refer
             Action::AllowStateless,
         ];
         let mut experiment = Experiment::new(seed, generator, 30);
-        experiment.reference.tiers = Tiers { fleet_count: 2, operator_count: seed as usize % 3 };
+        experiment.reference.tiers = Tiers { fleet_count: 2, operator_count: seed.az::<usize>() % 3 };
         experiment
     };
     run_experiments(create_experiment, |experiment, step| {

@@ -3,6 +3,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Wake, Waker};
 
+use az::Az;
 use epochwall_policy::Direction::{Egress, Ingress};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -214,7 +215,7 @@ fn format_version_1_has_fixed_bytes() {
     let ipv4_addresses = b"\x05\0\0\x0a\x09\x71\0\xcb".as_slice();
     let ipv6_addresses = b"\x05\0\0\0\0\0\0\0\0\0\0\0\xb8\x0d\x01\x20\x09\0\0\0\0\0\0\0\0\0\x01\0\xb8\x0d\x01\x20";
     for (family, addresses) in [ipv4_addresses, ipv6_addresses].into_iter().enumerate() {
-        let before_time = [1, 0x40, 0x9c, 0xbb, 0x01, 6, family as u8, 0x07, 0xe8, 0x03, 0, 0];
+        let before_time = [1, 0x40, 0x9c, 0xbb, 0x01, 6, family.az::<u8>(), 0x07, 0xe8, 0x03, 0, 0];
         let [mut source, mut target] = [(); 2].map(|()| TestVm::new(&[allow_port(Egress, 0)]));
         let [_, reply] = source.connect(FAMILIES[family], Egress, [40_000, 443]);
         let chunk = source.gate.connections.export_all().concat();

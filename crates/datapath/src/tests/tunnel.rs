@@ -1,3 +1,4 @@
+use az::{Az, WrappingAs};
 use epochwall_policy::Direction::Ingress;
 use epochwall_policy::protocol::{TCP, UDP};
 use rand::rngs::SmallRng;
@@ -28,11 +29,11 @@ struct Tunnel {
 
 fn compute_sum(bytes: &[u8]) -> u16 {
     let words = bytes.chunks(2).map(|word| u64::from(word[0]) << 8 | u64::from(word.get(1).copied().unwrap_or(0)));
-    ((words.sum::<u64>() + 0xfffe) % 0xffff + 1) as u16
+    ((words.sum::<u64>() + 0xfffe) % 0xffff + 1).az::<u16>()
 }
 
 fn build_pseudo_header(packet: &Packet) -> Vec<u8> {
-    let fields = [packet.protocol.into(), packet.payload.len() as u16].map(u16::to_be_bytes).concat();
+    let fields = [packet.protocol.into(), packet.payload.len().az::<u16>()].map(u16::to_be_bytes).concat();
     [get_octets(packet.source), get_octets(packet.destination), fields].concat()
 }
 
@@ -69,10 +70,10 @@ impl Tunnel {
     /// Returns packet `index` of a stream, as a sender without offloads would transmit it.
     fn build_frame(self, index: usize, tcp_flags: u8, data: &[u8], is_deferred: bool) -> Vec<u8> {
         let mut inner = if self.protocol == TCP {
-            let sequence = (u32::MAX - 1500).wrapping_add((index * SEGMENT_SIZE) as u32);
+            let sequence = (u32::MAX - 1500).wrapping_add((index * SEGMENT_SIZE).az::<u32>());
             Packet::create_tcp(self.inner_ends, Ingress, [9, 80], tcp_flags).with_bytes(4, &sequence.to_be_bytes())
         } else {
-            Packet::create_udp(self.inner_ends, Ingress, [9, 80], data.len() as u16)
+            Packet::create_udp(self.inner_ends, Ingress, [9, 80], data.len().az::<u16>())
         };
         let (header_length, checksum_offset) = self.get_transport_layout();
         inner.payload.splice(header_length.., data.iter().copied());
@@ -80,12 +81,13 @@ impl Tunnel {
             true => compute_sum(&build_pseudo_header(&inner)),
             false => !compute_sum(&[build_pseudo_header(&inner), inner.payload.clone()].concat()),
         };
-        let inner_bytes = finish_packet(&inner.with_bytes(checksum_offset, &checksum.to_be_bytes()), index as u8);
+        let inner_bytes =
+            finish_packet(&inner.with_bytes(checksum_offset, &checksum.to_be_bytes()), index.wrapping_as::<u8>());
         let inner_type: u16 = if inner.is_ipv6() { 0x86dd } else { 0x0800 };
         let outer = match self.encapsulation {
             Encapsulation::Vxlan { has_checksum } => {
                 let payload = [vec![8, 0, 0, 0, 0, 0, 7, 0], build_ethernet(inner_type, &inner_bytes)].concat();
-                let outer = Packet::create_udp(self.outer_ends, Ingress, [9, 4789], payload.len() as u16)
+                let outer = Packet::create_udp(self.outer_ends, Ingress, [9, 4789], payload.len().az::<u16>())
                     .with_bytes(8, &payload);
                 let checksum = !compute_sum(&[build_pseudo_header(&outer), outer.payload.clone()].concat());
                 if has_checksum { outer.with_bytes(6, &checksum.to_be_bytes()) } else { outer }
@@ -100,7 +102,10 @@ impl Tunnel {
                 Packet::new(self.outer_ends, Ingress, if inner.is_ipv6() { 41 } else { 4 }, &inner_bytes)
             }
         };
-        build_ethernet(if outer.is_ipv6() { 0x86dd } else { 0x0800 }, &finish_packet(&outer, 100 + index as u8))
+        build_ethernet(
+            if outer.is_ipv6() { 0x86dd } else { 0x0800 },
+            &finish_packet(&outer, 100 + index.wrapping_as::<u8>()),
+        )
     }
 
     /// Returns `data` in one frame, as a packet socket reports it.
@@ -109,7 +114,7 @@ impl Tunnel {
         let (header_length, checksum_offset) = self.get_transport_layout();
         let fields = [0, segment_size, frame.len() - data.len() - header_length, checksum_offset];
         let kind = if self.protocol == UDP { 5 } else { 0x80 | if self.inner_ends[0].contains(':') { 4 } else { 1 } };
-        [vec![1, kind], fields.map(|field| (field as u16).to_ne_bytes()).concat(), frame].concat()
+        [vec![1, kind], fields.map(|field| field.az::<u16>().to_ne_bytes()).concat(), frame].concat()
     }
 }
 

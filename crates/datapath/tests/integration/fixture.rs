@@ -1,6 +1,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use az::Az;
 use epochwall_classifier::PolicyIndex;
 use epochwall_datapath::{Datapath, DatapathConfig, Gate, PortCounters};
 use epochwall_policy::{Action, Direction, Id, MacAddress, NicIdentity, PortRange, Rule, RuleSet};
@@ -61,7 +62,7 @@ pub fn build_fragments(port: u16, identification: u16) -> [Vec<u8>; 2] {
     [0, 1].map(|index: usize| {
         let mut header = Ipv4Header::new(16, 64, IpNumber::UDP, REMOTE_ADDRESS, VM_ADDRESS).unwrap();
         (header.identification, header.more_fragments) = (identification, index == 0);
-        header.fragment_offset = (2 * index as u16).try_into().unwrap();
+        header.fragment_offset = (2 * index.az::<u16>()).try_into().unwrap();
         [&frame[..14], &header.to_bytes(), &frame[34 + 16 * index..][..16]].concat()
     })
 }

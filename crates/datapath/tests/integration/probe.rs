@@ -2,6 +2,7 @@ use std::net::UdpSocket;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use az::{Az, WrappingAs};
 use bytes::Buf;
 use epochwall_datapath::{Datapath, DatapathConfig, DropReason, Gate, read_clock};
 use epochwall_policy::Direction::{self, Egress, Ingress};
@@ -26,7 +27,7 @@ impl Prober {
 
     fn send_request(&self, tag: u64, vm: &str, direction: Direction, frame: &[u8]) {
         self.0
-            .send(&[&tag.to_be_bytes()[..], &[direction as u8, vm.len() as u8], vm.as_bytes(), frame].concat())
+            .send(&[&tag.to_be_bytes()[..], &[direction as u8, vm.len().az::<u8>()], vm.as_bytes(), frame].concat())
             .unwrap();
     }
 
@@ -110,7 +111,7 @@ fn no_worker_answers_with_an_older_version_after_publish_returns() {
         };
         let probers = [(); 3].map(|()| scope.spawn(run_prober));
         for version in (1..).take_while(|_| probe_count.load(SeqCst) < 3000 && !probers[0].is_finished()) {
-            let gate = create_gate(&datapath, "a", version, 52 + version as u16 % 2);
+            let gate = create_gate(&datapath, "a", version, 52 + version.wrapping_as::<u16>() % 2);
             datapath.publish(VALID_LEASE, vec![Gate { connections: connections.clone(), ..gate }]);
             published_version.store(version, SeqCst);
         }
@@ -130,7 +131,7 @@ fn reordered_fragments_are_answered_after_their_first_or_after_a_timeout() {
         assert_eq!([prober.receive_reply(), prober.receive_reply()], [(1, expected, 7, 1), (2, expected, 7, 1)]);
     }
     // The buffer holds 128 fragments, so the last of these is refused first.
-    (0..=128).for_each(|tag| prober.send_request(tag, "a", Ingress, &build_fragments(53, tag as u16)[1]));
+    (0..=128).for_each(|tag| prober.send_request(tag, "a", Ingress, &build_fragments(53, tag.az::<u16>())[1]));
     let mut replies: Vec<_> = (0..=128).map(|_| prober.receive_reply()).collect();
     replies.sort();
     assert_eq!(replies, (0..=128).map(|tag| (tag, DropReason::MissingFirstFragment as u8, 7, 1)).collect::<Vec<_>>());

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use az::Az;
 use epochwall_datapath::{CaptureError, Datapath, DatapathConfig, DropReason, read_capture};
 use epochwall_policy::Direction::{Egress, Ingress};
 use pcap_file::DataLink;
@@ -12,7 +13,7 @@ use crate::fixture::{VALID_LEASE, build_fragments, build_frame, create_gate, cre
 
 fn write_pcap(datalink: DataLink, frame: &[u8], original_length: usize) -> Vec<u8> {
     let mut writer = PcapWriter::with_header(Vec::new(), PcapHeader { datalink, ..Default::default() }).unwrap();
-    writer.write_packet(&PcapPacket::new(Duration::ZERO, original_length as u32, frame).unwrap()).unwrap();
+    writer.write_packet(&PcapPacket::new(Duration::ZERO, original_length.az::<u32>(), frame).unwrap()).unwrap();
     writer.into_inner()
 }
 
@@ -21,8 +22,11 @@ fn both_capture_formats_give_their_frames() {
     let frame = build_frame(Ingress, 53, &[1]);
     let mut writer = PcapNgWriter::new(Vec::new()).unwrap();
     writer.write_pcapng_block(InterfaceDescriptionBlock::new(DataLink::ETHERNET, 0)).unwrap();
-    let packet =
-        EnhancedPacketBlock { original_len: frame.len() as u32, data: frame.as_slice().into(), ..Default::default() };
+    let packet = EnhancedPacketBlock {
+        original_len: frame.len().az::<u32>(),
+        data: frame.as_slice().into(),
+        ..Default::default()
+    };
     writer.write_pcapng_block(packet).unwrap();
     for file in [writer.into_inner(), write_pcap(DataLink::ETHERNET, &frame, frame.len())] {
         assert_eq!(read_capture(file.as_slice()).unwrap(), std::slice::from_ref(&frame));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
+use az::SaturatingAs;
 use epochwall_client::Client;
 use epochwall_policy::Id;
 use futures_util::StreamExt;
@@ -82,7 +83,7 @@ impl Driver {
             prober,
             faults,
             start_time: Instant::now() + START_DELAY,
-            start_unix_time_ms: (SystemTime::UNIX_EPOCH.elapsed()? + START_DELAY).as_millis() as u64,
+            start_unix_time_ms: (SystemTime::UNIX_EPOCH.elapsed()? + START_DELAY).as_millis().saturating_as::<u64>(),
         })
     }
 

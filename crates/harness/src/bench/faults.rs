@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use az::Az;
 use epochwall_client::Client;
 use epochwall_policy::Id;
 use parking_lot::Mutex;
@@ -216,7 +217,7 @@ impl Faults {
             nodes.retain(|id| (Some(id) == leader.as_ref()) == (selector.target == FaultTarget::StoreLeader));
         }
         if selector.is_any() && !nodes.is_empty() {
-            let offset = event.time_ms as usize % nodes.len();
+            let offset = event.time_ms.az::<usize>() % nodes.len();
             nodes.rotate_left(offset);
             let state = self.state.lock();
             nodes.sort_by_key(|id| state.faulty_servers.contains(id));

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
+use az::Az;
 use epochwall_transport::certificates::{Authority, CertificateRequest};
 use epochwall_transport::{Role, TransportConfig};
 use rayon::prelude::*;
@@ -72,7 +73,7 @@ pub(super) fn create_cluster(binary: &Path, directory: &Path, config: &ClusterCo
         let mut manifest = Manifest::lay_out(config, |_, _| {
             let (subnet, offset) = (node_index / NODES_PER_SUBNET, node_index % NODES_PER_SUBNET);
             node_index += 1;
-            Ok((Ipv4Addr::new(127, network, subnet as u8, offset as u8 + 1).to_string(), port))
+            Ok((Ipv4Addr::new(127, network, subnet.az::<u8>(), offset.az::<u8>() + 1).to_string(), port))
         })?;
         manifest.runtime_directory = Some(runtime_directory.clone());
         let authority = Authority::create(&directory.join(CERTIFICATE_DIRECTORY))?;

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use az::Az;
 use epochwall_client::Client;
 use epochwall_client::types::{HostFilter, HostState, WitnessSetState};
 use epochwall_transport::Role;
@@ -23,7 +24,7 @@ pub fn wait_until_ready(manifest: &Manifest) -> Result<()> {
 
 /// As [`wait_until_ready`], but fails as soon as one of `processes` exits.
 pub(super) fn wait_for_processes(manifest: &Manifest, processes: &mut Processes) -> Result<()> {
-    let timeout = BASE_TIMEOUT + TIMEOUT_PER_NODE * manifest.nodes.len() as u32;
+    let timeout = BASE_TIMEOUT + TIMEOUT_PER_NODE * manifest.nodes.len().az::<u32>();
     let poll_interval = Duration::from_millis(20 + manifest.nodes.len() as u64 / 50);
     let deadline = Instant::now() + timeout;
     let poll_cluster = async {

@@ -59,6 +59,7 @@ impl<'a> EventGenerator<'a> {
     }
 
     /// Returns the arrival times of a Poisson process.
+    #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a cast from a float saturates")]
     pub fn generate_arrivals(&mut self, events_per_second: f64) -> Vec<u64> {
         let mut time_ms = 0.0;
         std::iter::from_fn(|| {

@@ -210,6 +210,7 @@ pub(super) fn deserialize_name<'de, D: Deserializer<'de>>(deserializer: D) -> Re
 }
 
 /// Rounds a fraction to the nearest millisecond.
+#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a cast from a float saturates")]
 fn deserialize_optional_milliseconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
     match Option::<f64>::deserialize(deserializer)? {
         Some(value) if value < 0.0 => Err(serde::de::Error::custom(format!("the time {value} ms is negative"))),

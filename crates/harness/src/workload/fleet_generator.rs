@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use az::Az;
 use epochwall_policy::{Id, Rule, RuleSet};
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -159,7 +160,7 @@ pub fn generate_fleet(profile: &FleetProfile, host_count: usize, seed: u64) -> (
         .map(|(index, (id, rule_count))| {
             let mut random = ChaCha8Rng::seed_from_u64(seed);
             random.set_stream(index as u64 + 1);
-            let rules = generate_rules(&mut random, 0..rule_count as u32, layout.policy_usage[index].ipv6_percent);
+            let rules = generate_rules(&mut random, 0..rule_count.az::<u32>(), layout.policy_usage[index].ipv6_percent);
             Policy { id, rules: RuleSet::from_rules(rules).expect("generated rules are valid") }
         })
         .collect();
@@ -174,6 +175,7 @@ pub fn generate_hosts(host_count: usize) -> Vec<Host> {
 }
 
 /// Extends `indexes` with distinct `candidates`, which have Zipf popularity.
+#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a cast from a float saturates")]
 fn choose_policies(random: &mut impl Rng, mut indexes: Vec<usize>, candidates: Range<usize>) -> Vec<usize> {
     let popularity = Zipf::new(candidates.end as f64, 1.0).expect("a tenant has policies");
     let attached_count = choose_weighted(random, POLICIES_PER_VM);
@@ -206,6 +208,7 @@ pub fn generate_rules(random: &mut impl Rng, numbers: Range<u32>, ipv6_percent: 
 }
 
 /// Splits exactly `total` in proportion to `weights`, with every share in `bounds`.
+#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a cast from a float saturates")]
 fn distribute_total(total: usize, weights: &[f64], bounds: Range<usize>) -> Vec<usize> {
     let mut shares = vec![bounds.start; weights.len()];
     let mut remaining = total - bounds.start * weights.len();

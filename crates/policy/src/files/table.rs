@@ -2,6 +2,7 @@
 
 use std::io::{Read, Take};
 
+use az::Az;
 use csv::{Reader, ReaderBuilder, StringRecord};
 
 use super::{LineCounter, MAX_FILE_ENTRIES, ParseError};
@@ -76,7 +77,7 @@ impl<'a> Table<'a> {
     /// Advances to the next row that is not empty. Returns `false` at the end of the text.
     fn read_record(&mut self) -> Result<bool, ParseError> {
         loop {
-            let offset = self.reader.position().byte() as usize;
+            let offset = self.reader.position().byte().az::<usize>();
             let line_end_count = self.lines.text[offset..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
             self.line = self.lines.advance_to(offset + line_end_count);
             self.reader.get_mut().set_limit(MAX_ROW_BYTES);

@@ -6,6 +6,8 @@
 //! | 0 or 1 + n, twice | id length, id |
 //! | 0 or 2 + n | description length, big-endian, then its UTF-8 bytes |
 
+use az::Az;
+
 use super::take_array;
 use crate::{Description, Id, Reference, Rule};
 
@@ -34,11 +36,11 @@ pub(super) fn encode_extension(rule: &Rule, output: &mut Vec<u8>) {
     let description_flag = if rule.description.is_some() { HAS_DESCRIPTION } else { 0 };
     output.push(encode_kind(&rule.source_reference) | encode_kind(&rule.destination_reference) << 2 | description_flag);
     for id in rule.iter_references().map(|reference| reference.get_id().as_str()) {
-        output.push(id.len() as u8);
+        output.push(id.len().az::<u8>());
         output.extend_from_slice(id.as_bytes());
     }
     if let Some(text) = rule.description.as_ref().map(Description::as_str) {
-        output.extend((text.len() as u16).to_be_bytes());
+        output.extend(text.len().az::<u16>().to_be_bytes());
         output.extend_from_slice(text.as_bytes());
     }
 }

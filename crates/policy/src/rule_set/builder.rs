@@ -1,5 +1,7 @@
 //! Construction of sets: sorting rules and cutting their records into chunks.
 
+use az::Az;
+
 use super::{Chunk, RuleSet, Summary, count_bytes};
 use crate::{
     Id, MAX_POLICY_BYTES, MAX_RULES_PER_POLICY, Rule, RuleError,
@@ -92,7 +94,7 @@ impl ChunkBuilder {
         if chunks.is_empty() {
             return RuleSet::default();
         }
-        RuleSet { byte_count: count_bytes(&chunks), chunks: chunks.into(), rule_count: rule_count as u32, summary }
+        RuleSet { byte_count: count_bytes(&chunks), chunks: chunks.into(), rule_count: rule_count.az::<u32>(), summary }
     }
 }
 

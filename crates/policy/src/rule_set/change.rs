@@ -2,6 +2,7 @@
 
 use std::{cmp::Ordering, ops::Range, sync::Arc};
 
+use az::Az;
 use serde::{Deserialize, Serialize};
 
 use super::{Chunk, RuleSet, Summary, builder::ChunkBuilder, count_bytes, find_chunk_index};
@@ -194,7 +195,7 @@ impl RuleSet {
             builder.push_bytes(&self.chunks[last_index]);
             additions.chunks.iter().for_each(|chunk| builder.push_chunk(chunk));
             self.replace_chunks(last_index..self.chunks.len(), builder.into_chunks());
-            self.rule_count = rule_count as u32;
+            self.rule_count = rule_count.az::<u32>();
             return Ok(());
         }
         let mut additions = additions.iter_records().peekable();
@@ -245,7 +246,7 @@ impl RuleSet {
         let end = self.chunks.len() - cursor.unopened.len();
         self.replace_summary(&removed_summary, added_summary, byte_count)?;
         self.replace_chunks(start..end, builder.into_chunks());
-        self.rule_count = rule_count as u32;
+        self.rule_count = rule_count.az::<u32>();
         Ok(())
     }
 

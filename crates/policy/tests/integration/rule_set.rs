@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use az::Az;
 use epochwall_policy::{
     Action, Direction, Id, PortRange, Rule, RuleErrorKind, RuleFields, RulePatch, RuleSet, rule_array,
     testing::RuleGenerator,
@@ -16,7 +17,7 @@ fn copy_through_binary_form(rules: &RuleSet) -> RuleSet {
 fn patches_and_deltas_agree_with_the_model() {
     for seed in 0..40 {
         let mut generator = RuleGenerator::new(seed);
-        let mut rules = generator.generate_rule_set([0, 3, 200, 1500][seed as usize % 4]);
+        let mut rules = generator.generate_rule_set([0, 3, 200, 1500][seed.az::<usize>() % 4]);
         let mut model: BTreeMap<Id, Rule> = rules.iter().map(|rule| (rule.id.clone(), rule)).collect();
         let mut replica = copy_through_binary_form(&rules);
         let mut edited = copy_through_binary_form(&rules);

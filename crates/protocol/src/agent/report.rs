@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use az::Az;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +37,8 @@ impl OutageMeter {
     }
 
     pub fn count_gates(&mut self, running_count: usize, open_count: usize) {
-        self.running_count = running_count as u32;
-        self.open_count = open_count.min(running_count) as u32;
+        self.running_count = running_count.az::<u32>();
+        self.open_count = open_count.min(running_count).az::<u32>();
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::Az;
 use epochwall_pacing::{add_jitter, compute_backoff};
 use epochwall_policy::Id;
 
@@ -307,7 +308,7 @@ impl Uplinks {
                 .second_link_at
                 .insert(planned_at.unwrap_or_else(|| now + add_jitter(SECOND_LINK_DELAY, self.derive_random(now)))),
             // A lost packet stalls an attempt for a second, so the next one does not wait for its timeout.
-            false if attempt_count > 0 => self.next_attempt_at + CONNECT_INTERVAL * attempt_count as u32,
+            false if attempt_count > 0 => self.next_attempt_at + CONNECT_INTERVAL * attempt_count.az::<u32>(),
             false => self.next_attempt_at,
         };
         if now < due_at {

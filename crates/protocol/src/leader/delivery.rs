@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 
+use az::Az;
 use epochwall_pacing::RateLimiter;
 
 use super::hedging::HedgeDelays;
@@ -185,7 +186,7 @@ impl Deliveries {
             late_hosts.into_iter().for_each(|host| self.hedge_host(replica, routes, host, now));
         }
         // The log no longer says which hosts that entry was for.
-        for host in 0..if has_evicted_entry { self.received.len() as HostIndex } else { 0 } {
+        for host in 0..if has_evicted_entry { self.received.len().az::<HostIndex>() } else { 0 } {
             if !self.is_current(replica, host) && !self.is_retransmitting(host) {
                 self.hedge_host(replica, routes, host, now);
             }
@@ -269,7 +270,7 @@ impl Deliveries {
         *attempt_count = attempt_count.saturating_add(1);
         let backoff = self.delays.get_backoff(*attempt_count);
         self.start_timer(host, now + backoff);
-        chain.len() as u32
+        chain.len().az::<u32>()
     }
 
     fn send_state(&mut self, replica: &Replica, routes: &Routes, host: HostIndex, now: Time) {

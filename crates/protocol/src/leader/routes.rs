@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use az::Az;
 use epochwall_policy::Id;
 use smallvec::SmallVec;
 
@@ -89,14 +90,14 @@ impl Routes {
             primary_count: 0,
         };
         self.relays[index] = Some(relay);
-        self.relays_by_link.insert(link, index as RelayIndex);
+        self.relays_by_link.insert(link, index.az::<RelayIndex>());
     }
 
     /// Returns the hosts whose effects went through the relay.
     pub fn remove_relay(&mut self, relay: RelayIndex, now: Time) -> Vec<HostIndex> {
         self.relay_removed_at = now;
         let hosts = self.list_routed_hosts(relay);
-        let slot_count = self.get_relay(relay).hosts.len() as Slot;
+        let slot_count = self.get_relay(relay).hosts.len().az::<Slot>();
         (0..slot_count).for_each(|slot| _ = self.detach_host(Route { relay, slot }));
         if let Some(removed) = self.relays[relay as usize].take() {
             self.relays_by_link.remove(&removed.link);

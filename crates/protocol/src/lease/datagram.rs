@@ -6,6 +6,7 @@ use std::fmt;
 use std::ops::Deref;
 use std::time::Duration;
 
+use az::{SaturatingAs, WrappingAs};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
@@ -85,7 +86,7 @@ impl Datagram {
         let (fields, _) = <&[u8; DATAGRAM_BYTES]>::try_from(bytes).ok()?.as_chunks::<8>();
         let [head, history, era, session, revision, set, member, sent_at, first, second] =
             std::array::from_fn(|index| u64::from_le_bytes(fields[index]));
-        let verdict = match head as u32 {
+        let verdict = match head.wrapping_as::<u32>() {
             REQUEST => None,
             APPROVAL => Some(Verdict::Approved { lease: Duration::from_nanos(first) }),
             REFUSAL => Some(Verdict::Refused { floor: Floor { session: first, revision: second } }),
@@ -114,13 +115,23 @@ impl Signer {
     pub fn sign_datagram(&self, request: &Request, verdict: Option<Verdict>) -> Datagram {
         let (kind, first, second) = match verdict {
             None => (REQUEST, 0, 0),
-            Some(Verdict::Approved { lease }) => (APPROVAL, lease.as_nanos() as u64, 0),
+            Some(Verdict::Approved { lease }) => (APPROVAL, lease.as_nanos().saturating_as::<u64>(), 0),
             Some(Verdict::Refused { floor }) => (REFUSAL, floor.session, floor.revision),
         };
         let Request { history, era, host, claim, set, member, sent_at } = *request;
         let head = u64::from(host) << 32 | u64::from(kind);
-        let fields: [u64; FIELD_COUNT] =
-            [head, history, era, claim.session, claim.revision, set, member, sent_at.as_nanos() as u64, first, second];
+        let fields: [u64; FIELD_COUNT] = [
+            head,
+            history,
+            era,
+            claim.session,
+            claim.revision,
+            set,
+            member,
+            sent_at.as_nanos().saturating_as::<u64>(),
+            first,
+            second,
+        ];
         let mut bytes = [0; DATAGRAM_BYTES];
         let (body, tag) = bytes.split_at_mut(BODY_BYTES);
         body.copy_from_slice(fields.map(u64::to_le_bytes).as_flattened());

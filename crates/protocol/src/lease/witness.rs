@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::SaturatingAs;
 use serde::{Deserialize, Serialize};
 
 use super::datagram::{Datagram, Request, Signer, Verdict};
@@ -117,7 +118,7 @@ impl Witness {
             StoreToWitness::QueryApprovalAges => {
                 let history = self.get_active_table()?.history;
                 let get_age =
-                    |time| (now.saturating_sub(time).as_millis() as u64 / AGE_UNIT.as_millis() as u64) as u32 + 1;
+                    |time| (now.saturating_sub(time).as_millis() / AGE_UNIT.as_millis() + 1).saturating_as::<u32>();
                 let ages = self.hosts.iter().map(|record| record.approved_at.map_or(0, get_age)).collect();
                 Some(WitnessToStore::ApprovalAges(ApprovalAges { history, ages: Arc::new(ages) }))
             }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use az::Az;
 use epochwall_pacing::RateLimiter;
 
 use crate::messages::{Confirmation, HostBatch, HostEvent, RelayTiming, Slot};
@@ -48,7 +49,7 @@ impl ReportBatcher {
     /// `relay_count` relays share the leader. Under overload, their batches wait and grow.
     pub fn take_due_batch(&mut self, relay_count: usize, now: Time) -> Option<HostBatch> {
         self.due_at.take_if(|due_at| now >= *due_at && self.budget.is_available(LEADER_MESSAGE_BURST, now))?;
-        self.budget.charge(LEADER_MESSAGE_COST * relay_count as u32, now);
+        self.budget.charge(LEADER_MESSAGE_COST * relay_count.az::<u32>(), now);
         for ((_, timing), answered_at) in self.batch.timings.iter_mut().zip(self.answer_times.drain(..)) {
             timing.batch_us = to_microseconds(now.saturating_sub(answered_at));
         }

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use az::Az;
 use epochwall_policy::Id;
 
 use super::groups::GroupSize;
@@ -19,7 +20,7 @@ impl GrantCounts {
     /// Sorts the hosts once, where [`Self::add_grants`] would search them for every VM.
     fn from_hosts(mut hosts: Vec<HostIndex>) -> Self {
         hosts.sort_unstable();
-        Self(hosts.chunk_by(PartialEq::eq).map(|run| (run[0], run.len() as u32)).collect())
+        Self(hosts.chunk_by(PartialEq::eq).map(|run| (run[0], run.len().az::<u32>())).collect())
     }
 
     fn find_host(&self, host: HostIndex) -> Result<usize, usize> {

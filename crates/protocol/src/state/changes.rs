@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use az::Az;
 use epochwall_policy::Reference;
 use epochwall_policy::ipnet::IpNet;
 
@@ -24,7 +25,7 @@ impl State {
             holders.extend(self.list_occupied_hosts());
         }
         if self.effects.has_new_witnesses || self.effects.has_new_era {
-            holders.extend(0..self.hosts.len() as HostIndex);
+            holders.extend(0..self.hosts.len().az::<HostIndex>());
         }
         holders.retain(|&host| self.get_session_id(host).is_some());
         if holders.is_empty() && prerequisites.is_empty() {

@@ -1,5 +1,7 @@
 //! Records whether the log is complete. See [`crate::lineage`].
 
+use az::Az;
+
 use super::{State, Tables};
 use crate::HostIndex;
 use crate::command::{Outcome, Refusal};
@@ -52,7 +54,7 @@ impl State {
         if !is_pending || era != self.lineage.get_era() {
             return Err(Refusal::Void);
         }
-        let absent_hosts = (0..self.hosts.len() as HostIndex).filter(|&host| self.get_session_id(host).is_none());
+        let absent_hosts = (0..self.hosts.len().az::<HostIndex>()).filter(|&host| self.get_session_id(host).is_none());
         let absent_hosts = absent_hosts.collect();
         self.tables.lineage.record_verification(absent_hosts);
         self.publish_lineage();

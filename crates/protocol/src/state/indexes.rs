@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
+use az::Az;
 use epochwall_policy::{Id, Reference};
 use imbl::OrdSet;
 
@@ -117,7 +118,7 @@ impl Indexes {
             self.host_vms.push(BTreeSet::new());
             self.placed_vm_counts.push(0);
             self.epoch_bounds.push(0);
-            self.sessions.len() as HostIndex - 1
+            self.sessions.len().az::<HostIndex>() - 1
         });
         self.host_by_id.insert(id, host);
         self.set_session(host, session);

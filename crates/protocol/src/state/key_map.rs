@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 
+use az::WrappingAs;
+
 #[derive(Clone, Debug)]
 pub(super) struct KeyMap<V> {
     /// Up to 256 tables. A keyed hash selects one, so that a caller cannot choose keys that share a table.
@@ -29,6 +31,6 @@ impl<V> KeyMap<V> {
     }
 
     fn select_shard(&self, key: u128) -> u8 {
-        self.shards.hasher().hash_one(key) as u8
+        self.shards.hasher().hash_one(key).wrapping_as::<u8>()
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use az::Az;
 use epochwall_policy::Id;
 
 use super::{Host, Restore, Session, State, Tables, Vm};
@@ -145,7 +146,7 @@ impl State {
         self.tables.history = history;
         self.tables.revision = history;
         let list_session = |host| Some((host, self.get_session_id(host)?));
-        let sessions: Vec<_> = (0..self.hosts.len() as HostIndex).filter_map(list_session).collect();
+        let sessions: Vec<_> = (0..self.hosts.len().az::<HostIndex>()).filter_map(list_session).collect();
         self.end_sessions(&sessions).expect("end_sessions refuses nothing");
         self.tables.unacknowledged.clear();
         self.tables.lineage = Lineage::new(Continuity::Restored);

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use az::SaturatingAs;
 use epochwall_address_set::{AddressDelta, AddressSet};
 use epochwall_policy::{Id, RuleDelta, RuleError, RulePatch, RuleSet};
 use serde::{Deserialize, Serialize};
@@ -246,7 +247,7 @@ impl State {
         let (content, delta) = match &id {
             DependencyId::Policy(id) => self.copy_base::<RuleSet>(id, item_count, author)?,
             DependencyId::Set(id) => {
-                check_address_count(id, item_count as usize)?;
+                check_address_count(id, item_count.saturating_as::<usize>())?;
                 self.copy_base::<AddressSet>(id, item_count, author)?
             }
             DependencyId::Group { .. } => return Err(Refusal::Void),

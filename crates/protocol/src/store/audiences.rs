@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use az::Az;
 use epochwall_policy::{Id, Reference};
 
 use super::views::{announce_dependency, build_body_key, build_rule_changes, list_references};
@@ -20,7 +21,7 @@ pub fn derive_effects(state: &State, changed: &Effects) -> Vec<(EffectKind, Vec<
     // A session that this entry opened gets its whole state.
     let is_addressed = |host: &HostIndex| state.get_session_id(*host).is_some_and(|session| session < state.revision);
     if changed.has_new_witnesses {
-        let hosts = (0..state.hosts.len() as HostIndex).filter(is_addressed).collect();
+        let hosts = (0..state.hosts.len().az::<HostIndex>()).filter(is_addressed).collect();
         return vec![(EffectKind::Witnesses(state.leases.get_witness_view()), hosts)];
     }
     if let Some(preparation) = &changed.preparation {

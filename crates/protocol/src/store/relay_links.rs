@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use az::Az;
 use epochwall_policy::Id;
 
 use crate::timing::{RELAY_DISCONNECT_TIMEOUT, RELAY_STALL_TIMEOUT, RELAY_SUSPICION_TIMEOUT};
@@ -65,7 +66,7 @@ impl RelayLinks {
     }
 
     pub fn count_dedicated_relays(&self, now: Time) -> u32 {
-        self.list_connected(now).filter(|relay| !relay.is_embedded).count() as u32
+        self.list_connected(now).filter(|relay| !relay.is_embedded).count().az::<u32>()
     }
 
     /// Returns a store node that reaches more than twice as many dedicated relays as this one.

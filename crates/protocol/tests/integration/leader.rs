@@ -1,5 +1,6 @@
 //! How the leader routes and repeats effects, when it acknowledges a change or a preparation, and which relays it lists.
 
+use az::Az;
 use epochwall_protocol::Revision;
 use epochwall_protocol::command::Command;
 use epochwall_protocol::leader::{Condition, LastHop};
@@ -12,7 +13,7 @@ use crate::leader_fixture::*;
 /// Changes `acme.db`, which only host 2 has. Returns the revisions of that host's previous effect and of the change.
 fn change_narrow_policy(fixture: &mut LeaderFixture) -> (Revision, Revision) {
     let previous = fixture.get_leader().1.effects.get_last_revision(2);
-    (previous, fixture.commit(put_policy("acme.db", [fixture.get_state().revision as u32])))
+    (previous, fixture.commit(put_policy("acme.db", [fixture.get_state().revision.az::<u32>()])))
 }
 
 fn list_links(sent: &[Sent]) -> Vec<u64> {

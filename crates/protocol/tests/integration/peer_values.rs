@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::Az;
 use epochwall_address_set::{AddressDelta, AddressSet};
 use epochwall_policy::Reference;
 use epochwall_policy::{Id, RuleDelta};
@@ -109,7 +110,7 @@ impl Generator {
             spec_version: self.pick_number(),
             tenant: self.pick_id(),
             policies: self.generate_list(Self::pick_id),
-            operator_policy_count: self.pick_number() as usize,
+            operator_policy_count: self.pick_number().az::<usize>(),
             identity: Default::default(),
             grants: self.generate_list(Self::generate_grant),
         };

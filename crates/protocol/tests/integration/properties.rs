@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use az::Az;
 use epochwall_policy::Reference;
 use epochwall_protocol::command::{BulkVm, Command, Idempotency, Request};
 use epochwall_protocol::state::{Decision, DependencyId, Detachment, GrantState, State, Tables, Vm};
@@ -33,7 +34,9 @@ fn generate_request(state: &State, random: &mut StdRng) -> Request {
         12 => finish_migration(vm, epoch, *[Decision::Cutover, Decision::Abort].choose(random).unwrap()),
         13 | 14 => retire_grant(vm, epoch),
         15 | 16 => open_session(host, random.random_range(0..3), &[random.random_range(0..3)]),
-        17 => Command::EndSession { host: host as u32, session: state.get_session_id(host as u32).unwrap_or(0) },
+        17 => {
+            Command::EndSession { host: host.az::<u32>(), session: state.get_session_id(host.az::<u32>()).unwrap_or(0) }
+        }
         18 => Command::Acknowledge { through: state.revision, except: vec![recent_revision] },
         19 | 20 => put_set(policy, (0..4).choose_multiple(random, policy_count)),
         21 => Command::DeleteAddressSet { id: parse_id(policy) },
@@ -177,6 +180,8 @@ fn bulk_load_creates_the_same_state_as_separate_puts_and_placements() {
         (&[0, 1][..], Some(&Detachment::Policy(parse_id("acme.web"))))
     );
     assert!(
-        placements.iter().all(|&(id, host)| host.is_none_or(|host| effects.vms.contains(&(host as u32, parse_id(id)))))
+        placements
+            .iter()
+            .all(|&(id, host)| host.is_none_or(|host| effects.vms.contains(&(host.az::<u32>(), parse_id(id)))))
     );
 }

@@ -1,5 +1,6 @@
 //! The effects that every voter derives, and the rule bodies that it serves.
 
+use az::Az;
 use epochwall_policy::{MAX_PATCHED_RULES, RuleSet};
 use epochwall_protocol::Revision;
 use epochwall_protocol::command::Command;
@@ -61,7 +62,7 @@ fn effect_carries_an_edit_exactly_if_a_host_can_patch_it() {
     let mut fixture = LeaderFixture::new();
     fixture.commit(put_policy("acme.db", []));
     for (rule_count, is_edit) in [(MAX_PATCHED_RULES, true), (2 * MAX_PATCHED_RULES + 1, false)] {
-        fixture.commit(put_policy("acme.db", 0..rule_count as u32));
+        fixture.commit(put_policy("acme.db", 0..rule_count.az::<u32>()));
         assert_eq!(matches!(get_last_changes(&fixture).dependencies[0].source, ContentSource::Edit(_)), is_edit);
     }
 }

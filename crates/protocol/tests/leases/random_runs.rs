@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use az::Az;
 use epochwall_protocol::lease::{FencerConfig, LeaseCommand};
 use rand::Rng;
 
@@ -45,7 +46,7 @@ fn no_lease_outlives_its_fence_under_any_faults() {
     let mut fence_count = 0;
     for seed in list_seeds() {
         println!("seed {seed}");
-        let mut world = World::start(seed, [0, 3, 6][seed as usize % 3], HOST_COUNT);
+        let mut world = World::start(seed, [0, 3, 6][seed.az::<usize>() % 3], HOST_COUNT);
         for _ in 0..80 {
             let index = world.random.random_range(0..world.witnesses.len());
             let is_faulty = world.random.random_bool(0.4);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use az::SaturatingAs;
 use epochwall_protocol::lease::*;
 
 use crate::world::{LEASE_MS, STORE_COUNT, World};
@@ -76,7 +77,8 @@ fn a_silent_host_is_expired_only_once_something_waits() {
     world.hosts[1].is_paused = true;
     world.run_for(3 * LEASE_MS);
     assert!(world.hosts[0].session.is_some());
-    let get_silence_ms = |host| world.fencer.get_silence(host, world.get_leader_time()).unwrap().as_millis() as u64;
+    let get_silence_ms =
+        |host| world.fencer.get_silence(host, world.get_leader_time()).unwrap().as_millis().saturating_as::<u64>();
     assert!(get_silence_ms(0) > 2 * LEASE_MS && get_silence_ms(2) < LEASE_MS / 2);
     world.can_blame_hosts = false;
     world.commit_change([0]);

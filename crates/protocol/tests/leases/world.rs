@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use az::{Az, SaturatingAs};
 use epochwall_policy::Id;
 use epochwall_protocol::lease::*;
 use epochwall_protocol::{HostIndex, LinkId, Revision, SessionId, Time};
@@ -347,7 +348,8 @@ impl World {
         let Some(process) = node.process.as_ref().filter(|_| !node.is_cut_from_store && !self.is_store_down) else {
             return self.close_link(index);
         };
-        let is_status_due = node.link.is_none() || self.now_ms.is_multiple_of(STATUS_INTERVAL.as_millis() as u64);
+        let is_status_due =
+            node.link.is_none() || self.now_ms.is_multiple_of(STATUS_INTERVAL.as_millis().saturating_as::<u64>());
         let status = is_status_due.then(|| process.get_status(node.clock.read(self.now_ms)));
         self.next_id += 1;
         let (_, feed, _) = node.link.get_or_insert_with(|| (self.next_id, WitnessFeed::default(), 0));
@@ -374,7 +376,7 @@ impl World {
             match action {
                 RenewerAction::Send { address, datagram } => {
                     self.request_count += 1;
-                    self.send_datagram(|| Event::Request(address.parse().unwrap(), index as HostIndex, datagram));
+                    self.send_datagram(|| Event::Request(address.parse().unwrap(), index.az::<HostIndex>(), datagram));
                 }
                 RenewerAction::SessionBarred => self.hosts[index].is_barred = true,
                 RenewerAction::ExtendLease(_) | RenewerAction::RequireRevision(_) => {}
@@ -386,10 +388,10 @@ impl World {
     fn synchronize_host(&mut self, index: usize) {
         let host = &mut self.hosts[index];
         if std::mem::take(&mut host.is_barred) || host.session.is_none() {
-            self.fencer.handle_session_end(index as HostIndex);
+            self.fencer.handle_session_end(index.az::<HostIndex>());
             self.revision += 1;
             host.session = Some(self.revision);
-            let terms = self.table.get_session_terms(index as HostIndex, self.revision).unwrap();
+            let terms = self.table.get_session_terms(index.az::<HostIndex>(), self.revision).unwrap();
             host.renewer = Some(Renewer::new(terms, self.table.get_witness_view(), Time::ZERO));
             host.announced = 0;
         }

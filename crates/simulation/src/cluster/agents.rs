@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use az::Az;
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, ReleaseError, TransferAdmission};
 use epochwall_protocol::command::SessionSecret;
@@ -246,7 +247,8 @@ impl Cluster {
                 self.send_unlinked(node, self.find_node(&peer.handoff_address), Message::Handoff(handoff, table));
             }
             AgentAction::ConfirmHandoff(link) => {
-                let (source, Handoff { vm, epoch, .. }, _) = self.get_process(node).handoffs[link as usize].clone();
+                let (source, Handoff { vm, epoch, .. }, _) =
+                    self.get_process(node).handoffs[link.az::<usize>()].clone();
                 self.send_unlinked(node, source, Message::HandoffConfirmed(vm, epoch));
             }
             AgentAction::CancelTransfer(_) | AgentAction::SetRevokedSerials(_) | AgentAction::SetWitnesses(_) => {}

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use az::SaturatingAs;
 use epochwall_protocol::Time;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -34,7 +35,7 @@ impl Clock {
 
     pub fn read(self, now: Time) -> Time {
         let ([first, second], period_ns) = (self.rates, self.period_ms * PPM);
-        let elapsed_ns = (now - self.started_at).as_nanos() as u64;
+        let elapsed_ns = (now - self.started_at).as_nanos().saturating_as::<u64>();
         let (cycle_count, rest_ns) = (elapsed_ns / (2 * period_ns), elapsed_ns % (2 * period_ns));
         let partial_ns = (rest_ns.min(period_ns) * first + rest_ns.saturating_sub(period_ns) * second) / PPM;
         self.offset + Duration::from_nanos(cycle_count * self.period_ms * (first + second) + partial_ns)
@@ -44,7 +45,7 @@ impl Clock {
     pub fn find_time(self, reading: Time) -> Time {
         let [first, second] = self.rates;
         let (first_ns, cycle_ns) = (self.period_ms * first, self.period_ms * (first + second));
-        let local_ns = reading.saturating_sub(self.offset).as_nanos() as u64;
+        let local_ns = reading.saturating_sub(self.offset).as_nanos().saturating_as::<u64>();
         let (cycle_count, rest_ns) = (local_ns / cycle_ns, local_ns % cycle_ns);
         let partial_ns =
             (rest_ns.min(first_ns) * PPM).div_ceil(first) + (rest_ns.saturating_sub(first_ns) * PPM).div_ceil(second);

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
+use az::{Az, SaturatingAs};
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::command::Request;
 use epochwall_protocol::{Epoch, LinkId, Time};
@@ -67,17 +68,17 @@ pub(super) struct EventQueue {
 
 impl EventQueue {
     fn push(&mut self, time: Time, event: Event) {
-        let index = self.free_indexes.pop().unwrap_or(self.events.len() as u32);
+        let index = self.free_indexes.pop().unwrap_or(self.events.len().az::<u32>());
         match self.events.get_mut(index as usize) {
             Some(slot) => *slot = Some(event),
             None => self.events.push(Some(event)),
         }
         self.scheduled_count += 1;
-        self.order.push(Reverse((time.as_nanos() as u64, self.scheduled_count, index)));
+        self.order.push(Reverse((time.as_nanos().saturating_as::<u64>(), self.scheduled_count, index)));
     }
 
     pub fn pop_due(&mut self, limit: Time) -> Option<(Time, Event)> {
-        self.order.peek().filter(|Reverse((time_ns, ..))| *time_ns <= limit.as_nanos() as u64)?;
+        self.order.peek().filter(|Reverse((time_ns, ..))| *time_ns <= limit.as_nanos().saturating_as::<u64>())?;
         let Reverse((time_ns, _, index)) = self.order.pop()?;
         self.free_indexes.push(index);
         Some((Time::from_nanos(time_ns), self.events[index as usize].take()?))
@@ -158,6 +159,6 @@ impl Cluster {
 
     /// Returns a positive duration of at most `limit`.
     pub fn generate_duration(&mut self, limit: Duration) -> Duration {
-        Duration::from_nanos(self.random.random_range(1..=limit.as_nanos() as u64))
+        Duration::from_nanos(self.random.random_range(1..=limit.as_nanos().saturating_as::<u64>()))
     }
 }

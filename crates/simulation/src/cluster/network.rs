@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use az::Az;
 use epochwall_policy::Id;
 use epochwall_protocol::lease::{Datagram, StoreToWitness, WitnessToStore};
 use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent, RelayToStore, StoreToRelay};
@@ -116,7 +117,7 @@ impl Cluster {
     }
 
     pub(super) fn expire_handshake(&mut self, id: LinkId) {
-        let link = &mut self.network.links[id as usize];
+        let link = &mut self.network.links[id.az::<usize>()];
         if !link.is_established && !link.is_closed[CLIENT] {
             link.is_closed = [true; 2];
             self.handle_close(id, CLIENT);
@@ -126,11 +127,11 @@ impl Cluster {
     /// `end` is the receiving end.
     pub(super) fn send(&mut self, id: LinkId, end: usize, message: Message) {
         let mut arrival = self.now + self.generate_latency();
-        let server = self.network.links[id as usize].nodes[SERVER];
+        let server = self.network.links[id.az::<usize>()].nodes[SERVER];
         if matches!(message, Message::ToAgent(_)) && self.has_fault(Fault::SlowRelay(server)) {
             arrival += Duration::from_secs(2) + self.generate_duration(Duration::from_secs(1));
         }
-        let link = &mut self.network.links[id as usize];
+        let link = &mut self.network.links[id.az::<usize>()];
         let (sender, receiver) = (link.nodes[1 - end], link.nodes[end]);
         if link.is_broken && link.is_closed[end] && !link.is_closed[1 - end] && self.nodes[receiver].is_running {
             // The machine no longer knows the connection, and answers with a reset.
@@ -167,7 +168,7 @@ impl Cluster {
     }
 
     pub(super) fn close_link(&mut self, id: LinkId, end: usize) {
-        if !std::mem::replace(&mut self.network.links[id as usize].is_closed[end], true) {
+        if !std::mem::replace(&mut self.network.links[id.az::<usize>()].is_closed[end], true) {
             self.send(id, 1 - end, Message::Close);
         }
     }
@@ -194,10 +195,10 @@ impl Cluster {
     }
 
     fn break_link(&mut self, id: LinkId, timeout: Duration) {
-        self.network.links[id as usize].is_broken = true;
+        self.network.links[id.az::<usize>()].is_broken = true;
         for end in [CLIENT, SERVER] {
             let noticed_at = self.now + self.generate_duration(timeout);
-            let delivered_at = &mut self.network.links[id as usize].delivered_at[end];
+            let delivered_at = &mut self.network.links[id.az::<usize>()].delivered_at[end];
             *delivered_at = noticed_at.max(*delivered_at);
             self.send(id, end, Message::Close);
         }
@@ -209,7 +210,7 @@ impl Cluster {
         match (&packet.message, packet.link) {
             // A handshake needs both directions.
             (Message::Connect, _) => is_blocked || !self.can_send(receiver, packet.sender),
-            (_, Some((id, _))) => is_blocked && !self.network.links[id as usize].is_broken,
+            (_, Some((id, _))) => is_blocked && !self.network.links[id.az::<usize>()].is_broken,
             (message, None) => is_blocked && !message.is_datagram(),
         }
     }
@@ -225,7 +226,7 @@ impl Cluster {
         let Packet { sender, link, message } = packet;
         let (id, end) = link.unwrap_or_default();
         if link.is_some() {
-            let link = &mut self.network.links[id as usize];
+            let link = &mut self.network.links[id.az::<usize>()];
             let is_close = matches!(message, Message::Close);
             if link.is_closed[end] || link.is_broken && !is_close {
                 return;
@@ -274,7 +275,7 @@ impl Cluster {
     }
 
     fn accept_link(&mut self, id: LinkId) {
-        let link = &mut self.network.links[id as usize];
+        let link = &mut self.network.links[id.az::<usize>()];
         link.is_established = true;
         let (service, [client, server]) = (link.service, link.nodes);
         if service == Service::Relay {
@@ -287,7 +288,7 @@ impl Cluster {
 
     /// Tells the node at `end` that the link has closed.
     pub(super) fn handle_close(&mut self, id: LinkId, end: usize) {
-        let Link { service, nodes, .. } = self.network.links[id as usize];
+        let Link { service, nodes, .. } = self.network.links[id.az::<usize>()];
         match (service, end) {
             (Service::Relay, CLIENT) => self.handle_uplink_event(nodes[end], id, None),
             (Service::Relay, _) => self.drive_relay(nodes[end], |relay, now| relay.handle_agent_link_closed(id, now)),

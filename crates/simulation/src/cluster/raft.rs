@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use az::Az;
 use epochwall_protocol::command::Request;
 use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::{Revision, Term, Time};
@@ -52,7 +53,7 @@ impl Raft {
     }
 
     pub fn get_entry(&self, revision: Revision) -> &Entry {
-        &self.committed[(revision - self.base_revision - 1) as usize]
+        &self.committed[(revision - self.base_revision - 1).az::<usize>()]
     }
 }
 

@@ -1,6 +1,7 @@
 //! Delivers earlier messages again, which is more than TLS allows. Effects, bodies, reports, tables and datagrams say
 //! what they refer to, so they must be harmless at any time and on any link.
 
+use az::Az;
 use epochwall_protocol::LinkId;
 use epochwall_protocol::lease::WitnessToStore;
 use epochwall_protocol::messages::{AgentToRelay, HostEvent, RelayToStore, StoreToRelay};
@@ -35,7 +36,7 @@ impl Cluster {
         let (receiver, mut packet) = self.network.history[index].clone();
         let mut ready_at = self.now;
         if let Some((id, end)) = &mut packet.link {
-            let old = &self.network.links[*id as usize];
+            let old = &self.network.links[(*id).az::<usize>()];
             let is_successor = |link: &Link| (link.service, link.nodes) == (old.service, old.nodes);
             let newest = self.network.links.iter().rposition(is_successor).expect("a link succeeds itself");
             // A slot belongs to one relay process, `Leading` names its link, and an answer describes one witness process.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use az::Az;
 use epochwall_protocol::LinkId;
 use epochwall_protocol::lease::STATUS_INTERVAL;
 use epochwall_protocol::timing::STORE_LINK_TIMEOUT;
@@ -27,7 +28,7 @@ impl Cluster {
 
     pub(super) fn open_store_link(&mut self, node: NodeId, id: LinkId) {
         self.nodes[node].store_links.push(StoreLink { id, silence: Duration::ZERO });
-        let Link { service, nodes, .. } = self.network.links[id as usize];
+        let Link { service, nodes, .. } = self.network.links[id.az::<usize>()];
         if service == Service::WitnessFeed {
             return self.send_witness_status(node, id);
         }
@@ -43,7 +44,7 @@ impl Cluster {
 
     pub(super) fn replace_store_link(&mut self, node: NodeId, id: LinkId) {
         self.nodes[node].store_links.retain(|link| link.id != id);
-        let Link { service, nodes, .. } = self.network.links[id as usize];
+        let Link { service, nodes, .. } = self.network.links[id.az::<usize>()];
         if service == Service::Store {
             self.drive_relay(node, |relay, now| relay.handle_store_link_closed(id, now));
         }
@@ -58,7 +59,7 @@ impl Cluster {
             let link = &mut self.nodes[node].store_links[index];
             link.silence += STATUS_INTERVAL;
             let StoreLink { id, silence } = *link;
-            let is_witness_link = self.network.links[id as usize].service == Service::WitnessFeed;
+            let is_witness_link = self.network.links[id.az::<usize>()].service == Service::WitnessFeed;
             if silence > if is_witness_link { WITNESS_LINK_TIMEOUT } else { STORE_LINK_TIMEOUT } {
                 self.trace(node, format_args!("link {id} timed out"));
                 self.close_link(id, CLIENT);

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::fmt::{self, Write};
 use std::hash::{DefaultHasher, Hasher};
 
+use az::Az;
 use epochwall_policy::{Id, RuleSet};
 use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig};
 use epochwall_protocol::command::SessionSecret;
@@ -160,7 +161,7 @@ impl Host {
             }
             AgentAction::StartTransfer { vm, epoch, .. } => self.agent.handle_peer_contacted(&vm, epoch, self.now),
             AgentAction::SendHandoff { peer, handoff } => return Some(self.send_handoff(peer.host, handoff, oracle)),
-            AgentAction::ConfirmHandoff(link) => return Some(Output::Confirmation(link as usize)),
+            AgentAction::ConfirmHandoff(link) => return Some(Output::Confirmation(link.az::<usize>())),
             AgentAction::Disconnect(_) => panic!("the link of {} timed out", self.id),
             AgentAction::CancelTransfer(_) | AgentAction::SetRevokedSerials(_) | AgentAction::SetWitnesses(_) => {}
         }

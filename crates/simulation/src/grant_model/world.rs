@@ -5,6 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::Az;
 use epochwall_policy::Id;
 use epochwall_protocol::agent::TransferAdmission;
 use epochwall_protocol::command::{Command, Request};
@@ -378,13 +379,13 @@ impl World {
         while let Some(action) = Arc::make_mut(&mut self.store).poll_action(NOW) {
             match action {
                 StoreAction::SendToRelay(link, StoreToRelay::Deliver(batch)) => {
-                    self.effects[link as usize].extend(batch)
+                    self.effects[link.az::<usize>()].extend(batch)
                 }
                 StoreAction::SendToRelay(link, message) => {
-                    self.update_host(link as usize, |host, _| host.receive_store_message(message));
+                    self.update_host(link.az::<usize>(), |host, _| host.receive_store_message(message));
                 }
                 StoreAction::ServeBody(link, job) => {
-                    self.update_host(link as usize, |host, _| host.receive_store_message(job.build_message()));
+                    self.update_host(link.az::<usize>(), |host, _| host.receive_store_message(job.build_message()));
                 }
                 StoreAction::Propose(command) => self.proposals.push(Arc::new(command.into())),
                 StoreAction::Resolve(watch, _) => {

@@ -11,6 +11,7 @@
 mod rules;
 mod state;
 
+use az::Az;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use rules::LeaseRule::*;
@@ -51,7 +52,7 @@ impl LeaseModel {
     }
 
     fn get_replacement(&self) -> u8 {
-        self.bounds.initial_sets.len() as u8
+        self.bounds.initial_sets.len().az::<u8>()
     }
 
     fn get_members(&self, set: u8) -> u8 {
@@ -59,7 +60,7 @@ impl LeaseModel {
     }
 
     fn get_witness_count(&self) -> u8 {
-        (0..=self.get_replacement()).fold(0, |all, set| all | self.get_members(set)).ilog2() as u8 + 1
+        (0..=self.get_replacement()).fold(0, |all, set| all | self.get_members(set)).ilog2().az::<u8>() + 1
     }
 
     fn has_majority(&self, set: u8, witnesses: u8, rule: LeaseRule) -> bool {

@@ -1,5 +1,7 @@
 //! State of the lease model. Timers count the remaining ticks of real time, so time itself is unbounded.
 
+use az::Az;
+
 pub const SHORT_LEASE_TICKS: u8 = 1;
 pub const LONG_LEASE_TICKS: u8 = 2;
 /// What the slowest agent clock adds to a lease. A faster clock only shortens the lease.
@@ -34,7 +36,7 @@ impl Log {
 
     /// Returns the floor in the table at `revision`.
     pub fn get_floor(&self, revision: u8) -> u8 {
-        (self.floors & ((2 << revision) - 1)).checked_ilog2().unwrap_or(0) as u8
+        (self.floors & ((2 << revision) - 1)).checked_ilog2().unwrap_or(0).az::<u8>()
     }
 
     /// Returns the lease in the table at `revision`.

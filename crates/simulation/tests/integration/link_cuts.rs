@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use az::Az;
 use epochwall_protocol::leader::Condition;
 use epochwall_simulation::cluster::{Config, NodeId};
 use epochwall_simulation::workload::Edit;
@@ -53,7 +54,7 @@ fn run_with_cut_links(role: Role, peer_role: Role, lease_ms: u64, script: impl F
                 let phase = scenario.generate_duration(millis(lease_ms));
                 scenario.wait(phase);
                 let [nodes, peers] = [role, peer_role].map(|role| list_role_nodes(scenario, role));
-                let node = nodes[seed as usize % nodes.len()];
+                let node = nodes[seed.az::<usize>() % nodes.len()];
                 if direction != Direction::Outbound {
                     scenario.block_senders(peers.clone(), node);
                 }
@@ -90,7 +91,7 @@ fn assert_cuts_are_tolerated(role: Role) {
                 let latencies = measure_changes(scenario);
                 assert!(latencies.iter().all(|&latency| latency <= millis(2_000)), "{latencies:?}");
                 let state = scenario.get_state();
-                assert!((0..state.hosts.len() as u32).all(|host| !state.leases.is_on_probation(host)));
+                assert!((0..state.hosts.len().az::<u32>()).all(|host| !state.leases.is_on_probation(host)));
             });
         }
     }

@@ -1,5 +1,6 @@
 //! The order in which uploads and small writes reach the log.
 
+use az::Az;
 use epochwall_policy::{Action, Direction, Rule, RuleSet};
 use epochwall_protocol::command::{Command, Refusal, Request};
 use epochwall_protocol::state::{PolicyWrite, UploadChunk, UploadPlan};
@@ -10,7 +11,7 @@ use crate::fixture::*;
 /// Returns a plan that creates `policy` with at least `chunk_count` chunks.
 fn plan_creation(policy: &str, chunk_count: usize) -> UploadPlan {
     let build_rule = |n| Rule::new(parse_id(&format!("{n:060}")), n, Direction::Ingress, Action::Allow);
-    let rules = RuleSet::from_rules((0..2000 * chunk_count as u32).map(build_rule).collect()).unwrap();
+    let rules = RuleSet::from_rules((0..2000 * chunk_count.az::<u32>()).map(build_rule).collect()).unwrap();
     let plan = PolicyWrite::Put(rules).plan_upload(&parse_id(policy), None).unwrap();
     assert!(plan.chunks.len() >= chunk_count);
     plan

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Result;
+use az::Az;
 use bytes::Bytes;
 use epochwall_transport::{Endpoint, ExpectedPeer, Receiver, Role, Sender, Service, TransportConfig};
 use rustls::pki_types::pem::PemObject;
@@ -144,7 +145,7 @@ impl Reader {
 
 async fn write_message(stream: &mut (impl AsyncWrite + Unpin), message: &[u8]) -> std::io::Result<()> {
     let (head, tail) = message.split_at(message.len().min(READ_BUFFER_BYTES));
-    stream.write_all(&[&(message.len() as u32).to_be_bytes(), head].concat()).await?;
+    stream.write_all(&[&message.len().az::<u32>().to_be_bytes(), head].concat()).await?;
     stream.write_all(tail).await?;
     stream.flush().await
 }

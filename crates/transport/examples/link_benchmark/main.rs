@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use az::Az;
 use bytes::Bytes;
 use contenders::{Contender, Reader, Writer};
 use epochwall_transport::certificates::{Authority, CertificateRequest};
@@ -94,7 +95,7 @@ async fn measure_round_trips(link: &mut LinkHalves) -> Result<()> {
     for _ in 0..ROUND_TRIP_COUNT {
         samples.push(time_round_trip(link).await?);
     }
-    let cpu_time = (read_cpu_time(ClockId::ProcessCPUTime) - cpu_start) / (2 * ROUND_TRIP_COUNT) as u32;
+    let cpu_time = (read_cpu_time(ClockId::ProcessCPUTime) - cpu_start) / (2 * ROUND_TRIP_COUNT).az::<u32>();
     println!("  round trip: {}; CPU per message, both ends: {cpu_time:.2?}", format_percentiles(samples));
     Ok(())
 }
@@ -117,7 +118,8 @@ async fn measure_fan_out(contender: &Contender, address: SocketAddr) -> Result<(
             ensure!(reader.receive().await? == SMALL_MESSAGE, "the echo differs from the message");
         }
     }
-    let cpu_time = (read_cpu_time(ClockId::ProcessCPUTime) - cpu_start) / (2 * LINK_COUNT * FAN_OUT_ROUND_COUNT) as u32;
+    let cpu_time =
+        (read_cpu_time(ClockId::ProcessCPUTime) - cpu_start) / (2 * LINK_COUNT * FAN_OUT_ROUND_COUNT).az::<u32>();
     println!("  {LINK_COUNT} links: CPU per message, both ends: {cpu_time:.2?}; memory per end: {link_bytes} B");
     Ok(())
 }
@@ -167,7 +169,7 @@ async fn measure_storm(
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
     let rate = LINK_COUNT as f64 / start.elapsed().as_secs_f64();
-    let cpu_time = (read_server_cpu_time().await? - cpu_start) / LINK_COUNT as u32;
+    let cpu_time = (read_server_cpu_time().await? - cpu_start) / LINK_COUNT.az::<u32>();
     let retry_count: usize = storm.await?.into_iter().map(|link| link.map(|link| link.1)).sum::<Result<_>>()?;
     let longest = samples.iter().max().copied().unwrap_or_default();
     println!("  storm: {rate:.0} links/s, {retry_count} retries; server CPU per link: {cpu_time:.0?}");

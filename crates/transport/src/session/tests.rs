@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use az::Az;
 use rand::prelude::*;
 use rustls::crypto::{CipherSuiteCommon, CryptoProvider};
 use rustls::server::ServerConfig;
@@ -63,7 +64,7 @@ fn create_connected_peers(segment_bytes: usize) -> [Peer; 2] {
 fn streams_survive_key_updates_and_any_segmentation() {
     for seed in 0..20 {
         let mut random = SmallRng::seed_from_u64(seed);
-        let mut peers = create_connected_peers(1 + seed as usize * 20);
+        let mut peers = create_connected_peers(1 + seed.az::<usize>() * 20);
         let mut sent = [Vec::new(), Vec::new()];
         for _ in 0..400 {
             let index = random.random_range(0..2);

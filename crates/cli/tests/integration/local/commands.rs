@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use az::Az;
 use epochwall_harness::probe::build_frame;
 use epochwall_policy::Direction;
 use serde_json::json;
@@ -75,7 +76,7 @@ fn replay_judges_a_capture_and_leaves_the_live_state_alone() {
     // A pcap header: magic, version 2.4, time zone, accuracy, snapshot length, Ethernet.
     let mut capture = [0xa1b2_c3d4_u32, 0x0004_0002, 0, 0, 65_535, 1].map(u32::to_le_bytes).concat();
     for frame in [80, 23].map(|port| build_frame(&create_inbound_header(port)).unwrap()) {
-        capture.extend([0, 0, frame.len() as u32, frame.len() as u32].map(u32::to_le_bytes).concat());
+        capture.extend([0, 0, frame.len().az::<u32>(), frame.len().az::<u32>()].map(u32::to_le_bytes).concat());
         capture.extend(frame);
     }
     fs::write(fixture.cluster.get_directory().join("frames.pcap"), capture).unwrap();

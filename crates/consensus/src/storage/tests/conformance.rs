@@ -3,6 +3,7 @@
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
+use az::Az;
 use futures_util::Stream;
 use openraft::StorageError;
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -63,7 +64,7 @@ impl RaftStateMachine<Types> for CopyingAdapter {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: SnapshotFile) -> io::Result<()> {
         let mut partial = self.1.create_partial()?;
-        partial.write_all(&snapshot.file.read_at(0, snapshot.length as usize)?)?;
+        partial.write_all(&snapshot.file.read_at(0, snapshot.length.az::<usize>())?)?;
         self.0.install_snapshot(meta, partial.finish()?).await
     }
 

@@ -9,6 +9,7 @@ use std::fs;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
+use az::WrappingAs;
 use openraft::storage::{IOFlushed, RaftLogStorage, RaftLogStorageExt};
 use openraft::{EntryPayload, RaftLogReader};
 use tempfile::TempDir;
@@ -84,7 +85,7 @@ impl OpenDisk {
     async fn append(&self, term: u64, indexes: RangeInclusive<u64>, length: usize) {
         let create_entry = |index| Entry {
             log_id: create_log_id(term, index),
-            payload: EntryPayload::Normal(Data::Loaded(vec![index as u8; length].into())),
+            payload: EntryPayload::Normal(Data::Loaded(vec![index.wrapping_as::<u8>(); length].into())),
         };
         self.0.log.clone().blocking_append(indexes.map(create_entry).collect::<Vec<_>>()).await.unwrap();
     }
@@ -94,7 +95,7 @@ impl OpenDisk {
         let entries = self.0.log.clone().try_get_log_entries(..).await.unwrap();
         for entry in &entries {
             if let EntryPayload::Normal(data) = &entry.payload {
-                assert!(data.load().unwrap().iter().all(|byte| *byte == entry.log_id.index as u8));
+                assert!(data.load().unwrap().iter().all(|byte| *byte == entry.log_id.index.wrapping_as::<u8>()));
             }
         }
         entries.iter().map(|entry| (entry.log_id.leader_id.term, entry.log_id.index)).collect()

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
+use az::{Az, WrappingAs};
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 use vhost::VhostUserMemoryRegionBase;
@@ -198,7 +199,7 @@ impl VhostUserBackendReqHandlerMut for Backend {
         if !size.is_power_of_two() || size > MAX_QUEUE_SIZE {
             return Err(create_error(format!("queue size {size} is not a power of two up to {MAX_QUEUE_SIZE}")));
         }
-        self.get_queue(index).map(|queue| queue.state.size = size as u16)
+        self.get_queue(index).map(|queue| queue.state.size = size.az::<u16>())
     }
 
     fn set_vring_addr(
@@ -217,7 +218,7 @@ impl VhostUserBackendReqHandlerMut for Backend {
     }
 
     fn set_vring_base(&mut self, index: u32, base: u32) -> Result<()> {
-        self.get_queue(index).map(|queue| queue.state.next_index = base as u16)
+        self.get_queue(index).map(|queue| queue.state.next_index = base.wrapping_as::<u16>())
     }
 
     /// Stops the queue. Its next device, on this host or another, finds kicks enabled.

@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use az::Az;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::RecvFlags;
@@ -41,7 +42,7 @@ impl Connection {
             (FrontendReq::SET_PROTOCOL_FEATURES, &backend.protocol_features.to_ne_bytes()),
             (FrontendReq::SET_FEATURES, &PROTOCOL_FEATURES.to_ne_bytes()),
         ] {
-            let header: MessageHeader = [request.into(), PROTOCOL_VERSION, payload.len() as u32];
+            let header: MessageHeader = [request.into(), PROTOCOL_VERSION, payload.len().az::<u32>()];
             sender.write_all(&[bytemuck::bytes_of(&header), payload].concat())?;
             handler.handle_request().map_err(io::Error::other)?;
         }
@@ -87,7 +88,7 @@ impl Connection {
         } else if !events.contains(PollFlags::OUT) {
             return Err(io::Error::other("the front end does not read its replies"));
         }
-        let queued_length = rustix::io::ioctl_fionread(&self.socket)? as usize;
+        let queued_length = rustix::io::ioctl_fionread(&self.socket)?.az::<usize>();
         Ok(header_length == size_of_val(&header) && queued_length >= header_length + payload_length)
     }
 

@@ -10,6 +10,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::mpsc::{SyncSender, sync_channel};
 
+use az::Az;
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use serde::{Deserialize, Serialize};
 use vm_memory::{VolatileMemory, VolatileSlice};
@@ -46,17 +47,17 @@ impl SharedMapping {
             return Err(io::Error::other(format!("{size} bytes at offset {offset} exceed a file of {length} bytes")));
         }
         let start = offset % metadata.blksize();
-        let length = (start + size).next_multiple_of(metadata.blksize()) as usize;
+        let length = (start + size).next_multiple_of(metadata.blksize()).az::<usize>();
         let mapping = MmapOptions::new().offset(offset - start).len(length).map_raw(&file)?;
         mapping.advise(Advice::DontDump)?;
-        Ok(Self { file, extent, mapping, start: start as usize })
+        Ok(Self { file, extent, mapping, start: start.az::<usize>() })
     }
 
     #[inline(always)]
     fn get_bytes(&self) -> VolatileSlice<'_> {
         // SAFETY: `mapping` has `extent.size` bytes from `start` for as long as `self` lives, and this process accesses
         // them only through such slices.
-        unsafe { VolatileSlice::new(self.mapping.as_mut_ptr().add(self.start), self.extent.size as usize) }
+        unsafe { VolatileSlice::new(self.mapping.as_mut_ptr().add(self.start), self.extent.size.az::<usize>()) }
     }
 
     pub fn get_address_range(&self) -> Range<usize> {
@@ -90,7 +91,7 @@ impl GuestMemory {
     #[inline]
     pub fn find_ring(&self, address: u64, length: usize) -> Option<VolatileSlice<'_>> {
         self.regions.iter().find_map(|(start, mapping)| {
-            mapping.get_bytes().subslice(address.checked_sub(start.front_end)? as usize, length).ok()
+            mapping.get_bytes().subslice(address.checked_sub(start.front_end)?.az::<usize>(), length).ok()
         })
     }
 
@@ -99,7 +100,7 @@ impl GuestMemory {
     pub fn find_bytes(&self, address: u64) -> Option<VolatileSlice<'_>> {
         self.regions.iter().find_map(|(start, mapping)| {
             let offset = address.checked_sub(start.guest).filter(|&offset| offset < mapping.extent.size)?;
-            mapping.get_bytes().offset(offset as usize).ok()
+            mapping.get_bytes().offset(offset.az::<usize>()).ok()
         })
     }
 

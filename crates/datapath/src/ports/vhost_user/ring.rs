@@ -7,6 +7,7 @@ use std::fs::File;
 use std::sync::atomic::{AtomicU16, Ordering, fence};
 
 use arrayvec::ArrayVec;
+use az::{Az, WrappingAs};
 use serde::{Deserialize, Serialize};
 use vm_memory::{VolatileMemory, VolatileSlice};
 
@@ -74,7 +75,12 @@ impl Descriptor {
     #[inline(always)]
     fn decode(words: [u64; 2]) -> Self {
         let [address, rest] = words.map(u64::from_le);
-        Self { address, length: rest as u32, flags: (rest >> 32) as u16, next: (rest >> 48) as u16 }
+        Self {
+            address,
+            length: rest.wrapping_as::<u32>(),
+            flags: (rest >> 32).wrapping_as::<u16>(),
+            next: (rest >> 48) as u16,
+        }
     }
 }
 
@@ -209,7 +215,7 @@ impl<'a> Ring<'a> {
     #[inline]
     pub fn publish_used(&mut self, count: usize) {
         if count > 0 {
-            self.queue.state.next_index = self.queue.state.next_index.wrapping_add(count as u16);
+            self.queue.state.next_index = self.queue.state.next_index.wrapping_add(count.az::<u16>());
             self.store_used_field(INDEX_OFFSET, self.queue.state.next_index);
             if load_field(&self.available, FLAGS_OFFSET) & NO_NOTIFICATION == 0 {
                 self.queue.interrupt_driver();

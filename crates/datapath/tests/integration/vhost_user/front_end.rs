@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 
+use az::Az;
 use epochwall_datapath::{PortDevice, VhostUserDevice};
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -146,7 +147,7 @@ impl FrontEnd {
     }
 
     pub fn send_request(&self, request: u32, payload: &[u64], descriptors: &[BorrowedFd<'_>]) {
-        let header = [request, 1, size_of_val(payload) as u32];
+        let header = [request, 1, size_of_val(payload).az::<u32>()];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(descriptors));
@@ -187,11 +188,11 @@ impl FrontEnd {
 
     /// Makes a chain available, without a kick. Its `next` indexes count from its first descriptor.
     pub fn add_chain(&mut self, queue: usize, chain: &[Descriptor]) {
-        if self.next_descriptors[queue] + chain.len() as u16 > QUEUE_SIZE {
+        if self.next_descriptors[queue] + chain.len().az::<u16>() > QUEUE_SIZE {
             self.next_descriptors[queue] = 0;
         }
         let head = self.next_descriptors[queue];
-        self.next_descriptors[queue] += chain.len() as u16;
+        self.next_descriptors[queue] += chain.len().az::<u16>();
         let relocate = |&(address, length, flags, next): &Descriptor| (address, length, flags, next.wrapping_add(head));
         let bytes = encode_descriptors(&chain.iter().map(relocate).collect::<Vec<_>>());
         self.memory.write_all_at(&bytes, get_ring_addresses(queue)[0] + 16 * u64::from(head)).unwrap();
@@ -226,7 +227,7 @@ impl FrontEnd {
     /// `message` has a 12-byte header. Kicks only if the device asks for it.
     pub fn send_message(&mut self, message: &[u8]) {
         let address = self.store_bytes(message);
-        self.add_chain(TRANSMIT, &[(address, message.len() as u32, 0, 0)]);
+        self.add_chain(TRANSMIT, &[(address, message.len().az::<u32>(), 0, 0)]);
         if self.is_kick_needed() {
             self.kick_device();
         }
@@ -244,7 +245,7 @@ impl FrontEnd {
     }
 
     pub fn get_used_index(&self, queue: usize) -> u16 {
-        self.read_number(get_ring_addresses(queue)[2] + 2, 2) as u16
+        self.read_number(get_ring_addresses(queue)[2] + 2, 2).az::<u16>()
     }
 
     fn receive_entry(&mut self) -> Vec<u8> {
@@ -255,8 +256,9 @@ impl FrontEnd {
         let (mut descriptor, written_length, mut bytes) =
             (descriptors + 16 * (entry & 0xffff), (entry >> 32) as usize, vec![]);
         while bytes.len() < written_length {
-            bytes
-                .extend(self.read_bytes(self.read_number(descriptor, 8), self.read_number(descriptor + 8, 4) as usize));
+            bytes.extend(
+                self.read_bytes(self.read_number(descriptor, 8), self.read_number(descriptor + 8, 4).az::<usize>()),
+            );
             descriptor = descriptors + 16 * self.read_number(descriptor + 14, 2);
         }
         bytes[..written_length].to_vec()

@@ -5,6 +5,7 @@ use std::io::Read;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 
+use az::Az;
 use epochwall_policy::Direction::{Egress, Ingress};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -56,7 +57,7 @@ fn an_invalid_transmit_chain_is_returned_and_counted() {
     link.assert_forwarding(&[]);
     let message = [&[0; 12], &build_frame(Egress, 53, b"invalid")[..]].concat();
     let address = link.guest.store_bytes(&message);
-    let mut chains = create_invalid_chains(&mut link.guest, address, message.len() as u32, 0);
+    let mut chains = create_invalid_chains(&mut link.guest, address, message.len().az::<u32>(), 0);
     chains.extend([vec![(address, u32::MAX, 0, 0)], vec![(address, 40_000, NEXT, 1), (address, 40_000, 0, 0)]]);
     for (error_count, chain) in (1..).zip(&chains) {
         link.guest.add_chain(TRANSMIT, chain);
@@ -151,7 +152,7 @@ fn a_frame_that_its_sender_rewrites_is_delivered_only_as_it_was_filtered() {
     let mut delivered_count = 0;
     link.guest.add_receive_buffers(64, 64);
     while delivered_count < 500 {
-        (0..64).for_each(|_| link.uplink.add_chain(TRANSMIT, &[(address, allowed.len() as u32, 0, 0)]));
+        (0..64).for_each(|_| link.uplink.add_chain(TRANSMIT, &[(address, allowed.len().az::<u32>(), 0, 0)]));
         link.uplink.kick_device();
         for message in [&denied, &allowed].into_iter().cycle().take(200) {
             memory.write_all_at(message, address).unwrap();

@@ -6,6 +6,7 @@ mod invalid_input;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use az::{Az, WrappingAs};
 use epochwall_datapath::{Datapath, DatapathConfig, Descriptors, PortDevice, PortDevices};
 use epochwall_policy::Direction::{Egress, Ingress};
 use etherparse::{PacketBuilder, SlicedPacket, TransportSlice};
@@ -72,7 +73,7 @@ fn build_offloaded_segment(payload: &[u8], segment_size: u16) -> Vec<u8> {
     let builder = PacketBuilder::ethernet2(VM_MAC, VM_MAC).ipv4(REMOTE_ADDRESS, VM_ADDRESS, 64).tcp(9, 53, 100, 512);
     builder.ack(1).write(&mut message, payload).unwrap();
     let sum = etherparse::checksum::Sum16BitWords::new().add_4bytes(REMOTE_ADDRESS).add_4bytes(VM_ADDRESS);
-    let sum = sum.add_2bytes([0, 6]).add_2bytes((20 + payload.len() as u16).to_be_bytes());
+    let sum = sum.add_2bytes([0, 6]).add_2bytes((20 + payload.len().az::<u16>()).to_be_bytes());
     message[12 + 50..][..2].copy_from_slice(&(!sum.ones_complement()).to_ne_bytes());
     message
 }
@@ -94,7 +95,7 @@ fn direct_and_indirect_chains_cross_also_over_the_boundary_of_two_regions() {
     let frame = build_frame(Ingress, 53, &[7; 300]);
     let (message, start) = ([&[0; 12], &frame[..]].concat(), MEMORY_SIZE / 2 - 100);
     link.uplink.memory.write_all_at(&message, start).unwrap();
-    let chain = [(start, 5, NEXT, 1), (start + 5, 0, NEXT, 2), (start + 5, message.len() as u32 - 5, 0, 0)];
+    let chain = [(start, 5, NEXT, 1), (start + 5, 0, NEXT, 2), (start + 5, message.len().az::<u32>() - 5, 0, 0)];
     let table = link.uplink.store_bytes(&encode_descriptors(&chain));
     for chain in [&chain[..], &[(table, 48, INDIRECT, 0)]] {
         link.guest.add_chain(RECEIVE, &[(start, 7, WRITE | NEXT, 1), (start + 50, 1000, WRITE, 0)]);
@@ -120,9 +121,10 @@ fn an_offloaded_frame_crosses_whole_in_merged_buffers_or_not_at_all() {
 #[test]
 fn a_batch_stays_in_order_when_only_some_frames_fit_one_buffer() {
     let mut link = Link::new(MERGED_BUFFERS, 0);
-    let frames = [99, 100, 101, 98, 400, 100].map(|length| build_frame(Ingress, 53, &vec![length as u8; length]));
+    let frames =
+        [99, 100, 101, 98, 400, 100].map(|length| build_frame(Ingress, 53, &vec![length.wrapping_as::<u8>(); length]));
     link.take_over(|link| {
-        link.guest.add_receive_buffers(9, 12 + frames[1].len() as u32);
+        link.guest.add_receive_buffers(9, 12 + frames[1].len().az::<u32>());
         frames.iter().for_each(|frame| link.uplink.send_frame(frame));
     });
     frames.iter().for_each(|frame| link.guest.assert_next_frame(frame));
@@ -134,7 +136,8 @@ fn a_driver_without_offloads_gets_segments_with_complete_checksums() {
     let mut link = Link::new(0, OFFLOADS);
     link.guest.add_receive_buffers(50, 1536);
     for (length, segment_size) in [(1001, 0), (60_001, 1448)] {
-        let (payload, mut received): (Vec<_>, _) = ((0..length).map(|index| (index % 251) as u8).collect(), vec![]);
+        let (payload, mut received): (Vec<_>, _) =
+            ((0..length).map(|index| (index % 251).az::<u8>()).collect(), vec![]);
         link.uplink.send_message(&build_offloaded_segment(&payload, segment_size));
         while received.len() < length {
             let message = link.guest.receive_message();
@@ -173,7 +176,7 @@ fn frames_that_are_in_a_ring_when_the_gate_opens_are_returned_and_never_delivere
     let message = [&[0; 12], &build_frame(Ingress, 53, b"closed")[..]].concat();
     let address = link.uplink.store_bytes(&message);
     link.datapath.publish(Duration::ZERO, vec![gate]);
-    (0..200).for_each(|_| link.uplink.add_chain(TRANSMIT, &[(address, message.len() as u32, 0, 0)]));
+    (0..200).for_each(|_| link.uplink.add_chain(TRANSMIT, &[(address, message.len().az::<u32>(), 0, 0)]));
     link.datapath.extend_lease(VALID_LEASE);
     link.assert_forwarding(b"open");
     assert_eq!(link.uplink.get_used_index(TRANSMIT), 201);
@@ -205,7 +208,7 @@ fn the_log_marks_exactly_the_written_pages_across_a_takeover_and_a_stopped_ring_
     expected.extend(pages.filter(|(_, (old, new))| old != new).map(|(page, _)| page));
     let mut bits = [0; 128];
     log.read_exact_at(&mut bits, 0).unwrap();
-    let marked: Vec<_> = (0..1024u64).filter(|page| bits[*page as usize / 8] >> (page % 8) & 1 == 1).collect();
+    let marked: Vec<_> = (0..1024u64).filter(|page| bits[(*page).az::<usize>() / 8] >> (page % 8) & 1 == 1).collect();
     assert_eq!((marked.len(), marked), (18, expected));
 }
 

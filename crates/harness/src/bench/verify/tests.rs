@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use az::Az;
 use epochwall_client::types::{AddressSetPatch, PolicyPatch};
 use epochwall_policy::{Direction, Rule};
 
@@ -18,7 +19,7 @@ fn parse_id(text: &str) -> Id {
 
 fn create_write(request: Request, revision: Option<u64>, send_ms: u64, acknowledgement_ms: Option<u64>) -> WriteRecord {
     WriteRecord {
-        event_index: send_ms as usize,
+        event_index: send_ms.az::<usize>(),
         request: Arc::new(request),
         send_time: Duration::from_millis(send_ms),
         revision,

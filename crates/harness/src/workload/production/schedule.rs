@@ -80,6 +80,7 @@ pub(super) fn schedule_actions(
     scheduler.actions
 }
 
+#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a cast from a float saturates")]
 pub(super) fn sample_log_uniform(random: &mut impl Rng, range: RangeInclusive<usize>) -> usize {
     let exponent = random.random_range((*range.start() as f64).ln()..((*range.end() + 1) as f64).ln());
     (exponent.exp() as usize).clamp(*range.start(), *range.end())

@@ -6,6 +6,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
+use az::Az;
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::protocol::TCP;
 use epochwall_policy::{Action, Direction, Id, MAX_VMS_PER_GROUP, PortRange, Reference, Rule, RulePatch, RuleSet};
@@ -196,7 +197,7 @@ impl SetGenerator<'_> {
         let mut vms_by_tenant = HashMap::<Id, Vec<usize>>::new();
         for (index, vm) in self.workload.vms.iter_mut().enumerate() {
             // An odd factor permutes 10.0.0.0/8, so that a group's addresses are distinct and not adjacent.
-            vm.addresses = vec![to_prefix(10 << 24 | (index as u32 + 1).wrapping_mul(0x9e_3779) & 0xff_ffff)];
+            vm.addresses = vec![to_prefix(10 << 24 | (index.az::<u32>() + 1).wrapping_mul(0x9e_3779) & 0xff_ffff)];
             vms_by_tenant.entry(vm.tenant.clone()).or_default().push(index);
         }
         for &index in [WIDE_POLICY_INDEX].iter().chain(narrow_policies.iter().step_by(REFERRER_DIVISOR)) {

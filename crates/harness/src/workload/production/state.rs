@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
+use az::Az;
 use epochwall_policy::{Id, Rule, RulePatch, RuleSet};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -31,7 +32,7 @@ struct PolicyState {
 
 impl PolicyState {
     fn add_rules(&mut self, random: &mut impl Rng, rule_count: usize) -> Result<Vec<Rule>> {
-        let numbers = self.next_rule_number..self.next_rule_number + rule_count as u32;
+        let numbers = self.next_rule_number..self.next_rule_number + rule_count.az::<u32>();
         self.next_rule_number = numbers.end;
         self.rule_numbers.extend(numbers.clone());
         let rules = generate_rules(random, numbers, self.ipv6_percent);
@@ -105,7 +106,7 @@ impl FleetState<'_, '_> {
         let EventGenerator { fleet, layout, random, .. } = &mut *self.generator;
         let state = self.policies.entry(index).or_insert_with(|| {
             let rules = fleet.policies[index].rules.clone();
-            let (rule_count, ipv6_percent) = (rules.len() as u32, layout.policy_usage[index].ipv6_percent);
+            let (rule_count, ipv6_percent) = (rules.len().az::<u32>(), layout.policy_usage[index].ipv6_percent);
             PolicyState { rules, rule_numbers: (0..rule_count).collect(), next_rule_number: rule_count, ipv6_percent }
         });
         (state, random)

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::Az;
+
 use super::congestion::Congestion;
 use super::{BACKLOG_TIMEOUT, Blame, Context, FenceStatus, FencerAction, FencerInput, LateHost, claim_proposal};
 use crate::lease::feed::HostAnswer;
@@ -295,7 +297,7 @@ impl Floors {
             let is_open = |tracker: &HostTracker| tracker.is_late || !tracker.is_fenced();
             hosts = self.hosts.iter().filter(|(_, tracker)| is_open(tracker)).map(|(&host, _)| host).collect();
             if !hosts.is_empty() {
-                self.query_at = now + QUERY_INTERVAL + QUERY_INTERVAL_PER_HOST * hosts.len() as u32;
+                self.query_at = now + QUERY_INTERVAL + QUERY_INTERVAL_PER_HOST * hosts.len().az::<u32>();
             }
         }
         (!hosts.is_empty()).then(|| Arc::new(hosts))

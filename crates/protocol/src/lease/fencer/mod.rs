@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::Az;
 use epochwall_policy::Id;
 
 use super::feed::{AGE_UNIT, StoreToWitness, WitnessToStore};
@@ -212,7 +213,7 @@ impl Fencer {
         if now >= self.age_query_at {
             self.approval_ages.retain(|_, (received_at, _)| now < *received_at + AGE_LIFETIME);
             // A new leader asks again as soon as witnesses may have reported to it.
-            let host_count = if self.approval_ages.is_empty() { 0 } else { input.session_count as u32 };
+            let host_count = if self.approval_ages.is_empty() { 0 } else { input.session_count.az::<u32>() };
             self.age_query_at =
                 now + (AGE_QUERY_INTERVAL_PER_HOST * host_count).clamp(STATUS_INTERVAL, MAX_AGE_QUERY_INTERVAL);
             queries.push(StoreToWitness::QueryApprovalAges);

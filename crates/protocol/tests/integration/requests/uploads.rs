@@ -1,5 +1,6 @@
 //! Policy writes that enter the log in chunks.
 
+use az::Az;
 use epochwall_policy::{MAX_RULES_PER_POLICY, RuleSet};
 use epochwall_protocol::state::{DependencyId, PolicyWrite, UploadChunk, UploadId, UploadPlan};
 
@@ -47,7 +48,7 @@ fn upload_has_the_same_result_as_one_entry() {
 
 #[test]
 fn largest_policy_is_replaced_in_bounded_chunks() {
-    let (mut fixture, limit) = (Fixture::new(), MAX_RULES_PER_POLICY as u32);
+    let (mut fixture, limit) = (Fixture::new(), MAX_RULES_PER_POLICY.az::<u32>());
     fixture.accept(put_policy("acme.web", limit..2 * limit));
     let count_edits = |chunk: &UploadChunk| match chunk {
         UploadChunk::EditAddresses(_) => panic!("a policy has no addresses"),
