@@ -11,6 +11,7 @@ CASES = {
     "faults": storm.measure_faults,
     "leases": storm.measure_leases,
     "failures": failures.measure_failures,
+    "failure-control": failures.measure_failure_control,
     "link-cuts": failures.measure_link_cuts,
     "ill-hosts": failures.measure_ill_hosts,
     "ill-host": failures.measure_ill_host,

@@ -31,7 +31,9 @@ def describe_store_logs(cluster: Path) -> str:
 
 
 def replay_failures(binary: Path, arguments: list[str], periods: list[Period]) -> None:
-    """Prints p50/p99/max and the count of each period's changes. `touching` ones are on a host that has failed."""
+    """Prints p50/p99/max and the count of each period's changes. `touching` ones are on a host that has failed.
+
+    The two slowest changes follow, each with its hops."""
     with tempfile.TemporaryDirectory(prefix="epochwall-") as parent:
         workload, samples_file, cluster = (Path(parent, name) for name in ("workload", "samples.jsonl", "cluster"))
         scenario = ["--scenario", "production", "--hosts", HOST_COUNT, "--duration", str(periods[-1][2])]
@@ -60,13 +62,18 @@ def replay_failures(binary: Path, arguments: list[str], periods: list[Period]) -
         names = list(groups) if groups["touching"] else ["narrow", "wide"]
         failed_count = sum(sample["status"] in ("refused", "failed") for sample in period)
         print(f"{title}:", *(f"{name} {format_latencies(groups[name])};" for name in names), f"failed {failed_count}")
+        for sample in sorted(changes, key=lambda sample: sample["latency_ms"])[:-3:-1]:
+            print(
+                f"    {sample['latency_ms']:.0f} at {sample['time_ms']:.0f} ms,",
+                sample["label"],
+                sample["server_timing"],
+            )
     print(f"{log_summary}; VM-seconds dropped by the failed hosts: {report['faulty_dropped_vm_seconds']:.0f}")
     print(format_outcome(report))
 
 
-def measure_failures(binary: Path, arguments: list[str]) -> None:
-    """Fails the leader, relays, a host and a rack in turn, under production load. Arguments go to `bench fleet`."""
-    periods: list[Period] = [
+def list_failure_periods() -> list[Period]:
+    return [
         ("no fault", 0, 8, []),
         ("leader killed", 8, 14, create_kill(9, 2000, "store_leader", "current")),
         ("leader paused", 14, 20, create_pause(15, 3, "store_leader", "current")),
@@ -77,7 +84,16 @@ def measure_failures(binary: Path, arguments: list[str]) -> None:
         ("host silent", 44, 53, create_pause(45, 7, "host", "host-500")),
         ("rack silent", 53, 63, create_pause(54, 7, "rack", "rack-20")),
     ]
-    replay_failures(binary, arguments, periods)
+
+
+def measure_failures(binary: Path, arguments: list[str]) -> None:
+    """Fails the leader, relays, a host and a rack in turn, under production load. Arguments go to `bench fleet`."""
+    replay_failures(binary, arguments, list_failure_periods())
+
+
+def measure_failure_control(binary: Path, arguments: list[str]) -> None:
+    """The same events and periods without any fault."""
+    replay_failures(binary, arguments, [(*period[:3], []) for period in list_failure_periods()])
 
 
 def measure_link_cuts(binary: Path, arguments: list[str]) -> None:

@@ -21,7 +21,7 @@ from .common import (
     start_node,
 )
 
-OUTAGE_HOST_COUNT = 100
+OUTAGE_HOST_COUNT = 1000
 WEB_POLICY = {"rules": [create_rule("web", "ingress", "tcp", destination_ports="443")]}
 
 
@@ -84,11 +84,11 @@ def measure_outage(binary: Path, arguments: list[str]) -> None:
             deadline = time.monotonic() + seconds
             while time.monotonic() < deadline:
                 verdicts.update(send_probe(cluster, host, vm) for vm, host in hosts.items())
-                time.sleep(0.1)
+                time.sleep(0.5)
 
         def read_counters() -> tuple[float, int]:
             time.sleep(2)
-            items = connect_to_leader(cluster).call("GET", "/v1/hosts")["items"]
+            items = connect_to_leader(cluster).call("GET", f"/v1/hosts?limit={OUTAGE_HOST_COUNT}")["items"]
             sessions = count_log_lines(cluster, "agent", "session opened")
             return sum(host["dropped_vm_seconds"] for host in items), sessions
 
@@ -118,7 +118,7 @@ def measure_outage(binary: Path, arguments: list[str]) -> None:
         probe_hosts(10)
         dropped_s, sessions = (new - old for old, new in zip(counters_before, read_counters(), strict=True))
         print(f"{verdicts[True, True]} of {verdicts.total()} probes forwarded; {dropped_s:.3f} VM-seconds dropped;")
-        print(f"{sessions} new sessions")
+        print(f"{sessions} new sessions; {count_log_lines(cluster, 'agent', 'after it had run out')} lapsed leases")
 
         kill_nodes([*stores, *witnesses[1:]])
         closed = (False, False)
