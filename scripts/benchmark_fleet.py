@@ -3,7 +3,7 @@
 
 import argparse
 
-from fleet import failures, migration, outage, storm
+from fleet import failures, migration, outage, slow_machine, storm
 from testbed.cluster import add_binary_option
 
 CASES = {
@@ -15,6 +15,7 @@ CASES = {
     "link-cuts": failures.measure_link_cuts,
     "ill-hosts": failures.measure_ill_hosts,
     "ill-host": failures.measure_ill_host,
+    "slow-machine": slow_machine.measure_slow_machine,
     "agent-restarts": storm.measure_agent_restarts,
     "staging": migration.measure_staging,
     "gap": migration.measure_gap,

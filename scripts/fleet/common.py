@@ -21,13 +21,19 @@ Record = dict[str, Any]
 PROBE_FRAME = build_frame("02:00:00:00:00:02", (0xCB007109, 0x0A000005), (50_000, 443), TCP)
 
 
-def run_json(*command: str | Path, on_replay_start: Callable[[], None] = lambda: None) -> Record:
+def run_json(
+    *command: str | Path,
+    on_load_start: Callable[[], None] = lambda: None,
+    on_replay_start: Callable[[], None] = lambda: None,
+) -> Record:
     """Returns the output of `command --json`. A benchmark that found violations exits with 1 but still has a report."""
     with tempfile.TemporaryFile() as output:
         with subprocess.Popen([*command, "--json"], stdout=output, stderr=subprocess.PIPE, text=True) as process:
             progress = ""
             for line in process.stderr or []:
                 progress += line
+                if line.startswith("Loading"):
+                    on_load_start()
                 if "Replaying" in line:
                     on_replay_start()
         if process.returncode != 0:

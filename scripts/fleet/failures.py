@@ -69,7 +69,7 @@ def replay_failures(binary: Path, arguments: list[str], periods: list[Period]) -
                 sample["server_timing"],
             )
     print(f"{log_summary}; VM-seconds dropped by the failed hosts: {report['faulty_dropped_vm_seconds']:.0f}")
-    print(format_outcome(report))
+    print(format_outcome(report), *report["failure_examples"][:3], sep="\n")
 
 
 def list_failure_periods() -> list[Period]:

@@ -53,6 +53,8 @@ pub const PREPARATION_TIMEOUT: Duration = Duration::from_secs(10);
 pub const DIRECTORY_SPREAD: Duration = Duration::from_secs(1);
 /// A store node refuses a fetch whose entry it has not applied after this long, so that the relay asks the leader.
 pub const APPLY_WAIT_TIMEOUT: Duration = Duration::from_millis(40);
+/// A relay prefers to fetch from a follower whose link is at least this old.
+pub const STORE_CATCH_UP_DURATION: Duration = Duration::from_secs(10);
 /// A relay asks another store node for a body after this long.
 pub const STORE_FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 /// A body that its agent has not confirmed after this long no longer holds back the others.

@@ -41,6 +41,8 @@ pub(super) struct BodyRequests {
     /// Set while there are requests.
     check_at: Option<Time>,
     doubling_count: u32,
+    /// The last check has pinged every link, for background requests. The next one only compares their answers.
+    is_probing: bool,
 }
 
 impl BodyRequests {
@@ -108,18 +110,30 @@ impl BodyRequests {
 
     pub fn send_requests<I>(&mut self, uplinks: &mut Uplinks, now: Time, actions: &mut impl Extend<AgentAction<I>>) {
         let is_check_due = self.check_at.take_if(|time| now >= *time).is_some();
+        let has_foreground_request = self.has_foreground_request();
         for request in self.requests.iter_mut().filter(|request| is_check_due || request.state == RequestState::Unsent)
         {
-            actions.extend(request.advance_state(uplinks, now));
+            actions.extend(request.advance_state(uplinks, has_foreground_request, now));
         }
-        let has_foreground_request = self.has_foreground_request();
+        if is_check_due {
+            self.is_probing = !self.is_probing && !has_foreground_request && !self.requests.is_empty();
+            // Congestion that delays both answers must not move a large body to the other link.
+            for link in Vec::from_iter(uplinks.list_ready_links().filter(|_| self.is_probing)) {
+                actions.extend(uplinks.start_ping(link, now));
+            }
+        }
+        self.is_probing &= !self.requests.is_empty();
         self.doubling_count = match has_foreground_request {
             true => (self.doubling_count + u32::from(is_check_due)).min(DOUBLING_LIMIT),
             false => 0,
         };
-        // A prepared body is large and goes to many hosts, and only its author waits for it.
-        let doubling_count = if has_foreground_request { self.doubling_count } else { DOUBLING_LIMIT };
-        let latest_at = now + FETCH_CHECK_INTERVAL * (1 << doubling_count);
+        // A prepared body is large and goes to many hosts, so a relay that has answered once is seldom checked again.
+        let is_unchecked = |request: &BodyRequest| {
+            !request.was_refused && matches!(request.state, RequestState::Sent { was_checked: false, .. })
+        };
+        let is_urgent = has_foreground_request || self.is_probing || self.requests.iter().any(is_unchecked);
+        let latest_at =
+            now + FETCH_CHECK_INTERVAL * (1 << if is_urgent { self.doubling_count } else { DOUBLING_LIMIT });
         self.check_at =
             (!self.requests.is_empty()).then(|| self.check_at.map_or(latest_at, |time| time.min(latest_at)));
     }
@@ -127,7 +141,7 @@ impl BodyRequests {
 
 impl BodyRequest {
     /// Returns the fetch, or the ping that tests the link which owes its answer.
-    fn advance_state<I>(&mut self, uplinks: &mut Uplinks, now: Time) -> Option<AgentAction<I>> {
+    fn advance_state<I>(&mut self, uplinks: &mut Uplinks, may_ping: bool, now: Time) -> Option<AgentAction<I>> {
         let link = match self.state {
             RequestState::Unsent if self.is_background => uplinks.choose_idle_link(now)?,
             RequestState::Unsent => uplinks.choose_fetch_link(None, now)?,
@@ -136,7 +150,7 @@ impl BodyRequest {
                 let is_better = |&other: &LinkId| uplinks.is_stalled(link, now) && !uplinks.is_stalled(other, now);
                 let Some(other) = uplinks.choose_fetch_link(Some(link), now).filter(is_better) else {
                     self.state = RequestState::Sent { link, was_checked: true };
-                    return uplinks.start_ping(link, now);
+                    return may_ping.then(|| uplinks.start_ping(link, now))?;
                 };
                 other
             }

@@ -165,7 +165,14 @@ impl BodyCache {
             };
             let get_rank = |&(link, id): &(LinkId, &Id)| {
                 let is_leader = stores.get_leader_link() == Some(link);
-                (miss.asked.contains(&link), stores.is_suspect(link), is_leader == miss.asked.is_empty(), id.clone())
+                let is_suspect = stores.is_suspect(link);
+                (
+                    miss.asked.contains(&link),
+                    is_suspect,
+                    is_leader == miss.asked.is_empty(),
+                    stores.is_new(link, now),
+                    id.clone(),
+                )
             };
             let Some((link, _)) = stores.list_connected_links(now).filter(has_room).min_by_key(get_rank) else { break };
             miss.asked.push(link);

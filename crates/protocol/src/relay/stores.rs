@@ -6,12 +6,13 @@ use epochwall_policy::Id;
 
 use crate::lineage::{Era, Position, get_era};
 use crate::messages::RelayToStore;
-use crate::timing::{RELAY_DISCONNECT_TIMEOUT, RELAY_STALL_TIMEOUT};
+use crate::timing::{RELAY_DISCONNECT_TIMEOUT, RELAY_STALL_TIMEOUT, STORE_CATCH_UP_DURATION};
 use crate::{HistoryId, LinkId, Term, Time};
 
 #[derive(Clone, Debug)]
 struct StoreLink {
     id: Id,
+    opened_at: Time,
     pinged_at: Time,
     /// The number of dedicated relays that answer this store node.
     relay_count: u32,
@@ -32,7 +33,7 @@ pub(super) struct StoreLinks {
 
 impl StoreLinks {
     pub fn add_link(&mut self, link: LinkId, id: Id, now: Time) {
-        self.links.insert(link, StoreLink { id, pinged_at: now, relay_count: 0, led_era: None });
+        self.links.insert(link, StoreLink { id, opened_at: now, pinged_at: now, relay_count: 0, led_era: None });
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
@@ -98,6 +99,11 @@ impl StoreLinks {
     pub fn is_suspect(&self, link: LinkId) -> bool {
         let Some(store) = self.links.get(&link) else { return true };
         self.links.values().any(|other| other.pinged_at >= store.pinged_at + RELAY_STALL_TIMEOUT)
+    }
+
+    /// Returns whether the store node on `link` may have just started, and still be applying its log.
+    pub fn is_new(&self, link: LinkId, now: Time) -> bool {
+        self.links.get(&link).is_none_or(|store| now < store.opened_at + STORE_CATCH_UP_DURATION)
     }
 
     /// Returns the store node that reaches the most dedicated relays, with their number.

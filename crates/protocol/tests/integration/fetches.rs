@@ -149,6 +149,17 @@ fn stalled_fetch_of_a_prepared_body_moves_quickly_once_a_gate_waits_for_it() {
 }
 
 #[test]
+fn fetch_of_a_prepared_body_moves_only_to_a_relay_that_answers_while_its_own_does_not() {
+    for (silent_links, is_moved) in [(&[][..], false), (&[1], true), (&[0, 1], false)] {
+        let mut fixture = start_preparation();
+        fixture.fetches.clear();
+        fixture.silent_links.extend(silent_links);
+        fixture.run_for(if is_moved { 90 } else { 1_000 });
+        assert_eq!(fixture.fetches, Vec::from_iter(is_moved.then(|| (0, create_key(POLICY, 11)))));
+    }
+}
+
+#[test]
 fn successor_continues_a_preparation() {
     let mut successor = start_preparation().resume_successor();
     successor.finish_build(&[1]);

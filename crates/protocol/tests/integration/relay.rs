@@ -297,6 +297,15 @@ fn body_is_fetched_once_from_a_follower_and_then_served_from_the_cache() {
 }
 
 #[test]
+fn fetch_avoids_a_follower_that_has_just_started() {
+    let (mut fixture, new_follower) = (RelayFixture::new(1), LEADER.max(FOLLOWER) + 1);
+    fixture.run_for(10_000);
+    fixture.relay.handle_store_link_opened(new_follower, parse_id("a-first-in-order"), fixture.now);
+    fixture.fetch(0, 5);
+    assert_eq!(fixture.fetches, [(FOLLOWER, 5)]);
+}
+
+#[test]
 fn fetch_that_a_follower_fails_goes_to_the_leader_whose_refusal_is_final_and_not_cached() {
     let fail_fetch: [fn(&mut RelayFixture); 3] = [
         |fixture| fixture.answer_fetch(FOLLOWER, 5, 0),
