@@ -26,7 +26,7 @@ pub enum DecodeError {
 
 impl AddressSet {
     pub fn encode(&self) -> Vec<u8> {
-        encode_tree(&self.ipv6, encode_tree(&self.ipv4, vec![FORMAT_VERSION]))
+        encode_tree(&self.0.ipv6, encode_tree(&self.0.ipv4, vec![FORMAT_VERSION]))
     }
 
     /// Validates untrusted `bytes`. Time and memory are proportional to their length.

@@ -1,6 +1,7 @@
 //! Immutable sets of IPv4 and IPv6 prefixes. The store keeps them, and the hosts match packets against the same form.
 
 mod encoding;
+mod host_table;
 mod lanes;
 mod lineage;
 mod node;
@@ -10,7 +11,8 @@ mod set;
 mod tree;
 
 pub use encoding::DecodeError;
+pub use host_table::{FilterKey, FilterProbe};
 pub use lineage::Lineage;
 pub use range::Address;
-pub use search::{MAX_QUERIES, find_members};
+pub use search::{MAX_QUERIES, find_members, iter_bits};
 pub use set::{AddressDelta, AddressSet};

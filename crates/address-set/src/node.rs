@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrayvec::ArrayVec;
 use fearless_simd::Simd;
 
-use crate::lanes::{AddressLanes, LANE_COUNT};
+use crate::lanes::{AddressLanes, LANE_COUNT, prefetch};
 use crate::range::{Address, Range};
 
 pub(crate) const LEAF_CAPACITY: usize = LANE_COUNT * LANE_COUNT;
@@ -85,6 +85,12 @@ impl<A: Address> Leaf<A> {
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Range<A>> {
         (0..self.range_count.into()).map(|index| self.get_range(index))
+    }
+
+    /// Returns `None` unless every range is one address.
+    pub fn iter_hosts(&self) -> Option<impl Iterator<Item = A>> {
+        let addresses = self.vectors[1..].iter().flat_map(|row| (0..LANE_COUNT).map(|lane| row.get(lane)));
+        (self.last_offset == 0).then(|| addresses.take(self.range_count.into()))
     }
 
     #[inline(always)]
@@ -167,7 +173,7 @@ impl<A: Address> Branch<A> {
 
     #[inline(always)]
     pub fn prefetch_limits(&self) {
-        self.limits.iter().for_each(AddressLanes::prefetch);
+        prefetch(&self.limits);
     }
 
     /// Returns the only child that a search for `address` needs. It always exists.

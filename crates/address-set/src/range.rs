@@ -9,12 +9,22 @@ use crate::AddressSet;
 use crate::lanes::{AddressLanes, Ipv4Lanes, Ipv6Lanes};
 use crate::tree::Tree;
 
+/// 2^64 divided by the golden ratio. It and its high half are odd.
+pub(crate) const HASH_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
+
 /// An IPv4 (`u32`) or IPv6 (`u128`) address in host order.
 pub trait Address: Copy + Ord + Into<u128> + TryFrom<u128> + 'static {
     #[doc(hidden)]
     type Lanes: AddressLanes<Self>;
     const BITS: u8;
     const MAX: Self;
+    /// Whether distinct addresses have distinct hashes.
+    #[doc(hidden)]
+    const HAS_UNIQUE_HASH: bool;
+
+    /// It needs no secret: addresses that collide are searched in the tree.
+    #[doc(hidden)]
+    fn compute_hash(self) -> u32;
 
     fn to_ip_address(self) -> IpAddr;
 
@@ -26,6 +36,14 @@ impl Address for u32 {
     type Lanes = Ipv4Lanes;
     const BITS: u8 = 32;
     const MAX: Self = Self::MAX;
+    const HAS_UNIQUE_HASH: bool = true;
+
+    /// Each step is invertible.
+    #[inline(always)]
+    fn compute_hash(self) -> u32 {
+        let product = self.wrapping_mul((HASH_FACTOR >> 32) as u32);
+        (product ^ product >> 16).wrapping_mul((HASH_FACTOR >> 32) as u32)
+    }
 
     fn to_ip_address(self) -> IpAddr {
         Ipv4Addr::from_bits(self).into()
@@ -33,7 +51,7 @@ impl Address for u32 {
 
     #[inline(always)]
     fn get_tree(set: &AddressSet) -> &Tree<Self> {
-        &set.ipv4
+        &set.0.ipv4
     }
 }
 
@@ -41,6 +59,13 @@ impl Address for u128 {
     type Lanes = Ipv6Lanes;
     const BITS: u8 = 128;
     const MAX: Self = Self::MAX;
+    const HAS_UNIQUE_HASH: bool = false;
+
+    #[inline(always)]
+    fn compute_hash(self) -> u32 {
+        let mix = |word: u64| (word ^ word >> 32).wrapping_mul(HASH_FACTOR);
+        (mix(mix(mix((self >> 64) as u64) ^ self as u64)) >> 32) as u32
+    }
 
     fn to_ip_address(self) -> IpAddr {
         Ipv6Addr::from_bits(self).into()
@@ -48,7 +73,7 @@ impl Address for u128 {
 
     #[inline(always)]
     fn get_tree(set: &AddressSet) -> &Tree<Self> {
-        &set.ipv6
+        &set.0.ipv6
     }
 }
 

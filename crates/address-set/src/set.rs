@@ -2,13 +2,14 @@
 
 use std::fmt;
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::Lineage;
 use crate::range::{Address, Range};
 use crate::tree::Tree;
+use crate::{FilterKey, FilterProbe, Lineage};
 
 const MAX_DEBUG_PREFIXES: usize = 32;
 
@@ -16,9 +17,12 @@ const MAX_DEBUG_PREFIXES: usize = 32;
 ///
 /// Every method ignores the host bits of a prefix.
 #[derive(Clone, Default)]
-pub struct AddressSet {
-    pub(crate) ipv4: Tree<u32>,
-    pub(crate) ipv6: Tree<u128>,
+pub struct AddressSet(pub(crate) Arc<SetVersion>);
+
+#[derive(Default)]
+pub(crate) struct SetVersion {
+    pub ipv4: Tree<u32>,
+    pub ipv6: Tree<u128>,
     lineage: Lineage<AddressDelta>,
 }
 
@@ -46,11 +50,22 @@ impl AddressSet {
     }
 
     pub(crate) fn from_trees(ipv4: Tree<u32>, ipv6: Tree<u128>) -> Self {
-        Self { ipv4, ipv6, lineage: Lineage::start() }
+        Self(Arc::new(SetVersion { ipv4, ipv6, lineage: Lineage::start() }))
+    }
+
+    /// Returns the same version, with a hash table for each family of up to 131,072 single addresses. [`Self::apply_delta`]
+    /// maintains the tables, and [`crate::find_members`] uses them. They take 10 bytes per IPv4 and 26 per IPv6 address.
+    pub fn with_host_tables(&self) -> Self {
+        let SetVersion { ipv4, ipv6, lineage } = &*self.0;
+        Self(Arc::new(SetVersion {
+            ipv4: ipv4.with_host_table(),
+            ipv6: ipv6.with_host_table(),
+            lineage: lineage.clone(),
+        }))
     }
 
     pub fn len(&self) -> usize {
-        self.ipv4.range_count + self.ipv6.range_count
+        self.0.ipv4.range_count + self.0.ipv6.range_count
     }
 
     pub fn is_empty(&self) -> bool {
@@ -59,21 +74,27 @@ impl AddressSet {
 
     /// Returns the members in the order of [`IpNet`]: IPv4 first, by address and then by length.
     pub fn iter(&self) -> impl Iterator<Item = IpNet> {
-        self.ipv4.iter().map(Range::to_prefix).chain(self.ipv6.iter().map(Range::to_prefix))
+        self.0.ipv4.iter().map(Range::to_prefix).chain(self.0.ipv6.iter().map(Range::to_prefix))
     }
 
     /// Whether exactly `prefix` is a member.
     pub fn contains_prefix(&self, prefix: IpNet) -> bool {
-        Range::from_prefix(prefix).is_some_and(|range| self.ipv4.contains_range(range))
-            || Range::from_prefix(prefix).is_some_and(|range| self.ipv6.contains_range(range))
+        Range::from_prefix(prefix).is_some_and(|range| self.0.ipv4.contains_range(range))
+            || Range::from_prefix(prefix).is_some_and(|range| self.0.ipv6.contains_range(range))
     }
 
     /// Whether any member contains `address`.
     pub fn contains_address(&self, address: IpAddr) -> bool {
         match address {
-            IpAddr::V4(address) => self.ipv4.contains_address(address.to_bits()),
-            IpAddr::V6(address) => self.ipv6.contains_address(address.to_bits()),
+            IpAddr::V4(address) => self.0.ipv4.contains_address(address.to_bits()),
+            IpAddr::V6(address) => self.0.ipv6.contains_address(address.to_bits()),
         }
+    }
+
+    /// Returns `None` if the family has no host table.
+    #[inline(always)]
+    pub fn prefetch_filter<A: Address>(&self, key: FilterKey<A>) -> Option<FilterProbe<'_>> {
+        A::get_tree(self).host_table.as_ref()?.prefetch_filter(key)
     }
 
     /// Returns the longest member that contains `address`.
@@ -89,8 +110,9 @@ impl AddressSet {
         if delta.is_empty() {
             return self.clone();
         }
-        let lineage = self.lineage.append(&delta, delta.len());
-        Self { ipv4: change_tree(&self.ipv4, &delta), ipv6: change_tree(&self.ipv6, &delta), lineage }
+        let lineage = self.0.lineage.append(&delta, delta.len());
+        let (ipv4, ipv6) = (change_tree(&self.0.ipv4, &delta), change_tree(&self.0.ipv6, &delta));
+        Self(Arc::new(SetVersion { ipv4, ipv6, lineage }))
     }
 
     /// Returns the part of `delta` that has an effect on this set, sorted and without duplicates.
@@ -123,17 +145,17 @@ impl AddressSet {
     /// Returns a number that only this version and its clones have in this process.
     #[inline]
     pub fn get_id(&self) -> u64 {
-        self.lineage.get_id()
+        self.0.lineage.get_id()
     }
 
     /// Returns the reduced deltas from the version with `id` to `self`, oldest first, if they are few and small.
     pub fn iter_deltas_since(&self, id: u64) -> Option<impl Iterator<Item = &AddressDelta>> {
-        self.lineage.iter_deltas_since(id)
+        self.0.lineage.iter_deltas_since(id)
     }
 
     /// Estimates the memory, with what other versions share, in O(1). Equal sets have equal estimates.
     pub fn get_size_bytes(&self) -> usize {
-        size_of::<Self>() + self.ipv4.estimate_size_bytes() + self.ipv6.estimate_size_bytes()
+        size_of::<SetVersion>() + self.0.ipv4.estimate_size_bytes() + self.0.ipv6.estimate_size_bytes()
     }
 }
 
@@ -151,8 +173,8 @@ impl PartialEq for AddressSet {
     fn eq(&self, other: &Self) -> bool {
         self.get_id() == other.get_id()
             || (self.len() == other.len()
-                && self.ipv4.iter().eq(other.ipv4.iter())
-                && self.ipv6.iter().eq(other.ipv6.iter()))
+                && self.0.ipv4.iter().eq(other.0.ipv4.iter())
+                && self.0.ipv6.iter().eq(other.0.ipv6.iter()))
     }
 }
 

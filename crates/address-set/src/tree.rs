@@ -2,6 +2,7 @@
 
 use fearless_simd::{Level, dispatch};
 
+use crate::host_table::HostTable;
 use crate::lanes::LANE_COUNT;
 use crate::node::{BRANCH_CAPACITY, Branch, LEAF_CAPACITY, Leaf, Node, Subtree};
 use crate::range::{Address, Range};
@@ -11,20 +12,22 @@ const MIN_FILL_DIVISOR: usize = 2;
 
 #[derive(Clone)]
 pub struct Tree<A: Address> {
+    /// `None` unless [`Self::with_host_table`] made this tree or an earlier version of it.
+    pub(crate) host_table: Option<HostTable<A>>,
     pub(crate) root: Option<Node<A>>,
     pub(crate) range_count: usize,
 }
 
 impl<A: Address> Default for Tree<A> {
     fn default() -> Self {
-        Self { root: None, range_count: 0 }
+        Self { host_table: None, root: None, range_count: 0 }
     }
 }
 
 impl<A: Address> Tree<A> {
     /// `ranges` are sorted and have no duplicates.
     pub(crate) fn new(ranges: &[Range<A>]) -> Self {
-        Self { root: create_root(create_leaves(ranges)), range_count: ranges.len() }
+        Self { host_table: None, root: create_root(create_leaves(ranges)), range_count: ranges.len() }
     }
 
     pub(crate) fn contains_range(&self, range: Range<A>) -> bool {
@@ -35,29 +38,48 @@ impl<A: Address> Tree<A> {
         dispatch!(Level::baseline(), simd => self.root.as_ref().is_some_and(|root| root.contains_address(simd, address)))
     }
 
+    pub(crate) fn with_host_table(&self) -> Self {
+        Self { host_table: self.host_table.clone().or_else(|| Some(HostTable::build(self))), ..self.clone() }
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = Range<A>> {
+        self.iter_leaves().flat_map(|leaf| leaf.iter())
+    }
+
+    /// Returns `None` unless every range is one address.
+    pub(crate) fn list_hosts(&self) -> Option<Vec<A>> {
+        let mut hosts = Vec::with_capacity(self.range_count);
+        for leaf in self.iter_leaves() {
+            leaf.iter_hosts()?.for_each(|host| hosts.push(host));
+        }
+        Some(hosts)
+    }
+
+    fn iter_leaves(&self) -> impl Iterator<Item = &Leaf<A>> {
         let mut stack: Vec<_> = self.root.iter().collect();
-        let leaves = std::iter::from_fn(move || {
+        std::iter::from_fn(move || {
             loop {
                 match stack.pop()? {
                     Node::Leaf(leaf) => return Some(leaf),
                     Node::Branch(branch) => stack.extend(branch.iter_children().rev()),
                 }
             }
-        });
-        leaves.flat_map(|leaf| leaf.iter())
+        })
     }
 
     /// `removed` are members and `added` are not. Both are sorted and have no duplicates.
     pub(crate) fn apply_changes(&self, removed: &[Range<A>], added: &[Range<A>]) -> Self {
-        match &self.root {
-            _ if removed.is_empty() && added.is_empty() => self.clone(),
+        let mut next = match &self.root {
+            _ if removed.is_empty() && added.is_empty() => return self.clone(),
             None => Self::new(added),
             Some(root) => Self {
+                host_table: None,
                 root: create_root(change_node(root, removed, added)),
                 range_count: self.range_count + added.len() - removed.len(),
             },
-        }
+        };
+        next.host_table = self.host_table.as_ref().map(|table| table.apply_edits(&[removed, added].concat(), &next));
+        next
     }
 
     /// Assumes two addresses per range, and a quarter more for limits, branches and reference counts.

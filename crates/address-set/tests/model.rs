@@ -1,9 +1,10 @@
 //! Compares sets with a `BTreeSet` of prefixes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use epochwall_address_set::{AddressDelta, AddressSet, DecodeError};
+use epochwall_address_set::{Address, AddressDelta, AddressSet, DecodeError, FilterKey, MAX_QUERIES, find_members};
+use fearless_simd::{Level, dispatch};
 use ipnet::IpNet;
 use rand::prelude::*;
 
@@ -98,5 +99,82 @@ fn the_encoding_is_stable_and_corrupt_bytes_are_refused() {
         (&[1, 0xff, 0xff, 0xff, 0xff, 0x7f], DecodeError::Truncated),
     ] {
         assert_eq!(AddressSet::decode(bytes), Err(expected));
+    }
+}
+
+/// Checks [`find_members`] with the fastest and the baseline instruction set, for each of `addresses`.
+fn check_search<A: Address>(set: &AddressSet, model: &BTreeSet<IpNet>, addresses: &[A]) {
+    let is_member = |address: A| {
+        std::iter::successors(Some(IpNet::from(address.to_ip_address())), IpNet::supernet)
+            .take(3)
+            .any(|prefix| model.contains(&prefix))
+    };
+    for chunk in addresses.chunks(MAX_QUERIES) {
+        let queries = u64::MAX >> (MAX_QUERIES - chunk.len());
+        let addresses = std::array::from_fn(|query| chunk[query % chunk.len()]);
+        let expected = (0..).zip(chunk).map(|(query, &address)| u64::from(is_member(address)) << query).sum::<u64>();
+        for &address in chunk.iter().filter(|&&address| is_member(address)) {
+            assert!(!set.prefetch_filter(FilterKey::new(address)).is_some_and(|probe| probe.is_absent()));
+        }
+        for level in [Level::new(), Level::baseline()] {
+            assert_eq!(dispatch!(level, simd => find_members(simd, queries, &addresses, |_| set)), expected);
+        }
+    }
+}
+
+/// Each version shares its host table with earlier and later ones, also across forks.
+fn check_versions_with_host_tables<A: Address>(member_count: usize, convert_number: impl Fn(u32) -> A) {
+    let random = &mut StdRng::seed_from_u64(member_count as u64);
+    let to_prefix = |address: A| IpNet::from(address.to_ip_address());
+    let addresses: Vec<_> = (0..2 * member_count as u32 + 2).map(convert_number).collect();
+    let model: BTreeSet<_> = addresses.choose_multiple(random, member_count).copied().map(to_prefix).collect();
+    let mut versions = vec![(model.iter().copied().collect::<AddressSet>().with_host_tables(), model)];
+    let mut edited_addresses = Vec::new();
+    for step in 0..120 {
+        let (set, mut model) = versions[if step % 10 == 9 { random.random_range(0..=step) } else { step }].clone();
+        let address = *addresses.choose(random).unwrap();
+        let prefix = if step == 100 { to_prefix(address).supernet().unwrap() } else { to_prefix(address) };
+        edited_addresses.extend(addresses.iter().filter(|&&other| prefix.contains(&other.to_ip_address())));
+        let mut delta = AddressDelta::default();
+        if model.remove(&prefix) {
+            delta.removed.push(prefix);
+        } else {
+            model.insert(prefix);
+            delta.added.push(prefix);
+        }
+        versions.push((set.apply_delta(&delta), model));
+        let (set, model) = &versions[step + 1];
+        check_search(set, model, &edited_addresses);
+    }
+    for (index, (set, model)) in versions.iter().enumerate() {
+        check_search(set, model, if index % 30 == 0 { &addresses } else { &edited_addresses });
+    }
+}
+
+#[test]
+fn host_tables_agree_with_the_model_in_every_version() {
+    for member_count in [0, 1, 17, 300, 6000] {
+        check_versions_with_host_tables(member_count, |number| number);
+        check_versions_with_host_tables(member_count, |number| !u128::from(number));
+    }
+}
+
+#[test]
+fn the_filter_rules_out_most_other_addresses() {
+    let members = (0..50_000u32).map(|number| IpNet::from((2 * number).to_ip_address()));
+    let set = members.collect::<AddressSet>().with_host_tables();
+    let is_absent = |number: &u32| set.prefetch_filter(FilterKey::new(2 * number + 1)).unwrap().is_absent();
+    assert!((0..50_000).filter(is_absent).count() > 49_000);
+}
+
+#[test]
+fn ipv6_addresses_with_equal_hashes_are_distinguished() {
+    let mut addresses_by_hash = HashMap::new();
+    let find_collision = |address: u128| Some([addresses_by_hash.insert(address.compute_hash(), address)?, address]);
+    let random = &mut StdRng::seed_from_u64(1);
+    let addresses = std::iter::repeat_with(|| random.random()).find_map(find_collision).unwrap();
+    for members in [&addresses[..1], &addresses[1..], &addresses] {
+        let model: BTreeSet<_> = members.iter().map(|address| IpNet::from(address.to_ip_address())).collect();
+        check_search(&model.iter().copied().collect::<AddressSet>().with_host_tables(), &model, &addresses);
     }
 }

@@ -1,5 +1,6 @@
 //! Up to 64 packets on their way through a lookup.
 
+pub(crate) use epochwall_address_set::iter_bits;
 use std::hint::select_unpredictable;
 
 use fearless_simd::{prelude::*, u64x8};
@@ -126,14 +127,4 @@ pub(crate) fn list_lanes_with_bits<S: Simd>(simd: S, values: &[u64; BATCH_SIZE],
         lanes |= (u64x8::load_array_ref(simd, values) & bits).simd_ne(0).to_bitmask() << (8 * vector);
     }
     lanes
-}
-
-/// Returns the positions of the set bits, lowest first.
-#[inline(always)]
-pub(crate) fn iter_bits(mut bits: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let position = std::num::NonZero::new(bits)?.trailing_zeros();
-        bits &= bits - 1;
-        Some(position as usize)
-    })
 }

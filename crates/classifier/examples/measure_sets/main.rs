@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
+use epochwall_address_set::AddressSet;
 use epochwall_classifier::{BoundSets, InstructionSet, Ipv4Key, Ipv6Key, Key, Outcome, PolicyIndex, SetBindings};
 use epochwall_policy::{Direction, RuleSet, protocol};
 use rand::{SeedableRng, rngs::StdRng};
@@ -59,7 +60,8 @@ fn main() -> io::Result<()> {
     let build_ms = build_start.elapsed().as_secs_f64() * 1e3;
     let bindings: SetBindings = (workload.sets.iter().enumerate())
         .map(|(number, set)| {
-            (create_reference(number), set.iter().map(|&prefix| workload.convert_prefix(prefix)).collect())
+            let set: AddressSet = set.iter().map(|&prefix| workload.convert_prefix(prefix)).collect();
+            (create_reference(number), set.with_host_tables())
         })
         .collect();
     let positions = bindings.find_positions(index.get_references()).expect("every set is bound");

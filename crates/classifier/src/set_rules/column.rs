@@ -3,6 +3,7 @@
 use fearless_simd::{prelude::*, u64x8};
 
 use super::GROUP_RULES;
+use crate::batch::iter_bits;
 
 const ROW_WORDS: usize = GROUP_RULES / 64;
 
@@ -34,14 +35,34 @@ impl Row {
         self
     }
 
-    /// Returns at least [`GROUP_RULES`] if the row is empty.
+    /// Returns one bit for each word that has a rule.
     #[inline(always)]
-    pub fn find_first_rule<S: Simd>(&self, simd: S) -> usize {
+    fn find_used_words<S: Simd>(&self, simd: S) -> u64 {
         let mut used_words = 0;
         for (vector, words) in self.0.iter().enumerate() {
             used_words |= u64x8::load_array_ref(simd, words).simd_ne(0).to_bitmask() << (8 * vector);
         }
-        let word = used_words.trailing_zeros() as usize;
+        used_words
+    }
+
+    #[inline(always)]
+    pub fn visit_rules<S: Simd>(&self, simd: S, mut visit: impl FnMut(usize)) {
+        for index in iter_bits(self.find_used_words(simd)) {
+            for bit in iter_bits(self.0.as_flattened()[index % ROW_WORDS]) {
+                visit(64 * index + bit);
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub fn remove_rule_if(&mut self, rule: usize, is_removed: bool) {
+        self.0.as_flattened_mut()[rule / 64 % ROW_WORDS] &= !(u64::from(is_removed) << (rule % 64));
+    }
+
+    /// Returns at least [`GROUP_RULES`] if the row is empty.
+    #[inline(always)]
+    pub fn find_first_rule<S: Simd>(&self, simd: S) -> usize {
+        let word = self.find_used_words(simd).trailing_zeros() as usize;
         64 * word + self.0.as_flattened()[word % ROW_WORDS].trailing_zeros() as usize
     }
 }

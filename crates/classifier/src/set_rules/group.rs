@@ -1,9 +1,11 @@
 //! Consecutive rules with references, and their search.
 
-use epochwall_address_set::{Address, find_members};
+use arrayvec::ArrayVec;
+use epochwall_address_set::{Address, FilterKey, FilterProbe, find_members};
 use epochwall_policy::{PortRange, ReferenceNumber, RuleFields};
 use fearless_simd::prelude::*;
 
+use super::GROUP_RULES;
 use super::column::{BitmapCuts, Column, Row, SortedCuts};
 use crate::batch::{BATCH_SIZE, iter_bits};
 use crate::bindings::BoundSets;
@@ -11,6 +13,12 @@ use crate::entry::{Entry, encode_precedence};
 use crate::instruction_set::call_separately;
 use crate::key::{Field, PacketKey};
 use crate::outcome::Outcome;
+
+/// A filter is read for each candidate, but a set is searched once for all candidates that name it. Filters are skipped
+/// where a packet may have more than this many candidates per search.
+const MAX_FILTER_READS_PER_SEARCH: usize = 4;
+/// This many filter words are prefetched before the first is read. Their lines fit the first-level cache.
+const FILTER_READ_BATCH: usize = 256;
 
 /// The requirement that one address of a packet is in one set.
 #[derive(Clone, Copy)]
@@ -34,6 +42,8 @@ struct FamilyColumns {
     protocol: Column<BitmapCuts>,
     /// For the words that a rule restricts.
     addresses: Vec<(Field, Column<SortedCuts>)>,
+    /// An upper bound of the rules that match one packet apart from their references.
+    max_candidate_count: usize,
 }
 
 pub(super) struct Group {
@@ -46,6 +56,14 @@ pub(super) struct Group {
     destination_ports: Column<BitmapCuts>,
     /// IPv4, then IPv6.
     families: [FamilyColumns; 2],
+}
+
+/// Upper bounds of the work for one packet.
+pub(super) struct ReadBounds {
+    pub column_count: usize,
+    pub filter_count: usize,
+    round_count: usize,
+    pub search_count: usize,
 }
 
 /// The state of each packet of a batch.
@@ -86,19 +104,22 @@ impl Group {
             let ranges = rules.iter().map(get_ports).map(|ports| Some((ports.first.into(), ports.last.into())));
             Column::build(ranges, u16::MAX.into())
         };
+        let source_ports = build_port_column(|rule| rule.source_ports);
+        let destination_ports = build_port_column(|rule| rule.destination_ports);
+        let port_overlap = source_ports.max_overlap.min(destination_ports.max_overlap);
         Self {
             has_two_conditions: candidates.iter().any(Candidate::has_two_conditions),
             candidates,
             condition_rules,
-            source_ports: build_port_column(|rule| rule.source_ports),
-            destination_ports: build_port_column(|rule| rule.destination_ports),
-            families: [FamilyColumns::build::<2>(rules), FamilyColumns::build::<8>(rules)],
+            source_ports,
+            destination_ports,
+            families: [FamilyColumns::build::<2>(rules, port_overlap), FamilyColumns::build::<8>(rules, port_overlap)],
         }
     }
 
     /// Replaces each outcome that a matching rule of this group precedes. `first_token` is the first rule's token.
     ///
-    /// In each round, a packet checks the sets of its first candidate. If one lacks its address, every rule with the
+    /// The sets' filters first remove most candidates. In each round, a packet checks the sets of its first candidate. If one lacks its address, every rule with the
     /// same condition stops being a candidate.
     #[inline(always)]
     pub fn search<S: Simd, A: Address, const W: usize>(
@@ -116,10 +137,18 @@ impl Group {
             #[inline(always)]
             || self.find_candidates(simd, keys, rows),
         );
+        let ReadBounds { filter_count, round_count, .. } = self.get_read_bounds(W == 8);
+        if filter_count > 0 {
+            call_separately(
+                simd,
+                #[inline(always)]
+                || self.filter_candidates::<S, A, W>(simd, keys, outcomes, rows, sets),
+            );
+        }
         let mut unresolved = u64::MAX >> (BATCH_SIZE - keys.len());
         let (mut conditions, mut addresses) = ([self.candidates[0].conditions[0]; BATCH_SIZE], [A::MAX; BATCH_SIZE]);
         let (candidates, outcomes) = (&self.candidates[..], &mut outcomes[..keys.len()]);
-        loop {
+        for round in 1..=round_count {
             for packet in iter_bits(std::mem::take(&mut unresolved)) {
                 let position = rows[packet].find_first_rule(simd).min(candidates.len() - 1);
                 let Candidate { precedence, conditions: [condition, _] } = candidates[position];
@@ -147,7 +176,7 @@ impl Group {
                 let precedence = candidates[usize::from(position)].precedence;
                 outcomes[packet] = Outcome::from_set_rule(precedence, first_token + u32::from(position));
             }
-            unresolved &= !matches;
+            unresolved &= if round < round_count { !matches } else { 0 };
             for packet in iter_bits(unresolved) {
                 rows[packet] =
                     rows[packet].subtract(simd, &self.condition_rules[usize::from(conditions[packet].code >> 1)]);
@@ -175,13 +204,52 @@ impl Group {
         }
     }
 
-    /// Returns an upper bound of the columns that one packet reads, and of the sets that it searches.
-    pub fn get_read_bounds(&self, is_ipv6: bool) -> (usize, usize) {
-        let family = &self.families[usize::from(is_ipv6)];
-        let overlaps = [&family.protocol, &self.source_ports, &self.destination_ports].map(|column| column.max_overlap);
-        let overlaps = overlaps.into_iter().chain(family.addresses.iter().map(|(_, column)| column.max_overlap));
-        let round_count = overlaps.clone().fold(self.condition_rules.len(), usize::min);
-        (overlaps.count(), round_count << usize::from(self.has_two_conditions))
+    /// Removes the candidates whose first set certainly lacks the packet's address.
+    #[inline(always)]
+    fn filter_candidates<S: Simd, A: Address, const W: usize>(
+        &self,
+        simd: S,
+        keys: &[PacketKey<W>],
+        outcomes: &[Outcome],
+        rows: &mut [Row; BATCH_SIZE],
+        sets: BoundSets<'_>,
+    ) {
+        let candidates = &self.candidates[..];
+        let mut probes = ArrayVec::<(FilterProbe<'_>, u16, u16), { FILTER_READ_BATCH + GROUP_RULES }>::new();
+        for (packet, (key, outcome)) in (0..).zip(keys.iter().zip(outcomes)) {
+            if outcome.is_overridden_by(candidates[0].precedence) {
+                let filter_keys = [FilterKey::<A>::new(key.get_address(0)), FilterKey::new(key.get_address(1))];
+                rows[usize::from(packet)].visit_rules(
+                    simd,
+                    #[inline(always)]
+                    |position| {
+                        let Condition { reference, code } = candidates[position].conditions[0];
+                        if let Some(probe) = sets.get(reference).prefetch_filter(filter_keys[usize::from(code % 2)]) {
+                            probes.push((probe, packet, position as u16));
+                        }
+                    },
+                );
+            }
+            if probes.len() >= FILTER_READ_BATCH || usize::from(packet) + 1 == keys.len() {
+                for &(probe, packet, position) in &probes {
+                    rows[usize::from(packet) % BATCH_SIZE].remove_rule_if(position.into(), probe.is_absent());
+                }
+                probes.clear();
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_read_bounds(&self, is_ipv6: bool) -> ReadBounds {
+        let FamilyColumns { addresses, max_candidate_count, .. } = &self.families[usize::from(is_ipv6)];
+        let round_count = self.condition_rules.len().min(*max_candidate_count);
+        let has_filters = round_count > 1 && *max_candidate_count <= MAX_FILTER_READS_PER_SEARCH * round_count;
+        ReadBounds {
+            column_count: 3 + addresses.len(),
+            filter_count: if has_filters { *max_candidate_count } else { 0 },
+            round_count,
+            search_count: round_count << usize::from(self.has_two_conditions),
+        }
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -222,12 +290,12 @@ impl Candidate {
 }
 
 impl FamilyColumns {
-    fn build<const W: usize>(rules: &[RuleFields]) -> Self {
+    fn build<const W: usize>(rules: &[RuleFields], port_overlap: usize) -> Self {
         let get_protocols = |rule: &RuleFields| {
             let range = rule.protocol.map_or((0, u8::MAX.into()), |number| (number.into(), number.into()));
             (rule.is_ipv6 != Some(W != 8)).then_some(range)
         };
-        let mut addresses = Vec::new();
+        let mut addresses = Vec::<(_, Column<_>)>::new();
         if rules.iter().any(|rule| rule.is_ipv6 == Some(W == 8)) {
             let entries: Vec<_> = rules.iter().map(Entry::<W>::from_rule).collect();
             for field in Field::iter_all::<W>().take(W) {
@@ -237,6 +305,8 @@ impl FamilyColumns {
                 );
             }
         }
-        Self { protocol: Column::build(rules.iter().map(get_protocols), u8::MAX.into()), addresses }
+        let protocol = Column::build(rules.iter().map(get_protocols), u8::MAX.into());
+        let overlaps = addresses.iter().map(|(_, column)| column.max_overlap).chain([protocol.max_overlap]);
+        Self { max_candidate_count: overlaps.fold(port_overlap, usize::min), protocol, addresses }
     }
 }

@@ -18,7 +18,7 @@ use group::Group;
 pub(crate) use group::SetScratch;
 
 const GROUP_RULES: usize = 1024;
-/// Estimates for [`SetRules::get_lookup_cost`], with a set that is not in the core's caches.
+/// Estimates for [`SetRules::get_lookup_cost`], with a set that is not in the core's caches. A filter costs as much as a column.
 const COLUMN_NANOSECONDS: usize = 5;
 const IPV4_SET_NANOSECONDS: usize = 40;
 const IPV6_SET_NANOSECONDS: usize = 80;
@@ -140,7 +140,10 @@ impl SetRules {
         let groups = self.parts[direction as usize].iter().flat_map(|part| &part.groups);
         let bounds = groups.map(|group| group.get_read_bounds(is_ipv6));
         bounds
-            .map(|(column_count, set_count)| (column_count * COLUMN_NANOSECONDS + set_count * set_nanoseconds) as u32)
+            .map(|bounds| {
+                ((bounds.column_count + bounds.filter_count) * COLUMN_NANOSECONDS
+                    + bounds.search_count * set_nanoseconds) as u32
+            })
             .sum()
     }
 

@@ -112,7 +112,7 @@ impl Comparison<'_> {
             .collect();
         let bindings: SetBindings = members
             .iter()
-            .map(|(reference, prefixes)| (reference.clone(), AddressSet::from_prefixes(prefixes)))
+            .map(|(reference, prefixes)| (reference.clone(), AddressSet::from_prefixes(prefixes).with_host_tables()))
             .collect();
         let positions = bindings.find_positions(index.get_references()).unwrap();
         for instruction_set in InstructionSet::list_supported() {
@@ -149,8 +149,12 @@ fn one_index_matches_the_reference_under_different_bindings() {
         rules.retain(|rule| seed % 2 == 0 || rule.iter_references().next().is_some());
         let rule_set = RuleSet::from_rules(rules.clone()).unwrap();
         let index = PolicyIndex::build(&rule_set);
-        for _ in 0..2 {
-            let members = generate_members(&mut generator);
+        for has_only_hosts in [false, false, true] {
+            let mut members = generate_members(&mut generator);
+            // Only such sets have hash tables and filters.
+            if has_only_hosts {
+                members.values_mut().flatten().for_each(|prefix| *prefix = prefix.addr().into());
+            }
             let comparison =
                 Comparison { index: &index, rules: &rule_set, members: &members, context: format!("seed {seed}") };
             set_match_count += comparison.check_packets(&generate_member_packets(&mut generator, &rules, &members));

@@ -48,7 +48,7 @@ impl<I: RuleIndex> Index<I> {
     /// Returns `None` if `content` needs a build.
     fn from_content(content: &Content) -> Option<Self> {
         let Content::Addresses(addresses) = content else { return None };
-        Some(Self::Addresses(addresses.clone()))
+        Some(Self::Addresses(addresses.with_host_tables()))
     }
 
     fn apply_delta(&self, delta: &Delta) -> Option<Self> {
