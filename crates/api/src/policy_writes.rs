@@ -51,7 +51,6 @@ impl Call {
             return Ok(attempt.submit(command).await);
         }
         drop(shared_guard);
-        attempt.mark_uploading();
         let _upload_slot = match &self.admission {
             Some(admission) => admission.tenant.upload_slots.acquire().await.ok(),
             None => None,

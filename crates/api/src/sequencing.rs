@@ -6,28 +6,23 @@
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
-/// How long a write is held for its predecessor to be proposed, unless that is being uploaded. A refusal is remembered for
-/// as long.
+/// How long a write is held for a predecessor that has not arrived. A refusal is remembered for as long.
 pub const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-struct Progress {
-    /// False if the write was refused for overload.
-    is_queued: SetOnce<bool>,
-    /// The number of attempts that are uploading chunks, which can take long.
-    upload_count: AtomicUsize,
-}
-
-#[derive(Default)]
 struct SlotState {
-    progress: Arc<Progress>,
+    /// False if the write was refused for overload.
+    is_queued: Arc<SetOnce<bool>>,
     reference_count: usize,
+    /// The number of attempts at this write that are running.
+    attempt_count: usize,
+    /// The key of the write that this one is waiting for. These links form no cycle.
+    awaited_key: Option<u128>,
 }
 
 #[derive(Default)]
@@ -39,6 +34,15 @@ struct Slots {
 }
 
 impl Slots {
+    fn add_reference(&mut self, key: u128, now: Instant) -> &mut SlotState {
+        while let Some((_, refused_key)) = self.refusals.pop_front_if(|(expires_at, _)| *expires_at <= now) {
+            self.release_reference(refused_key);
+        }
+        let state = self.states.entry(key).or_default();
+        state.reference_count += 1;
+        state
+    }
+
     fn release_reference(&mut self, key: u128) {
         if let Entry::Occupied(mut entry) = self.states.entry(key) {
             entry.get_mut().reference_count -= 1;
@@ -56,29 +60,40 @@ pub struct Sequencer(Mutex<Slots>);
 pub struct Slot<'a> {
     sequencer: &'a Sequencer,
     key: u128,
-    is_uploader: AtomicBool,
-    progress: Arc<Progress>,
+    holder: Holder,
+    is_queued: Arc<SetOnce<bool>>,
+}
+
+enum Holder {
+    Attempt,
+    /// With its own key, if it has one.
+    Successor(Option<u128>),
 }
 
 impl Sequencer {
     /// Returns the slot of the write with `key`, for an attempt at that write. It supersedes an earlier attempt's refusal.
     pub fn acquire_own_slot(&self, key: u128, now: Instant) -> Slot<'_> {
-        if let Some(state) = self.0.lock().states.get_mut(&key)
-            && state.progress.is_queued.get() == Some(&false)
-        {
-            state.progress = Arc::default();
+        let mut slots = self.0.lock();
+        let state = slots.add_reference(key, now);
+        state.attempt_count += 1;
+        if state.is_queued.get() == Some(&false) {
+            state.is_queued = Arc::default();
         }
-        self.acquire_slot(key, now)
+        Slot { sequencer: self, key, holder: Holder::Attempt, is_queued: state.is_queued.clone() }
     }
 
-    pub fn acquire_slot(&self, key: u128, now: Instant) -> Slot<'_> {
+    /// Returns the slot of the write with `key`, or `None` if that write is itself waiting for `successor_key`.
+    pub fn acquire_predecessor_slot(&self, key: u128, successor_key: Option<u128>, now: Instant) -> Option<Slot<'_>> {
         let mut slots = self.0.lock();
-        while let Some((_, refused_key)) = slots.refusals.pop_front_if(|(expires_at, _)| *expires_at <= now) {
-            slots.release_reference(refused_key);
+        if let Some(successor_key) = successor_key {
+            let find_awaited_key = |key: &u128| slots.states.get(key)?.awaited_key;
+            if std::iter::successors(Some(key), find_awaited_key).any(|other| other == successor_key) {
+                return None;
+            }
+            slots.states.entry(successor_key).and_modify(|state| state.awaited_key = Some(key));
         }
-        let SlotState { progress, reference_count } = slots.states.entry(key).or_default();
-        *reference_count += 1;
-        Slot { sequencer: self, key, is_uploader: false.into(), progress: progress.clone() }
+        let is_queued = slots.add_reference(key, now).is_queued.clone();
+        Some(Slot { sequencer: self, key, holder: Holder::Successor(successor_key), is_queued })
     }
 }
 
@@ -86,39 +101,45 @@ impl Slot<'_> {
     /// Records that any later proposal follows this write in the log. Keep the slot until the write is applied.
     pub fn mark_queued(&self) {
         // A concurrent repeat may have set it.
-        let _ = self.progress.is_queued.set(true);
+        let _ = self.is_queued.set(true);
     }
 
     /// Records that the write was refused for overload, so that its successors need not wait for it.
     pub fn mark_refused(&self, now: Instant) {
-        if self.progress.is_queued.set(false).is_ok() {
+        if self.is_queued.set(false).is_ok() {
             let mut slots = self.sequencer.0.lock();
             slots.states.entry(self.key).and_modify(|state| state.reference_count += 1);
             slots.refusals.push_back((now + PREDECESSOR_TIMEOUT, self.key));
         }
     }
 
-    /// Records, until the slot is dropped, that the write has arrived and will be queued after its upload.
-    pub fn mark_uploading(&self) {
-        if !self.is_uploader.swap(true, Ordering::Relaxed) {
-            self.progress.upload_count.fetch_add(1, Ordering::Relaxed);
-        }
-    }
-
-    pub fn is_uploading(&self) -> bool {
-        self.progress.upload_count.load(Ordering::Relaxed) > 0
+    /// Returns whether the write has arrived, and has not been answered.
+    pub fn has_running_attempt(&self) -> bool {
+        self.sequencer.0.lock().states[&self.key].attempt_count > 0
     }
 
     /// Returns false if the write was refused instead.
     pub async fn wait_until_queued(&self) -> bool {
-        *self.progress.is_queued.wait().await
+        *self.is_queued.wait().await
     }
 }
 
 impl Drop for Slot<'_> {
     fn drop(&mut self) {
-        self.progress.upload_count.fetch_sub(usize::from(*self.is_uploader.get_mut()), Ordering::Relaxed);
-        self.sequencer.0.lock().release_reference(self.key);
+        let mut slots = self.sequencer.0.lock();
+        match self.holder {
+            Holder::Attempt => {
+                let state = slots.states.get_mut(&self.key).expect("a slot holds a reference");
+                state.attempt_count -= 1;
+                // The log has applied the write or refused it. After a refusal, successors must wait for its repeat.
+                if state.attempt_count == 0 && state.is_queued.get() == Some(&true) {
+                    state.is_queued = Arc::default();
+                }
+            }
+            Holder::Successor(Some(key)) => drop(slots.states.entry(key).and_modify(|state| state.awaited_key = None)),
+            Holder::Successor(None) => {}
+        }
+        slots.release_reference(self.key);
     }
 }
 
@@ -132,6 +153,10 @@ mod tests {
         std::pin::pin!(slot.wait_until_queued()).poll(&mut Context::from_waker(Waker::noop()))
     }
 
+    fn await_key(sequencer: &Sequencer, key: u128, now: Instant) -> Slot<'_> {
+        sequencer.acquire_predecessor_slot(key, None, now).unwrap()
+    }
+
     fn is_queued(slot: &Slot) -> bool {
         poll_slot(slot) == Poll::Ready(true)
     }
@@ -139,24 +164,39 @@ mod tests {
     #[test]
     fn a_refusal_reaches_successors_until_it_expires_or_the_write_is_repeated() {
         let (sequencer, now) = (Sequencer::default(), Instant::now());
-        let early = sequencer.acquire_slot(1, now);
+        let early = await_key(&sequencer, 1, now);
         [1, 2].into_iter().for_each(|key| sequencer.acquire_own_slot(key, now).mark_refused(now));
-        assert_eq!([poll_slot(&early), poll_slot(&sequencer.acquire_slot(2, now))], [Poll::Ready(false); 2]);
+        assert_eq!([poll_slot(&early), poll_slot(&await_key(&sequencer, 2, now))], [Poll::Ready(false); 2]);
         let repeat = sequencer.acquire_own_slot(1, now);
-        assert!(poll_slot(&sequencer.acquire_slot(1, now)).is_pending());
+        assert!(poll_slot(&await_key(&sequencer, 1, now)).is_pending());
         drop((early, repeat));
-        assert!(poll_slot(&sequencer.acquire_slot(2, now + PREDECESSOR_TIMEOUT)).is_pending());
+        assert!(poll_slot(&await_key(&sequencer, 2, now + PREDECESSOR_TIMEOUT)).is_pending());
         assert!(sequencer.0.lock().states.is_empty());
     }
 
     #[test]
     fn a_successor_sees_its_predecessor_queued_whichever_arrives_first() {
         let (sequencer, now) = (Sequencer::default(), Instant::now());
-        let [early, predecessor, unrelated] = [1, 1, 2].map(|key| sequencer.acquire_slot(key, now));
-        assert!(!is_queued(&early));
+        let [early, unrelated] = [1, 2].map(|key| await_key(&sequencer, key, now));
+        assert!(!early.has_running_attempt());
+        let predecessor = sequencer.acquire_own_slot(1, now);
+        assert!(!is_queued(&early) && early.has_running_attempt());
         predecessor.mark_queued();
-        assert!(is_queued(&early) && is_queued(&sequencer.acquire_slot(1, now)) && !is_queued(&unrelated));
-        drop((early, predecessor, unrelated));
+        assert!(is_queued(&early) && is_queued(&await_key(&sequencer, 1, now)) && !is_queued(&unrelated));
+        drop(predecessor);
+        assert!(!early.has_running_attempt() && !is_queued(&await_key(&sequencer, 1, now)));
+        drop((early, unrelated));
         assert!(sequencer.0.lock().states.is_empty());
+    }
+
+    #[test]
+    fn a_write_does_not_wait_for_its_own_successor() {
+        let (sequencer, now) = (Sequencer::default(), Instant::now());
+        let _attempts = [1, 2, 3].map(|key| sequencer.acquire_own_slot(key, now));
+        let acquire_slot = |key, successor_key| sequencer.acquire_predecessor_slot(key, Some(successor_key), now);
+        let waits = [acquire_slot(1, 2).unwrap(), acquire_slot(2, 3).unwrap()];
+        assert!(acquire_slot(3, 1).is_none() && acquire_slot(1, 1).is_none());
+        drop(waits);
+        assert!(acquire_slot(3, 1).is_some());
     }
 }

@@ -77,15 +77,17 @@ impl Attempt<'_> {
         let Some(header) = &call.parameters.predecessor_key else { return Ok(()) };
         let key = call.hash_key(&header.0);
         // Acquired before the state is read, because the predecessor releases its slot after it is applied.
-        let slot = call.api.sequencer.acquire_slot(key, Instant::now().into());
+        let own_key = self.idempotency.map(|idempotency| idempotency.key);
+        let slot = call.api.sequencer.acquire_predecessor_slot(key, own_key, Instant::now().into());
         if call.read_local_state(|state| Ok(state.is_request_accepted(key)))? {
             return Ok(());
         }
         self.predecessor = Some(key);
+        let Some(slot) = slot else { return Ok(()) };
         loop {
             match timeout_at(call.deadline.min(Instant::now() + PREDECESSOR_TIMEOUT), slot.wait_until_queued()).await {
                 Ok(false) => return self.refuse_unless_repeated(),
-                Err(_) if slot.is_uploading() && Instant::now() < call.deadline => {}
+                Err(_) if slot.has_running_attempt() && Instant::now() < call.deadline => {}
                 _ => return Ok(()),
             }
         }
@@ -107,7 +109,6 @@ impl Attempt<'_> {
     pub async fn submit(&self, command: Command) -> LogResult {
         let store = &self.call.api.store;
         if let Some(preparation) = store.plan_attachment_staging(&command) {
-            self.mark_uploading();
             store.stage_bodies(preparation).await?;
         }
         store.submit(self.build_request(command), || self.mark_queued()).await
@@ -116,12 +117,6 @@ impl Attempt<'_> {
     pub fn mark_queued(&self) {
         if let Some(slot) = &self.slot {
             slot.mark_queued();
-        }
-    }
-
-    pub fn mark_uploading(&self) {
-        if let Some(slot) = &self.slot {
-            slot.mark_uploading();
         }
     }
 
