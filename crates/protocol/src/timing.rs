@@ -26,7 +26,7 @@ pub const HANDOVER_DELAY: Duration = Duration::from_millis(300);
 pub const RECONNECT_GRACE: Duration = Duration::from_secs(2);
 
 /// The bounds of the wait before a narrow change is sent through a host's other relay.
-pub const HEDGE_DELAY_RANGE: RangeInclusive<Duration> = Duration::from_millis(4)..=Duration::from_millis(40);
+pub const HEDGE_DELAY_RANGE: RangeInclusive<Duration> = Duration::from_millis(4)..=Duration::from_millis(80);
 /// The longest interval between retransmissions to a host that has a route.
 pub const RETRANSMISSION_DELAY_LIMIT: Duration = Duration::from_millis(500);
 /// Allows 10,000 effects per second to be sent again to hosts that are late, and half a second's worth at once.
@@ -39,9 +39,18 @@ pub const BACKLOG_WINDOW: Duration = Duration::from_millis(100);
 pub const BACKLOG_DELAY: Duration = Duration::from_millis(50);
 /// The longest time for which a relay holds a report while other hosts of the same change have not answered.
 pub const REPORT_HOLD_LIMIT: Duration = Duration::from_millis(3);
+/// The same while the relay has yet to send a wide change to some of its hosts.
+pub const WIDE_REPORT_HOLD_LIMIT: Duration = Duration::from_millis(25);
 /// Allows the leader to send, and all relays together to send it, 20,000 messages per second. More load makes them larger.
 pub const LEADER_MESSAGE_COST: Duration = Duration::from_micros(50);
 pub const LEADER_MESSAGE_BURST: Duration = Duration::from_millis(20);
+/// Allows a relay about 17,000 updates of narrow changes per second. More load makes them larger.
+pub const UPDATE_COST: Duration = Duration::from_micros(60);
+pub const UPDATE_BURST: Duration = Duration::from_millis(20);
+/// A relay with more hosts may send more, so that it can update each of them within this time.
+pub const UPDATE_ROUND_LIMIT: Duration = Duration::from_millis(30);
+/// A relay that has reached that rate pauses for this long, so that it resumes with many updates instead of one.
+pub const UPDATE_PAUSE: Duration = Duration::from_millis(1);
 /// A proposal that has had no effect after this long is made again.
 pub const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A preparation stops waiting for a host that has not received it within this time.
@@ -87,3 +96,5 @@ const _: () = assert!(is_shorter(RELAY_STALL_TIMEOUT, RELAY_DISCONNECT_TIMEOUT))
 const _: () = assert!(is_shorter(STORE_LINK_TIMEOUT, RELAY_REMOVAL_TIMEOUT));
 // A held report must not cause a hedge.
 const _: () = assert!(is_shorter(REPORT_HOLD_LIMIT, *HEDGE_DELAY_RANGE.start()));
+// An update that waits for its turn, behind one that is unanswered, must not cause a hedge.
+const _: () = assert!(is_shorter(UPDATE_ROUND_LIMIT.saturating_mul(2), *HEDGE_DELAY_RANGE.end()));

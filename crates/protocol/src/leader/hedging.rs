@@ -9,6 +9,8 @@ use crate::timing::{HEDGE_DELAY_RANGE, RETRANSMISSION_DELAY_LIMIT};
 /// Entries whose host counts are within this factor share a delay.
 const WIDTH_FACTOR: usize = 8;
 const WIDTH_CLASS_COUNT: usize = 6;
+/// That of the narrower classes. It doubles with each wider one.
+const INITIAL_DELAY: Duration = Duration::from_millis(20);
 /// The delay settles where one entry in this many is hedged.
 const HEDGED_ENTRY_PERIOD: u32 = 20;
 /// A hedged entry raises the delay by the inverse of this.
@@ -22,7 +24,7 @@ pub(super) struct HedgeDelays([Duration; WIDTH_CLASS_COUNT]);
 
 impl Default for HedgeDelays {
     fn default() -> Self {
-        Self(std::array::from_fn(|class| get_delay_limit(class) / 2))
+        Self(std::array::from_fn(|class| INITIAL_DELAY * (1 << class.saturating_sub(2))))
     }
 }
 
@@ -51,7 +53,7 @@ fn get_width_class(host_count: usize) -> usize {
 
 /// Hedging an entry that is merely still being sent would double its cost, so wider ones may wait longer.
 fn get_delay_limit(class: usize) -> Duration {
-    *HEDGE_DELAY_RANGE.end() * (1 << class.saturating_sub(2))
+    *HEDGE_DELAY_RANGE.end() * (1 << class.saturating_sub(3))
 }
 
 #[cfg(test)]

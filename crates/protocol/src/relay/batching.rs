@@ -6,7 +6,7 @@ use az::Az;
 use epochwall_pacing::RateLimiter;
 
 use crate::messages::{Confirmation, HostBatch, HostEvent, RelayTiming, Slot};
-use crate::timing::{LEADER_MESSAGE_BURST, LEADER_MESSAGE_COST, REPORT_HOLD_LIMIT};
+use crate::timing::{LEADER_MESSAGE_BURST, LEADER_MESSAGE_COST};
 use crate::{Revision, Time};
 
 /// A confirmation joins one of this many latest groups, or starts its own.
@@ -23,18 +23,18 @@ pub(super) struct ReportBatcher {
 }
 
 impl ReportBatcher {
-    pub fn add_event(&mut self, slot: Slot, event: HostEvent, is_urgent: bool, now: Time) {
+    pub fn add_event(&mut self, slot: Slot, event: HostEvent, hold_limit: Duration, now: Time) {
         self.batch.events.push((slot, event));
-        self.schedule_batch(is_urgent, now);
+        self.schedule_batch(hold_limit, now);
     }
 
-    pub fn add_confirmation(&mut self, slot: Slot, revision: Revision, is_urgent: bool, now: Time) {
+    pub fn add_confirmation(&mut self, slot: Slot, revision: Revision, hold_limit: Duration, now: Time) {
         let mut groups = self.batch.confirmations.iter_mut().rev().take(GROUP_SEARCH_LIMIT);
         match groups.find(|group| group.revision == revision) {
             Some(group) => group.slots.push(slot),
             None => self.batch.confirmations.push(Confirmation { revision, slots: vec![slot] }),
         }
-        self.schedule_batch(is_urgent, now);
+        self.schedule_batch(hold_limit, now);
     }
 
     pub fn add_timings(&mut self, timings: Vec<(Revision, RelayTiming)>, now: Time) {
@@ -56,8 +56,8 @@ impl ReportBatcher {
         Some(std::mem::take(&mut self.batch))
     }
 
-    fn schedule_batch(&mut self, is_urgent: bool, now: Time) {
-        let due_at = if is_urgent { now } else { now + REPORT_HOLD_LIMIT };
+    fn schedule_batch(&mut self, hold_limit: Duration, now: Time) {
+        let due_at = now + hold_limit;
         self.due_at = Some(self.due_at.map_or(due_at, |earlier| earlier.min(due_at)));
     }
 }

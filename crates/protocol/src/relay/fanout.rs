@@ -1,13 +1,16 @@
 //! Queues effects for each agent's link, and decides which link gets its update next.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
+use epochwall_pacing::RateLimiter;
 use smallvec::SmallVec;
 
 use super::batching::to_microseconds;
 use super::pacing::Pacer;
 use super::transfers::PathState;
 use crate::messages::{ChainedEffect, Delivery, EffectKind, RelayTiming, Report, Slot};
+use crate::timing::{REPORT_HOLD_LIMIT, WIDE_REPORT_HOLD_LIMIT, UPDATE_BURST, UPDATE_COST, UPDATE_PAUSE, UPDATE_ROUND_LIMIT};
 use crate::{LinkId, Revision, Time};
 
 /// An effect for this many of the relay's hosts is paced.
@@ -60,7 +63,8 @@ impl AgentLink {
 /// What an agent's report answered.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Answer {
-    pub has_answered_update: bool,
+    /// How long the report may wait for others. The leader needs every host of a change, so their reports travel together.
+    pub hold_limit: Duration,
     /// The effects that every link has now answered.
     pub completed: Vec<(Revision, RelayTiming)>,
 }
@@ -93,6 +97,10 @@ pub(super) struct Fanout {
     subscriber_counts: [usize; 2],
     update_count: u64,
     pacer: Pacer,
+    /// Limits urgent updates. Each wakes an agent, so under load fewer and larger ones cost the hosts less.
+    budget: RateLimiter,
+    /// Set while all updates wait for the budget.
+    resume_at: Option<Time>,
 }
 
 impl Fanout {
@@ -194,11 +202,12 @@ impl Fanout {
 
     pub fn count_queued(&self) -> usize {
         let [urgent, paced] = &self.queues;
-        urgent.len() + paced.len().min(self.pacer.get_capacity())
+        if self.resume_at.is_some() { 0 } else { urgent.len() + paced.len().min(self.pacer.get_capacity()) }
     }
 
     pub fn take_update(&mut self, now: Time) -> Option<(LinkId, Vec<ChainedEffect>)> {
         let priorities: &[Priority] = match self.pacer.get_capacity() {
+            _ if self.resume_at.is_some() => &[],
             0 => &[Priority::Urgent],
             _ if self.update_count.is_multiple_of(PACED_UPDATE_PERIOD) => &[Priority::Paced, Priority::Urgent],
             _ => &[Priority::Urgent, Priority::Paced],
@@ -217,6 +226,11 @@ impl Fanout {
                 });
                 if priority == Priority::Paced {
                     self.pacer.add_update(id, now);
+                } else {
+                    let host_count =
+                        u32::try_from(self.subscriber_counts[usize::from(true)]).unwrap_or(u32::MAX).max(1);
+                    self.budget.charge(UPDATE_COST.min(UPDATE_ROUND_LIMIT / host_count), now);
+                    self.resume_at = (!self.budget.is_available(UPDATE_BURST, now)).then_some(now + UPDATE_PAUSE);
                 }
                 self.update_count += 1;
                 return Some((id, std::mem::take(&mut link.effects)));
@@ -230,6 +244,7 @@ impl Fanout {
         let mut answer = Answer::default();
         let Some(link) = find_link(&mut self.slots, slot, id) else { return answer };
         let previous_priority = link.get_due_priority();
+        let mut hold_limit = None;
         while let Some(update) = link.in_flight.pop_front_if(|_| link.answered_count < update_count) {
             link.answered_count += 1;
             let round_trip = now.saturating_sub(update.sent_at);
@@ -239,7 +254,9 @@ impl Fanout {
             if update.is_round_trip_sample {
                 self.pacer.record_idle_round_trip(round_trip);
             }
-            answer.has_answered_update = true;
+            let is_sending = update.priority == Priority::Paced && !self.queues[Priority::Paced as usize].is_empty();
+            let limit = if is_sending { WIDE_REPORT_HOLD_LIMIT } else { REPORT_HOLD_LIMIT };
+            hold_limit = Some(hold_limit.map_or(limit, |other| limit.min(other)));
             for revision in update.revisions {
                 let Some(arrived_at) = self.outstanding.count_down(revision) else { continue };
                 let queue_us = to_microseconds(update.sent_at.saturating_sub(arrived_at));
@@ -251,16 +268,19 @@ impl Fanout {
         if let Some(priority) = link.get_due_priority().filter(|_| previous_priority.is_none()) {
             self.queues[priority as usize].push_back((slot, id));
         }
+        answer.hold_limit = hold_limit.filter(|_| answer.completed.is_empty()).unwrap_or_default();
         answer
     }
 
-    /// Returns when the paced updates stop waiting for a silent host.
+    /// Returns when the paced updates stop waiting for a silent host, or all updates for the budget.
     pub fn get_next_deadline(&self) -> Option<Time> {
-        self.pacer.get_next_deadline().filter(|_| !self.queues[Priority::Paced as usize].is_empty())
+        let expires_at = self.pacer.get_next_deadline().filter(|_| !self.queues[Priority::Paced as usize].is_empty());
+        expires_at.into_iter().chain(self.resume_at).min()
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
         self.pacer.expire_updates(now);
+        self.resume_at.take_if(|resume_at| now >= *resume_at);
     }
 }
 

@@ -12,6 +12,7 @@ mod transfers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochwall_policy::Id;
@@ -25,7 +26,7 @@ use crate::command::SessionRequest;
 use crate::messages::{
     AgentToRelay, Directory, Hello, HostEvent, RelayToAgent, RelayToStore, Report, Slot, StoreToRelay,
 };
-use crate::timing::{DIRECTORY_SPREAD, RELAY_PING_INTERVAL};
+use crate::timing::{DIRECTORY_SPREAD, RELAY_PING_INTERVAL, REPORT_HOLD_LIMIT};
 use crate::{HistoryId, LinkId, Location, Term, Time};
 
 /// The default of [`RelayConfig::capacity`] for a dedicated relay.
@@ -221,11 +222,11 @@ impl Relay {
             AgentToRelay::Open(request) if count_request_bytes(&request) > SESSION_REQUEST_LIMIT_BYTES => {
                 self.close_agent_link(link, now);
             }
-            AgentToRelay::Open(request) => self.batcher.add_event(slot, HostEvent::Open(request), true, now),
-            AgentToRelay::End(session) => self.batcher.add_event(slot, HostEvent::End(session), true, now),
+            AgentToRelay::Open(request) => self.batcher.add_event(slot, HostEvent::Open(request), Duration::ZERO, now),
+            AgentToRelay::End(session) => self.batcher.add_event(slot, HostEvent::End(session), Duration::ZERO, now),
             AgentToRelay::Report { update_count, report } => self.handle_report(slot, link, update_count, report, now),
             AgentToRelay::Abandoned { position, lease } => {
-                self.batcher.add_event(slot, HostEvent::Abandoned { position, lease }, false, now);
+                self.batcher.add_event(slot, HostEvent::Abandoned { position, lease }, REPORT_HOLD_LIMIT, now);
             }
             AgentToRelay::Fetch(key) => self.bodies.handle_fetch(&self.stores, link, key, now),
             AgentToRelay::BodyReceived => self.bodies.transfers.confirm_transfer(link, now),
@@ -235,8 +236,6 @@ impl Relay {
 
     fn handle_report(&mut self, slot: Slot, link: LinkId, update_count: u64, report: Option<Report>, now: Time) {
         let answer = self.fanout.acknowledge_updates(slot, link, update_count, now);
-        // The leader needs every host of a change, so their reports travel together.
-        let is_urgent = !answer.has_answered_update || !answer.completed.is_empty();
         self.batcher.add_timings(answer.completed, now);
         let Some(report) = report else { return };
         // The next leader learns the host's statuses only from the report that is kept here.
@@ -250,8 +249,8 @@ impl Relay {
             && report.preparing.is_empty()
             && previous.is_some_and(|old| (old.session, old.sequence) == (report.session, report.sequence));
         match is_confirmation_only {
-            true => self.batcher.add_confirmation(slot, report.received, is_urgent, now),
-            false => self.batcher.add_event(slot, HostEvent::Report(report), is_urgent, now),
+            true => self.batcher.add_confirmation(slot, report.received, answer.hold_limit, now),
+            false => self.batcher.add_event(slot, HostEvent::Report(report), answer.hold_limit, now),
         }
     }
 
@@ -262,13 +261,13 @@ impl Relay {
         match self.fanout.get_role(slot) {
             role if role == previous => {}
             Some(is_primary) => self.attach_host(slot, is_primary, now),
-            None => self.batcher.add_event(slot, HostEvent::Detached, true, now),
+            None => self.batcher.add_event(slot, HostEvent::Detached, Duration::ZERO, now),
         }
     }
 
     fn attach_host(&mut self, slot: Slot, is_primary: bool, now: Time) {
         let host = self.hosts[slot as usize].clone();
-        self.batcher.add_event(slot, HostEvent::Attached { host, is_primary }, true, now);
+        self.batcher.add_event(slot, HostEvent::Attached { host, is_primary }, Duration::ZERO, now);
     }
 
     fn close_agent_link(&mut self, link: LinkId, now: Time) {
@@ -290,7 +289,7 @@ impl Relay {
             let Some(is_primary) = self.fanout.get_role(slot) else { continue };
             self.attach_host(slot, is_primary, now);
             for report in self.fanout.list_reports(slot) {
-                self.batcher.add_event(slot, HostEvent::Report(report.clone()), true, now);
+                self.batcher.add_event(slot, HostEvent::Report(report.clone()), Duration::ZERO, now);
             }
         }
     }
