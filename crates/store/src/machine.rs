@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use epochwall_clock::read_authority_clock;
 use epochwall_consensus::{CommittedEntry, Consensus, StateMachine};
@@ -16,13 +17,15 @@ use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::store::{BodyJob, EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
 use epochwall_protocol::{LinkId, Time};
 use epochwall_transport::{Outbox, Sender, Timer};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 
 /// The number of threads that encode and encrypt rule bodies.
 const BODY_THREAD_LIMIT: usize = 4;
+/// After applying entries for this long, the node sends their effects and lets reports and API calls have the lock.
+const APPLY_SLICE: Duration = Duration::from_millis(1);
 
 pub struct Machine {
     pub(crate) core: Mutex<StoreCore>,
@@ -185,9 +188,24 @@ impl StateMachine for Machine {
                 return Vec::new();
             }
         };
-        let (outputs, garbage): (Vec<_>, Vec<_>) = self.update(|core, now| {
-            requests.into_iter().map(|(term, request)| core.node.apply_entry(term, request, now)).unzip()
-        });
+        let (mut outputs, mut garbage) = (Vec::new(), Vec::new());
+        let mut requests = requests.into_iter();
+        while requests.len() > 0 {
+            self.update(|core, now| {
+                for (term, request) in requests.by_ref() {
+                    let (output, values) = core.node.apply_entry(term, request, now);
+                    outputs.push(output);
+                    garbage.push(values);
+                    if read_authority_clock() >= now + APPLY_SLICE {
+                        break;
+                    }
+                }
+            });
+            if requests.len() > 0 {
+                // An ordinary unlock would let this thread take the lock again before any waiting one has woken.
+                MutexGuard::unlock_fair(self.core.lock());
+            }
+        }
         if garbage.iter().any(|values| !values.is_empty()) {
             self.runtime.spawn_blocking(move || drop(garbage));
         }
