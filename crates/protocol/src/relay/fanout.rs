@@ -10,7 +10,9 @@ use super::batching::to_microseconds;
 use super::pacing::Pacer;
 use super::transfers::PathState;
 use crate::messages::{ChainedEffect, Delivery, EffectKind, RelayTiming, Report, Slot};
-use crate::timing::{REPORT_HOLD_LIMIT, WIDE_REPORT_HOLD_LIMIT, UPDATE_BURST, UPDATE_COST, UPDATE_PAUSE, UPDATE_ROUND_LIMIT};
+use crate::timing::{
+    REPORT_HOLD_LIMIT, UPDATE_BURST, UPDATE_COST, UPDATE_PAUSE, UPDATE_ROUND_LIMIT, WIDE_REPORT_HOLD_LIMIT,
+};
 use crate::{LinkId, Revision, Time};
 
 /// An effect for this many of the relay's hosts is paced.

@@ -404,3 +404,41 @@ fn body_window_does_not_grow_while_many_distinct_bodies_wait() {
     let initial_count = fixture.bodies.len();
     assert_eq!((initial_count, confirm_bodies(&mut fixture, 1, 10)), (6, 6));
 }
+
+#[test]
+fn reports_of_a_wide_change_are_held_longer_while_it_is_being_sent() {
+    let mut fixture = RelayFixture::new(100);
+    fixture.deliver(1, 2, 0..100);
+    fixture.take_updates();
+    assert!(fixture.report(0).is_empty());
+    fixture.run_for(24);
+    assert!(fixture.take_confirmations().is_empty());
+    fixture.run_for(1);
+    assert_eq!(fixture.take_confirmations(), [(2, vec![0])]);
+    assert!(fixture.report(1).is_empty());
+    fixture.deliver(2, 3, [2]);
+    fixture.take_updates();
+    assert_eq!(fixture.report(2), [(2, vec![1]), (3, vec![2])], "a narrow change releases them");
+}
+
+#[test]
+fn updates_beyond_the_budget_wait_and_merge() {
+    let mut fixture = RelayFixture::new(50);
+    let mut update_count = 0;
+    for revision in 2..22 {
+        fixture.deliver(revision - 1, revision, 0..50);
+        for (link, _) in fixture.take_updates() {
+            fixture.send_report(link, |_| ());
+            update_count += 1;
+        }
+    }
+    assert_eq!(update_count, 334, "20 ms at 60 µs each");
+    assert_eq!(fixture.relay.count_queued_updates(), 0);
+    let mut updates = Vec::new();
+    for _ in 0..4 {
+        fixture.run_for(1);
+        updates.extend(fixture.take_updates());
+    }
+    assert_eq!(updates.len(), 50);
+    assert!(updates.iter().all(|(_, revisions)| revisions.len() > 10 && revisions.last() == Some(&21)));
+}
