@@ -203,7 +203,8 @@ def main() -> int:
                 section = mutation.section
                 print(f"\n### {section}\n\n| Removed rule | Caught by |\n|---|---|")
             survival = f"Redundant: {mutation.redundant}" if mutation.redundant else "**SURVIVED**"
-            print(f"| {mutation.rule} | {detection or survival} |", flush=True)
+            caught = f"**MARKED REDUNDANT**, but caught by {detection}" if mutation.redundant else detection
+            print(f"| {mutation.rule} | {caught if detection else survival} |", flush=True)
             is_error = detection is not None and detection.startswith("ERROR")
             failure_count += is_error or (detection is None) == (mutation.redundant is None)
     return 1 if failure_count else 0
