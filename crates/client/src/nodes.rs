@@ -114,8 +114,18 @@ impl Node {
 
     /// Keeps the pool's queue short, without limiting the requests that have a connection. The pool scans its whole queue
     /// whenever a request leaves it, and a health probe that is queued behind a backlog would time out.
-    pub async fn wait_for_pool(&self) -> SemaphorePermit<'_> {
-        self.pool_waiters.acquire().await.expect("the semaphore is never closed")
+    ///
+    /// Returns `None` at `deadline`. A request returns to the end of the queue whenever it has waited for half of its
+    /// remaining time. Otherwise a backlog would let only those through that have no time left, and would never shrink.
+    pub async fn wait_for_pool(&self, deadline: Instant) -> Option<SemaphorePermit<'_>> {
+        loop {
+            let remaining_time = deadline.saturating_duration_since(Instant::now());
+            match timeout(remaining_time / 2, self.pool_waiters.acquire()).await {
+                Ok(permit) => return Some(permit.expect("the semaphore is never closed")),
+                Err(_) if remaining_time.is_zero() => return None,
+                Err(_) => {}
+            }
+        }
     }
 
     /// Releases `permit`, which is from [`Self::wait_for_pool`], once the request has a connection.
@@ -190,6 +200,8 @@ pub(crate) struct Nodes {
     pub http: HttpClient,
     pub nodes: Vec<Node>,
     preferred_index: AtomicUsize,
+    /// Moves the requests that wait for the previous node's pool. They do not probe it themselves.
+    preference_changed: Notify,
 }
 
 impl Nodes {
@@ -198,18 +210,34 @@ impl Nodes {
             return Err(ClientError::Configuration("at least one API URL is required".into()));
         }
         let nodes = urls.iter().map(|url| Node::new(url.as_ref())).collect::<Result<_, _>>()?;
-        Ok(Self { http: create_http_client(load_tls_config(ca_file)?), nodes, preferred_index: AtomicUsize::new(0) })
+        Ok(Self {
+            http: create_http_client(load_tls_config(ca_file)?),
+            nodes,
+            preferred_index: AtomicUsize::new(0),
+            preference_changed: Notify::new(),
+        })
     }
 
-    pub fn get_preferred_index(&self) -> usize {
-        self.preferred_index.load(Ordering::Relaxed)
+    /// Returns the preferred node's index and a permit from its [`Node::wait_for_pool`], or `None` at `deadline`.
+    pub async fn wait_for_preferred_node(&self, deadline: Instant) -> Option<(usize, SemaphorePermit<'_>)> {
+        loop {
+            let preference_changed = self.preference_changed.notified();
+            let index = self.preferred_index.load(Ordering::Relaxed);
+            tokio::select! {
+                biased;
+                permit = self.nodes[index].wait_for_pool(deadline) => return Some((index, permit?)),
+                () = preference_changed => {}
+            }
+        }
     }
 
     /// Prefers the leader if it is one of the configured nodes. Its advertised URL may be unreachable otherwise.
     pub fn record_leader(&self, url: &str) {
         let url = url.trim_end_matches('/');
-        if let Some(index) = self.nodes.iter().position(|node| node.url == url && !node.is_avoided()) {
-            self.preferred_index.store(index, Ordering::Relaxed);
+        if let Some(index) = self.nodes.iter().position(|node| node.url == url && !node.is_avoided())
+            && self.preferred_index.swap(index, Ordering::Relaxed) != index
+        {
+            self.preference_changed.notify_waiters();
         }
     }
 
@@ -219,6 +247,8 @@ impl Nodes {
         let mut successors = (1..count).map(|offset| (index + offset) % count);
         let next_index = successors.find(|&other| !self.nodes[other].is_avoided()).unwrap_or((index + 1) % count);
         // A concurrent request may already have moved on to a better node.
-        let _ = self.preferred_index.compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed);
+        if self.preferred_index.compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed).is_ok() {
+            self.preference_changed.notify_waiters();
+        }
     }
 }

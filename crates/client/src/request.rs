@@ -12,6 +12,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::SemaphorePermit;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -29,6 +30,7 @@ const OVERDUE_ANSWER_TIMEOUT: Duration = Duration::from_millis(750);
 /// How long each node has to answer [`Client::read_from_each_node`].
 const NODE_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+const QUEUE_TIMEOUT_MESSAGE: &str = "the request timed out while it waited for a connection";
 
 /// How a write is applied and awaited.
 #[derive(Clone, Debug)]
@@ -135,7 +137,9 @@ impl Client {
             let (client, headers, body) = (self.clone(), HeaderMap::new(), Bytes::new());
             let call = Call { method: Method::GET, target: format!("{path}?"), headers, body, timeout };
             let attempt = async move {
-                let response = client.send_attempt(&client.nodes.nodes[index], &call, deadline).await.ok()?;
+                let node = &client.nodes.nodes[index];
+                let response =
+                    client.send_attempt(node, node.wait_for_pool(deadline).await?, &call, deadline).await.ok()?;
                 decode_json(response).await.ok()
             };
             async move { timeout_at(deadline, attempt).await.ok()? }
@@ -203,10 +207,17 @@ impl Client {
         let mut outage_start = None;
         let mut attempt_count = 0;
         loop {
-            let attempt_start = Instant::now();
-            let index = self.nodes.get_preferred_index();
-            let node = &self.nodes.nodes[index];
-            let mut attempt = Box::pin(timeout_at(deadline + TIMEOUT_GRACE, self.send_attempt(node, &call, deadline)));
+            let (index, permit) = tokio::select! {
+                biased;
+                response = wait_for_success(&mut overdue_attempt) => return Ok(response),
+                turn = self.nodes.wait_for_preferred_node(deadline) => match turn {
+                    Some(turn) => turn,
+                    None => return Err(effect.annotate_error(ClientError::Unreachable(QUEUE_TIMEOUT_MESSAGE.into()))),
+                },
+            };
+            let (node, attempt_start) = (&self.nodes.nodes[index], Instant::now());
+            let mut attempt =
+                Box::pin(timeout_at(deadline + TIMEOUT_GRACE, self.send_attempt(node, permit, &call, deadline)));
             let result = tokio::select! {
                 biased;
                 response = wait_for_success(&mut overdue_attempt) => return Ok(response),
@@ -249,13 +260,13 @@ impl Client {
         }
     }
 
-    async fn send_attempt(&self, node: &Node, call: &Call, deadline: Instant) -> Result<Response<Incoming>, Failure> {
-        // A request that is abandoned after it was sent closes its connection. If a backlog could use up the grace period,
-        // every request would need a new handshake, and the backlog would never shrink.
-        let permit = timeout_at(deadline, node.wait_for_pool()).await.map_err(|_| Failure {
-            was_sent: false,
-            ..Failure::from_message(node, "the request timed out while it waited for a connection")
-        })?;
+    async fn send_attempt(
+        &self,
+        node: &Node,
+        permit: SemaphorePermit<'_>,
+        call: &Call,
+        deadline: Instant,
+    ) -> Result<Response<Incoming>, Failure> {
         let timeout_ms = deadline.saturating_duration_since(Instant::now()).as_micros().div_ceil(1000);
         let uri = format!("{}{}timeout_ms={timeout_ms}", node.url, call.target);
         let request = http::Request::builder().method(&call.method).uri(uri).body(Full::new(call.body.clone()));
