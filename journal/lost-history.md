@@ -56,8 +56,22 @@ release, which answer nothing, prove a loss.
   Changing the id in a running store would have made that automatic, at the price of a second way for a history to start.
 - A refused connection proves a node stopped; a timeout does not, and needs the operator's attestation. The store nodes' addresses come from their witness set.
 
-## Rejected: inferring the attestation from the backup
+## When a restored store may serve
 
-108dc33 let a restore finish without its absent hosts if the backup listed only store nodes as witnesses, since those must be stopped anyway. But a backup cannot
-show that no dedicated witness was added after it, and such a witness could keep renewing a host that is cut off with it. The change also failed two
-restore tests, and had needed a longer timeout in the simulation, so it was reverted. The price is that one dead host blocks any restore until an operator attests.
+A host that stays away from a restored store may be renewing at witnesses that the backup predates. `crates/simulation/src/restore_model.rs` compares what the store could
+accept, besides an operator's attestation, as proof that it is not. It has two sites for store nodes, one dedicated set, three hosts and two restores.
+
+| Evidence | Shortest counterexample |
+|---|---|
+| None: always attest | None. But every restore that 0.1 documents would block |
+| The backup lists no dedicated witness | Witnesses join after the backup, and are cut off with a host. 108dc33 did this; it failed two restore tests, and was reverted |
+| A record in the store machines' runtime directories shows no other set, and neither do the hosts that return | The first site's stores stop. The operator attests to that, restores on the second site, and one host joins there. That site and host are then cut off, and the backup is restored on the first site, whose records know nothing of it |
+| Every host of the backup has returned | A host and a witness set both join after the backup, and are cut off together. The simulation reproduced it as a violation of P5 |
+| **The same, and every set that those hosts report is fenced** | The same, if no returning host knew the set either: each had restarted, or was cut off when the set was installed. Chosen |
+
+The third row is why one absent host costs an attestation. Its last restore has the same commands, backup, records and answers as a harmless one beside a
+partitioned host, so no rule can serve in one and wait in the other. With real processes, that host still forwarded 75 s after the restore. Only the age of the records differs,
+because an attested restore waits 30 s. Trusting records younger than that would help only a scripted restore, and is wrong if two restores overlap.
+
+For the last row, an agent's notice of its abandoned session carries its witness view. A reported set is fenced once a majority of its members has reported the new history, or
+was checked by `store init`. Reporting only the view's revision would be smaller, but any replaced witness, and any second restore of one backup, would then need an attestation.

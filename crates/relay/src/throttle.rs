@@ -38,7 +38,7 @@ impl Throttle {
             AgentToRelay::Fetch(_) => FETCH_COST,
             AgentToRelay::Report { .. }
             | AgentToRelay::BodyReceived
-            | AgentToRelay::Abandoned { .. }
+            | AgentToRelay::Abandoned(_)
             | AgentToRelay::Ping => MESSAGE_COST,
         };
         self.spend(message_cost + REQUEST_BYTE_COST * size_bytes as u32);

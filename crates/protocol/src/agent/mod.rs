@@ -32,7 +32,7 @@ pub use self::inventory::FinalView;
 pub use self::restart::SavedAgent;
 use crate::command::SessionSecret;
 use crate::lease::{Datagram, Renewer, WitnessView};
-use crate::messages::{AgentToRelay, Handoff, Peer, RelayToAgent};
+use crate::messages::{AbandonedSession, AgentToRelay, Handoff, Peer, RelayToAgent};
 use crate::state::DependencyId;
 use crate::{Epoch, LinkId, Revision, Time};
 
@@ -151,8 +151,7 @@ pub struct Agent<I> {
     config: AgentConfig,
     uplinks: uplinks::Uplinks,
     secrets: session::Secrets,
-    /// The position and the lease duration of the last session that was abandoned.
-    abandoned_session: Option<(crate::lineage::Position, std::time::Duration)>,
+    abandoned_session: Option<AbandonedSession>,
     final_views: inventory::FinalViews,
     session: Option<session::Session>,
     /// When the request to open or end the session is next sent.

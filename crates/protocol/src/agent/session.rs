@@ -9,7 +9,7 @@ use super::{Agent, AgentAction, RuleIndex};
 use crate::command::{SessionRequest, SessionSecret};
 use crate::lease::{Renewer, RenewerAction, WitnessView};
 use crate::lineage::{Era, Position};
-use crate::messages::{AgentToRelay, ChainedEffect, Report, SessionKey, SessionOffer};
+use crate::messages::{AbandonedSession, AgentToRelay, ChainedEffect, Report, SessionKey, SessionOffer};
 use crate::timing::SESSION_RETRY_INTERVAL;
 use crate::{HistoryId, Revision, Time, compute_digest};
 
@@ -180,8 +180,10 @@ impl<I: RuleIndex> Agent<I> {
     fn abandon_session(&mut self) {
         self.record_final_view();
         self.discard_vms();
-        self.abandoned_session = self.session.take().map(|session| {
-            (session.get_position(), session.renewer.as_ref().map_or(Time::ZERO, Renewer::get_lease_duration))
+        self.abandoned_session = self.session.take().map(|session| AbandonedSession {
+            position: session.get_position(),
+            lease: session.renewer.as_ref().map_or(Time::ZERO, Renewer::get_lease_duration),
+            witnesses: session.renewer.map(|renewer| renewer.get_view().clone()).unwrap_or_default(),
         });
         self.request_at = Time::ZERO;
         self.fetches.expire_preparations(&mut self.cache, Time::MAX);
@@ -237,8 +239,7 @@ impl<I: RuleIndex> Agent<I> {
                 handoff_address: self.config.handoff_address.clone(),
             }),
         };
-        let abandoned_session = self.abandoned_session.filter(|_| self.session.is_none());
-        let notice = abandoned_session.map(|(position, lease)| AgentToRelay::Abandoned { position, lease });
+        let notice = self.abandoned_session.clone().filter(|_| self.session.is_none()).map(AgentToRelay::Abandoned);
         for message in notice.into_iter().chain([request]) {
             self.actions.extend(self.uplinks.list_ready_links().map(|link| AgentAction::Send(link, message.clone())));
         }

@@ -51,7 +51,10 @@ impl Leader {
                     self.deliveries.resume_host(replica, &mut self.routes, host, now);
                 }
             }
-            (HostEvent::Abandoned { position, lease }, _) => self.record_host_position(state, route, position, lease),
+            (HostEvent::Abandoned(session), _) => {
+                self.verification.record_witness_view(state, &session.witnesses);
+                self.record_host_position(state, route, session.position, session.lease);
+            }
             (HostEvent::Report(report), host) if state.is_divergent(report.get_position()) => {
                 self.record_host_position(state, route, report.get_position(), Duration::ZERO);
                 if let Some(host) = host.filter(|_| self.get_suspension().is_none()) {

@@ -5,7 +5,8 @@
 //! only the lost entries knew. A divergent position, from whichever node and however late, stops the history.
 //!
 //! The source of a restore may predate a witness set, which no fence can then cover. So the suspension lasts until every
-//! host has asked this history for a session, or an operator attests that the unlisted witnesses are stopped.
+//! host has asked this history for a session and every set that those hosts report is fenced, or until an operator attests
+//! that the unlisted witnesses are stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,7 +16,7 @@ use epochwall_policy::Id;
 use super::acknowledgements::Acknowledgements;
 use super::proposals::ProposalTimer;
 use crate::command::Command;
-use crate::lease::{LeaseCommand, SetId, SetKind, SetStatus, WitnessSet, WitnessStatus};
+use crate::lease::{LeaseCommand, Member, SetId, SetKind, SetStatus, WitnessSet, WitnessStatus, WitnessView};
 use crate::lineage::{Continuity, Position, Proof};
 use crate::state::State;
 use crate::{HostIndex, Time, add_drift_margin};
@@ -24,6 +25,8 @@ use crate::{HostIndex, Time, add_drift_margin};
 const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The greatest number of hosts that a [`Suspension`] names.
 const NAMED_HOST_LIMIT: usize = 5;
+/// Hosts repeat their reports, so a set beyond this limit is recorded once an earlier one is fenced.
+const REPORTED_SET_LIMIT: usize = 64;
 
 /// Why the leader acknowledges nothing and opens no session.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,6 +68,8 @@ pub(crate) struct Verification {
     witnesses: BTreeMap<(Id, String), Time>,
     /// After a restore, the hosts that have not yet shown this leader that they hold no session.
     absent_hosts: BTreeSet<HostIndex>,
+    /// After a restore, the sets that hosts have reported, and that may still renew a host that the source does not list.
+    reported_sets: Vec<WitnessSet>,
     /// A lease that no witness accounts for may be valid until this time.
     lease_end: Time,
     /// The relay that last reached a store node of an earlier history, and when that node's leases end.
@@ -83,6 +88,7 @@ impl Verification {
         let hosts = (0..).zip(&state.hosts).filter(|(_, host)| is_restored && !host.is_removed);
         let mut verification = Self {
             absent_hosts: hosts.map(|(index, _)| index).collect(),
+            reported_sets: Vec::new(),
             started_at: now,
             witnesses: BTreeMap::new(),
             lease_end: now,
@@ -115,6 +121,19 @@ impl Verification {
     /// An agent asks for a session only while it has none, and its gates are closed.
     pub fn record_open_request(&mut self, host: HostIndex) {
         self.absent_hosts.remove(&host);
+    }
+
+    /// Takes the witness view of a host's last session. The source of a restore accounts for every view up to its revision.
+    pub fn record_witness_view(&mut self, state: &State, view: &WitnessView) {
+        let is_later = state.restore.as_ref().is_some_and(|restore| view.revision > restore.backup_revision);
+        for set in view.sets.iter().filter(|_| is_later && state.leases.is_unlisted_set_live()) {
+            if self.reported_sets.len() < REPORTED_SET_LIMIT
+                && !self.reported_sets.contains(set)
+                && !self.list_unfenced_members(state, set).is_empty()
+            {
+                self.reported_sets.push(set.clone());
+            }
+        }
     }
 
     /// `lease` is that of the host's last session, if it has ended.
@@ -173,6 +192,10 @@ impl Verification {
         if has_new_attestation && state.lineage.continuity == Continuity::Recovered {
             self.lease_end = self.lease_end.max(now + add_drift_margin(state.leases.get_longest_lease()));
         }
+        let mut reported_sets = std::mem::take(&mut self.reported_sets);
+        reported_sets
+            .retain(|set| state.leases.is_unlisted_set_live() && !self.list_unfenced_members(state, set).is_empty());
+        self.reported_sets = reported_sets;
         self.suspension = self.find_suspension(state, acknowledgements, now);
         match (&self.suspension, &state.lineage.continuity) {
             (_, Continuity::Stopped(_)) => None,
@@ -190,7 +213,8 @@ impl Verification {
     fn plan_unlisted_set_retirement(&self, state: &State, now: Time) -> Option<Command> {
         let set = state.leases.find_unlisted_set()?.id;
         let is_due = now >= self.started_at + add_drift_margin(state.leases.get_max_lease());
-        (is_due && self.absent_hosts.is_empty()).then_some(Command::Lease(LeaseCommand::RetireSet { set }))
+        let is_fenced = self.absent_hosts.is_empty() && self.reported_sets.is_empty();
+        (is_due && is_fenced).then_some(Command::Lease(LeaseCommand::RetireSet { set }))
     }
 
     fn find_suspension(&self, state: &State, acknowledgements: &Acknowledgements, now: Time) -> Option<Suspension> {
@@ -211,6 +235,9 @@ impl Verification {
             if !missing.is_empty() {
                 return Some(Suspension::Witnesses(missing));
             }
+        }
+        if let Some(set) = self.reported_sets.first() {
+            return Some(Suspension::Witnesses(self.list_unfenced_members(state, set)));
         }
         let name_hosts = |hosts: &mut dyn Iterator<Item = HostIndex>| {
             hosts.take(NAMED_HOST_LIMIT).map(|host| state.get_host(host).id.clone()).collect()
@@ -237,15 +264,28 @@ impl Verification {
     /// Returns the members that lacked this era at `time`, in the sets of which no majority had it.
     fn list_missing_witnesses(&self, state: &State, time: Time) -> Vec<Id> {
         let can_answer = |set: &&WitnessSet| set.status != SetStatus::Stopped && set.kind != SetKind::Inherited;
-        let mut ids = Vec::new();
-        for set in state.leases.list_sets().iter().filter(can_answer) {
-            let missing = set.members.iter().filter(|member| {
-                self.witnesses.get(&(member.id.clone(), member.address.clone())).is_none_or(|since| *since > time)
-            });
-            if set.members.len() - missing.clone().count() < set.get_majority() {
-                ids.extend(missing.map(|member| member.id.clone()));
-            }
-        }
-        ids
+        let sets = state.leases.list_sets().iter().filter(can_answer);
+        sets.flat_map(|set| list_missing_members(set, |member| self.had_era(member, time))).collect()
     }
+
+    /// Returns the members of a reported `set` that may still renew an earlier history, unless a majority cannot.
+    fn list_unfenced_members(&self, state: &State, set: &WitnessSet) -> Vec<Id> {
+        // `store init` has checked each of the source's store nodes.
+        let is_checked = |set: &&WitnessSet| set.kind == SetKind::Store && set.status == SetStatus::Stopped;
+        let stopped_members = state.leases.list_sets().iter().filter(is_checked).flat_map(|set| &set.members);
+        list_missing_members(set, |member| {
+            self.had_era(member, Time::MAX) || stopped_members.clone().any(|other| other.address == member.address)
+        })
+    }
+
+    fn had_era(&self, member: &Member, time: Time) -> bool {
+        self.witnesses.get(&(member.id.clone(), member.address.clone())).is_some_and(|since| *since <= time)
+    }
+}
+
+/// Returns no id if a majority of `set` is present.
+fn list_missing_members(set: &WitnessSet, is_present: impl Fn(&Member) -> bool) -> Vec<Id> {
+    let missing: Vec<_> =
+        set.members.iter().filter(|member| !is_present(member)).map(|member| member.id.clone()).collect();
+    if set.members.len() - missing.len() < set.get_majority() { missing } else { Vec::new() }
 }

@@ -72,3 +72,12 @@ pub struct WitnessView {
     pub revision: Revision,
     pub sets: Arc<Vec<WitnessSet>>,
 }
+
+impl WitnessView {
+    /// Returns the approximate size in memory.
+    pub(crate) fn count_bytes(&self) -> usize {
+        let members = self.sets.iter().flat_map(|set| &set.members);
+        let sizes = members.map(|member| size_of::<Member>() + member.address.len() + member.failure_domain.len());
+        size_of_val(self.sets.as_slice()) + sizes.sum::<usize>()
+    }
+}

@@ -280,6 +280,11 @@ impl LeaseTable {
         self.settings.sets.iter().find(|set| set.kind == SetKind::Unlisted)
     }
 
+    /// Returns whether witnesses that the source of a restore does not list may still be renewing leases.
+    pub fn is_unlisted_set_live(&self) -> bool {
+        self.find_unlisted_set().is_some_and(|set| set.status != SetStatus::Stopped)
+    }
+
     pub fn get_history(&self) -> HistoryId {
         self.history
     }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Body, BodyKey, ChainedEffect, SessionKey};
 use crate::command::{HandoffResult, SessionRequest};
+use crate::lease::WitnessView;
 use crate::lineage::{Era, Position};
 use crate::{Epoch, HistoryId, Revision, Term};
 
@@ -31,11 +32,16 @@ pub enum AgentToRelay {
     /// Answers each body, so that the relay sends the next.
     BodyReceived,
     Ping,
-    /// Precedes `Open`, and describes the agent's last session.
-    Abandoned {
-        position: Position,
-        lease: Duration,
-    },
+    /// Precedes `Open`.
+    Abandoned(AbandonedSession),
+}
+
+/// An agent's last session. A restored store learns from it of leases and witnesses that its source predates.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AbandonedSession {
+    pub position: Position,
+    pub lease: Duration,
+    pub witnesses: WitnessView,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

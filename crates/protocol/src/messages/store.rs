@@ -1,13 +1,12 @@
 //! The messages between a relay and a store node.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
-use super::{BodyKey, Directory, Effect, Report, SessionKey};
+use super::{AbandonedSession, BodyKey, Directory, Effect, Report, SessionKey};
 use crate::command::SessionRequest;
 use crate::lineage::Position;
 use crate::{HistoryId, Location, Revision, Term};
@@ -91,10 +90,7 @@ pub enum HostEvent {
     Open(SessionRequest),
     End(SessionKey),
     Report(Report),
-    Abandoned {
-        position: Position,
-        lease: Duration,
-    },
+    Abandoned(AbandonedSession),
 }
 
 /// These hosts enforce every change through `revision`, and their reports say nothing else that is new.

@@ -373,11 +373,15 @@ fn no_entry_raises_the_lease_above_the_maximum() {
     }
 }
 
+fn build_abandoned_event(position: Position, lease: Duration) -> HostEvent {
+    HostEvent::Abandoned(AbandonedSession { position, lease, witnesses: WitnessView::default() })
+}
+
 #[test]
 fn a_restore_outlasts_the_longer_lease_that_a_host_reports() {
     let (mut world, position) = restore_world();
     world.run_for(Duration::from_secs(1));
-    world.send_event(1, HostEvent::Abandoned { position, lease: 6 * LEASE });
+    world.send_event(1, build_abandoned_event(position, 6 * LEASE));
     world.run_for(6 * LEASE - Duration::from_secs(1));
     assert!(!world.is_watch_resolved);
     world.run_for(LEASE / 5);
@@ -399,6 +403,60 @@ fn a_restore_outlasts_the_approvals_of_witnesses_that_the_backup_lacks() {
     assert!(!world.is_watch_resolved);
     world.run_for(LEASE / 5);
     assert!(world.is_watch_resolved);
+}
+
+fn build_store_set(address: &str) -> WitnessSet {
+    let member = Member { id: parse_id("store-0"), address: address.into(), failure_domain: String::new() };
+    WitnessSet { id: 0, kind: SetKind::Store, members: vec![member], status: SetStatus::Current }
+}
+
+fn build_abandoned_session(position: Position, revision: u64, set: WitnessSet) -> AbandonedSession {
+    AbandonedSession { position, lease: LEASE, witnesses: WitnessView { revision, sets: vec![set].into() } }
+}
+
+#[test]
+fn a_restore_waits_for_a_reported_set_unless_its_source_accounts_for_it() {
+    for (address, is_later, is_awaited) in [("listed", true, false), ("other", false, false), ("other", true, true)] {
+        let mut world = World::start();
+        let mut state = world.get_state().clone();
+        let (id, members) = (state.leases.get_revision(), build_store_set("listed").members);
+        let installation = Command::Lease(LeaseCommand::InstallSet { id, kind: SetKind::Store, members });
+        state.apply(TERM, Some(installation.into())).0.unwrap();
+        let position = state.get_position();
+        world.elect(state.start_history(1000).into(), RECOVERY_TERM);
+        world.run_for(2 * LEASE);
+        let session =
+            build_abandoned_session(position, position.revision + u64::from(is_later), build_store_set(address));
+        world.send_event(1, HostEvent::Abandoned(session));
+        world.request_sessions(0..3);
+        world.run_for(LEASE);
+        assert_eq!(
+            world.get_suspension().cloned(),
+            is_awaited.then(|| Suspension::Witnesses(vec![parse_id("store-0")]))
+        );
+        if let Some(set) = world.get_state().leases.find_unlisted_set().map(|set| set.id) {
+            world.commit(Command::Lease(LeaseCommand::AttestStopped { set }));
+            world.run_for(MAX_RAISED_LEASE + LEASE / 5);
+        }
+        assert!(world.is_watch_resolved);
+    }
+}
+
+#[test]
+fn a_relay_closes_the_link_of_a_host_that_reports_an_oversized_view() {
+    let location = Location { address: String::new(), failure_domain: String::new(), zone: None };
+    let mut relay = Relay::new(RelayConfig { location, capacity: 10, body_cache_limit_bytes: 0 });
+    relay.handle_agent_link_opened(0, parse_id("host-0"), Time::ZERO);
+    for (length, is_closed) in [(255, false), (16 << 10, true)] {
+        let session = build_abandoned_session(
+            Position { history: 1, era: 0, revision: 1 },
+            1,
+            build_store_set(&"a".repeat(length)),
+        );
+        relay.handle_agent_message(0, AgentToRelay::Abandoned(session), Time::ZERO);
+        let mut actions = std::iter::from_fn(|| relay.poll_action(Time::ZERO));
+        assert_eq!(actions.any(|action| matches!(action, RelayAction::CloseAgentLink(0))), is_closed);
+    }
 }
 
 #[test]
@@ -433,7 +491,7 @@ fn a_restore_waits_while_a_relay_reaches_an_earlier_store() {
 fn a_restore_stops_if_its_revisions_were_issued_before() {
     for (history, revision) in [(2000, 2000), (900, 1000)] {
         let (mut world, _) = restore_world();
-        world.send_event(1, HostEvent::Abandoned { position: Position { history, era: 0, revision }, lease: LEASE });
+        world.send_event(1, build_abandoned_event(Position { history, era: 0, revision }, LEASE));
         world.run_for(2 * LEASE);
         assert!(world.is_stopped() && !world.is_watch_resolved);
     }

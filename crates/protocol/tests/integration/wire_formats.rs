@@ -35,6 +35,10 @@ fn build_session_request() -> SessionRequest {
     SessionRequest { nonce: [5; 32], abandoned_secrets: vec![[6; 16]], failure_domain, handoff_address }
 }
 
+fn build_abandoned_session() -> AbandonedSession {
+    AbandonedSession { position: POSITION, lease: LEASE, witnesses: create_witness().0.get_witness_view() }
+}
+
 fn build_report() -> Report {
     let build_status = |flag_index| VmStatus {
         vm: parse_id("vm"),
@@ -148,7 +152,7 @@ fn agent_service_matches_the_golden_file() {
         AgentToRelay::Fetch(create_key(POLICY, 35)),
         AgentToRelay::BodyReceived,
         AgentToRelay::Ping,
-        AgentToRelay::Abandoned { position: POSITION, lease: LEASE },
+        AgentToRelay::Abandoned(build_abandoned_session()),
     ];
     let replies = [
         RelayToAgent::Directory(build_directory()),
@@ -181,7 +185,7 @@ fn store_service_matches_the_golden_file() {
         HostEvent::Open(build_session_request()),
         HostEvent::End(SESSION),
         HostEvent::Report(build_report()),
-        HostEvent::Abandoned { position: POSITION, lease: LEASE },
+        HostEvent::Abandoned(build_abandoned_session()),
     ];
     let requests = [
         RelayToStore::Pong { best_store: Some((parse_id("store-0"), 40)) },

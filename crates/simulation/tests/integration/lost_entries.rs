@@ -168,6 +168,33 @@ fn restore_outlasts_the_leases_of_a_witness_set_that_is_newer_than_its_backup() 
 }
 
 #[test]
+fn restore_waits_for_the_witnesses_of_a_host_when_both_are_newer_than_its_backup() {
+    run_scenario(configure_spare_witnesses(3), |scenario| {
+        let (target, old_members) = (scenario.target, scenario.list_witness_members());
+        scenario.stop_nodes([target], Exit::Crash);
+        let id = scenario.get_identity(target).clone();
+        let state = scenario.get_state();
+        let silent_session = state.get_session_id(state.find_host(id.as_str()).unwrap());
+        scenario.accept(Command::RemoveHost { id, silent_session });
+        let backup = scenario.take_backup();
+        scenario.stop_nodes(old_members, Exit::Crash);
+        scenario.wait(LEASE * 3);
+        scenario.repair_all();
+        scenario.wait(LEASE * 2);
+        scenario.place("vm", target);
+        scenario.wait_for_convergence();
+        let new_members = scenario.list_witness_members();
+        scenario.inject(Fault::Partitioned(build_mask(new_members.into_iter().chain([target]))));
+        scenario.restore_backup(backup);
+        let change = Condition::Acknowledged(scenario.change_policy("web", Edit::Patch));
+        scenario.wait(MAX_RAISED_LEASE * 2);
+        assert!(find_host(scenario, "vm") == Some(target) && !scenario.is_resolved(&change));
+        scenario.repair_all();
+        scenario.wait_for(LEASE * 2, change);
+    });
+}
+
+#[test]
 fn host_whose_fence_was_lost_does_not_forward_again() {
     for witness_count in [0, 3] {
         run_scenario(Config { witness_count, ..Config::default() }, |scenario| {

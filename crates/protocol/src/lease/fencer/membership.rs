@@ -267,7 +267,9 @@ fn is_set_needed(table: &LeaseTable, set: &WitnessSet) -> bool {
     match set.status {
         // Sessions that the log does not know may use the set. The verification outlasts their leases.
         SetStatus::Replaced { .. } => table.get_settings().lineage.continuity == Continuity::Recovered,
-        _ => false,
+        // The stopped store nodes show which of the sets that hosts report are fenced.
+        SetStatus::Stopped => set.kind == SetKind::Store && table.is_unlisted_set_live(),
+        SetStatus::Current | SetStatus::OtherHistory => false,
     }
 }
 
