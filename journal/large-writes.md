@@ -49,6 +49,11 @@ A budget derived from the quota would not follow a small tenant's size, so it is
 rules already bounds. Trimming only the edited policy would let idle policies hold the budget, so the largest history loses first. A whole replacement shares its rules with its neighbors.
 After five rewrites of 2,000 policies a replica held 3.1 times its first load instead of 9.1, measured on relays while they still applied the log.
 
+Relays now hold none of it, but a store node kept growing under the same load of 215 writes/s, so it was run for 270 rounds. The leader's resident memory was 156 MiB after the first
+load and 288 after 16 rounds, as its caches filled. It then grew by 1.2 MiB a round, to 533 MiB at round 221, and by 0.3 MiB a round after that. Round 221 is the 500,000th write, where
+the table of recent idempotency keys is full. One-rule writes at about 1,000 a second also fill the 500,000 retained keys: the leader had 118 MiB after 100,000 writes, 401 after 1.1 million,
+and 416 after 1.8 million. The last 15 MiB were not traced.
+
 ## Index work
 
 A write is charged the rules that it makes a host index, on each of its hosts. One account for the tenant would refuse attaching one policy on a thousand hosts, each of which builds once.
