@@ -24,6 +24,13 @@ def format_latencies(samples: list[Record]) -> str:
     return f"{format_percentiles(latencies)}/{max(latencies):.0f} ({len(latencies)})" if latencies else "-"
 
 
+def print_slowest_change(samples: list[Record]) -> None:
+    if sample := max(samples, key=lambda sample: sample["latency_ms"], default=None):
+        print(
+            f"    {sample['latency_ms']:.0f} at {sample['time_ms']:.0f} ms,", sample["label"], sample["server_timing"]
+        )
+
+
 def describe_store_logs(cluster: Path) -> str:
     logs = "".join(path.read_text() for path in cluster.glob("logs/store-*.log"))
     hosts = sorted(set(re.findall(r"host is on probation.* host=(\S+)", logs)))
@@ -33,7 +40,7 @@ def describe_store_logs(cluster: Path) -> str:
 def replay_failures(binary: Path, arguments: list[str], periods: list[Period]) -> None:
     """Prints p50/p99/max and the count of each period's changes. `touching` ones are on a host that has failed.
 
-    The two slowest changes follow, each with its hops."""
+    The slowest edit and the slowest replacement of a policy follow, each with its hops."""
     with tempfile.TemporaryDirectory(prefix="epochwall-") as parent:
         workload, samples_file, cluster = (Path(parent, name) for name in ("workload", "samples.jsonl", "cluster"))
         scenario = ["--scenario", "production", "--hosts", HOST_COUNT, "--duration", str(periods[-1][2])]
@@ -62,12 +69,8 @@ def replay_failures(binary: Path, arguments: list[str], periods: list[Period]) -
         names = list(groups) if groups["touching"] else ["narrow", "wide"]
         failed_count = sum(sample["status"] in ("refused", "failed") for sample in period)
         print(f"{title}:", *(f"{name} {format_latencies(groups[name])};" for name in names), f"failed {failed_count}")
-        for sample in sorted(changes, key=lambda sample: sample["latency_ms"])[:-3:-1]:
-            print(
-                f"    {sample['latency_ms']:.0f} at {sample['time_ms']:.0f} ms,",
-                sample["label"],
-                sample["server_timing"],
-            )
+        for is_replacement in (False, True):
+            print_slowest_change([sample for sample in changes if ("replace" in sample["label"]) == is_replacement])
     print(f"{log_summary}; VM-seconds dropped by the failed hosts: {report['faulty_dropped_vm_seconds']:.0f}")
     print(format_outcome(report), *report["failure_examples"][:3], sep="\n")
 
