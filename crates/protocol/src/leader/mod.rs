@@ -370,7 +370,10 @@ impl Leader {
     ) {
         for (revision, started_at) in self.acknowledgements.take_completed() {
             let duration = now.saturating_sub(started_at);
-            self.backlog_limit.record_completion(duration);
+            // A change that has waited out a failed host says nothing about the load.
+            if !matches!(last_hop, Some(LastHop::SessionEnd(_) | LastHop::Fence(_))) {
+                self.backlog_limit.record_completion(duration);
+            }
             if self.is_acknowledged(state, revision) {
                 let timing =
                     timings.iter().find(|(other, _)| *other == revision).map(|&(_, timing)| timing).unwrap_or_default();

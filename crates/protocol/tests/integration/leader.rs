@@ -221,6 +221,21 @@ fn change_waits_for_the_host_of_an_earlier_detachment_until_its_session_ends() {
     assert_eq!(fixture.resolutions[&0].trace.unwrap().last_hop, LastHop::SessionEnd(2));
 }
 
+#[test]
+fn changes_that_wait_out_failed_hosts_set_no_backlog_limit() {
+    let mut fixture = LeaderFixture::new();
+    (0..300).for_each(|_| _ = change_narrow_policy(&mut fixture));
+    let revisions = ["vm", "vm-1"].map(|vm| fixture.commit(put_vm(vm, &[])));
+    for (host, revision) in (0..).zip(revisions) {
+        fixture.run_for(100);
+        assert!(!fixture.is_acknowledged(revision));
+        fixture.commit(Command::EndSession { host, session: fixture.get_state().get_session_id(host).unwrap() });
+        assert!(fixture.is_acknowledged(revision));
+    }
+    fixture.run_for(100);
+    assert!(!fixture.get_leader().0.is_backlog_full(0));
+}
+
 /// Host 0 is asked to index `acme.db`, and watch 0 waits for that.
 fn start_preparation() -> (LeaderFixture, Revision) {
     let mut fixture = LeaderFixture::new();
