@@ -8,7 +8,7 @@ use serde::{
 };
 
 use crate::{
-    RuleSet,
+    Rule, RuleError, RuleSet,
     fields::{RuleFields, check_protocol_can_match},
     rule_set::RuleCollector,
 };
@@ -20,18 +20,18 @@ pub fn serialize<S: Serializer>(rules: &RuleSet, serializer: S) -> Result<S::Ok,
 
 /// Validates and packs each rule as it is read, and stops at the first error or at the rule limit.
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<RuleSet, D::Error> {
-    deserializer.deserialize_seq(ArrayVisitor)
+    deserializer.deserialize_seq(ArrayVisitor { check_rule: |_| Ok(()) })
 }
 
 /// Like [`deserialize`], for rules that are about to be written: also refuses a rule that no packet can match. A stored
 /// policy may hold such a rule, and must stay readable.
 pub fn deserialize_input<'de, D: Deserializer<'de>>(deserializer: D) -> Result<RuleSet, D::Error> {
-    let rules = deserialize(deserializer)?;
-    rules.iter().try_for_each(|rule| check_protocol_can_match(&rule)).map_err(D::Error::custom)?;
-    Ok(rules)
+    deserializer.deserialize_seq(ArrayVisitor { check_rule: check_protocol_can_match })
 }
 
-struct ArrayVisitor;
+struct ArrayVisitor {
+    check_rule: fn(&Rule) -> Result<(), RuleError>,
+}
 
 impl<'de> Visitor<'de> for ArrayVisitor {
     type Value = RuleSet;
@@ -43,7 +43,7 @@ impl<'de> Visitor<'de> for ArrayVisitor {
     fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<RuleSet, A::Error> {
         let mut collector = RuleCollector::default();
         while let Some(fields) = sequence.next_element::<RuleFields>()? {
-            collector.push_fields(&fields).map_err(A::Error::custom)?;
+            collector.push_fields(&fields, self.check_rule).map_err(A::Error::custom)?;
         }
         collector.finish().map_err(A::Error::custom)
     }

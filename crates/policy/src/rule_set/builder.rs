@@ -106,8 +106,14 @@ pub(crate) struct RuleCollector {
 }
 
 impl RuleCollector {
-    pub fn push_fields(&mut self, fields: &RuleFields) -> Result<(), RuleError> {
-        self.push_rule(&fields.validate().map_err(|error| error.with_index(self.rule_count))?)
+    pub fn push_fields(
+        &mut self,
+        fields: &RuleFields,
+        check_rule: fn(&Rule) -> Result<(), RuleError>,
+    ) -> Result<(), RuleError> {
+        let rule = fields.validate().map_err(|error| error.with_index(self.rule_count))?;
+        check_rule(&rule)?;
+        self.push_rule(&rule)
     }
 
     pub fn push_rule(&mut self, rule: &Rule) -> Result<(), RuleError> {
