@@ -74,3 +74,25 @@ a violation, a drop on a healthy host, a probation or an extra election. Times a
 
 The leader avoids a relay for 3 s after 40 ms of silence. That leaves the stuttering period's p99 near the usual one, but its maximum still misses the goal, as does the killed leader's.
 Both periods contain a `large_replace_most` event, which was their slowest change in runs on a loaded machine. A control without faults over the same seconds was not run.
+
+## Two tests that failed under load
+
+Neither failure recurred: 800 runs of the second passed on four crowded cores, and 32 runs of the first were starved into timeouts. So both causes are from reading,
+and each has a test that sets up its timing.
+
+- **"Store 1 kept its Raft id."** A leader that has not heard a majority within the election timeout reports as none. A returning voter that saw this twice took the
+  recovery path. That is safe, since every voter has reported, but it deposes the leader. It now waits 5 s if the intact voters are a majority. Waiting for ever was
+  rejected, because they may be unable to reach each other.
+- **The exit that was not detected.** A failed connection counted only after a successful one in the same round. A follower that had not yet linked to a new leader, or
+  that read a late message of the dead one, waited for the election timeout. A failure now counts for one election timeout after the vote or the last link.
+
+## What the slowest changes were
+
+A control with the same events and no fault showed that the 200 to 400 ms of the rows "leader killed" and "relay stuttering" were mostly one replacement of 20,000 rules, which takes
+250 to 270 ms by itself. Printing the slowest changes' hops found three real delays, in one run each at 1,000 hosts:
+
+| Period | Cause | Change | Before, after (ms) |
+|---|---|---|---|
+| Relay paused | A prepared body is fetched on the link without updates, which is the paused relay's, and was checked every 1.28 s | Ping both links after 40 ms, and move only if the other alone answers | 2,673; 190 |
+| Leader killed | An attachment waited just after the killed node restarted. By reading, relays fetched from it while it applied its log | Prefer a follower whose link is 10 s old | 402; did not recur |
+| Rack silent | Its changes completed late, which lowered the backlog limit, and other changes got 429 | Do not count a change that ended by a fence or an expiry | 103 and 132 refusals; see docs/performance.md |
