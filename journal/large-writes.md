@@ -51,8 +51,8 @@ After five rewrites of 2,000 policies a replica held 3.1 times its first load in
 
 Relays now hold none of it, but a store node kept growing under the same load of 215 writes/s, so it was run for 270 rounds. The leader's resident memory was 156 MiB after the first
 load and 288 after 16 rounds, as its caches filled. It then grew by 1.2 MiB a round, to 533 MiB at round 221, and by 0.3 MiB a round after that. Round 221 is the 500,000th write, where
-the table of recent idempotency keys is full. One-rule writes at about 1,000 a second also fill the 500,000 retained keys: the leader had 118 MiB after 100,000 writes, 401 after 1.1 million,
-and 416 after 1.8 million. The last 15 MiB were not traced.
+the table of recent idempotency keys is full. Faster one-rule writes also fill the 500,000 retained keys. The leader then had 152 MiB after 200,000 writes, 408 after a million,
+423 after two million and 427 after 3.8 million. Another run had 401 MiB after 1.1 million and 433 after two million.
 
 ## Index work
 
