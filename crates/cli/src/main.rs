@@ -47,7 +47,7 @@ enum Command {
     Dev(dev::DevCommand),
     /// Create a certificate authority, and issue, rotate and inspect node certificates
     #[command(subcommand)]
-    Certificate(epochwall_transport::certificates::CertificateCommand),
+    Certificate(epochwall_authority::CertificateCommand),
     /// Print the OpenAPI document of the HTTP API
     Openapi,
     /// Print a shell completion script
@@ -66,7 +66,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Demo => epochwall_harness::demo::run_demo(&std::env::current_exe()?),
         #[cfg(feature = "test-tools")]
         Command::Dev(command) => dev::run(command),
-        Command::Certificate(command) => epochwall_transport::certificates::run(command),
+        Command::Certificate(command) => epochwall_authority::run_command(command),
         Command::Openapi => Ok(writeln!(std::io::stdout(), "{}", epochwall_api::generate_openapi_json())?),
         Command::Completions { shell } => {
             // `generate` panics on a closed pipe, so it writes to memory.

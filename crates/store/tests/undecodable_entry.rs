@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
+use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_clock::read_lease_clock;
 use epochwall_consensus::{ConsensusConfig, create_cluster};
 use epochwall_protocol::Location;
 use epochwall_protocol::lease::{FencerConfig, Renewer, RenewerAction};
 use epochwall_store::{Store, StoreConfig, create_tables};
-use epochwall_transport::certificates::{Authority, CertificateRequest};
 use epochwall_transport::{Endpoint, Role};
 use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use epochwall_transport::certificates::{Authority, CertificateRequest};
+use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_transport::{Endpoint, Role, services};
 use ring::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey};
 use ring::agreement::{self, EphemeralPrivateKey};

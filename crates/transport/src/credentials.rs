@@ -111,7 +111,7 @@ fn create_server_builder(verifier: Arc<dyn ClientCertVerifier>) -> ConfigBuilder
 }
 
 /// Returns the certificates of a PEM file, of which there is at least one.
-pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TransportError> {
+pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TransportError> {
     let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)
         .map_err(|error| TransportError::for_file(path, format!("cannot read certificates: {error}")))?;

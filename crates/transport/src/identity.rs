@@ -140,7 +140,7 @@ pub(crate) fn format_serial(certificate: &X509Certificate<'_>) -> String {
     format!("{:x}", certificate.serial)
 }
 
-pub(crate) fn parse_certificate(der: &[u8]) -> Result<X509Certificate<'_>, TransportError> {
+pub fn parse_certificate(der: &[u8]) -> Result<X509Certificate<'_>, TransportError> {
     let (_, certificate) =
         X509Certificate::from_der(der).map_err(|error| TransportError::InvalidCertificate(error.to_string()))?;
     Ok(certificate)

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::time::Duration;
 
-use epochwall_transport::certificates::{Authority, CertificateRequest};
+use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_transport::{Endpoint, ExpectedPeer, Role, Service};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 

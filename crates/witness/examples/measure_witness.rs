@@ -4,8 +4,8 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_protocol::lease::*;
-use epochwall_transport::certificates::{Authority, CertificateRequest};
 use epochwall_transport::{Endpoint, Role, services};
 use epochwall_witness::{WitnessConfig, WitnessNode};
 

@@ -4,10 +4,10 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_clock::read_lease_clock;
 use epochwall_protocol::Time;
 use epochwall_protocol::lease::*;
-use epochwall_transport::certificates::{Authority, CertificateRequest};
 use epochwall_transport::{Endpoint, Link, Listener, Role, services};
 use epochwall_witness::{LeaseSocket, WitnessConfig, WitnessNode};
 

@@ -12,9 +12,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
+use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_policy::Id;
 use epochwall_transport::Role;
-use epochwall_transport::certificates::{Authority, CertificateRequest};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 

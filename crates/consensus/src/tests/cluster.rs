@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use az::{SaturatingAs, WrappingAs};
 use bytes::Bytes;
+use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_policy::Id;
-use epochwall_transport::certificates::{Authority, CertificateRequest};
 use epochwall_transport::{Endpoint, Role};
 use futures_util::FutureExt;
 use tempfile::TempDir;

@@ -10,7 +10,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use az::Az;
-use epochwall_transport::certificates::{Authority, CertificateRequest};
+use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_transport::{Role, TransportConfig};
 use rayon::prelude::*;
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use epochwall_transport::certificates::Authority;
+use epochwall_authority::Authority;
 use epochwall_transport::{Role, TransportConfig};
 
 use super::launch::{

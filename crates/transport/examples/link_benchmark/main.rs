@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use az::Az;
 use bytes::Bytes;
 use contenders::{Contender, Reader, Writer};
-use epochwall_transport::certificates::{Authority, CertificateRequest};
+use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_transport::{Backoff, Role};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};

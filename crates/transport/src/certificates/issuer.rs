@@ -13,8 +13,8 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use x509_parser::prelude::{GeneralName, X509Certificate};
 
 use super::CertificateRequest;
-use super::authority::create_base_parameters;
 use super::description::describe_certificate;
+use super::request::create_base_parameters;
 use crate::Identity;
 use crate::identity::{get_alternative_names, parse_certificate};
 use crate::renewal::Validity;
@@ -28,7 +28,7 @@ pub(crate) fn is_renewal_issuer(certificate: &X509Certificate<'_>) -> bool {
 }
 
 /// With `authority_name` the certificate is self-issued, which RFC 5280 exempts from the authority's path length limit.
-pub(super) fn create_issuer_parameters(store: &Id, authority_name: Option<&str>) -> Result<CertificateParams> {
+pub fn create_issuer_parameters(store: &Id, authority_name: Option<&str>) -> Result<CertificateParams> {
     let own_name = format!("Epochwall issuer {:08x}", rand::random::<u32>());
     let mut parameters = create_base_parameters(authority_name.unwrap_or(&own_name), Duration::ZERO);
     parameters.subject_alt_names = vec![SanType::URI(format!("{URI_PREFIX}{store}").try_into()?)];

@@ -1,37 +1,17 @@
-//! Creation of certificate authorities and node certificates.
-//!
-//! ```
-//! # use epochwall_transport::certificates::{Authority, CertificateRequest};
-//! # use epochwall_transport::{Endpoint, Role};
-//! # let directory = tempfile::tempdir()?;
-//! let authority = Authority::create(directory.path())?;
-//! let request = CertificateRequest::new(Role::Store, "store-0".parse()?).with_names(["localhost", "127.0.0.1"]);
-//! let config = authority.issue_files(&request, directory.path())?;
-//! assert_eq!(Endpoint::new(&config)?.get_identity().role, Role::Store);
-//! # anyhow::Ok(())
-//! ```
+//! The contents and files of node certificates. The crate `epochwall-authority` issues them.
 
-mod authority;
-mod command;
 mod description;
+mod files;
 mod issuer;
+mod request;
 
-use std::path::{Path, PathBuf};
-
-pub use authority::{Authority, CertificateRequest};
-pub use command::{CertificateCommand, run};
-pub use description::{CertificateDescription, describe_certificates};
-
-pub(crate) use self::authority::{BACKDATING, CERTIFICATE_FILE_MODE, WriteMode, write_file};
+pub use self::description::{CertificateDescription, describe_certificates};
+pub use self::files::{
+    AUTHORITY_NAME, CERTIFICATE_FILE_MODE, WriteMode, get_certificate_path, get_key_path, write_file,
+};
+pub use self::issuer::create_issuer_parameters;
 pub(crate) use self::issuer::{RenewalIssuer, is_renewal_issuer};
-
-/// The file stem of an authority's certificate and key, which is therefore not available as a node id.
-pub(crate) const AUTHORITY_NAME: &str = "ca";
-
-pub(crate) fn get_certificate_path(directory: &Path, name: &str) -> PathBuf {
-    directory.join(format!("{name}.pem"))
-}
-
-pub(crate) fn get_key_path(directory: &Path, name: &str) -> PathBuf {
-    directory.join(format!("{name}.key"))
-}
+pub(crate) use self::request::BACKDATING;
+pub use self::request::{CertificateRequest, DEFAULT_NODE_VALIDITY_DAYS, convert_days, create_base_parameters};
+pub use crate::credentials::read_certificates;
+pub use crate::identity::parse_certificate;

@@ -1,6 +1,7 @@
 use std::sync::Arc;
 
 use az::Az;
+use epochwall_authority::{Authority, CertificateRequest};
 use rand::prelude::*;
 use rustls::crypto::{CipherSuiteCommon, CryptoProvider};
 use rustls::server::ServerConfig;
@@ -8,7 +9,6 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{SupportedCipherSuite, Tls13CipherSuite};
 
 use super::*;
-use crate::certificates::{Authority, CertificateRequest};
 use crate::credentials::{CredentialStore, read_certificates};
 
 /// A session with the bytes that it has sent and its peer has not read, and the plaintext that it has received.
@@ -35,8 +35,11 @@ impl Peer {
 /// Returns a client and a server that updates its keys every 5 records instead of every 2^24.
 fn create_connected_peers(segment_bytes: usize) -> [Peer; 2] {
     let directory = tempfile::tempdir().unwrap();
-    let request = CertificateRequest::new(crate::Role::Store, "store-0".parse().unwrap());
-    let config = Authority::create(directory.path()).unwrap().issue_files(&request, directory.path()).unwrap();
+    // The authority links another build of this crate, whose `Role` and `TransportConfig` have no name here.
+    let request =
+        CertificateRequest::new(clap::ValueEnum::from_str("store", false).unwrap(), "store-0".parse().unwrap());
+    Authority::create(directory.path()).unwrap().issue_files(&request, directory.path()).unwrap();
+    let config = crate::TransportConfig::from_directory(directory.path(), "store-0");
     let client_config = Arc::clone(&CredentialStore::load(&config).unwrap().get_loaded().client_config);
     let mut provider = CryptoProvider::clone(client_config.crypto_provider());
     let suite = provider.cipher_suites[0].tls13().unwrap();

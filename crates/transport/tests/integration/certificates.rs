@@ -5,7 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use clap::Parser;
-use epochwall_transport::certificates::{self, CertificateCommand, CertificateRequest, describe_certificates};
+use epochwall_authority::CertificateCommand;
+use epochwall_transport::certificates::{CertificateRequest, describe_certificates};
 use epochwall_transport::{Endpoint, Role, TransportConfig, normalize_serial};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -23,7 +24,7 @@ struct CommandLine {
 fn run_command(directory: &Path, arguments: &str) -> anyhow::Result<()> {
     let words = ["certificate"].into_iter().chain(arguments.split(' '));
     let words = words.chain(["--authority-directory", directory.to_str().unwrap()]);
-    certificates::run(CommandLine::try_parse_from(words)?.command)
+    epochwall_authority::run_command(CommandLine::try_parse_from(words)?.command)
 }
 
 #[test]

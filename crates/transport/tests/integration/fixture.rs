@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochwall_transport::certificates::{Authority, CertificateRequest};
+use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_transport::{Endpoint, ExpectedPeer, Link, Listener, Role, Service, TransportConfig, TransportError};
 use tempfile::TempDir;
 

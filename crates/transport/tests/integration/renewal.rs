@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use epochwall_transport::certificates::{Authority, CertificateRequest};
+use epochwall_authority::{Authority, CertificateRequest};
 use epochwall_transport::renewal::{Chain, RenewalRequest};
 use epochwall_transport::{Endpoint, Role, TransportConfig, TransportError};
 use rcgen::{

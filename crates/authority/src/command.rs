@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use epochwall_policy::Id;
+use epochwall_transport::Role;
+use epochwall_transport::certificates::{
+    AUTHORITY_NAME, CertificateRequest, DEFAULT_NODE_VALIDITY_DAYS, convert_days, describe_certificates,
+    get_certificate_path, get_key_path,
+};
 
-use super::authority::{DEFAULT_AUTHORITY_VALIDITY_DAYS, DEFAULT_NODE_VALIDITY_DAYS, convert_days};
-use super::{AUTHORITY_NAME, Authority, CertificateRequest, describe_certificates, get_certificate_path, get_key_path};
-use crate::Role;
+use crate::authority::{Authority, DEFAULT_AUTHORITY_VALIDITY_DAYS};
 
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum CertificateCommand {
@@ -74,7 +77,7 @@ pub struct RotateArguments {
 }
 
 /// Runs the command and prints one line of JSON for each certificate that it created or read.
-pub fn run(command: CertificateCommand) -> Result<()> {
+pub fn run_command(command: CertificateCommand) -> Result<()> {
     match command {
         CertificateCommand::CreateAuthority { authority_directory, validity_days } => {
             Authority::create_with_validity(&authority_directory, validity_days)?;
