@@ -1,5 +1,6 @@
 //! Sixteen addresses side by side, as vector comparisons read them.
 
+use az::WrappingAs;
 use fearless_simd::{prelude::*, u32x16, u64x8};
 
 pub(crate) const LANE_COUNT: usize = 16;
@@ -74,7 +75,7 @@ impl Ipv6Lanes {
         let mut lanes = 0;
         for (vector, (high, low)) in self.high.as_chunks().0.iter().zip(self.low.as_chunks().0).enumerate() {
             let own = [u64x8::load_array_ref(simd, high), u64x8::load_array_ref(simd, low)];
-            let other = [u64x8::splat(simd, (address >> 64) as u64), u64x8::splat(simd, address as u64)];
+            let other = [u64x8::splat(simd, (address >> 64) as u64), u64x8::splat(simd, address.wrapping_as::<u64>())];
             let [left, right] = if is_above { [other, own] } else { [own, other] };
             let is_less = left[0].simd_lt(right[0]) | (left[0].simd_eq(right[0]) & left[1].simd_lt(right[1]));
             lanes |= is_less.to_bitmask() << (8 * vector);
@@ -85,7 +86,10 @@ impl Ipv6Lanes {
 
 impl AddressLanes<u128> for Ipv6Lanes {
     fn new(addresses: [u128; LANE_COUNT]) -> Self {
-        Self { high: addresses.map(|address| (address >> 64) as u64), low: addresses.map(|address| address as u64) }
+        Self {
+            high: addresses.map(|address| (address >> 64) as u64),
+            low: addresses.map(|address| address.wrapping_as::<u64>()),
+        }
     }
 
     #[inline(always)]

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
+use az::Az;
 use fearless_simd::Simd;
 
 use crate::lanes::{AddressLanes, LANE_COUNT, prefetch};
@@ -79,7 +80,7 @@ impl<A: Address> Leaf<A> {
         let firsts = rows.clone().map(|row| create_vector(row, |range| range.first));
         let lasts = rows.take(last_offset).map(|row| create_vector(row, |range| range.last));
         let vectors = std::iter::once(A::Lanes::new(limits)).chain(firsts).chain(lasts).collect();
-        let leaf = Self { vectors, range_count: ranges.len() as u16, last_offset: last_offset as u16 };
+        let leaf = Self { vectors, range_count: ranges.len().az::<u16>(), last_offset: last_offset.az::<u16>() };
         Subtree { node: Node::Leaf(leaf), bounds: Bounds { first_range: ranges[0], highest_address } }
     }
 

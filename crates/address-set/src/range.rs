@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use az::{Az, WrappingAs};
 use ipnet::IpNet;
 
 use crate::AddressSet;
@@ -64,7 +65,7 @@ impl Address for u128 {
     #[inline(always)]
     fn compute_hash(self) -> u32 {
         let mix = |word: u64| (word ^ word >> 32).wrapping_mul(HASH_FACTOR);
-        (mix(mix(mix((self >> 64) as u64) ^ self as u64)) >> 32) as u32
+        (mix(mix(mix((self >> 64) as u64) ^ self.wrapping_as::<u64>())) >> 32) as u32
     }
 
     fn to_ip_address(self) -> IpAddr {
@@ -109,7 +110,7 @@ impl<A: Address> Range<A> {
     }
 
     pub fn get_prefix_length(self) -> u8 {
-        A::BITS - (self.first.into() ^ self.last.into()).count_ones() as u8
+        A::BITS - (self.first.into() ^ self.last.into()).count_ones().az::<u8>()
     }
 
     pub fn to_prefix(self) -> IpNet {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use az::{Az, WrappingAs};
 use epochwall_address_set::{Address, AddressDelta, AddressSet, DecodeError, FilterKey, MAX_QUERIES, find_members};
 use fearless_simd::{Level, dispatch};
 use ipnet::IpNet;
@@ -12,8 +13,11 @@ use rand::prelude::*;
 fn generate_prefix(random: &mut StdRng, short_share: f64) -> IpNet {
     let offset = random.random_range(0..1u128 << 15);
     let bits = [offset, !offset, offset << 60 | offset << 14][random.random_range(0..3)];
-    let address: IpAddr =
-        if random.random() { Ipv4Addr::from_bits(bits as u32).into() } else { Ipv6Addr::from_bits(bits).into() };
+    let address: IpAddr = if random.random() {
+        Ipv4Addr::from_bits(bits.wrapping_as::<u32>()).into()
+    } else {
+        Ipv6Addr::from_bits(bits).into()
+    };
     let max_length = IpNet::from(address).prefix_len();
     let max_host_bits = if random.random_bool(short_share) { max_length } else { 2 };
     IpNet::new_assert(address, max_length - random.random_range(0..=max_host_bits))
@@ -126,7 +130,7 @@ fn check_search<A: Address>(set: &AddressSet, model: &BTreeSet<IpNet>, addresses
 fn check_versions_with_host_tables<A: Address>(member_count: usize, convert_number: impl Fn(u32) -> A) {
     let random = &mut StdRng::seed_from_u64(member_count as u64);
     let to_prefix = |address: A| IpNet::from(address.to_ip_address());
-    let addresses: Vec<_> = (0..2 * member_count as u32 + 2).map(convert_number).collect();
+    let addresses: Vec<_> = (0..2 * member_count.az::<u32>() + 2).map(convert_number).collect();
     let model: BTreeSet<_> = addresses.choose_multiple(random, member_count).copied().map(to_prefix).collect();
     let mut versions = vec![(model.iter().copied().collect::<AddressSet>().with_host_tables(), model)];
     let mut edited_addresses = Vec::new();

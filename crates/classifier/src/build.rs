@@ -3,6 +3,7 @@
 use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
+use az::Az;
 use fearless_simd::{Level, dispatch, prelude::*};
 
 use crate::block::{BLOCK_LANES, Block};
@@ -106,7 +107,7 @@ impl<'a, const W: usize> Builder<'a, W> {
     /// overlay.
     fn choose_tables(&mut self, indexes: Range<usize>, samples: &[PacketKey<W>], scan_cycles: f32) {
         let leftover_count = self.count_unassigned(indexes.start);
-        let mut unassigned: Vec<u32> = indexes.clone().map(|index| index as u32).collect();
+        let mut unassigned: Vec<u32> = indexes.clone().map(|index| index.az::<u32>()).collect();
         let remainder_share = if indexes.end < self.entries.len() { LEADING_REMAINDER_SHARE } else { 1.0 };
         let mut best_cycles = remainder_share * scan_cycles
             + estimate_candidate_cycles(leftover_count + indexes.len(), self.entries.len());
@@ -199,6 +200,7 @@ impl<'a, const W: usize> Builder<'a, W> {
         unassigned.retain(|&index| self.slot_indexes[index as usize] == UNASSIGNED);
     }
 
+    #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a cast from a float saturates")]
     fn finish(mut self) -> Part<W> {
         let (first_lanes, block_count) = self.pack_slots();
         self.part.built_blocks = std::iter::repeat_n(Block::VACANT, block_count).collect();
@@ -237,7 +239,7 @@ impl<'a, const W: usize> Builder<'a, W> {
         let (mut block_count, mut slot_start) = (0, RESERVED_SLOTS);
         for (&slot_end, longest_chain) in self.slot_ends.iter().zip(&mut self.part.longest_chains) {
             let mut slots_by_size: [Vec<u32>; MAX_SLOT_RULES + 1] = Default::default();
-            for (slot_index, slot) in (slot_start as u32..).zip(&slots[slot_start..slot_end]) {
+            for (slot_index, slot) in (slot_start.az::<u32>()..).zip(&slots[slot_start..slot_end]) {
                 slots_by_size[get_chain_length(*slot)].push(slot_index);
             }
             let mut blocks_by_free_lanes: [Vec<usize>; BLOCK_LANES] = Default::default();
@@ -249,9 +251,9 @@ impl<'a, const W: usize> Builder<'a, W> {
                     let (first_block, free_lanes) = open_block.unwrap_or((block_count, chain_length * BLOCK_LANES));
                     block_count = block_count.max(first_block + chain_length);
                     blocks_by_free_lanes[free_lanes - size].push(first_block + chain_length - 1);
-                    first_lanes[slot_index] = (chain_length * BLOCK_LANES - free_lanes) as u8;
+                    first_lanes[slot_index] = (chain_length * BLOCK_LANES - free_lanes).az::<u8>();
                     slots[slot_index] = encode_slot(first_block, chain_length, slots[slot_index] & SLOT_FILTER_MASK);
-                    *longest_chain = (*longest_chain).max(chain_length as u8);
+                    *longest_chain = (*longest_chain).max(chain_length.az::<u8>());
                 }
             }
             slot_start = slot_end;

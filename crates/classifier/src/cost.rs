@@ -2,6 +2,7 @@
 //!
 //! The constants were fitted on an AMD Zen 5 core. Only their ratios matter, and the results are insensitive to them.
 
+use az::Az;
 use fearless_simd::{Level, dispatch, prelude::*};
 
 use crate::block::{BLOCK_LANES, Block};
@@ -155,5 +156,5 @@ pub(crate) fn estimate_worst_case_ns<const W: usize>(
     let block_ns = 2 + W / 4;
     let remainder_ns = remainders
         .map(|bounds| 4 * (W + 3) + bounds.line_count + bounds.block_count * block_ns + bounds.endpoint_count);
-    (10 + table_block_count * block_ns + remainder_ns.sum::<usize>()) as u32
+    (10 + table_block_count * block_ns + remainder_ns.sum::<usize>()).az::<u32>()
 }

@@ -8,6 +8,7 @@
 //! | 22-23 | the action |
 //! | 24-31, 40-63 | the low byte and the high bytes of the priority |
 
+use az::{Az, WrappingAs};
 use epochwall_policy::{Direction, PrefixBits, Reference, RuleFields};
 use fearless_simd::{mask32x16, prelude::*, u16x32, u32x16};
 
@@ -40,7 +41,7 @@ pub(crate) fn encode_precedence(rule: &RuleFields) -> u64 {
 
 #[inline]
 pub(crate) fn decode_priority(attributes: u64) -> u32 {
-    (attributes >> 40 << 8 | attributes >> 24 & 0xff) as u32
+    (attributes >> 40 << 8 | attributes >> 24 & 0xff).az::<u32>()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +58,7 @@ impl<const W: usize> Entry<W> {
     pub const VACANT: Self =
         Self { addresses: [0; W], first_ports: u32::MAX, last_ports: 0, attributes: PRECEDENCE_MASK };
 
+    #[expect(clippy::cast_possible_truncation, reason = "the value fits, and a constant cannot call `az`")]
     const ADDRESS_BITS: u32 = 16 * W as u32;
 
     /// Returns `None` if `rule` is limited to the other address family.
@@ -87,13 +89,14 @@ impl<const W: usize> Entry<W> {
     /// Returns the key of a matching packet that has the lowest addresses and ports.
     #[inline]
     pub fn get_first_key(&self) -> PacketKey<W> {
-        PacketKey::from_words(self.addresses, (self.attributes >> PROTOCOL_SHIFT) as u8, self.first_ports)
+        PacketKey::from_words(self.addresses, (self.attributes >> PROTOCOL_SHIFT).wrapping_as::<u8>(), self.first_ports)
     }
 
     /// Returns the key of a matching packet that has the lowest addresses and the middle of each port range.
     pub fn get_middle_key(&self) -> PacketKey<W> {
-        let [source_port, destination_port] =
-            [0, 16].map(|shift| ((self.first_ports >> shift) as u16).midpoint((self.last_ports >> shift) as u16));
+        let [source_port, destination_port] = [0, 16].map(|shift| {
+            (self.first_ports >> shift).wrapping_as::<u16>().midpoint((self.last_ports >> shift).wrapping_as::<u16>())
+        });
         PacketKey { ports: pack_ports(source_port, destination_port), ..self.get_first_key() }
     }
 
@@ -103,7 +106,7 @@ impl<const W: usize> Entry<W> {
         let (first, last) = match field.word.checked_sub(W) {
             None => (self.addresses[field.word], self.addresses[field.word] | !self.get_network_mask(field.word)),
             Some(0) => (self.first_ports, self.last_ports),
-            Some(_) => match self.attributes as u32 & PROTOCOL_MASK {
+            Some(_) => match self.attributes.wrapping_as::<u32>() & PROTOCOL_MASK {
                 0 => (0, u32::MAX),
                 code => (!code, !code),
             },
@@ -118,7 +121,7 @@ impl<const W: usize> Entry<W> {
         let first_ports: u16x32<S> = u32x16::splat(simd, self.first_ports).bitcast();
         let last_ports: u16x32<S> = u32x16::splat(simd, self.last_ports).bitcast();
         let mut mismatch: u32x16<S> = (first_ports.saturating_sub(ports) | ports.saturating_sub(last_ports)).bitcast();
-        mismatch |= keys.get_word(W + 1).load(simd) & (self.attributes as u32 & PROTOCOL_MASK);
+        mismatch |= keys.get_word(W + 1).load(simd) & (self.attributes.wrapping_as::<u32>() & PROTOCOL_MASK);
         for word in 0..W {
             mismatch |= (keys.get_word(word).load(simd) ^ self.addresses[word]) & self.get_network_mask(word);
         }
@@ -160,7 +163,7 @@ impl<const W: usize> Entry<W> {
         Shape::new([
             Self::ADDRESS_BITS - self.count_host_bits(0),
             Self::ADDRESS_BITS - self.count_host_bits(1),
-            (port_difference as u16).leading_zeros(),
+            port_difference.wrapping_as::<u16>().leading_zeros(),
             ((port_difference >> 16) as u16).leading_zeros(),
         ])
     }
@@ -170,7 +173,7 @@ impl<const W: usize> Entry<W> {
     pub fn compute_fingerprint(&self, direction: Direction, references: [Option<&Reference>; 2]) -> u64 {
         let mix_word = |hash: u64, word: u64| {
             let product = u128::from(hash ^ word) * 0x9e37_79b9_7f4a_7c15;
-            product as u64 ^ (product >> 64) as u64
+            product.wrapping_as::<u64>() ^ (product >> 64) as u64
         };
         let ports = [self.first_ports, self.last_ports];
         let pairs = self.addresses.as_chunks().0.iter().chain([&ports]);
@@ -194,6 +197,6 @@ impl<const W: usize> Entry<W> {
     /// `address_index` is 0 for the source and 1 for the destination.
     #[inline]
     fn count_host_bits(&self, address_index: usize) -> u32 {
-        (self.attributes >> (32 * address_index)) as u32 & 0xff
+        (self.attributes >> (32 * address_index)).wrapping_as::<u32>() & 0xff
     }
 }

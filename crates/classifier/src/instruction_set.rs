@@ -1,5 +1,6 @@
 //! Run-time selection of the vector instructions.
 
+use az::Az;
 use fearless_simd::{Level, Simd};
 
 /// A vector instruction set that this CPU supports.
@@ -38,5 +39,5 @@ pub(crate) fn call_separately<S: Simd, T>(simd: S, stage: impl FnOnce() -> T) ->
 /// Counts the registers of a 64-byte vector. Only with one are permutations and compressions single instructions.
 #[inline(always)]
 pub(crate) fn count_registers<S: Simd>(_simd: S) -> u32 {
-    (64 / size_of::<S::u8s>()) as u32
+    (64 / size_of::<S::u8s>()).az::<u32>()
 }

@@ -1,5 +1,6 @@
 //! The packet fields in the form that lookups read.
 
+use az::{Az, WrappingAs};
 use epochwall_address_set::Address;
 
 use crate::entry::{PROTOCOL_MASK, PROTOCOL_SHIFT, encode_protocol};
@@ -59,7 +60,7 @@ impl<const W: usize> PacketKey<W> {
 
     #[inline(always)]
     pub(crate) fn get_protocol(&self) -> u8 {
-        !(self.protocol >> PROTOCOL_SHIFT) as u8
+        (!(self.protocol >> PROTOCOL_SHIFT)).wrapping_as::<u8>()
     }
 
     /// Words are numbered: the addresses, the ports, the protocol.
@@ -98,7 +99,7 @@ impl Field {
     pub fn iter_all<const W: usize>() -> impl Iterator<Item = Self> {
         (0..W + 3).map(|index| match index.checked_sub(W) {
             None => Self { index, word: index, shift: 0, max_value: u32::MAX },
-            Some(port @ 0..2) => Self { index, word: W, shift: 16 * port as u32, max_value: 0xffff },
+            Some(port @ 0..2) => Self { index, word: W, shift: 16 * port.az::<u32>(), max_value: 0xffff },
             Some(_) => Self { index, word: W + 1, shift: PROTOCOL_SHIFT, max_value: 0xff },
         })
     }
@@ -117,11 +118,12 @@ pub(crate) fn pack_ports(source_port: u16, destination_port: u16) -> u32 {
 /// Splits the low `16 * W` bits of a source and a destination address into words.
 #[inline]
 pub(crate) fn split_addresses<const W: usize>(addresses: [u128; 2]) -> [u32; W] {
-    std::array::from_fn(|word| (addresses[word % 2] >> count_bits_after::<W>(word)) as u32)
+    std::array::from_fn(|word| (addresses[word % 2] >> count_bits_after::<W>(word)).wrapping_as::<u32>())
 }
 
 /// Counts the bits of an address that are less significant than word number `word` of the key.
 #[inline(always)]
+#[expect(clippy::cast_possible_truncation, reason = "the value fits, and a constant cannot call `az`")]
 pub(crate) const fn count_bits_after<const W: usize>(word: usize) -> u32 {
     32 * (W / 2 - 1 - word / 2) as u32
 }

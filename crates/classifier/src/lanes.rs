@@ -1,5 +1,6 @@
 //! Sixteen values or keys side by side, as one vector reads them.
 
+use az::Az;
 use fearless_simd::{i16x32, i32x16, mask32x16, prelude::*, u32x4, u32x16};
 
 use crate::key::PacketKey;
@@ -125,5 +126,5 @@ pub(crate) fn append_lanes<S: Simd>(list: &mut [u32], length: &mut usize, values
 /// Returns `first`, `first + 1` and so on.
 #[inline(always)]
 pub(crate) fn number_lanes<S: Simd>(simd: S, first: usize) -> u32x16<S> {
-    u32x16::load_array(simd, [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15]) + first as u32
+    u32x16::load_array(simd, [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15]) + first.az::<u32>()
 }

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 
+use az::Az;
 use epochwall_policy::Direction;
 use fearless_simd::{Level, dispatch, prelude::*};
 
@@ -290,7 +291,7 @@ impl Stages {
             #[inline(always)]
             || all.select_all(simd, batch),
         );
-        let all_tables = ((1u32 << part.table_count) - 1) as u16;
+        let all_tables = ((1u32 << part.table_count) - 1).az::<u16>();
         self.search_tables(simd, batch, all, part, all_tables & !(part.deferred_tables | part.trailing_tables));
         if part.deferred_tables != 0 {
             call_separately(

@@ -1,5 +1,6 @@
 //! The result of one lookup.
 
+use az::{Az, WrappingAs};
 use epochwall_policy::Action;
 
 use crate::block::BLOCK_LANES;
@@ -12,8 +13,10 @@ pub(crate) const OUTCOME_MASK: u64 = PRECEDENCE_MASK | CONTESTED_MASK;
 /// Token bit 19: the block belongs to a remainder.
 pub(crate) const TOKEN_REMAINDER: u32 = 1 << 19;
 /// Token bit 20: the part is for egress. Until a lookup finishes, this bit holds [`IS_CONTESTED_BY_TABLE`].
+#[expect(clippy::cast_possible_truncation, reason = "the value fits, and a constant cannot call `az`")]
 pub(crate) const TOKEN_EGRESS: u32 = IS_CONTESTED_BY_TABLE as u32;
 /// Token bit 21: the part is for IPv6. Until a lookup finishes, this bit holds [`IS_CONTESTED`].
+#[expect(clippy::cast_possible_truncation, reason = "the value fits, and a constant cannot call `az`")]
 pub(crate) const TOKEN_IPV6: u32 = IS_CONTESTED as u32;
 /// Token bit 22: the rule has a reference, and bits 0-15 are its position among such rules.
 pub(crate) const TOKEN_SET_RULE: u32 = 1 << ACTION_SHIFT;
@@ -23,13 +26,13 @@ const IS_SET_RULE: u64 = 1 << 32;
 /// Returns token bits 0-15, the number of the rule's block, and bits 16-18, its lane.
 #[inline(always)]
 pub(crate) fn encode_position(block_number: usize, lane: usize) -> u32 {
-    (block_number | lane << u16::BITS) as u32
+    (block_number | lane << u16::BITS).az::<u32>()
 }
 
 /// Returns the block number and the lane in `token`.
 #[inline]
 pub(crate) fn decode_position(token: u32) -> (usize, usize) {
-    (usize::from(token as u16), (token >> u16::BITS) as usize % BLOCK_LANES)
+    (usize::from(token.wrapping_as::<u16>()), (token >> u16::BITS) as usize % BLOCK_LANES)
 }
 
 /// The best matching rule of one policy, or no match (the default).
@@ -72,7 +75,7 @@ impl Outcome {
     #[inline]
     pub fn get_token(self) -> Option<u32> {
         let set_rule_bit = u32::from(self.0 & IS_SET_RULE != 0) * TOKEN_SET_RULE;
-        (self != Self::NO_MATCH).then_some(self.0 as u32 & (TOKEN_SET_RULE - 1) | set_rule_bit)
+        (self != Self::NO_MATCH).then_some(self.0.wrapping_as::<u32>() & (TOKEN_SET_RULE - 1) | set_rule_bit)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use az::Az;
 use fearless_simd::{Level, dispatch};
 
 use crate::block::{BLOCK_LANES, Block};
@@ -197,7 +198,7 @@ impl<const W: usize> Patcher<W> {
         };
         let blocks = Block::create_chain(&self.chain).chain([Block::VACANT]).take(block_count);
         (start..).zip(blocks).for_each(|(index, block)| part.patched_blocks.set_block(index, block));
-        part.longest_chains[table] = part.longest_chains[table].max(block_count as u8);
+        part.longest_chains[table] = part.longest_chains[table].max(block_count.az::<u8>());
         part.slots[slot_index as usize] = encode_slot(built_count + start, block_count, filter);
         true
     }

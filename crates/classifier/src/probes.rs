@@ -5,6 +5,7 @@
 //! their blocks has no branch that depends on a packet. It writes each outcome to its target, and vectors then take each
 //! packet's minimum.
 
+use az::Az;
 use fearless_simd::{mask32x16, mask64x8, prelude::*, u32x16};
 
 use crate::batch::{BATCH_SIZE, BATCH_VECTORS, Batch, Keys, iter_bits};
@@ -105,8 +106,8 @@ impl ProbeScratch {
         for table in 0..table_count {
             for packets in &selection.packets[..columns.len()] {
                 let packets = packets.load(simd);
-                let is_used = packets.simd_lt(BATCH_SIZE as u32);
-                self.append_probes(row, packets | (table * BATCH_SIZE) as u32, is_used, &mut probe_count);
+                let is_used = packets.simd_lt(BATCH_SIZE.az::<u32>());
+                self.append_probes(row, packets | (table * BATCH_SIZE).az::<u32>(), is_used, &mut probe_count);
                 row += 1;
             }
         }
@@ -138,7 +139,7 @@ impl ProbeScratch {
                 if entry == Entry::VACANT {
                     continue;
                 }
-                let hit = u32x16::splat(simd, block_number as u32);
+                let hit = u32x16::splat(simd, block_number.az::<u32>());
                 for (hits, keys) in hits.iter_mut().zip(&selection.columns[..selection.vector_count]) {
                     *hits = entry.match_keys(simd, keys).select(hit, *hits);
                 }
@@ -146,8 +147,8 @@ impl ProbeScratch {
         }
         for (hits, packets) in hits.into_iter().zip(&selection.packets) {
             let packets = packets.load(simd);
-            let is_hit = hits.simd_ne(u32::MAX) & packets.simd_lt(BATCH_SIZE as u32);
-            self.append_blocks(probe_count, packets | (table * BATCH_SIZE) as u32, hits, is_hit);
+            let is_hit = hits.simd_ne(u32::MAX) & packets.simd_lt(BATCH_SIZE.az::<u32>());
+            self.append_blocks(probe_count, packets | (table * BATCH_SIZE).az::<u32>(), hits, is_hit);
         }
     }
 
@@ -173,12 +174,12 @@ impl ProbeScratch {
             if part.table_count > low.len() { read_slots(&part.slots, high) } else { high.fill(0) }
         }
         let (mut probe_count, mut table_count, mut has_long_chain, mut overflow_counts) = (0, 0, false, 0);
-        let first_targets = number_lanes(simd, 0) * BATCH_SIZE as u32;
+        let first_targets = number_lanes(simd, 0) * BATCH_SIZE.az::<u32>();
         for (packet, part) in used_parts.iter().enumerate() {
             if let Some(part) = part {
                 self.append_probes(
                     packet,
-                    first_targets | packet as u32,
+                    first_targets | packet.az::<u32>(),
                     mask32x16::splat(simd, true),
                     &mut probe_count,
                 );
@@ -233,8 +234,8 @@ impl ProbeScratch {
             let checked_count = std::mem::take(&mut probe_count);
             for start in (0..checked_count).step_by(LANE_COUNT) {
                 let probes = u32x16::from_slice(simd, &self.probes[start..][..LANE_COUNT]);
-                let is_checked = number_lanes(simd, start).simd_lt(checked_count as u32);
-                let continues = is_checked & ((probes >> SLOT_LENGTH_SHIFT) & MAX_CHAIN_LENGTH as u32).simd_gt(1);
+                let is_checked = number_lanes(simd, start).simd_lt(checked_count.az::<u32>());
+                let continues = is_checked & ((probes >> SLOT_LENGTH_SHIFT) & MAX_CHAIN_LENGTH.az::<u32>()).simd_gt(1);
                 append_lanes(
                     &mut self.probes,
                     &mut probe_count,

@@ -1,5 +1,6 @@
 //! The transposed keys of all or some packets of a batch.
 
+use az::Az;
 use fearless_simd::{mask32x16, prelude::*};
 
 use crate::batch::{BATCH_SIZE, BATCH_VECTORS, Batch};
@@ -47,9 +48,9 @@ impl<const W: usize> Selection<W> {
     #[inline(always)]
     fn set_packet_count<S: Simd>(&mut self, simd: S, packet_count: usize) {
         self.vector_count = packet_count.div_ceil(LANE_COUNT);
-        let unused = Lanes([BATCH_SIZE as u32; _]).load(simd);
+        let unused = Lanes([BATCH_SIZE.az::<u32>(); _]).load(simd);
         for (vector, packets) in self.packets.iter_mut().enumerate() {
-            let is_used = number_lanes(simd, vector * LANE_COUNT).simd_lt(packet_count as u32);
+            let is_used = number_lanes(simd, vector * LANE_COUNT).simd_lt(packet_count.az::<u32>());
             packets.0 = is_used.select(packets.load(simd), unused).to_array();
         }
     }

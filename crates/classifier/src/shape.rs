@@ -1,5 +1,7 @@
 //! How many leading bits of each field a rule fixes or a table hashes.
 
+use az::Az;
+
 use crate::key::{PacketKey, pack_ports, split_addresses};
 
 /// Source, destination, source port and destination port. No table hashes the protocol.
@@ -45,7 +47,7 @@ impl Shape {
     /// Returns a key in which exactly the bits of this shape are set.
     #[inline]
     pub fn to_mask<const W: usize>(self) -> PacketKey<W> {
-        let addresses = [0, 1].map(|field| u128::MAX.unbounded_shl(16 * W as u32 - self.get_length(field)));
+        let addresses = [0, 1].map(|field| u128::MAX.unbounded_shl(16 * W.az::<u32>() - self.get_length(field)));
         let [source_port, destination_port] = [2, 3].map(|field| u16::MAX.unbounded_shl(16 - self.get_length(field)));
         PacketKey {
             addresses: split_addresses(addresses),

@@ -106,6 +106,7 @@ impl<const W: usize> ShapeSearch<W> {
     }
 
     /// Estimates the distinct keys of the rules that fit `table`.
+    #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a cast from a float saturates")]
     pub fn count_keys(&mut self, table: Shape) -> usize {
         self.count_held(table, dispatch!(Level::new(), simd => self.count_fitting(simd, table)), 0);
         let empty_count: u32 =

@@ -4,6 +4,7 @@
 //! first block in bits 16-31. Slots store no keys, because a block is matched in full: a collision costs time and
 //! cannot change a result.
 
+use az::Az;
 use fearless_simd::{prelude::*, u32x16};
 
 use crate::key::PacketKey;
@@ -20,7 +21,7 @@ pub(crate) const SLOT_BLOCK_SHIFT: u32 = 16;
 pub(crate) const MAX_BLOCKS: usize = 1 << (32 - SLOT_BLOCK_SHIFT);
 
 pub(crate) fn encode_slot(first_block: usize, block_count: usize, filter: u32) -> u32 {
-    (first_block as u32) << SLOT_BLOCK_SHIFT | (block_count as u32) << SLOT_LENGTH_SHIFT | filter
+    first_block.az::<u32>() << SLOT_BLOCK_SHIFT | block_count.az::<u32>() << SLOT_LENGTH_SHIFT | filter
 }
 
 #[inline(always)]
@@ -83,7 +84,7 @@ impl<const W: usize> Directory<W> {
     pub fn set_table(&mut self, table: usize, shape: Shape, first_slot: usize, slot_count: usize) {
         self.masks.set_key(table, &shape.to_mask());
         self.hash_shifts.0[table] = 32 - slot_count.ilog2();
-        self.first_slots.0[table] = first_slot as u32;
+        self.first_slots.0[table] = first_slot.az::<u32>();
         self.shapes[table] = shape;
     }
 

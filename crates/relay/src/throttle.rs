@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use az::SaturatingAs;
 use epochwall_clock::read_authority_clock;
 use epochwall_pacing::RateLimiter;
 use epochwall_protocol::messages::AgentToRelay;
@@ -41,11 +42,11 @@ impl Throttle {
             | AgentToRelay::Abandoned(_)
             | AgentToRelay::Ping => MESSAGE_COST,
         };
-        self.spend(message_cost + REQUEST_BYTE_COST * size_bytes as u32);
+        self.spend(message_cost + REQUEST_BYTE_COST * size_bytes.saturating_as::<u32>());
     }
 
     pub fn charge_policy(&self, size_bytes: usize) {
-        self.spend(POLICY_BYTE_COST * size_bytes as u32);
+        self.spend(POLICY_BYTE_COST * size_bytes.saturating_as::<u32>());
     }
 
     fn spend(&self, cost: Duration) {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use az::Az;
 use bytes::Bytes;
 use epochwall_datapath::{ConnectionTable, Descriptors, unpin_all_threads};
 use epochwall_protocol::agent::SavedAgent;
@@ -97,7 +98,7 @@ impl AgentNode {
             std::mem::forget(core);
         }
         tracing::info!(successor_id, "a successor has taken over");
-        if let Err(error) = sd_notify::notify(&[NotifyState::MainPid(successor_id as u32)]) {
+        if let Err(error) = sd_notify::notify(&[NotifyState::MainPid(successor_id.az::<u32>())]) {
             tracing::warn!(%error, "cannot tell systemd of the successor");
         }
         unpin_all_threads();

@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::Extension;
 use axum::http::StatusCode;
 use axum::response::Response;
+use az::{Az, SaturatingAs};
 use epochwall_client::types::{Change, ChangeState, Fence, Host, HostFilter, HostState, Page, PageQuery};
 use epochwall_policy::Id;
 use epochwall_protocol::command::Command;
@@ -185,13 +186,13 @@ fn describe_host(leader: &Leader, state: &Replica, index: HostIndex, now: Time) 
         relay: status.relay,
         applied_revision: status.applied_revision.unwrap_or(0),
         vm_count: state.get_host_vms(index).len(),
-        closed_gate_count: status.closed_gate_count as u32,
+        closed_gate_count: status.closed_gate_count.az::<u32>(),
         dropped_vm_seconds: status.dropped_vm_ms.get_total() as f64 / 1000.0,
         dropped_vm_seconds_by_cause: (DropCause::ALL.into_iter().zip(status.dropped_vm_ms.0))
             .filter(|&(_, time_ms)| time_ms > 0)
             .map(|(cause, time_ms)| (cause.get_name().to_owned(), time_ms as f64 / 1000.0))
             .collect(),
-        last_renewal_ms: status.silence.map(|silence| silence.as_millis() as u64),
+        last_renewal_ms: status.silence.map(|silence| silence.as_millis().saturating_as::<u64>()),
         is_on_probation: state.leases.is_on_probation(index),
         is_cordoned: state.cordoned_hosts.contains(&index),
         certificate_expires_unix_time_ms: certificate.map(|certificate| certificate.expires_unix_time_ms),

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use az::{Az, WrappingAs};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Action, Direction, PortRange, Reference, Rule, protocol};
 use rand::distr::weighted::WeightedIndex;
@@ -78,7 +79,7 @@ impl Prefix {
     }
 
     pub fn get_length(self) -> u8 {
-        (self.first ^ self.last).leading_zeros() as u8
+        (self.first ^ self.last).leading_zeros().az::<u8>()
     }
 
     fn choose_address(self, random: &mut StdRng) -> u32 {
@@ -99,10 +100,10 @@ impl Workload {
         let space = Prefix::new(10 << 24, space_length);
         let generate_set = |_| {
             let offsets = rand::seq::index::sample(random, (space.last - space.first) as usize, member_count);
-            let create_prefix = |offset| {
+            let create_prefix = |offset: usize| {
                 let lengths = [32, 32, 32, 24, 24, 24, random.random_range(22..32), random.random_range(14..32)];
                 let length = if shape == Shape::Prefixes { lengths[random.random_range(0..lengths.len())] } else { 32 };
-                Prefix::new(space.first + offset as u32, length)
+                Prefix::new(space.first + offset.az::<u32>(), length)
             };
             offsets.into_iter().map(create_prefix).collect()
         };
@@ -125,7 +126,7 @@ impl Workload {
 
     /// The high half of `address` becomes the subnet, and the low half the end of the interface identifier.
     pub fn embed_address(address: u32) -> u128 {
-        0x2001_0db8_0001 << 80 | u128::from(address >> 16) << 64 | u128::from(address as u16)
+        0x2001_0db8_0001 << 80 | u128::from(address >> 16) << 64 | u128::from(address.wrapping_as::<u16>())
     }
 
     pub fn convert_prefix(&self, prefix: Prefix) -> IpNet {

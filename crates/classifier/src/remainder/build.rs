@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use az::Az;
 use fearless_simd::{Level, dispatch, prelude::*, u8x64, u32x16, u64x8};
 
 use super::cells::{CutTree, Endpoints, MAX_CELLS, SortedCuts};
@@ -66,7 +67,7 @@ impl<const W: usize> Remainder<W> {
             if is_searched && is_large && field.word == W && tree.cell_count >= MIN_PORT_TABLE_CELLS {
                 tree.add_port_table(&cuts[field.index]);
             }
-            first_rows[field.index] = row_count as u16;
+            first_rows[field.index] = row_count.az::<u16>();
             row_count += tree.cell_count;
             fields.push(RankedField {
                 field,
@@ -102,7 +103,7 @@ impl<const W: usize> Remainder<W> {
 
         let mut summaries = Vec::new();
         if has_summaries {
-            summaries.push(list_all_groups(group_count as u32));
+            summaries.push(list_all_groups(group_count.az::<u32>()));
             let max_side = (SUMMARIES_PER_RULE * entries.len()).isqrt();
             for pair in fields.chunks_mut(2).take(PAIR_COUNT) {
                 let rows = [0, 1].map(|side| &lines[pair.get(side).map_or(0..group_count, locate_rows)]);
@@ -119,14 +120,14 @@ impl<const W: usize> Remainder<W> {
             (max_false_candidates == 0 && group_count == 1).then(|| list_outcomes(entries, first_block));
         Self {
             exact_outcomes: exact_outcomes.unwrap_or_default(),
-            row_bytes: row_bytes as u32,
+            row_bytes: row_bytes.az::<u32>(),
             blocks: Block::create_chain(entries).collect(),
             lines: shared_lines,
             cuts: SortedCuts::new(&cuts),
             first_rows,
             bounds: Entry::enclose_protocols(entries),
-            group_count: group_count as u32,
-            first_block: first_block as u16,
+            group_count: group_count.az::<u32>(),
+            first_block: first_block.az::<u16>(),
             ranked_fields: fields.into(),
             summaries: summaries.into(),
             max_false_candidates,
@@ -280,7 +281,7 @@ fn summarize_pair<S: Simd>(
         let shift = cell_count.div_ceil(max_side).next_power_of_two().ilog2();
         if let Some(ranked) = pair.get_mut(side) {
             ranked.summary_shift = shift;
-            ranked.summary_stride = stride as u32;
+            ranked.summary_stride = stride.az::<u32>();
         }
         stride = cell_count.div_ceil(1 << shift);
         *merged = vec![Line::ZERO; stride * group_count];
@@ -290,7 +291,7 @@ fn summarize_pair<S: Simd>(
             }
         }
     }
-    pair[0].first_summary = summaries.len() as u32;
+    pair[0].first_summary = summaries.len().az::<u32>();
     let [minor_rows, major_rows] = &merged_rows;
     summaries.reserve_exact(minor_rows.len() / group_count * (major_rows.len() / group_count));
     for major_row in major_rows.chunks(group_count) {

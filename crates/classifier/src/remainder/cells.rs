@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use az::Az;
 use fearless_simd::{prelude::*, u8x64, u32x16};
 
 use crate::instruction_set::count_registers;
@@ -37,7 +38,7 @@ impl Endpoints {
             values.extend((last < max_value).then_some(last));
         }
         sort_by_integer(&mut values, |&value| value);
-        let mut runs: Vec<_> = values.chunk_by(u32::eq).map(|run| (run[0], run.len() as u32)).collect();
+        let mut runs: Vec<_> = values.chunk_by(u32::eq).map(|run| (run[0], run.len().az::<u32>())).collect();
         // Many packets fall into a wide gap between endpoints. As a cell of its own, it gives them no false candidate.
         for gap in 0..=runs.len() {
             let start = gap.checked_sub(1).map_or(0, |run| runs[run].0);
@@ -97,7 +98,7 @@ impl SortedCuts {
         }
         let mut first_runs = [0; _];
         for (cuts, first_run) in cuts_by_field.iter().zip(&mut first_runs) {
-            *first_run = lines.len() as u16;
+            *first_run = lines.len().az::<u16>();
             lines.extend(
                 (0..=cuts.len()).step_by(LANE_COUNT).map(|start| create_lanes(start, |index| get_cut(cuts, index))),
             );
@@ -195,7 +196,8 @@ impl CutTree {
             }
             for vector in 0..N {
                 let turns_right = cuts[vector].simd_lt(values[vector]);
-                page_paths[vector] = turns_right.select(page_paths[vector] | page_count as u32, page_paths[vector]);
+                page_paths[vector] =
+                    turns_right.select(page_paths[vector] | page_count.az::<u32>(), page_paths[vector]);
                 cells[vector] = turns_right.select(cells[vector] | step, cells[vector]);
             }
         }

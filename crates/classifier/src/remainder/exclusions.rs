@@ -4,6 +4,7 @@
 //! wrong side of the value. Comparing the value with a list of those endpoints costs a few instructions per rule on
 //! every instruction set, and reads consecutive memory.
 
+use az::{Az, WrappingAs};
 use fearless_simd::{prelude::*, u8x64, u16x16, u32x16};
 
 use super::{LINE_BYTES, Line, MAX_GROUPS, MAX_REMAINDER_RULES, Remainder};
@@ -91,7 +92,7 @@ impl Exclusions {
                 let positions = low.combine(high);
                 let is_after = u32x16::load_array_ref(simd, &vector.values).simd_lt(value);
                 let is_excluded = is_after ^ positions.simd_ge(u32::from(STARTS_AFTER));
-                let lanes = u32x16::splat(simd, 1 << u16::BITS) << (positions & (BLOCK_LANES as u32 - 1));
+                let lanes = u32x16::splat(simd, 1 << u16::BITS) << (positions & (BLOCK_LANES.az::<u32>() - 1));
                 append_lanes(
                     &mut self.list,
                     &mut excluded_count,
@@ -104,7 +105,7 @@ impl Exclusions {
         let blocks: &mut [u8; MAX_GROUPS * LINE_BYTES] = bytemuck::cast_mut(&mut self.lines);
         for [block_number, lane] in bytemuck::cast_slice::<_, [u16; 2]>(&self.list[..excluded_count]) {
             // The modulus drops `STARTS_AFTER`.
-            blocks[usize::from(*block_number) % blocks.len()] |= *lane as u8;
+            blocks[usize::from(*block_number) % blocks.len()] |= (*lane).wrapping_as::<u8>();
         }
     }
 
@@ -153,8 +154,13 @@ mod tests {
                 [first.wrapping_sub(1), first, first, last, last, last.wrapping_add(1)][random.random_range(0..6)]
             });
             // The field holds the complement of the protocol number.
-            let key =
-                PacketKey::<2>::new(source, destination, !protocol as u8, source_port as u16, destination_port as u16);
+            let key = PacketKey::<2>::new(
+                source,
+                destination,
+                (!protocol).wrapping_as::<u8>(),
+                source_port.wrapping_as::<u16>(),
+                destination_port.wrapping_as::<u16>(),
+            );
             dispatch!(instruction_set.level, simd => {
                 exclusions.collect(simd, &remainder, &key);
                 for (position, entry) in entries.iter().enumerate() {

@@ -3,6 +3,7 @@
 //! Each round finds the next candidate block of every unfinished packet and checks those blocks as probes. Neither
 //! step has a branch that depends on a packet. The few packets that outlast the rounds finish one by one.
 
+use az::Az;
 use fearless_simd::{prelude::*, u32x16, u64x8};
 
 use super::exclusions::Exclusions;
@@ -233,7 +234,7 @@ impl RemainderScratch {
     ) {
         let mut cells = [0; Field::MAX_COUNT];
         for field in Field::iter_all::<W>() {
-            let cell = remainder.cuts.find_cell(simd, field.index, field.get_value(key)) as u32;
+            let cell = remainder.cuts.find_cell(simd, field.index, field.get_value(key)).az::<u32>();
             self.row_offsets[field.index][packet] =
                 (cell + u32::from(remainder.first_rows[field.index])) * remainder.row_bytes;
             cells[field.index] = cell;
@@ -267,7 +268,7 @@ impl RemainderScratch {
         }
         let miss_position = exact_outcomes.len().checked_sub(1).expect("exact_outcomes ends with a miss");
         for packet in iter_bits(packets) {
-            outcomes[packet] = exact_outcomes[miss_position.min(outcomes[packet] as usize)];
+            outcomes[packet] = exact_outcomes[miss_position.min(outcomes[packet].az::<usize>())];
         }
         batch.offer_outcomes(simd, &outcomes);
     }

@@ -1,5 +1,6 @@
 //! Reads the rows and the blocks of a remainder for one packet.
 
+use az::Az;
 use fearless_simd::{prelude::*, u8x64};
 
 use super::exclusions::Exclusions;
@@ -36,7 +37,7 @@ impl<const W: usize> Remainder<W> {
                 first_number: self.first_block,
             },
             rows: bytemuck::cast_slice(&self.lines),
-            row_mask: u64::MAX >> (LINE_BYTES as u32).saturating_sub(self.row_bytes),
+            row_mask: u64::MAX >> LINE_BYTES.az::<u32>().saturating_sub(self.row_bytes),
         }
     }
 }

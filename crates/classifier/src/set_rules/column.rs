@@ -1,5 +1,6 @@
 //! Exact bitmap indexes of one field of a group's rules.
 
+use az::Az;
 use fearless_simd::{prelude::*, u64x8};
 
 use super::GROUP_RULES;
@@ -159,7 +160,7 @@ impl<C: Cuts> Column<C> {
             rows.push(row);
             max_overlap = max_overlap.max(overlap);
         }
-        Self { cuts: C::new(cuts), rows, max_overlap: max_overlap as usize }
+        Self { cuts: C::new(cuts), rows, max_overlap: max_overlap.az::<usize>() }
     }
 
     /// Whether some values match other rules than others.

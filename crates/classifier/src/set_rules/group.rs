@@ -1,6 +1,7 @@
 //! Consecutive rules with references, and their search.
 
 use arrayvec::ArrayVec;
+use az::{Az, WrappingAs};
 use epochwall_address_set::{Address, FilterKey, FilterProbe, find_members};
 use epochwall_policy::{PortRange, ReferenceNumber, RuleFields};
 use fearless_simd::prelude::*;
@@ -89,7 +90,7 @@ impl Group {
                 codes.resize(codes.len().max(reference.as_index() + 1), [None; 2]);
                 let code = *codes[reference.as_index()][usize::from(address_index)].get_or_insert_with(|| {
                     condition_rules.push(Row::EMPTY);
-                    (condition_rules.len() as u16 - 1) << 1 | address_index
+                    (condition_rules.len().az::<u16>() - 1) << 1 | address_index
                 });
                 condition_rules[usize::from(code >> 1)].toggle_rule(position);
                 Some(Condition { reference, code })
@@ -152,9 +153,9 @@ impl Group {
             for packet in iter_bits(std::mem::take(&mut unresolved)) {
                 let position = rows[packet].find_first_rule(simd).min(candidates.len() - 1);
                 let Candidate { precedence, conditions: [condition, _] } = candidates[position];
-                positions[packet] = position as u16;
+                positions[packet] = position.az::<u16>();
                 conditions[packet] = condition;
-                addresses[packet] = keys[packet].get_address(condition.code as u8 % 2);
+                addresses[packet] = keys[packet].get_address(condition.code.wrapping_as::<u8>() % 2);
                 unresolved |= u64::from(outcomes[packet].is_overridden_by(precedence)) << packet;
             }
             if unresolved == 0 {
@@ -225,7 +226,7 @@ impl Group {
                     |position| {
                         let Condition { reference, code } = candidates[position].conditions[0];
                         if let Some(probe) = sets.get(reference).prefetch_filter(filter_keys[usize::from(code % 2)]) {
-                            probes.push((probe, packet, position as u16));
+                            probes.push((probe, packet, position.az::<u16>()));
                         }
                     },
                 );

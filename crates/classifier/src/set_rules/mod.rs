@@ -6,6 +6,7 @@ mod group;
 
 use std::sync::Arc;
 
+use az::Az;
 use epochwall_address_set::Address;
 use epochwall_policy::{Action, Direction, Reference, ReferenceTable, Rule, RuleDelta, RuleFields, RuleSet};
 use fearless_simd::Simd;
@@ -142,7 +143,8 @@ impl SetRules {
         bounds
             .map(|bounds| {
                 ((bounds.column_count + bounds.filter_count) * COLUMN_NANOSECONDS
-                    + bounds.search_count * set_nanoseconds) as u32
+                    + bounds.search_count * set_nanoseconds)
+                    .az::<u32>()
             })
             .sum()
     }

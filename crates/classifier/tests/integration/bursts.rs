@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use az::WrappingAs;
 use epochwall_classifier::PolicyIndex;
 use epochwall_policy::{
     Direction, MAX_PATCHED_RULES, PortRange, Rule, RuleSet, ipnet::IpNet, protocol, testing::RuleGenerator,
@@ -56,7 +57,7 @@ fn create_range_rule(is_ipv6: bool, number: u32, priority: u32) -> Rule {
     let first = (hash >> 17) as u16;
     Rule {
         priority,
-        protocol: Some(hash as u8),
+        protocol: Some(hash.wrapping_as::<u8>()),
         source: create_prefix(is_ipv6, 0, 1),
         destination_ports: PortRange { first, last: first + 32_768 },
         ..create_rule(number)

@@ -1,5 +1,6 @@
 //! Incremental changes.
 
+use az::WrappingAs;
 use epochwall_classifier::{InstructionSet, PolicyIndex};
 use epochwall_policy::{Direction, PortRange, Rule, RuleSet, protocol, testing::RuleGenerator};
 
@@ -139,8 +140,8 @@ fn a_rule_that_fits_no_table_is_found_beside_any_number_of_tables() {
             match rule.priority % field_count {
                 0 => rule.source = host,
                 1 => rule.destination = host,
-                2 => rule.source_ports = PortRange::single(rule.priority as u16),
-                _ => rule.destination_ports = PortRange::single(rule.priority as u16),
+                2 => rule.source_ports = PortRange::single(rule.priority.wrapping_as::<u16>()),
+                _ => rule.destination_ports = PortRange::single(rule.priority.wrapping_as::<u16>()),
             }
         }
         let set = RuleSet::from_rules(rules.clone()).unwrap();

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use az::Az;
 use epochwall_classifier::PolicyIndex;
 use epochwall_policy::{
     Direction, MAX_RULES_PER_POLICY, PortRange, Rule, RuleSet, ipnet::IpNet, protocol, testing::RuleGenerator,
@@ -25,8 +26,9 @@ fn generate_prefix(random: &mut StdRng, is_ipv6: bool, length: u8) -> Option<IpN
 /// Returns the built index.
 fn check_rule_set(name: &str, rule_count: usize, mut restrict_rule: impl FnMut(&mut StdRng, &mut Rule)) -> PolicyIndex {
     let mut generator = RuleGenerator::new(rule_count as u64);
-    let mut rules: Vec<_> =
-        (0..rule_count as u32).map(|number| Rule { protocol: Some(protocol::TCP), ..create_rule(number) }).collect();
+    let mut rules: Vec<_> = (0..rule_count.az::<u32>())
+        .map(|number| Rule { protocol: Some(protocol::TCP), ..create_rule(number) })
+        .collect();
     rules.iter_mut().for_each(|rule| restrict_rule(&mut generator.random, rule));
     rules.shuffle(&mut generator.random);
     let set = RuleSet::from_rules(rules.clone()).unwrap();
@@ -58,7 +60,7 @@ fn check_rule_set(name: &str, rule_count: usize, mut restrict_rule: impl FnMut(&
         let (edited, _) = rules.partial_shuffle(&mut generator.random, edit_size);
         let removed = edited.to_vec();
         for rule in edited.iter_mut() {
-            rule.priority = generator.random.random_range(0..rule_count as u32);
+            rule.priority = generator.random.random_range(0..rule_count.az::<u32>());
         }
         patched = patched.apply_delta(&create_delta(&removed, edited)).unwrap();
         changed.extend(removed);
@@ -96,7 +98,7 @@ fn all_pairs_of_prefix_lengths_match_the_reference() {
 #[test]
 fn the_largest_policy_spans_several_remainders() {
     check_rule_set("staircase", MAX_RULES_PER_POLICY, |_, rule| {
-        let step = (rule.priority / 4) as u16;
+        let step = (rule.priority / 4).az::<u16>();
         rule.protocol = Some([protocol::TCP, protocol::UDP, protocol::SCTP, 200][rule.priority as usize % 4]);
         rule.source_ports = PortRange { first: 32767 - step, last: 32768 };
         rule.destination_ports = PortRange { first: 32767, last: 32768 + step };
@@ -243,7 +245,7 @@ fn trailing_tables_override_other_rules_only_by_precedence() {
 fn rules_that_need_many_leading_tables_match_the_reference() {
     check_rule_set("many leading tables", 8000, |_, rule| {
         let (host, number) = (rule.priority % 64, rule.priority / 64);
-        rule.protocol = Some(128 + number as u8).filter(|_| rule.priority != 3600);
+        rule.protocol = Some(128 + number.az::<u8>()).filter(|_| rule.priority != 3600);
         rule.source = rule.protocol.and(format!("10.0.{host}.1/32").parse().ok());
     });
 }

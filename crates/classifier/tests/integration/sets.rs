@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 
+use az::Az;
 use epochwall_address_set::AddressSet;
 use epochwall_classifier::{
     InstructionSet, Ipv4Key, Ipv6Key, Key, Outcome, PolicyIndex, SetBindings, iter_fingerprints,
@@ -218,11 +219,11 @@ fn a_pass_with_the_last_priority_is_a_match() {
 
 #[test]
 fn the_lookup_cost_counts_only_the_sets_that_one_packet_can_need() {
-    let estimate_cost = |reference_count, port_count| {
+    let estimate_cost = |reference_count, port_count: usize| {
         let rules = (0..MAX_SET_RULES_PER_POLICY).map(|number| Rule {
             source_reference: Some(create_reference(number % reference_count)),
-            destination_ports: PortRange::single((number % port_count) as u16),
-            ..create_rule(number as u32)
+            destination_ports: PortRange::single((number % port_count).az::<u16>()),
+            ..create_rule(number.az::<u32>())
         });
         PolicyIndex::build(&RuleSet::from_rules(rules.collect()).unwrap()).get_lookup_cost(Direction::Ingress, false)
     };

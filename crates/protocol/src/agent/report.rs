@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use az::Az;
+use az::{Az, SaturatingAs};
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
@@ -127,7 +127,7 @@ impl<I: RuleIndex> Agent<I> {
         } else {
             self.vms.iter().map(|(id, vm)| vm.build_status(id, false)).collect()
         };
-        let dropped_vm_ms = DropTimes(self.outage.totals.map(|total| total.as_millis() as u64));
+        let dropped_vm_ms = DropTimes(self.outage.totals.map(|total| total.as_millis().saturating_as::<u64>()));
         let outage_step_ms = OUTAGE_REPORT_STEP_MS * u64::from(self.outage.running_count.max(1));
         if !std::mem::take(&mut self.has_new_view)
             && let Some(old) = &mut session.report

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::Az;
 use bytes::Bytes;
 use epochwall_policy::Id;
 
@@ -194,7 +195,7 @@ impl Relay {
     pub fn handle_agent_link_opened(&mut self, link: LinkId, host: Id, now: Time) {
         let slot = *self.slots_by_host.entry(host).or_insert_with_key(|host| {
             self.hosts.push(host.clone());
-            self.hosts.len() as Slot - 1
+            self.hosts.len().az::<Slot>() - 1
         });
         self.slots_by_link.insert(link, slot);
         self.fanout.add_link(slot, link);
@@ -289,7 +290,7 @@ impl Relay {
         let position = self.stores.get_position().map(RelayToStore::Position);
         self.actions.extend(position.map(|position| RelayAction::SendToStore(link, position)));
         self.batcher = ReportBatcher::default();
-        for slot in 0..self.hosts.len() as Slot {
+        for slot in 0..self.hosts.len().az::<Slot>() {
             let Some(is_primary) = self.fanout.get_role(slot) else { continue };
             self.attach_host(slot, is_primary, now);
             for report in self.fanout.list_reports(slot) {
@@ -310,6 +311,7 @@ impl Relay {
     }
 
     /// Telling every agent at once would cost as much as several wide changes.
+    #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a cast from a float saturates")]
     fn spread_directory(&mut self, now: Time) {
         let (links, due_at) = &mut self.stale_links;
         if now < *due_at {

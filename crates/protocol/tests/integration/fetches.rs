@@ -1,5 +1,6 @@
 //! How an agent obtains rule bodies, for announced versions and before a commit.
 
+use az::SaturatingAs;
 use epochwall_protocol::Revision;
 use epochwall_protocol::messages::*;
 use epochwall_protocol::state::Content;
@@ -129,7 +130,7 @@ fn host_that_missed_or_could_not_fetch_a_preparation_builds_after_the_commit() {
 #[test]
 fn preparation_that_is_never_committed_expires() {
     let mut fixture = start_preparation();
-    fixture.run_for(3 * PREPARATION_TIMEOUT.as_millis() as u64);
+    fixture.run_for(3 * PREPARATION_TIMEOUT.as_millis().saturating_as::<u64>());
     fixture.fetches.clear();
     fixture.run_for(20_000);
     assert!(fixture.get_report().preparing.is_empty() && fixture.fetches.is_empty());

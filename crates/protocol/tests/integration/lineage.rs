@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use az::Az;
 use epochwall_protocol::command::{Command, Refusal, SessionRequest};
 use epochwall_protocol::leader::{Condition, LeaderConfig, Suspension};
 use epochwall_protocol::lease::*;
@@ -149,7 +150,7 @@ impl World {
                 match action {
                     StoreAction::Propose(command) if self.is_committing => self.commit(command),
                     StoreAction::SendToWitness(link, message) => {
-                        if let Some(reply) = self.witnesses[link as usize].handle_message(&message, now) {
+                        if let Some(reply) = self.witnesses[link.az::<usize>()].handle_message(&message, now) {
                             self.node.handle_witness_message(link, &reply, now);
                         }
                     }

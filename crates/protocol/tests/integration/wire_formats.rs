@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use az::Az;
 use epochwall_address_set::AddressDelta;
 use epochwall_policy::NicIdentity;
 use epochwall_policy::Reference;
@@ -135,7 +136,7 @@ fn encode_message<M: Serialize + DeserializeOwned>(message: &M) -> Vec<u8> {
 
 /// Also asserts that `messages` holds every variant of `M`, in order.
 fn encode_variants<M: Serialize + DeserializeOwned>(messages: &[M]) -> Vec<u8> {
-    let (encodings, variant_count) = (Vec::from_iter(messages.iter().map(encode_message)), messages.len() as u8);
+    let (encodings, variant_count) = (Vec::from_iter(messages.iter().map(encode_message)), messages.len().az::<u8>());
     assert!(encodings.iter().map(|bytes| bytes[0]).eq(0..variant_count));
     let is_next_unknown = matches!(postcard::from_bytes::<M>(&[variant_count]), Err(postcard::Error::SerdeDeCustom));
     assert!(is_next_unknown, "{} has over {variant_count} variants", std::any::type_name::<M>());

@@ -193,7 +193,7 @@ fn no_host_goes_on_probation_for_a_build_a_relay_a_rack_or_general_overload() {
 
 #[test]
 fn a_host_that_works_off_a_backlog_keeps_its_lease_until_the_backlog_timeout() {
-    let timeout_ms = BACKLOG_TIMEOUT.as_millis() as u64;
+    let timeout_ms = BACKLOG_TIMEOUT.as_millis().saturating_as::<u64>();
     for (lag_ms, keeps_lease) in [(500, true), (timeout_ms, true), (timeout_ms + 3 * LEASE_MS, false)] {
         let mut world = World::start(9, 3, 20);
         while world.hosts[0].lag_ms < lag_ms {
@@ -222,7 +222,7 @@ fn hosts_of_one_failure_domain_that_stall_in_turn_avoid_probation() {
 
 #[test]
 fn a_host_of_a_congested_failure_domain_may_build_until_the_backlog_timeout() {
-    let timeout_ms = BACKLOG_TIMEOUT.as_millis() as u64;
+    let timeout_ms = BACKLOG_TIMEOUT.as_millis().saturating_as::<u64>();
     let mut world = World::start(9, 3, 20);
     for host in &mut world.hosts[..4] {
         (host.failure_domain, host.lag_ms) = ("shared".into(), 500);

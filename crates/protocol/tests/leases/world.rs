@@ -421,7 +421,9 @@ impl World {
             let awaited = awaited.map(|((&oldest, &since_ms), &newest)| AwaitedChanges {
                 oldest,
                 since: self.leader_clock.read(since_ms),
-                overdue: host.find_change_before(self.now_ms, BACKLOG_TIMEOUT.as_millis() as u64).unwrap_or(oldest),
+                overdue: host
+                    .find_change_before(self.now_ms, BACKLOG_TIMEOUT.as_millis().saturating_as::<u64>())
+                    .unwrap_or(oldest),
                 newest,
                 received: host.received,
             });

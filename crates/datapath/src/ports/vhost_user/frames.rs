@@ -2,6 +2,7 @@
 //! change a frame after its verdict.
 
 use arrayvec::ArrayVec;
+use az::Az;
 use vm_memory::{VolatileMemory, VolatileSlice};
 
 use super::features::{self, Features};
@@ -147,7 +148,7 @@ fn write_frame(ring: &Ring<'_>, features: Features, frame: &[u8], offsets: std::
         ring.write_used(offset, head, written_length);
         if header.is_empty() && payload.is_empty() {
             if entry_count > 1 {
-                ring.memory.write_bytes(count_address?, &(entry_count as u16).to_le_bytes())?;
+                ring.memory.write_bytes(count_address?, &entry_count.az::<u16>().to_le_bytes())?;
             }
             return Some(entry_count);
         }
