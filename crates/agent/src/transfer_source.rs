@@ -26,7 +26,8 @@ use crate::traffic::TrafficSample;
 const MAX_COPY_INTERVAL: Duration = Duration::from_millis(100);
 /// Limits the wake-ups that a flood of new connections causes on both hosts.
 const MIN_COPY_INTERVAL: Duration = Duration::from_millis(1);
-const RECONNECT_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
+/// A target that restarts refuses connections for a few milliseconds, and staging waits for the next attempt.
+const RECONNECT_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(500));
 
 /// The grant that a table is sent to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
