@@ -142,6 +142,7 @@ def list_model_checks(executables: Executables) -> list[list[str]]:
     return [
         [*one_host, "--changes=3", "--neighbor"],
         [*one_host, "--changes=1", "--uploads=1"],
+        [*one_host, "--changes=0", "--uploads=1", "--failures=1"],
         [*one_host, "--changes=0", "--uploads=2"],
         [*search, "--placements=1", "--changes=0", "--uploads=1"],
         [*search, "--changes=1", "--failures=0"],

@@ -9,6 +9,7 @@ fn every_interleaving_keeps_the_promises_and_converges() {
         Bounds::new(2, 1, 1, 0),
         Bounds::new(2, 1, 0, 1),
         Bounds { upload_count: 1, ..Bounds::new(1, 0, 1, 0) },
+        Bounds { upload_count: 1, ..Bounds::new(1, 0, 0, 1) },
         Bounds { has_neighbor: true, ..Bounds::new(1, 0, 3, 0) },
     ];
     for bounds in all_bounds {
