@@ -1,5 +1,5 @@
 //! The timing constants of distribution, with their relations. None affects safety. Those of leases are in
-//! [`crate::lease`].
+//! `lease/timing.rs`.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -83,7 +83,7 @@ pub const SECOND_LINK_DELAY: Duration = Duration::from_millis(1500);
 /// The interval at which an agent repeats a request to open or end its session.
 pub const SESSION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-const fn is_shorter(left: Duration, right: Duration) -> bool {
+pub(crate) const fn is_shorter(left: Duration, right: Duration) -> bool {
     left.as_nanos() < right.as_nanos()
 }
 

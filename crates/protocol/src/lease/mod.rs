@@ -13,6 +13,7 @@ mod fencer;
 mod renewer;
 mod sets;
 mod table;
+mod timing;
 mod witness;
 
 pub use datagram::{DATAGRAM_BYTES, Datagram, SessionTerms};
@@ -20,12 +21,12 @@ pub use feed::{
     ApprovalAges, FenceAnswer, HostAnswer, StoreToWitness, TableUpdate, WitnessFeed, WitnessStatus, WitnessToStore,
 };
 pub use fencer::{
-    AwaitedChanges, BACKLOG_TIMEOUT, FenceStatus, Fencer, FencerAction, FencerConfig, FencerInput, LISTING_DELAY,
-    LateHost, WitnessHealth,
+    AwaitedChanges, FenceStatus, Fencer, FencerAction, FencerConfig, FencerInput, LateHost, WitnessHealth,
 };
 pub use renewer::{Renewer, RenewerAction};
 pub use sets::{Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
 pub use table::{
     ClusterSecret, DEFAULT_LEASE, Floor, LeaseCommand, LeaseTable, MAX_LEASE, MAX_RAISED_LEASE, MIN_LEASE,
 };
-pub use witness::{STATUS_INTERVAL, Witness, WitnessCounters, WitnessPhase};
+pub use timing::{BACKLOG_TIMEOUT, LISTING_DELAY, STATUS_INTERVAL};
+pub use witness::{Witness, WitnessCounters, WitnessPhase};

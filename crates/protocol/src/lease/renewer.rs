@@ -9,14 +9,13 @@ use serde::{Deserialize, Serialize};
 use super::datagram::{Datagram, Request, SessionTerms, Verdict};
 use super::sets::{MemberTag, SetId, WitnessView};
 use super::table::Floor;
+use super::timing::{MAX_RENEWAL_TIMEOUT, MIN_RENEWAL_TIMEOUT};
 use crate::lineage::Era;
 use crate::{Revision, Time, compute_digest};
 
 const RENEWALS_PER_LEASE: u32 = 3;
 /// The first two attempts of a renewal time out after this fraction of a lease, and later ones after twice that.
 const TIMEOUTS_PER_LEASE: u32 = 16;
-const MIN_TIMEOUT: Duration = Duration::from_millis(20);
-const MAX_TIMEOUT: Duration = Duration::from_secs(1);
 /// One in this many renewals also goes to the members that have failed to answer.
 const PROBE_PERIOD: u64 = 4;
 /// Replies to this many of the latest attempts count.
@@ -162,7 +161,7 @@ impl Renewer {
             3..=8 => 2,
             _ => 4,
         };
-        let timeout = (self.lease / TIMEOUTS_PER_LEASE * factor).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
+        let timeout = (self.lease / TIMEOUTS_PER_LEASE * factor).clamp(MIN_RENEWAL_TIMEOUT, MAX_RENEWAL_TIMEOUT);
         self.next_attempt_at = now + timeout;
     }
 

@@ -17,8 +17,6 @@ use super::table::{Floor, HostTerms, Settings};
 use crate::lineage::{Continuity, Position};
 use crate::{HistoryId, HostIndex, Revision, Time, add_drift_margin};
 
-/// The interval between a witness's status messages on each link.
-pub const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the memory that a host index can claim.
 const HOST_LIMIT: usize = 1 << 22;
 

@@ -2,15 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::LateHost;
+use crate::lease::timing::CONGESTION_WINDOW;
 use crate::{HostIndex, Time};
 
-/// A domain is congested while this many of its hosts have been overdue within `WINDOW`. Hosts that share an overloaded
+/// A domain is congested while this many of its hosts have been overdue within `CONGESTION_WINDOW`. Hosts that share an overloaded
 /// resource are late in turn as often as at once.
 const HOST_COUNT: usize = 3;
-const WINDOW: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Congestion {
@@ -21,7 +20,7 @@ pub(super) struct Congestion {
 impl Congestion {
     pub fn record_hosts<'a>(&mut self, overdue_hosts: impl Iterator<Item = &'a LateHost>, now: Time) {
         self.recent_hosts.retain(|_, hosts| {
-            hosts.retain(|&(_, time)| now < time + WINDOW);
+            hosts.retain(|&(_, time)| now < time + CONGESTION_WINDOW);
             !hosts.is_empty()
         });
         for late in overdue_hosts {

@@ -11,14 +11,8 @@ use super::{BACKLOG_TIMEOUT, Blame, Context, FenceStatus, FencerAction, FencerIn
 use crate::lease::feed::HostAnswer;
 use crate::lease::sets::MemberTag;
 use crate::lease::table::{Floor, LeaseCommand, LeaseTable};
+use crate::lease::timing::{FLOOR_DELAY, PROBATION_FLOOR_DELAY, QUERY_INTERVAL, QUERY_INTERVAL_PER_HOST};
 use crate::{HostIndex, Revision, SessionId, Time, add_drift_margin};
-
-/// How long a host may lack a change before its floor rises.
-const FLOOR_DELAY: Duration = Duration::from_millis(200);
-const PROBATION_FLOOR_DELAY: Duration = Duration::from_millis(30);
-const QUERY_INTERVAL: Duration = Duration::from_millis(50);
-/// Lengthens the interval for each host in a query, so that a mass failure does not occupy the leader or the witnesses.
-const QUERY_INTERVAL_PER_HOST: Duration = Duration::from_micros(25);
 
 /// Returns how many hosts that still renew may have a floor before they are a whole lease late.
 ///

@@ -9,16 +9,11 @@ use super::{Context, FencerInput, PROPOSAL_TIMEOUT, claim_proposal, expire_propo
 use crate::lease::feed::WitnessStatus;
 use crate::lease::sets::{Member, MemberTag, SetId, SetKind, SetStatus, WitnessSet};
 use crate::lease::table::{LeaseCommand, LeaseTable};
+use crate::lease::timing::{REPLACEMENT_DELAY, SETTLING_DELAY, STATUS_TIMEOUT};
 use crate::lease::witness::WitnessPhase;
 use crate::lineage::Continuity;
 use crate::{LinkId, Time, add_drift_margin};
 
-/// A witness whose last status is older than this is unhealthy.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// A dedicated witness that has been unhealthy for this long is replaced.
-const REPLACEMENT_DELAY: Duration = Duration::from_secs(10);
-/// A set that more witnesses could join is installed once its members have been the same for this long.
-const SETTLING_DELAY: Duration = Duration::from_millis(500);
 const SET_SIZES: [usize; 2] = [5, 3];
 
 #[derive(Clone, Debug, PartialEq, Eq)]

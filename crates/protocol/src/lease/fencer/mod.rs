@@ -18,27 +18,16 @@ use epochwall_policy::Id;
 use super::feed::{AGE_UNIT, StoreToWitness, WitnessToStore};
 use super::sets::{Member, MemberTag, SetKind};
 use super::table::{LeaseCommand, LeaseTable};
-use super::witness::STATUS_INTERVAL;
+use super::timing::{
+    AGE_LIFETIME, AGE_QUERY_INTERVAL_PER_HOST, BACKLOG_TIMEOUT, MAX_AGE_QUERY_INTERVAL, MAX_TICK_GAP, PROPOSAL_TIMEOUT,
+    STATUS_INTERVAL,
+};
 use crate::{HostIndex, LinkId, Revision, SessionId, Time};
 use congestion::Congestion;
 use floors::Floors;
 use membership::Membership;
 pub use membership::WitnessHealth;
 use probation::{Probation, list_overdue_hosts};
-
-/// A host that has been awaited for this long belongs in [`FencerInput::late_hosts`].
-pub const LISTING_DELAY: Duration = Duration::from_millis(150);
-/// A host that keeps making progress may work off a backlog for this long before a floor requires it.
-pub const BACKLOG_TIMEOUT: Duration = Duration::from_secs(15);
-/// A proposal that has had no effect is repeated after this long.
-const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(300);
-/// After a longer gap between ticks, the leader itself may have caused the lateness that it sees.
-const MAX_TICK_GAP: Duration = Duration::from_millis(200);
-
-const AGE_QUERY_INTERVAL_PER_HOST: Duration = Duration::from_millis(1);
-const MAX_AGE_QUERY_INTERVAL: Duration = Duration::from_secs(1);
-/// A witness's approval ages are disregarded after this long.
-const AGE_LIFETIME: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug)]
 pub struct FencerConfig {
@@ -91,7 +80,7 @@ impl AwaitedChanges {
 
 #[derive(Clone, Copy, Debug)]
 pub struct FencerInput<'a> {
-    /// The hosts awaited for [`LISTING_DELAY`], and at once those that need expiry or are in
+    /// The hosts awaited for [`LISTING_DELAY`](super::LISTING_DELAY), and at once those that need expiry or are in
     /// [`Fencer::list_watched_hosts`].
     pub late_hosts: &'a [LateHost],
     /// False while the control plane may be what keeps changes from the hosts. Only silent hosts are fenced then.
@@ -268,7 +257,7 @@ impl Fencer {
         self.floors.force_expiry(host, session);
     }
 
-    /// Returns the hosts whose floors rise before [`LISTING_DELAY`]: those on probation, and those below a floor.
+    /// Returns the hosts whose floors rise before [`LISTING_DELAY`](super::LISTING_DELAY): those on probation, and those below a floor.
     pub fn list_watched_hosts(&self, table: &LeaseTable) -> BTreeSet<HostIndex> {
         table.list_probation_hosts().chain(self.floors.list_hosts_below_floor()).collect()
     }

@@ -6,19 +6,10 @@ use std::time::Duration;
 use super::congestion::Congestion;
 use super::{Blame, Context, FencerInput, LateHost, expire_proposals};
 use crate::lease::table::LeaseCommand;
+use crate::lease::timing::{
+    EVICTION_QUIET_PERIOD, MAX_COUNTED_DELAY, MIN_COUNTED_DELAY, PROBATION_DELAY_LIMIT, PROBATION_WINDOW, QUIET_PERIOD,
+};
 use crate::{HostIndex, Revision, SessionId, Time};
-
-/// A shorter time without progress is not held against a host.
-const MIN_DELAY: Duration = Duration::from_millis(300);
-/// The most that one delay counts for, so that a single failure never leads to probation.
-const MAX_DELAY: Duration = Duration::from_millis(1500);
-/// A host goes on probation once its delays within `DELAY_WINDOW` add up to this.
-const DELAY_LIMIT: Duration = Duration::from_secs(3);
-const DELAY_WINDOW: Duration = Duration::from_secs(30);
-/// Probation ends once the host has been prompt for this long.
-const QUIET_PERIOD: Duration = Duration::from_secs(60);
-/// When no more hosts may go on probation, one that has been prompt for this long makes room.
-const EVICTION_QUIET_PERIOD: Duration = Duration::from_secs(10);
 
 /// Returns how many hosts may be on probation: 1% of a large fleet, and up to three of a small one.
 fn get_probation_limit(session_count: usize) -> usize {
@@ -30,7 +21,7 @@ fn get_coincidence_limit(session_count: usize) -> usize {
     (session_count / 200).max(2)
 }
 
-/// Returns the hosts, apart from those on probation, that have lacked a change for `MIN_DELAY`, each with its start time.
+/// Returns the hosts, apart from those on probation, that have lacked a change for `MIN_COUNTED_DELAY`, each with its start time.
 pub(super) fn list_overdue_hosts<'a>(
     context: &Context,
     input: &FencerInput<'a>,
@@ -38,7 +29,7 @@ pub(super) fn list_overdue_hosts<'a>(
     input.late_hosts.iter().filter(|late| !context.table.is_on_probation(late.host)).filter_map(|late| {
         // A host that has received the change is building a tenant's rules, which is not its fault.
         let start = late.awaited.filter(|awaited| !awaited.has_received())?.since;
-        (context.now >= start + MIN_DELAY).then_some((late, start))
+        (context.now >= start + MIN_COUNTED_DELAY).then_some((late, start))
     })
 }
 
@@ -75,7 +66,7 @@ impl Probation {
         let Context { table, now, .. } = *context;
         expire_proposals(&mut self.proposals, now);
         self.delays.retain(|&host, delays| {
-            delays.retain(|delay| now < delay.end + DELAY_WINDOW);
+            delays.retain(|delay| now < delay.end + PROBATION_WINDOW);
             !delays.is_empty() && !table.is_on_probation(host)
         });
         self.update_quiet_times(context, input, lease.unwrap_or_default());
@@ -162,12 +153,14 @@ impl Probation {
                 last => {
                     let start = last.map_or(start, |last| start.max(last.end));
                     // A host that works off a backlog reports progress all the time, however late it is.
-                    delays.pop_if(|last| last.end < last.start + MIN_DELAY);
+                    delays.pop_if(|last| last.end < last.start + MIN_COUNTED_DELAY);
                     delays.push(Delay { position, start, end: now, is_excused });
                 }
             }
             let counted = delays.iter().filter(|delay| !delay.is_excused);
-            if counted.map(|delay| (delay.end - delay.start).min(MAX_DELAY)).sum::<Duration>() >= DELAY_LIMIT {
+            if counted.map(|delay| (delay.end - delay.start).min(MAX_COUNTED_DELAY)).sum::<Duration>()
+                >= PROBATION_DELAY_LIMIT
+            {
                 offenders.push(late.host);
             }
         }
