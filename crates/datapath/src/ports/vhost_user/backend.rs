@@ -92,7 +92,9 @@ impl Backend {
         backend.memory.log = saved.log.map(map_extent).transpose()?;
         for (queue, (state, presence)) in backend.queues.iter_mut().zip(saved.queues) {
             let [kick, call] = presence.map(|is_present| is_present.then(&mut take_descriptor).transpose());
-            *queue = Queue { state, kick: kick?.map(File::from), call: call?.map(File::from) };
+            // A driver has more buffers than its ring holds.
+            let prefault_count = 2 * usize::from(state.size);
+            *queue = Queue { state, kick: kick?.map(File::from), call: call?.map(File::from), prefault_count };
         }
         Ok(backend)
     }

@@ -83,6 +83,7 @@ pub(super) fn write_frames(ring: &mut Ring<'_>, features: Features, frames: &[&[
     ring.set_kicks_enabled(false);
     let (available_count, mut used_count, mut refused_count) = (ring.count_available(), 0, 0);
     let entries = ring.read_entries(available_count.min(frames.len()), true);
+    ring.prefault_buffers(&entries);
     if !ring.memory.is_logging && get_header_length(features) == LONG_HEADER_LENGTH {
         for (entry, frame) in entries.iter().zip(frames) {
             let Some(length) = entry.buffer.and_then(|buffer| write_to_buffer(buffer, features, frame)) else { break };
@@ -117,8 +118,6 @@ fn convert_header(features: Features, frame: &[u8]) -> Option<([u8; LONG_HEADER_
 #[inline(always)]
 fn write_to_buffer(buffer: VolatileSlice<'_>, features: Features, frame: &[u8]) -> Option<usize> {
     let (header, payload) = convert_header(features, frame)?;
-    // A new mapping, as after a takeover, has no page table entries. A read fault fills 16, and a write fault only one.
-    buffer.get_ref::<u8>(0).ok()?.load();
     buffer.subslice(LONG_HEADER_LENGTH, payload.len()).ok()?.copy_from(payload);
     buffer.get_ref::<[u32; 3]>(0).ok()?.store(bytemuck::cast(header));
     Some(LONG_HEADER_LENGTH + payload.len())

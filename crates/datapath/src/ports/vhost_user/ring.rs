@@ -53,6 +53,8 @@ pub(super) struct Queue {
     pub kick: Option<File>,
     /// The eventfd that interrupts the driver.
     pub call: Option<File>,
+    /// How many further entries [`Ring::prefault_buffers`] reads.
+    pub prefault_count: usize,
 }
 
 impl Queue {
@@ -156,6 +158,18 @@ impl<'a> Ring<'a> {
             AvailableEntry { head, buffer }
         };
         (0..count).map(read_entry).collect()
+    }
+
+    /// Reads the first buffers that a successor writes, whose pages it has not yet mapped. A read fault maps 16 pages,
+    /// and a write fault only one. Reading every buffer would lower the rate by a fifth; see journal/vhost-user.md.
+    #[inline]
+    pub fn prefault_buffers(&mut self, entries: &[AvailableEntry<'_>]) {
+        if self.queue.prefault_count > 0 {
+            self.queue.prefault_count = self.queue.prefault_count.saturating_sub(entries.len());
+            for buffer in entries.iter().filter_map(|entry| entry.buffer) {
+                let _ = buffer.get_ref::<u8>(0).map(|first_byte| first_byte.load());
+            }
+        }
     }
 
     /// Calls `visit(address, length)` for each buffer of a chain, and takes one from `descriptor_budget` for each
