@@ -107,4 +107,9 @@ Against 6bbaf7d, the result depends on the machine or the method. With both work
 | `steady`, IPv4, 9 s runs, at f3128b7 | | 15.2, 13.9, 16.1 | 13.6, 15.3, 15.7 | 1.01 |
 | `steady`, IPv6, 9 s runs, at f3128b7 | | 14.9, 15.5, 15.9 | 13.9, 14.3, 13.7 | 0.90 |
 
-In the 9 s runs, `AnonHugePages` was 40 MiB against 6bbaf7d's 120 MiB. The difference is the size of the entry arrays; its cost was not measured.
+In the 9 s runs, `AnonHugePages` was 40 MiB against 6bbaf7d's 120 MiB. That looked like a loss of huge pages, but the kernel counts a tmpfs
+file's under another name: `ShmemPmdMapped` is 80 MiB, which is every entry array.
+
+At 23d1d3f on the busy Zen 5 machine, alternating 4 s runs gave 12.1, 12.4 and 12.8 against 6bbaf7d's 12.9, 13.4 and 13.6, and for IPv6 12.2, 11.7 and 11.6 against 12.9,
+12.8 and 11.8. With both builds sharing one core for 9 s, and the newer built without link-time optimization, the ratios were 1.00, 0.87 and 0.95, and for IPv6 1.02,
+0.98 and 1.02. So a loss of up to 9% remains. The longer parser and the 2 s before a UDP flow is established are its known parts; no further variant was tried.

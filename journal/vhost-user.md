@@ -76,3 +76,37 @@ with uplink rings of 1,024 and 4,096 descriptors.
 Over all 48 s, Epochwall lost 0.031% and testpmd 0.027%. Three of Epochwall's twelve 4 s samples exceeded the goal of 0.1%, and two of
 testpmd's. Those losses were not traced. A takeover at 2M packets/s lost 13,000 to 24,000 frames, also untraced. An idle agent with both
 front ends connected used at most 0.06% of a core.
+
+## Where frames are lost
+
+The benchmark now says which ring was full, and how long each pinned thread waited for its CPU. On an idle Zen 3 machine, 2 of testpmd's 24
+samples lost 0.12%. In both, all of the loss was at the guest's ring, and the **sink** had waited 5.8 ms for its CPU; in the other 22 it waited under
+0.11 ms. The five earlier losses of 0.11% to 0.15% have the same size, so they probably had that cause too. Epochwall lost nothing in 12 samples at c89fab3,
+and 0 to 0.068% in 12 at 971a92a. Those losses were at the uplink's ring while the worker had its CPU, and were not traced further.
+
+The first guess was that a rule change holds a lock which the worker needs. A `sched_switch` trace of 6 s of changes had no such wait of 0.7 ms or more.
+Every longer stall was another task on the worker's CPU, or a sleep for frames.
+
+A takeover had three costs in `perf record -C` of the worker's CPU, on a busy machine:
+
+| Cause | Time | Change |
+|---|---|---|
+| The predecessor's pinned worker was its last thread, and freed the address space on the CPU of the successor's worker | 9 ms | It unpins its threads before it exits |
+| The successor's page faults on the front ends' memory: 1,617, most in the first 8 ms | 4.6 to 6 ms | Reading a receive buffer first maps 16 pages per fault: 597 faults, and 3.6 ms in the same period |
+| Passing the last connections and the descriptors | 0.6 to 17 ms, mostly 1 to 3 | None. Mapping the memory before the pause would need another round in the protocol |
+
+Both changes together, alternately on the idle machine:
+
+| | c89fab3 | 971a92a |
+|---|---|---|
+| Frames lost in a takeover | 4,768, 10,210, 11,780, 12,130, 13,180, 26,050 | 576, 1,376, 1,472, 1,600, 3,520, 12,510 |
+| Overloaded rate, M packets/s | 5.7 (4.8 to 8.0) | 4.6 (4.2 to 7.2) |
+
+The extra read was expected to be free, because its cache line is prefetched. It is the only change on the path of a frame between those commits, and a load waits for
+the receiver's core where a store does not. So only a successor's first two rings of buffers are read now. That build was not measured on the idle machine.
+
+## A `port attach` that timed out
+
+One attachment in an emulated guest exited with 7. The local client allowed every request 5 s. An attachment runs `ip` twice and `tc` five times, may load
+kernel modules, and waits for every earlier port request. In an idle emulated guest it took 1.9 s. With 1.5 s added to each `tc`, the old client exits
+with the same error. Port requests now have 65 s, as a restart has. The original run left no log, so this is the probable cause and not a proven one.
