@@ -38,6 +38,31 @@ A thousand times the members cost 1.17 to 1.35 times the CPU time. The stores' r
 | From reading: that entry visited every VM of the members' hosts | It visits the tenants' VMs if those are fewer. Not measured |
 | From reading: the first change after a snapshot copied the counts of all shared addresses | They are a persistent map. Not measured |
 
+## What an edit costs a host
+
+At 30,000 hosts the agents' machines were overloaded with sets. An edit of a set marked each VM that uses it as unsettled, and so rebuilt its
+rule version and its gate. A policy's edit already replaced one index in place. Both now take that path.
+
+Three clusters of 300 hosts ran at once on a busy machine, each with the production fleet and one build without LTO. They got the same changes,
+ten per second. The figures are µs of an agent's CPU time per change, less its idle cost: the median and range of five rounds of 20 changes.
+
+| Change | VMs per host | Before | In place (e99a7aa) | By position, one `Arc` per set, host tables |
+|---|---|---|---|---|
+| One rule of the wide policy | 2 | 196 (178-217) | 178 (169-214) | 202 (192-227) |
+| One prefix of its set | 2 | 223 (207-245) | 178 (159-197) | 191 (173-192) |
+| One rule of the fleet policy | 20 | 230 (225-241) | 217 (197-231) | 235 (218-271) |
+| One prefix of its 10,000 | 20 | 442 (406-451) | 264 (229-274) | 254 (243-267) |
+| The last row over the first | | 2.26 | 1.48 | 1.26 |
+
+Only figures of one column compare well, because the clusters' idle costs differed by a quarter. On the same VMs, a set's edit now costs no more
+than a rule's. An edit on every VM still costs 1.16 to 1.26 times one on two VMs. By profile, half of the block list's excess is cache misses in
+each VM's rule version and bindings, and half is copying a path of the larger tree. One slot that all gates share would remove the first half. It was not built: a
+lagging gate must keep its old version, so it needs a second representation.
+
+While a host loads, sets added string comparisons: each arriving body sorted the dependencies of all closed gates, and started to build each of those
+gates. That was about a tenth of the agents' samples at 1,000 hosts, and 6a1ad3b removes it. The gain is within the noise of single loads (55 to 80 ms of CPU time per agent
+with any build). No function of sets stood out in the profiles of the relays or the stores at 1,000 hosts.
+
 ## Checks
 
 The oracle derives all groups anew after each command, without the store's indexes. In 40,000 seeds it found no defect of sets. Four seeds

@@ -12,6 +12,22 @@ other policy names. Membership, set and rule changes visit those policies in the
 
 The widest policy has exactly 50,000 VMs at 30,000 hosts. Had it named itself, the next creation would have been refused.
 
+## The first rate doubled the load
+
+The layer began with one wide change per second, to get 25 samples of each of four labels. Updates per host and second, counted in the
+schedule for 2,000 hosts:
+
+| Source | Updates |
+|---|---|
+| The wide changes without sets | 0.80 |
+| `fleet_edit`, `fleet_set_edit` | 0.50 |
+| `wide_membership`, `wide_one_rule` | 0.42 |
+| Deletions that change a wide group; creations | 0.31; 0.15 |
+
+Narrow changes add about 0.7 at 30,000 hosts. So the runs with and without sets compared about 2.9 updates with 1.5, and the operator changed every VM
+43,200 times a day. The default is now one such change in 5 s, which gives about 2.2. `--wide-set-interval 1` is the earlier schedule: it
+dropped traffic at 30,000 hosts ([fleet-faults-and-overload.md](fleet-faults-and-overload.md)), and a lighter default does not fix that.
+
 ## Loading groups
 
 **The store is linear.** `measure_state --production-fleet --duration 0`, mean time to apply 5,000 placed VMs, one run each on a busy machine:
