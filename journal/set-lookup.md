@@ -63,3 +63,43 @@ Geometric means of four runs, in millions of packets per second:
 | 8 small | 24.5, 23.6, 25.1, 24.7 | 81.2, 71.6, 80.7, 80.7 | 81.4, 78.3, 81.6, 80.0 |
 | 13 large | 13.7, 12.9, 13.7, 13.7 | 42.0, 37.9, 39.0, 41.2 | 42.5, 39.1, 42.0, 41.5 |
 | 12 hostile | 10.5, 10.2, 10.6, 10.5 | 35.8, 36.2, 37.9, 37.1 | 37.3, 36.6, 38.1, 36.6 |
+
+## Hash tables and filters
+
+A tree search is three or four dependent cache misses, once per candidate. The variants below ran alternately on a machine whose caches other programs
+had filled: a random read in 8 MB had a latency of 190 ns and a throughput of one per 9 to 11 ns, with or without huge pages. Runs differed by up to 2x, so these
+are ratios to the tree in the same call, over the three kinds of traffic, and only large differences count.
+
+| Variant | `few-sets` | `shared-ports` | Decision |
+|---|---|---|---|
+| A hash table with 15 whole addresses per cache line, 8 bytes per member | 0.8 to 1.6 | 1.0 to 2.0 | Kept |
+| One-byte tags and an array of addresses instead | 0.9 to 1.1 | 1.1 to 1.6 | Not kept: a match costs two misses |
+| The table, and a Bloom filter read directly for every candidate | Not used | 0.5 to 0.6 | The loads filled the reorder buffer: 45 ns each |
+| The filter words of 256 candidates prefetched first | Not used | 1.1 to 2.4 | Kept |
+| Candidates listed in a pass of their own, without unpredictable branches | Not used | 0.8 to 0.9 of the previous row, with sets of 100 and 2,000 | Not kept |
+
+Copying a table for each version would make an edit linear in the set. So the versions share one, and an edit only sets a stale flag and filter bits, which
+is correct for older versions too. A rebuild after edits of 1/256 of the members keeps the mean cost constant, and the limit of 131,072 addresses bounds its delay.
+
+On an idle machine, 46e4c2c and then 338107c, three alternating runs of `measure_sets SHAPE --seed 7`. Medians in millions of packets per second:
+
+| Shape | Uniform | Skewed | Misses |
+|---|---|---|---|
+| `few-sets` | 28.8, 48.2 | 30.3, 50.7 | 24.5, 47.0 |
+| `few-sets`, IPv6 | 6.7, 24.4 | 9.3, 27.5 | 8.0, 33.1 |
+| `prefixes`, which has no table | 27.6, 26.2 | 28.3, 25.3 | 23.1, 23.0 |
+| `both-sides` | 17.4, 34.5 | 18.5, 35.2 | 23.7, 47.8 |
+| `many-sets` | 11.5, 26.7 | 13.1, 30.6 | 9.9, 24.1 |
+| `shared-ports` | 4.0, 5.5 | 4.6, 6.2 | 2.3, 6.1 |
+| `shared-ports`, IPv6 | 1.2, 4.2 | 1.4, 5.2 | 0.6, 5.6 |
+| `shared-ports`, sets of 100 | 6.2, 10.0 | 9.9, 10.1 | 6.2, 10.6 |
+| `port-ranges` | 5.3, 4.0 | 4.6, 5.6 | 3.2, 4.4 |
+| `port-ranges`, sets of 100 | 9.7, 6.2 | 9.8, 6.4 | 4.9, 6.2 |
+| `one-port` | 0.031, 0.040 | 0.039, 0.037 | 0.017, 0.036 |
+
+The filter is a trade: it reads every candidate, also those after the match, so matches in `port-ranges` lose up to 35%. It was kept because misses, which a flood
+consists of, were the slowest case. A candidate still costs about 9 ns when all sets are cached, in 55 instructions with six dependent loads, and 16 ns with sets of
+50,000. So ten candidates stay below 10M packets/s. Only one map from an address to all its sets would remove that cost, and it was not built.
+
+Without sets, `bench classify` on eight small and eight large cases, alternating with 6bbaf7d. Geometric means of three runs: small 62.6, 62.0, 63.0 against
+62.5, 63.2, 62.7; large 20.5, 19.8, 19.6 against 20.5, 19.7, 19.1.
