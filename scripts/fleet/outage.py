@@ -86,11 +86,12 @@ def measure_outage(binary: Path, arguments: list[str]) -> None:
                 verdicts.update(send_probe(cluster, host, vm) for vm, host in hosts.items())
                 time.sleep(0.5)
 
-        def read_counters() -> tuple[float, int]:
+        def read_counters() -> tuple[float, int, int]:
             time.sleep(2)
             items = connect_to_leader(cluster).call("GET", f"/v1/hosts?limit={OUTAGE_HOST_COUNT}")["items"]
             sessions = count_log_lines(cluster, "agent", "session opened")
-            return sum(host["dropped_vm_seconds"] for host in items), sessions
+            lapses = count_log_lines(cluster, "agent", "after it had run out")
+            return sum(host["dropped_vm_seconds"] for host in items), sessions, lapses
 
         counters_before = read_counters()
         kill_nodes([*stores, *relays])
@@ -116,9 +117,9 @@ def measure_outage(binary: Path, arguments: list[str]) -> None:
         )
         print(f"ready after {ready_s:.2f} s; a change on every host enforced {change_s:.3f} s later")
         probe_hosts(10)
-        dropped_s, sessions = (new - old for old, new in zip(counters_before, read_counters(), strict=True))
+        dropped_s, sessions, lapses = (new - old for old, new in zip(counters_before, read_counters(), strict=True))
         print(f"{verdicts[True, True]} of {verdicts.total()} probes forwarded; {dropped_s:.3f} VM-seconds dropped;")
-        print(f"{sessions} new sessions; {count_log_lines(cluster, 'agent', 'after it had run out')} lapsed leases")
+        print(f"{sessions} new sessions; {lapses} lapsed leases")
 
         kill_nodes([*stores, *witnesses[1:]])
         closed = (False, False)
