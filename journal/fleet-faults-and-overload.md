@@ -32,7 +32,7 @@ therefore unmeasured at this size.
 
 Two probes found a closed gate on hosts that had no injected fault, which violates P6. Nothing was wrongly allowed. Both hosts were on one agent
 machine, and the last host of most sampled fleet changes was on that one or on one other. Changes also waited in the `fence` hop there, so those hosts were late
-enough to lose their leases. Whether probation had shortened the leases was not recorded.
+enough to lose their leases. Whether probation had shortened the leases was not recorded. slow-hosts.md has a reproduction and its causes.
 
 The scenario with sets has two wide changes per second instead of one, a quarter of them on all 600,000 VMs. By reading, an edit of a set also
 rebuilds every gate that uses it, where an edit of a policy replaces one index in place.

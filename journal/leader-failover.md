@@ -89,10 +89,10 @@ and each has a test that sets up its timing.
 ## What the slowest changes were
 
 A control with the same events and no fault showed that the 200 to 400 ms of the rows "leader killed" and "relay stuttering" were mostly one replacement of 20,000 rules, which takes
-250 to 270 ms by itself. Printing the slowest changes' hops found three real delays, in one run each at 1,000 hosts:
+175 to 280 ms by itself. Printing the slowest changes' hops found three real delays, in one run each at 1,000 hosts:
 
 | Period | Cause | Change | Before, after (ms) |
 |---|---|---|---|
 | Relay paused | A prepared body is fetched on the link without updates, which is the paused relay's, and was checked every 1.28 s | Ping both links after 40 ms, and move only if the other alone answers | 2,673; 190 |
 | Leader killed | An attachment waited just after the killed node restarted. By reading, relays fetched from it while it applied its log | Prefer a follower whose link is 10 s old | 402; did not recur |
-| Rack silent | Its changes completed late, which lowered the backlog limit, and other changes got 429 | Do not count a change that ended by a fence or an expiry | 103 and 132 refusals; see docs/performance.md |
+| Rack silent | Its changes completed late, which lowered the backlog limit, and other changes got 429 | Do not count a change that ended by a fence or an expiry | 103 and 132 refusals; none in three runs |
