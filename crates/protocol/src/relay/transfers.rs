@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use az::Az;
 use bytes::Bytes;
 
 use crate::messages::BodyKey;
@@ -25,6 +26,9 @@ const QUEUEING_LIMIT: Duration = Duration::from_millis(5);
 const ROUND_TRIP_LIMIT: Duration = Duration::from_millis(3);
 /// More distinct bodies wait when many hosts start. That lasts longer than a lease, whose datagrams a full queue would lose.
 const GROWTH_BODY_LIMIT: usize = 4;
+/// A window of small bodies that may grow keeps 1 Gbit/s of growth for the round trips of a body. On a distant network,
+/// jitter makes some receipts late at any rate, and a wide replacement would get only a few bodies per round trip.
+const SUSTAINED_BYTES_PER_MICROSECOND: usize = 125;
 
 /// What the relay's updates show of the paths that the bodies share with them.
 #[derive(Clone, Copy, Debug)]
@@ -63,12 +67,16 @@ struct SizeClass {
 }
 
 impl SizeClass {
+    fn can_grow(&self) -> bool {
+        (1..=GROWTH_BODY_LIMIT).contains(&self.turns.len())
+    }
+
     /// A whole window of prompt receipts grows the window by half. A single late one takes a quarter of the growth away, so
     /// that most receipts stay prompt, and a missing one, which may mean lost packets, takes all of it.
     fn finish_transfer(&mut self, index: usize, now: Time) {
         let sent = self.in_flight.remove(index).expect("index is within in_flight");
         self.in_flight_bytes -= sent.size_bytes;
-        self.growth_bytes = if now >= sent.get_expiry_time() || !(1..=GROWTH_BODY_LIMIT).contains(&self.turns.len()) {
+        self.growth_bytes = if now >= sent.get_expiry_time() || !self.can_grow() {
             0
         } else if now >= sent.late_at {
             self.growth_bytes * 3 / 4
@@ -114,12 +122,16 @@ impl BodyTransfers {
         if path.has_paced_updates {
             self.classes[1].growth_bytes = 0;
         }
-        let prompt_delay = ROUND_TRIPS_PER_BODY * path.idle_round_trip.min(ROUND_TRIP_LIMIT) + QUEUEING_LIMIT;
-        for class in self.classes.iter_mut().filter(|class| !class.turns.is_empty()) {
+        let round_trips = ROUND_TRIPS_PER_BODY * path.idle_round_trip.min(ROUND_TRIP_LIMIT);
+        let prompt_delay = round_trips + QUEUEING_LIMIT;
+        let min_growths = [round_trips.as_micros().az::<usize>() * SUSTAINED_BYTES_PER_MICROSECOND, 0];
+        let classes = self.classes.iter_mut().zip(min_growths);
+        for (class, min_growth_bytes) in classes.filter(|(class, _)| !class.turns.is_empty()) {
             while class.in_flight.front().is_some_and(|sent| now >= sent.get_expiry_time()) {
                 class.finish_transfer(0, now);
             }
-            let has_room = class.in_flight_bytes < MIN_WINDOW_BYTES + class.growth_bytes;
+            let growth_bytes = if class.can_grow() { class.growth_bytes.max(min_growth_bytes) } else { 0 };
+            let has_room = class.in_flight_bytes < MIN_WINDOW_BYTES + growth_bytes;
             while let Some(key) = class.turns.pop_front_if(|_| has_room) {
                 let (message, links) = class.waiting.get_mut(&key).expect("a body has a turn only while it waits");
                 let (message, link) = (message.clone(), links.pop_front().expect("a body waits only for a link"));

@@ -442,3 +442,17 @@ fn updates_beyond_the_budget_wait_and_merge() {
     assert_eq!(updates.len(), 50);
     assert!(updates.iter().all(|(_, revisions)| revisions.len() > 10 && revisions.last() == Some(&21)));
 }
+
+#[test]
+fn window_of_small_bodies_stays_larger_on_a_distant_network_despite_late_receipts() {
+    let mut fixture = RelayFixture::new(100);
+    for revision in 2..250 {
+        fixture.deliver(revision - 1, revision, [0]);
+        fixture.take_updates();
+        fixture.run_for(3);
+        fixture.report(0);
+    }
+    (0..100).for_each(|link| fixture.fetch(link, 5));
+    fixture.answer_fetch(FOLLOWER, 5, 100_000);
+    assert_eq!(confirm_bodies(&mut fixture, 20, 2), 21, "512 KiB, and 12 ms at 1 Gbit/s");
+}
