@@ -88,7 +88,8 @@ fn a_short_storm_has_no_violation_and_no_failure() {
 #[test]
 fn a_short_production_run_has_no_violation_and_records_revisions() {
     let samples = tempfile::NamedTempFile::new().unwrap();
-    let options = "--scenario production --hosts 8 --duration 4 --changes-per-second 50 --samples";
+    let options =
+        "--scenario production --hosts 8 --duration 4 --changes-per-second 50 --wide-set-interval 1 --samples";
     let report = run_clean_benchmark(options, &[samples.path()]);
     let labels =
         "wide_edit burst_edit large_replace_few create_vm attachment cutover_race membership set_edit fleet_edit";
