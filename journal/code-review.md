@@ -175,3 +175,15 @@ earlier call can no longer satisfy a step that expects delivery.
 | Releases cut chunks differently, and so retain different histories | Sizes count record bytes, not chunks |
 | A replica from a relay is older than the host table, so a cached host index is out of range | `get_session_id` checks the range, and a subscription waits for its revision |
 | Replacing an expired deadline loses the timer's edge | The new deadline has an edge of its own, and an unchanged one is not set again |
+
+## The design review's last items
+
+| Item | Decision |
+|---|---|
+| About 400 lossy casts, tests included | The three lints are on. `try_from().expect()` would turn a wrong guess about a bound into an abort, and add branches to the packet path. The `az` crate asserts in tests and simulations, and compiles to `as` in a release. Deliberate truncations say `wrapping_as`, and durations saturate. Casts of floats and in constants have an `expect` each. Reading the sites and running the tests with the assertions found no truncation that an input can reach |
+| Two rate limiters | Both were the generic cell rate algorithm. `pacing` has one, which takes the time as an argument. `governor` counts cells against a fixed quota, but a tenant's rate can change at any request, and some costs are charged afterwards |
+| Three exponential delays | `pacing` has the formula and the jitter. A link's reconnection now waits a third to all of its ceiling, as an agent's did, instead of half to all |
+| The authority inside `transport` | It and its command are the crate `authority`. The renewal issuer stays, because a store node signs with it while it runs |
+| Running `ip` and `tc` | Stays. `netlink-packet-route` 1.0 has no attributes for a classic BPF program, so they would be encoded by hand. Listing links alone would keep iproute2 and add the library |
+| Lease timing in seven files | `lease/timing.rs`, with the relations as compile-time assertions |
+| `KeyMap` | Stays, at 35 lines. With 500,000 keys and 32-byte values, a process that used `imbl::HashMap` peaked at 79 MB against 57 MB. Speed was not compared |

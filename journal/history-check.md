@@ -194,6 +194,45 @@ Commit `4caf3eb` with this checker, built without LTO, on a 32-core machine with
 Those three writes asked for the list of fleet policies that a restore had just brought back. They changed nothing and returned the restore's
 revision. The judge now accepts that if the lists are equal, as it does for VMs.
 
+## Faults that another tool injects
+
+Only separate machines can lose unsynchronized writes, and there another tool injects the faults. Listing the promises again showed what `--cluster` could not
+judge without knowing them: P6, leases, connections, progress and the recovery from each fault. It also set no fleet policy.
+
+| Option | Why not, or why |
+|---|---|
+| Give the judge the tool's schedule | A slow step delays the later ones. A fault that starts late is a false lease violation, and one that ends late excuses too little |
+| Infer faults from the probes | A gate that closes without a reason would excuse itself |
+| Add the tool's own log after the run | The load would not know which hosts to probe: with 10,000 VMs each gets a probe every 8 s, and a lease lasts 5 s |
+| **The tool appends a line before and after each start and end** | Excuses use the outer times, and obligations the inner ones. A late step only weakens the check |
+
+Local releases stay out, because they need the agent's Unix socket. Both injectors now derive a partition's effect from its two sides, in one function.
+
+The rehearsals used a network namespace for each of 16 machines, nftables for partitions and SIGKILL for power loss, on a machine with a load average of 100 to 500.
+To load the check as 5,100 hosts would, its manifest listed each of 300 hosts 17 times. That also multiplies the VMs on each host, and the probes of a faulty one.
+
+| Load | Result |
+|---|---|
+| 300 hosts, 14 faults, 424 s | 65,430 acknowledged writes, 2,142,227 probes, no violation |
+| 10,200 VMs, all created at once | Commits took up to 100 s, so the run hardly migrated a VM. 29 P6 reports; both examples were unanswered probes while the check ran 2.2 s late. It now creates 128 at a time |
+| The same with bounded creation | 14,912 recovery violations: the stores recovered, and the client did not |
+| The same after the first fix below | Still no commit after the first fault |
+
+### A client with a backlog never recovered
+
+Calls waited for the pool in order of arrival. Once that wait exceeded their timeout, each was sent with no time left and abandoned, which closed its connection.
+Queued calls also probed the node and were hedged. In a direct test, 20,000 callers with a 3 s timeout each repeated one write, and the stores were paused for 5 s.
+Each row is one run, at a load average of about 200:
+
+| Client | Calls per second, 10 to 15 s after the pause |
+|---|---|
+| Before | 0 to 13 |
+| An unsent call gives up at its timeout | 0. The head of the queue is then always at its deadline |
+| And it requeues after half of its remaining time | 36 to 173 |
+| **And it waits before its attempt, following the preferred node** | 890 to 4,109 |
+
+The first fix was committed on reasoning alone, and failed. A test whose callers stop after one success drains with every variant, so it hides the defect.
+
 ## Wrong guesses
 
 - The first finding looked like a safety hole, because hosts lost their sessions 20 ms after the heal while their leases were
