@@ -84,8 +84,8 @@ def main() -> None:
             host.kill_agent(signal_number)
             host.start_agent()
             time.sleep(0.5)
-            # The local API answers once the ports are attached.
-            host.run_local_command("local", "status")
+            # The local API answers once the ports are attached. The gate opens once its rules are indexed.
+            host.run_local_command("local", "wait", VM_ID)
 
         actions: dict[str, Callable[[], object]] = {
             "no restart": lambda: time.sleep(0.1),
