@@ -1,6 +1,6 @@
 # Heavy tenants and overload
 
-The tables are from `scripts/benchmark_tenants.py` on an idle 32-core AMD EPYC VM, without link-time optimization. Each cell has three runs; times are in ms.
+Unless a section says otherwise, the tables are from `scripts/benchmark_tenants.py` on an idle 32-core AMD EPYC VM, without link-time optimization. Each cell has three runs; times are in ms.
 
 ## Refusing before the queue is long
 
@@ -41,6 +41,31 @@ and it was not tried on a starved one.
 Another host is delayed as much, so the cause is not the agent. The guess was the chunks ahead of a small entry. The second rejected change halved their window,
 in the same build as the first. It gains at most about 2 ms, misses the goal too, and doubles the chunks' round trips.
 
+### Spacing the chunks
+
+These runs are from the same machine at a load average of 80 to 300, one each, with `six-writers` and IPv6. A temporary build timed each proposal. With the data in
+memory the p99 was still 19 against a control of 6, so the disk was not the cause. The six tenants kept the window full: a chunk took 5.3 ms to commit, and 2.3 alone.
+A small write waited as long as a chunk. Applying a chunk took only 0.2 ms; the rest is its transfer, storing and decoding.
+
+| Variant | p99 on the same host | Control | A small write's commit, p99 | Heavy requests |
+|---|---|---|---|---|
+| In memory: a window of 6 | 24.9 | 10.5 | 10.7 | 137 |
+| A window of 1 | 17.0 | 9.7 | 7.3 | 103 |
+| A window of 1, and a pause as long as each commit | 11.5 | 9.0 | 6.7 | 56 |
+| On disk: a window of 6 | 53.3 | 13.2 | 17.3 | 125 |
+| **A window of 6, and one chunk every 4 ms after a burst of 8** (a24d587) | 19.4 | 15.2 | 12.3 | 78 |
+| The same, every 8 ms | 17.3 | 15.0 | 10.3 | 43 |
+
+A smaller window still keeps the log busy all the time, which is why halving it had gained so little. A rate leaves gaps, and its burst spares a rare replacement the
+round trips of a window of 1. At 4 ms uploads get 32 MB/s, which covers the sustained quota of seven tenants, and they are spaced only for a second after another write.
+The six tenants lose 38% of their requests during their bursts. [performance.md](../docs/performance.md#other-tenants) has three runs: 31 of 36 figures meet the goal.
+
+Real-time priority for the whole cluster was meant to stand in for an idle machine. It gave stalls of 200 ms instead, which were not traced.
+
+With a restart, the successor loaded its state in 1 to 4 ms, and at most one change took over 15 ms because of it. The earlier 80 to 135 ms also appeared on another host, and in controls
+on the busy disk. Staging on the restarting host took up to 80 ms in memory, and 393 on the busy disk. By reading, the successor can listen for handoffs only once its predecessor has exited, and the source then
+waited at least 20 ms to reconnect. That delay now starts at 2 ms, which was not measured. Passing the listening socket to the successor would remove the wait for the exit.
+
 ## A replacement of 20,000 rules
 
 `author` and `fleet --seconds 30` at 2e3873f.
@@ -52,7 +77,8 @@ in the same build as the first. It gains at most about 2 ms, misses the goal too
 | On 1,000 of 3,000 hosts: the narrow p99 in the second after its request, against the usual p99 | 19.1, 14.6, 15.7 | 12.0, 10.9, 11.6 |
 | The same in the second after its answer | 11.4, 12.2, 11.2 | 12.0, 10.9, 11.6 |
 
-Other tenants are protected, but on 1,000 hosts the author misses the goal of 1.25 times the release. The cause was not traced; the relays' pacing of bodies is a guess.
+Other tenants were protected, but on 1,000 hosts the author missed the goal of 1.25 times the release. The cause was the relays' [window of bodies](body-window.md).
+On one host, parsing and planning take 37 ms of CPU time, with a flat profile. A second pass that decoded every rule was removed, which was not measured by itself.
 
 ## Takeovers
 

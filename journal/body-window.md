@@ -1,0 +1,34 @@
+# A fixed window served hosts one at a time
+
+## Problem
+
+Replacing 20,000 rules on 1,000 hosts took 2.5 to 2.7 times as long as in 0.1, and 4.8 s for 18,750 VMs at 30,000 hosts. `Server-Timing` put nearly all of it before the commit,
+in the staging round. The CPU time had not grown. Per host and replacement, from `/proc`, with the idle time between replacements included:
+
+| ms of CPU time | Agent | Relays | Store nodes |
+|---|---|---|---|
+| 0.1 | 5.7 | 0.9 | 0.2 |
+| With the growing window | 5.0 | 0.7 | 0.4 |
+| With the fixed window, in an earlier run | 5.5 | 1.0 | 0.6 |
+
+About 40% of the agent's samples are the build, and 6% decoding. The body alone filled the relay's window of 512 KiB. So each relay sent one body, waited until its host had read
+and decoded it, and only then sent the next.
+
+## Options
+
+All times are from a 32-core machine that others used too, at a load average of 50 to 370. The measured processes had a higher scheduling weight.
+
+| Option | Result | Kept |
+|---|---|---|
+| The fixed window | 719 ms | No |
+| A larger fixed window | On paper: it is right for one network only, and no window lost traffic in a cold start ([effect-chains.md](effect-chains.md)) | No |
+| Each prompt receipt adds half its body's size, and each late one subtracts as much. Late means 5 ms plus four idle round trips (d7cc9dc) | 328 ms in the same call; later 366 against 391 for 0.1. But a cold start of 6,000 hosts on 16 machines dropped 168 VM-seconds, with lease datagrams lost in full queues | No |
+| **One late receipt takes a quarter of the growth, and a missing one all. The round trip counts up to 3 ms. No growth while over four distinct bodies wait** (8168413) | 360 against 360 for 0.1 | Yes |
+| Send a staged write's delta, and patch the index | On paper: up to 1,024 edits already travel so, and the slow replacements change 95% to 100% of the rules. It would help between those sizes | Not built |
+| Build the index once, and send it | On paper: it saves 2 ms per host, which hosts spend in parallel, and more than doubles the bytes that relays send in series | No |
+
+The third row had two mistakes. Equal steps up and down settle where half of the receipts are late. And the idle round trip rises under lasting congestion, up to 20 ms, which
+made a delay of 85 ms count as prompt. That run had no control, and bulk loads also held the store's lock for up to 540 ms, so the window is only the likely cause of its drops.
+The fourth row's changes were not measured apart.
+
+While a wide change's updates are queued, the window of large bodies returns to its minimum. That was not measured by itself.
