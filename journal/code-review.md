@@ -186,4 +186,4 @@ earlier call can no longer satisfy a step that expects delivery.
 | The authority inside `transport` | It and its command are the crate `authority`. The renewal issuer stays, because a store node signs with it while it runs |
 | Running `ip` and `tc` | Stays. `netlink-packet-route` 1.0 has no attributes for a classic BPF program, so they would be encoded by hand. Listing links alone would keep iproute2 and add the library |
 | Lease timing in seven files | `lease/timing.rs`, with the relations as compile-time assertions |
-| `KeyMap` | Stays, at 35 lines. With 500,000 keys and 32-byte values, a process that used `imbl::HashMap` peaked at 79 MB against 57 MB. Speed was not compared |
+| `KeyMap` | Stays, at 35 lines. With 500,000 keys and 32-byte values, `imbl::HashMap` took 1.9 to 2.6 µs per request against 0.5 to 1.3, and 79 MB against 57 MB, in three alternating runs on a loaded machine |

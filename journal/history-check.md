@@ -233,6 +233,21 @@ Each row is one run, at a load average of about 200:
 
 The first fix was committed on reasoning alone, and failed. A test whose callers stop after one success drains with every variant, so it hides the defect.
 
+### Results of the last runs
+
+`--hosts 40 --duration 200 --faults 35`, five at once without LTO, at a load average of 55 to 160:
+
+| Commit | Seeds | Violations |
+|---|---|---|
+| `ed48431` | 211 | None |
+| `519d486` | 221 to 225 | None |
+| `6d9c0d0` | 231, 233, 234 | None |
+| `6d9c0d0` | 232, 235 | 32 and 2, all false |
+
+In each of those two runs the load drew the same specification for a VM twice in a row, because it compares the lists before it adds an operator policy. The store rightly
+returned the first write's revision, and the judge took that for a reused one. The load is unchanged. The judge now accepts only a write that equals the VM's previous one and
+returns its revision, with no restore between them, and holds its acknowledgement against P1. The same two histories then have no violation.
+
 ## Wrong guesses
 
 - The first finding looked like a safety hole, because hosts lost their sessions 20 ms after the heal while their leases were

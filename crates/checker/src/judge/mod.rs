@@ -25,6 +25,7 @@ use crate::history::{History, NEVER, Operation, Promise, Write};
 pub fn judge_history(mut history: History) -> Report {
     let mut report = Report::new(&history);
     check_completion(&history, &mut report);
+    merge_unchanged_vm_writes(&mut history);
     // A write of unknown outcome may explain anything that follows it. It is a violation by itself.
     let horizon = history.writes.iter().filter(|write| is_unresolved(write)).map(|write| write.sent).min();
     history.probes.retain(|probe| probe.received < horizon.unwrap_or(NEVER));
@@ -49,6 +50,28 @@ pub fn judge_history(mut history: History) -> Report {
     }
     report.select_examples();
     report
+}
+
+/// A `PutVm` that repeats the VM's previous one changes nothing and returns that one's revision. Its acknowledgement
+/// counts as that write's too.
+fn merge_unchanged_vm_writes(history: &mut History) {
+    history.writes.sort_by_key(|write| write.sent);
+    let (mut writes, mut previous_indexes) = (Vec::<Write>::new(), HashMap::new());
+    for write in std::mem::take(&mut history.writes) {
+        if let (Some(commit), Operation::PutVm(_) | Operation::DeleteVm) = (write.commit, &write.operation) {
+            if let Some(previous) = previous_indexes.get(&write.object).map(|index: &usize| &mut writes[*index])
+                && matches!((&previous.operation, &write.operation), (Operation::PutVm(left), Operation::PutVm(right)) if left == right)
+                && previous.commit.is_some_and(|other| other.revision == commit.revision)
+                && !history.restores.iter().any(|restore| (previous.sent..commit.received).contains(&restore.sent))
+            {
+                previous.acknowledged = previous.acknowledged.into_iter().chain(write.acknowledged).min();
+                continue;
+            }
+            previous_indexes.insert(write.object.clone(), writes.len());
+        }
+        writes.push(write);
+    }
+    history.writes = writes;
 }
 
 fn is_unresolved(write: &Write) -> bool {

@@ -91,3 +91,23 @@ fn every_write_completes_once_the_faults_stop() {
     assert_doctored(&[Recovery], |history| history.get_write(7).acknowledged = None);
     assert_doctored(&[Recovery], |history| history.get_write(8).commit = None);
 }
+
+#[test]
+fn only_a_vm_write_that_equals_the_previous_one_may_return_its_revision() {
+    assert_doctored(&[], |history| _ = history.add_write(250, 2, create_put_vm(&["web"])));
+    assert_doctored(&[Durability], |history| _ = history.add_write(250, 2, create_put_vm(&[])));
+    // The VM was deleted in between.
+    assert_doctored(&[Durability], |history| _ = history.add_write(6000, 2, create_put_vm(&["web"])));
+}
+
+#[test]
+fn the_acknowledgement_of_an_unchanged_vm_write_counts_for_the_previous_one() {
+    for (sent, expected) in [(4650, &[][..]), (4651, &[P1])] {
+        assert_doctored(expected, |history| {
+            history.writes.pop();
+            history.add_write(4500, 8, create_put_vm(&[])).acknowledged = Some(4900);
+            history.add_write(4600, 8, create_put_vm(&[]));
+            history.add_probe(sent, "b", create_packet(81), FORWARDED, (5, 7));
+        });
+    }
+}
