@@ -243,6 +243,7 @@ The first fix was committed on reasoning alone, and failed. A test whose callers
 | `519d486` | 221 to 225 | None |
 | `6d9c0d0` | 231, 233, 234 | None |
 | `6d9c0d0` | 232, 235 | 32 and 2, all false |
+| `4ab9109` | 241 to 245 | None |
 
 In each of those two runs the load drew the same specification for a VM twice in a row, because it compares the lists before it adds an operator policy. The store rightly
 returned the first write's revision, and the judge took that for a reused one. The load is unchanged. The judge now accepts only a write that equals the VM's previous one and
