@@ -32,3 +32,17 @@ made a delay of 85 ms count as prompt. That run had no control, and bulk loads a
 The fourth row's changes were not measured apart.
 
 While a wide change's updates are queued, the window of large bodies returns to its minimum. That was not measured by itself.
+
+## A distant network
+
+At 30,000 hosts on 79 machines the window hardly grew: with round trips of 8 ms and more, and jitter, some receipt is always late. Replacing the 2,000-rule wide policy took 1,365 ms,
+and the next edit of that policy waited behind it, which set the wide p99 at 960 ms. Small bodies now keep 1 Gbit/s of growth for four idle round trips.
+
+| Kept growth | That replacement alone, variants in rotation on one cluster | In the `production` scenario | Its wide p99 |
+|---|---|---|---|
+| None | 1,472, 814 | 1,365 | 960 |
+| **1 Gbit/s** | 626, 914 | 837 without LTO; 582, 566 | 437; 176, 197 |
+| 3.2 Gbit/s | 568, 598 | Not run | |
+
+The first sample of the rotation was cold. The larger value may be faster, but its effect on narrow changes was not measured. The window of large bodies is unchanged, so a 20,000-rule
+replacement still takes 7 to 10 s there, against under 2.1 s in 0.1: one body per round trip. Opening it would put seconds of queueing in front of every other tenant.
