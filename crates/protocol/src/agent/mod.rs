@@ -263,7 +263,7 @@ impl<I: RuleIndex> Agent<I> {
                     }
                 }
             }
-            RelayToAgent::Pong => {}
+            RelayToAgent::Pong => self.record_relay_contact(),
         }
         self.reconcile(now);
     }

@@ -197,8 +197,19 @@ impl<I: RuleIndex> Agent<I> {
         let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
         if let (Some(renewer), Some(report)) = (&mut session.renewer, &session.report) {
             renewer.handle_timeout(report.get_enforced_revision(), now);
+            if renewer.needs_relay_contact(session.received) {
+                for link in Vec::from_iter(self.uplinks.list_ready_links()) {
+                    self.actions.extend(self.uplinks.start_ping(link, now));
+                }
+            }
         }
         self.perform_renewer_actions();
+    }
+
+    pub(super) fn record_relay_contact(&mut self) {
+        if let Some(Session { renewer: Some(renewer), received, .. }) = &mut self.session {
+            renewer.record_relay_contact(*received);
+        }
     }
 
     fn perform_renewer_actions(&mut self) {

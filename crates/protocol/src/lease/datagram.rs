@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::sets::{MemberTag, SetId};
 use super::table::Floor;
 use crate::lineage::Era;
-use crate::{HistoryId, HostIndex, SessionId, Time};
+use crate::{HistoryId, HostIndex, Revision, SessionId, Time};
 
 const FIELD_COUNT: usize = 10;
 const BODY_BYTES: usize = FIELD_COUNT * 8;
@@ -61,12 +61,20 @@ pub(super) struct Request {
     pub member: MemberTag,
     /// On the agent's clock.
     pub sent_at: Time,
+    /// The revision that the agent had received when a relay last answered its ping. A reply omits it.
+    pub contact_revision: Revision,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
-    Approved { lease: Duration },
-    Refused { floor: Floor },
+    /// The lease is provisional if `floor_revision` is above the request's `contact_revision`.
+    Approved {
+        lease: Duration,
+        floor_revision: Revision,
+    },
+    Refused {
+        floor: Floor,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,13 +96,14 @@ impl Datagram {
             std::array::from_fn(|index| u64::from_le_bytes(fields[index]));
         let verdict = match head.wrapping_as::<u32>() {
             REQUEST => None,
-            APPROVAL => Some(Verdict::Approved { lease: Duration::from_nanos(first) }),
+            APPROVAL => Some(Verdict::Approved { lease: Duration::from_nanos(first), floor_revision: second }),
             REFUSAL => Some(Verdict::Refused { floor: Floor { session: first, revision: second } }),
             _ => return None,
         };
         let host = (head >> 32) as HostIndex;
         let claim = Floor { session, revision };
-        Some((Request { history, era, host, claim, set, member, sent_at: Duration::from_nanos(sent_at) }, verdict))
+        let (sent_at, contact_revision) = (Duration::from_nanos(sent_at), if verdict.is_none() { first } else { 0 });
+        Some((Request { history, era, host, claim, set, member, sent_at, contact_revision }, verdict))
     }
 }
 
@@ -114,11 +123,13 @@ impl Signer {
 
     pub fn sign_datagram(&self, request: &Request, verdict: Option<Verdict>) -> Datagram {
         let (kind, first, second) = match verdict {
-            None => (REQUEST, 0, 0),
-            Some(Verdict::Approved { lease }) => (APPROVAL, lease.as_nanos().saturating_as::<u64>(), 0),
+            None => (REQUEST, request.contact_revision, 0),
+            Some(Verdict::Approved { lease, floor_revision }) => {
+                (APPROVAL, lease.as_nanos().saturating_as::<u64>(), floor_revision)
+            }
             Some(Verdict::Refused { floor }) => (REFUSAL, floor.session, floor.revision),
         };
-        let Request { history, era, host, claim, set, member, sent_at } = *request;
+        let Request { history, era, host, claim, set, member, sent_at, .. } = *request;
         let head = u64::from(host) << 32 | u64::from(kind);
         let fields: [u64; FIELD_COUNT] = [
             head,

@@ -82,6 +82,8 @@ pub struct Renewer {
     era: Era,
     /// The highest floor that a witness has stated.
     floor: Floor,
+    /// The revision that the host had received when a relay last answered it.
+    contact_revision: Revision,
     #[serde(skip)]
     actions: VecDeque<RenewerAction>,
 }
@@ -101,6 +103,7 @@ impl Renewer {
             claimed: 0,
             era: 0,
             floor: Floor::default(),
+            contact_revision: 0,
             actions: VecDeque::new(),
         };
         renewer.set_view(view);
@@ -177,7 +180,10 @@ impl Renewer {
         target.is_suspect = false;
         let majority = set.majority;
         match verdict {
-            Verdict::Approved { lease } => self.handle_approval(&request, lease, majority),
+            Verdict::Approved { lease, floor_revision } => {
+                self.floor = self.floor.max(Floor { revision: floor_revision, ..request.claim });
+                self.handle_approval(&request, lease, majority);
+            }
             Verdict::Refused { floor } if floor > self.floor => {
                 self.floor = floor;
                 if self.is_barred() {
@@ -190,6 +196,20 @@ impl Renewer {
             }
             Verdict::Refused { .. } => {}
         }
+    }
+
+    /// Returns whether leases are provisional until [`Self::record_relay_contact`] is called with `received`.
+    pub fn needs_relay_contact(&self, received: Revision) -> bool {
+        self.contact_revision < self.floor.revision && self.floor.revision <= received
+    }
+
+    /// Records that a relay has answered the host, which had received its changes through `received`.
+    pub fn record_relay_contact(&mut self, received: Revision) {
+        // A full lease replaces the provisional one at once.
+        if self.needs_relay_contact(self.claimed) {
+            self.next_attempt_at = Time::ZERO;
+        }
+        self.contact_revision = received;
     }
 
     pub fn poll_action(&mut self) -> Option<RenewerAction> {
@@ -243,7 +263,7 @@ impl Renewer {
         let retry_count = if is_refused { 0 } else { self.attempts.len() };
         let is_probe = (self.grant_count + u64::from(self.terms.host)).is_multiple_of(PROBE_PERIOD);
         let signer = self.terms.key.create_signer();
-        let claim = self.get_claim();
+        let (claim, era, contact_revision) = (self.get_claim(), self.era, self.contact_revision);
         let SessionTerms { history, host, .. } = self.terms;
         for set in &mut self.sets {
             let is_responsive = set.is_responsive();
@@ -255,8 +275,16 @@ impl Renewer {
                 let is_probed = is_probe && (target.is_suspect || !is_responsive);
                 if is_chosen || is_probed || retry_count > 0 {
                     target.is_awaited = true;
-                    let request =
-                        Request { history, era: self.era, host, claim, set: set.id, member: target.tag, sent_at: now };
+                    let request = Request {
+                        history,
+                        era,
+                        host,
+                        claim,
+                        set: set.id,
+                        member: target.tag,
+                        sent_at: now,
+                        contact_revision,
+                    };
                     let datagram = signer.sign_datagram(&request, None);
                     self.actions.push_back(RenewerAction::Send { address: target.address.clone(), datagram });
                 }

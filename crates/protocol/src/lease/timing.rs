@@ -8,6 +8,11 @@ use crate::timing::{LEADER_TICK_INTERVAL, is_shorter};
 pub(super) const MIN_RENEWAL_TIMEOUT: Duration = Duration::from_millis(20);
 pub(super) const MAX_RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A provisional lease is this fraction of the cluster's, but at least `MIN_PROVISIONAL_LEASE`. A host meets a floor
+/// within two thirds of its last full lease, so the two delays add up to less than that lease.
+pub(super) const PROVISIONAL_LEASE_DIVISOR: u32 = 4;
+pub(super) const MIN_PROVISIONAL_LEASE: Duration = Duration::from_millis(500);
+
 /// The interval between a witness's status messages on each link.
 pub const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -14,6 +14,7 @@ use super::feed::{
 };
 use super::sets::{Member, MemberTag, SetId, SetKind, SetStatus};
 use super::table::{Floor, HostTerms, Settings};
+use super::timing::{MIN_PROVISIONAL_LEASE, PROVISIONAL_LEASE_DIVISOR};
 use crate::lineage::{Continuity, Position};
 use crate::{HistoryId, HostIndex, Revision, Time, add_drift_margin};
 
@@ -164,7 +165,7 @@ impl Witness {
 
     fn judge_request(&mut self, datagram: &[u8], now: Time) -> Option<Datagram> {
         let (request, None) = Datagram::parse(datagram)? else { return None };
-        let Request { history, era, host, claim, set, member, sent_at } = request;
+        let Request { history, era, host, claim, set, member, sent_at, contact_revision } = request;
         let table = self.get_active_table()?;
         // The highest revision would meet a bar.
         if claim.revision == Revision::MAX
@@ -184,6 +185,7 @@ impl Witness {
             return None;
         }
         let lease = self.has_every_floor.then_some(table.settings.lease)?;
+        let provisional_lease = (lease / PROVISIONAL_LEASE_DIVISOR).max(MIN_PROVISIONAL_LEASE);
         let record = self.get_record_mut(host)?;
         // A replay must not make a host seem alive, or prolong the wait for it.
         if (claim, sent_at) <= record.newest_request {
@@ -195,16 +197,21 @@ impl Witness {
         }
         record.newest_request = (claim, sent_at);
         record.heard_at = now;
-        let verdict = if claim < record.terms.floor {
-            let floor = record.terms.floor;
+        let floor = record.terms.floor;
+        let verdict = if claim < floor {
             self.counters.refused += 1;
             Verdict::Refused { floor }
         } else {
-            let lease = record.terms.probation_lease.map_or(lease, |short_lease| short_lease.min(lease));
+            let mut lease = record.terms.probation_lease.map_or(lease, |short_lease| short_lease.min(lease));
+            let floor_revision = if floor.session == claim.session { floor.revision } else { 0 };
+            // A late host that has not reached a relay since would delay the next change by a further lease.
+            if contact_revision < floor_revision {
+                lease = lease.min(provisional_lease);
+            }
             record.approvals_end_at = record.approvals_end_at.max(now + add_drift_margin(lease));
             record.approved_at = Some(now);
             self.counters.approved += 1;
-            Verdict::Approved { lease }
+            Verdict::Approved { lease, floor_revision }
         };
         Some(signer.sign_datagram(&request, Some(verdict)))
     }

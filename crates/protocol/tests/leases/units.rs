@@ -105,6 +105,8 @@ fn a_refused_renewer_retries_as_soon_as_it_meets_the_floor_and_stops_when_barred
     let mut renewer = fixture.create_renewer();
     fixture.apply_command(LeaseCommand::RaiseFloors(vec![(0, Floor { session: SESSION, revision: 9 })]));
     assert_eq!(fixture.renew_lease(&mut renewer, 8, LEASE), Some(RenewerAction::RequireRevision(9)));
+    assert!(!renewer.needs_relay_contact(8) && renewer.needs_relay_contact(9));
+    renewer.record_relay_contact(9);
     assert_eq!(fixture.renew_lease(&mut renewer, 9, LEASE), Some(RenewerAction::ExtendLease(2 * LEASE)));
     fixture.apply_command(LeaseCommand::RaiseFloors(vec![(0, Floor::from_barred_session(SESSION))]));
     fixture.apply_command(LeaseCommand::RaiseFloors(vec![(0, Floor { session: SESSION, revision: 9 })]));

@@ -400,6 +400,7 @@ impl World {
             true => host.changed,
             false => host.find_change_before(self.now_ms, host.lag_ms).unwrap_or(host.received),
         };
+        host.renewer.as_mut().unwrap().record_relay_contact(host.received);
         if !host.is_building {
             host.enforced = host.received;
             host.reported = host.received;

@@ -133,7 +133,10 @@ impl LeaseModel {
         for set in (0..=self.get_replacement()).filter(|set| request.sets >> set & 1 == 1) {
             for (index, witness) in (0..).zip(&state.witnesses) {
                 if self.get_members(set) >> index & 1 == 1 && self.may_approve(&state.log, witness, set, request) {
-                    steps.push(Step::ApproveRenewal { witness: index, set });
+                    steps.push(Step::ApproveRenewal { witness: index, set, is_provisional: false });
+                    if self.bounds.has_provisional_leases {
+                        steps.push(Step::ApproveRenewal { witness: index, set, is_provisional: true });
+                    }
                 }
             }
             if self.has_majority(set, request.approvals[usize::from(set)], AgentNeedsMajority) {
@@ -164,14 +167,16 @@ impl LeaseModel {
         }
     }
 
-    fn approve_renewal(&self, state: &mut LeaseState, index: u8, set: usize) -> Option<()> {
+    fn approve_renewal(&self, state: &mut LeaseState, index: u8, set: usize, is_provisional: bool) -> Option<()> {
         let witness = &mut state.witnesses[usize::from(index)];
-        let lease_ticks = state.log.get_lease_ticks(witness.table?);
+        let full_ticks = state.log.get_lease_ticks(witness.table?);
+        let lease_ticks = if is_provisional { SHORT_LEASE_TICKS } else { full_ticks };
+        let stated_ticks = if self.has_rule(WitnessStatesProvisionalLease) { lease_ticks } else { full_ticks };
         let earlier_ticks = u8::from(self.has_rule(WitnessKeepsLongestApproval)) * witness.wait_ticks;
         witness.wait_ticks = earlier_ticks.max(lease_ticks + self.get_margin_ticks(WitnessAddsDriftMargin));
         let request = state.request.as_mut()?;
         request.approvals[set] |= 1 << index;
-        request.long_approvals[set] |= u8::from(lease_ticks == LONG_LEASE_TICKS) << index;
+        request.long_approvals[set] |= u8::from(stated_ticks == LONG_LEASE_TICKS) << index;
         Some(())
     }
 
@@ -252,7 +257,9 @@ impl Model for LeaseModel {
                     self.get_view(&state.log, state.received) | u8::from(!self.has_rule(AgentAsksOnlySetsInView));
                 state.request = Some(Request { claim, sets, ..Request::default() });
             }
-            Step::ApproveRenewal { witness, set } => self.approve_renewal(&mut state, witness, set.into())?,
+            Step::ApproveRenewal { witness, set, is_provisional } => {
+                self.approve_renewal(&mut state, witness, set.into(), is_provisional)?
+            }
             Step::AcceptGrant { set } => self.accept_grant(&mut state, set)?,
             Step::ReceiveChange => state.received = state.log.find_next_change(state.received)?,
             Step::EnforceChange => state.enforced = state.log.find_next_change(state.enforced)?,

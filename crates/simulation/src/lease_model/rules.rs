@@ -18,6 +18,7 @@ pub enum LeaseRule {
     WitnessWaitsAfterStart,
     WitnessAssumesLongestLease,
     WitnessKeepsLongestApproval,
+    WitnessStatesProvisionalLease,
     WitnessAddsDriftMargin,
     WitnessAnswersOnlyForHeldFloor,
     InstallationNeedsUnchangedTable,
@@ -50,6 +51,8 @@ pub struct Bounds {
     pub witness_restart_count: u8,
     /// Whether an operator can stop the first set and attest to that.
     pub has_attestation: bool,
+    /// Whether each witness can shorten any approval by itself.
+    pub has_provisional_leases: bool,
 }
 
 impl Bounds {
@@ -60,10 +63,12 @@ impl Bounds {
         lease_change_count: 0,
         witness_restart_count: 0,
         has_attestation: false,
+        has_provisional_leases: false,
     };
 
     /// Small enough for `cargo test`, and sufficient for a counterexample to every removed rule.
-    pub const QUICK: [Self; 8] = [
+    pub const QUICK: [Self; 9] = [
+        Self { has_provisional_leases: true, floor_count: 2, ..Self::BASE },
         Self { lease_change_count: 1, witness_restart_count: 1, ..Self::BASE },
         Self { floor_count: 2, ..Self::BASE },
         Self { initial_sets: &[0b01, 0b10], ..Self::BASE },
@@ -74,7 +79,8 @@ impl Bounds {
         Self { initial_sets: &[0b111], lease_change_count: 1, ..Self::BASE },
     ];
 
-    pub const FULL: [Self; 7] = [
+    pub const FULL: [Self; 8] = [
+        Self { initial_sets: &[0b111], floor_count: 2, has_provisional_leases: true, ..Self::BASE },
         Self { floor_count: 3, lease_change_count: 2, witness_restart_count: 2, ..Self::BASE },
         Self {
             initial_sets: &[0b01, 0b10],

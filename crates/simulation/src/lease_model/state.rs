@@ -104,7 +104,7 @@ pub struct LeaseState {
 pub enum Step {
     Tick,
     SendRenewal,
-    ApproveRenewal { witness: u8, set: u8 },
+    ApproveRenewal { witness: u8, set: u8, is_provisional: bool },
     AcceptGrant { set: u8 },
     ReceiveChange,
     EnforceChange,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use az::Az;
 use epochwall_protocol::leader::Condition;
-use epochwall_simulation::cluster::{Config, NodeId};
+use epochwall_simulation::cluster::{Config, Exit, Fault, NodeId};
 use epochwall_simulation::workload::Edit;
 
 use crate::scenario::*;
@@ -43,7 +43,7 @@ fn list_role_nodes(scenario: &Scenario, role: Role) -> Vec<NodeId> {
 }
 
 /// Cuts the links of one node of `role` to `peer_role` in each direction, and passes that node to `script`.
-fn run_with_cut_links(role: Role, peer_role: Role, lease_ms: u64, script: impl Fn(&mut Scenario, NodeId, Direction)) {
+fn run_with_cut_links(role: Role, peer_role: Role, lease_ms: u64, script: impl Fn(&mut Scenario, NodeId)) {
     for direction in [Direction::Inbound, Direction::Outbound, Direction::Both] {
         for seed in 0..3 {
             println!("{role:?} to {peer_role:?}, {direction:?}, lease of {lease_ms} ms");
@@ -61,17 +61,17 @@ fn run_with_cut_links(role: Role, peer_role: Role, lease_ms: u64, script: impl F
                 if direction != Direction::Inbound {
                     scenario.block_receivers(node, peers);
                 }
-                script(scenario, node, direction);
+                script(scenario, node);
             });
         }
     }
 }
 
 /// Changes a policy of every host for 12 s, which outlasts the removal of a silent relay and of a silent witness.
-fn measure_changes(scenario: &mut Scenario) -> Vec<Duration> {
+fn measure_changes(scenario: &mut Scenario, edits: [Edit; 2]) -> Vec<Duration> {
     let end = scenario.get_time() + millis(12_000);
     let mut latencies = Vec::new();
-    for edit in [Edit::Fetch, Edit::Patch].into_iter().cycle() {
+    for edit in edits.into_iter().cycle() {
         let start = scenario.get_time();
         if start >= end {
             break;
@@ -87,8 +87,8 @@ fn measure_changes(scenario: &mut Scenario) -> Vec<Duration> {
 fn assert_cuts_are_tolerated(role: Role) {
     for peer_role in [Role::Leader, Role::Store, Role::Relay, Role::Witness, Role::Host] {
         for lease_ms in [2_000, 5_000].into_iter().filter(|_| (role, peer_role) != (Role::Leader, Role::Leader)) {
-            run_with_cut_links(role, peer_role, lease_ms, |scenario, _, _| {
-                let latencies = measure_changes(scenario);
+            run_with_cut_links(role, peer_role, lease_ms, |scenario, _| {
+                let latencies = measure_changes(scenario, [Edit::Fetch, Edit::Patch]);
                 assert!(latencies.iter().all(|&latency| latency <= millis(2_000)), "{latencies:?}");
                 let state = scenario.get_state();
                 assert!((0..state.hosts.len().az::<u32>()).all(|host| !state.leases.is_on_probation(host)));
@@ -123,17 +123,41 @@ fn host_that_loses_one_role_delays_no_change_by_two_seconds_and_drops_nothing() 
 }
 
 #[test]
-fn host_that_loses_every_relay_delays_a_change_by_one_lease() {
+fn host_that_loses_every_relay_delays_changes_by_one_lease_in_all() {
     for lease_ms in [2_000, 5_000] {
-        run_with_cut_links(Role::Host, Role::AnyRelay, lease_ms, |scenario, host, direction| {
-            let healthy_hosts: Vec<_> = scenario.list_hosts().filter(|&other| other != host).collect();
-            scenario.require_availability(&healthy_hosts);
-            // The host renews until its floor rises, 200 ms after the change, and the wait has a drift margin.
-            let latencies = measure_changes(scenario);
-            assert!(latencies.iter().all(|&latency| latency <= millis(lease_ms + 500)), "{latencies:?}");
-            // A host that receives a change but cannot fetch it closes only the lagging gates, and so gets one more lease.
-            let delayed_count = latencies.iter().filter(|&&latency| latency > millis(200)).count();
-            assert!(delayed_count <= if direction == Direction::Outbound { 2 } else { 1 }, "{latencies:?}");
-        });
+        for edits in [[Edit::Fetch, Edit::Patch], [Edit::Patch, Edit::Fetch], [Edit::Patch, Edit::Patch]] {
+            run_with_cut_links(Role::Host, Role::AnyRelay, lease_ms, |scenario, host| {
+                let healthy_hosts: Vec<_> = scenario.list_hosts().filter(|&other| other != host).collect();
+                scenario.require_availability(&healthy_hosts);
+                let latencies = measure_changes(scenario, edits);
+                let delay: Duration = latencies.iter().filter(|&&latency| latency > millis(200)).sum();
+                // The host renews until its floor rises, 200 ms after the change, and the wait has a drift margin.
+                assert!(delay <= millis(lease_ms + 500), "{edits:?}: {latencies:?}");
+            });
+        }
     }
+}
+
+#[test]
+fn provisional_leases_outlast_an_outage_of_the_relays_and_end_with_it() {
+    run_scenario(Config::default(), |scenario| {
+        scenario.require_full_availability();
+        let (host, relays) = (scenario.source, scenario.list_relays());
+        let get_remaining_lease = |scenario: &Scenario| {
+            scenario.find_agent(host).unwrap().get_lease_deadline().saturating_sub(scenario.read_clock(host))
+        };
+        scenario.block_receivers(host, relays.clone());
+        let witnesses = scenario.list_dedicated_witnesses();
+        scenario.block_receivers(host, witnesses.clone());
+        let revision = scenario.change_policy("web", Edit::Patch);
+        scenario.wait(millis(400));
+        witnesses.for_each(|witness| scenario.repair(Fault::Blocked(host, witness)));
+        scenario.wait_for(LEASE / 2, Condition::Acknowledged(revision));
+        scenario.stop_nodes(relays, Exit::Crash);
+        scenario.wait(LEASE * 3);
+        assert!(get_remaining_lease(scenario) <= LEASE / 4);
+        scenario.repair_all();
+        scenario.wait(LEASE * 3);
+        assert!(get_remaining_lease(scenario) > LEASE / 2);
+    });
 }
