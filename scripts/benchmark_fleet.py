@@ -3,7 +3,7 @@
 
 import argparse
 
-from fleet import failures, migration, outage, slow_machine, storm
+from fleet import failures, link_pairs, migration, outage, slow_machine, storm
 from testbed.cluster import add_binary_option
 
 CASES = {
@@ -13,6 +13,7 @@ CASES = {
     "failures": failures.measure_failures,
     "failure-control": failures.measure_failure_control,
     "link-cuts": failures.measure_link_cuts,
+    "link-pairs": link_pairs.measure_link_pairs,
     "ill-hosts": failures.measure_ill_hosts,
     "ill-host": failures.measure_ill_host,
     "slow-machine": slow_machine.measure_slow_machine,

@@ -5,6 +5,8 @@ import os
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from testbed.dev_cluster import ApiConnection, DevCluster
@@ -12,6 +14,7 @@ from testbed.dev_cluster import ApiConnection, DevCluster
 from .common import Record
 
 NAMESPACE_VARIABLE = "BENCHMARK_FLEET_IN_NAMESPACE"
+DIRECTIONS = ("inbound", "outbound", "both")
 
 
 def restart_in_network_namespace() -> None:
@@ -31,6 +34,24 @@ def get_source_address(node: Record) -> str:
     return str(node["command"][node["command"].index("--source-address") + 1])
 
 
+@contextmanager
+def cut_links(node: Record, peers: list[Record], direction: str) -> Iterator[None]:
+    """Drops the packets between `node` and `peers`. `direction` is one of `DIRECTIONS`, as seen from `node`."""
+    address = get_source_address(node)
+    others = ", ".join({get_source_address(peer) for peer in peers} - {address})
+    rules = {
+        "inbound": f"ip daddr {address} ip saddr {{ {others} }} drop;",
+        "outbound": f"ip saddr {address} ip daddr {{ {others} }} drop;",
+    }
+    selected = " ".join(rule for name, rule in rules.items() if direction in (name, "both"))
+    table = f"table ip link_cut {{ chain input {{ type filter hook input priority 0; {selected} }}; }}\n"
+    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete", "table", "ip", "link_cut"], check=True)
+
+
 def apply_link_cuts(directory: Path, cuts: list[Record]) -> None:
     """Call this when the replay starts on the cluster in `directory`. `cuts` are in order, and do not overlap."""
     start_time = time.monotonic()
@@ -40,12 +61,6 @@ def apply_link_cuts(directory: Path, cuts: list[Record]) -> None:
     for cut in cuts:
         time.sleep(max(0, start_time + cut["time_ms"] / 1000 - time.monotonic()))
         leader = ApiConnection(cluster, cluster.urls[0], cluster.token).call("GET", "/v1/cluster")["leader"]
-        address = get_source_address(nodes[leader if cut["node"] == "leader" else cut["node"]])
-        peers = {get_source_address(node) for node in nodes.values() if node["role"] in cut["peer_roles"]} - {address}
-        rules = f"""table ip link_cut {{ chain input {{ type filter hook input priority 0;
-            ip saddr {address} ip daddr {{ {", ".join(peers)} }} drop
-            ip daddr {address} ip saddr {{ {", ".join(peers)} }} drop
-        }}; }}\n"""
-        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
-        time.sleep(cut["duration_ms"] / 1000)
-        subprocess.run(["nft", "delete", "table", "ip", "link_cut"], check=True)
+        peers = [node for node in nodes.values() if node["role"] in cut["peer_roles"]]
+        with cut_links(nodes[leader if cut["node"] == "leader" else cut["node"]], peers, "both"):
+            time.sleep(cut["duration_ms"] / 1000)
