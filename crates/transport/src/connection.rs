@@ -48,7 +48,7 @@ struct State {
     queue_limit: usize,
     /// Whether the flush task exists. While it does, only it writes; on an open link it exists if `outbox` has data.
     is_flushing: bool,
-    /// Runs the flush task, which `send_message` may start from a thread outside the runtime.
+    /// Runs the flush task, which `send_messages` may start from a thread outside the runtime.
     flush_runtime: Handle,
 }
 
@@ -102,8 +102,8 @@ impl Connection {
         self.close_reason.get().cloned().unwrap_or(reason)
     }
 
-    pub(crate) fn send_message(self: &Arc<Self>, lane: Lane, message: Bytes) {
-        if let Err(error) = self.enqueue_message(lane, message) {
+    pub(crate) fn send_messages(self: &Arc<Self>, lane: Lane, messages: impl IntoIterator<Item = Bytes>) {
+        if let Err(error) = self.enqueue_messages(lane, messages) {
             if !matches!(error, TransportError::Io(_)) {
                 tracing::warn!(peer_address = ?self.stream.peer_addr().ok(), %error, "closing a link");
             }
@@ -111,19 +111,28 @@ impl Connection {
         }
     }
 
-    fn enqueue_message(self: &Arc<Self>, lane: Lane, message: Bytes) -> Result<(), TransportError> {
+    fn enqueue_messages(
+        self: &Arc<Self>,
+        lane: Lane,
+        messages: impl IntoIterator<Item = Bytes>,
+    ) -> Result<(), TransportError> {
         let mut state = self.state.lock();
         if self.get_close_reason().is_some() {
             return Ok(());
         }
-        if message.len() > self.outgoing_message_limit {
-            return Err(TransportError::MessageTooLarge { size: message.len(), limit: self.outgoing_message_limit });
+        for message in messages {
+            if message.len() > self.outgoing_message_limit {
+                return Err(TransportError::MessageTooLarge {
+                    size: message.len(),
+                    limit: self.outgoing_message_limit,
+                });
+            }
+            let size = state.get_queued_bytes() + message.len();
+            if size > state.queue_limit {
+                return Err(TransportError::QueueFull { size, limit: state.queue_limit });
+            }
+            state.outbox.push_message(lane, message);
         }
-        let size = state.get_queued_bytes() + message.len();
-        if size > state.queue_limit {
-            return Err(TransportError::QueueFull { size, limit: state.queue_limit });
-        }
-        state.outbox.push_message(lane, message);
         if !state.is_flushing {
             self.write_batch(&mut state)?;
             if state.get_queued_bytes() > 0 {

@@ -58,7 +58,7 @@ impl Sender {
     }
 
     pub fn send_encoded(&self, message: Bytes) {
-        self.0.send_message(Lane::Priority, message);
+        self.0.send_messages(Lane::Priority, [message]);
     }
 
     /// Sends on the bulk lane, which transmits only while the priority lane is empty.
@@ -67,7 +67,7 @@ impl Sender {
     }
 
     pub fn send_bulk_encoded(&self, message: Bytes) {
-        self.0.send_message(Lane::Bulk, message);
+        self.0.send_messages(Lane::Bulk, [message]);
     }
 
     /// Bytes of both lanes that the kernel has not accepted yet.

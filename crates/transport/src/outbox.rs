@@ -1,28 +1,29 @@
 //! Sends messages that are decided under a lock, outside it and in order.
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 
 use parking_lot::MutexGuard;
 use serde::Serialize;
 
-use crate::Sender;
+use crate::framing::Lane;
+use crate::{Sender, encode};
 
 /// Lives inside the state that the lock guards.
 pub struct Outbox<M> {
-    messages: VecDeque<(Sender, M)>,
+    messages: Vec<(Sender, M)>,
     /// One thread at a time writes, which keeps each link's messages in order.
     is_writing: bool,
 }
 
 impl<M> Default for Outbox<M> {
     fn default() -> Self {
-        Self { messages: VecDeque::new(), is_writing: false }
+        Self { messages: Vec::new(), is_writing: false }
     }
 }
 
 impl<M: Serialize> Outbox<M> {
     pub fn push_message(&mut self, sender: Sender, message: M) {
-        self.messages.push_back((sender, message));
+        self.messages.push((sender, message));
     }
 
     /// Writes the messages of the outbox that `select` returns, with `guard` unlocked, unless another thread is doing so.
@@ -32,8 +33,17 @@ impl<M: Serialize> Outbox<M> {
         }
         while !select(guard).messages.is_empty() {
             let messages = std::mem::take(&mut select(guard).messages);
-            MutexGuard::unlocked(guard, || messages.into_iter().for_each(|(sender, message)| sender.send(&message)));
+            MutexGuard::unlocked(guard, || write_by_link(messages));
         }
         select(guard).is_writing = false;
+    }
+}
+
+/// Each link gets one write, so a writer that has fallen behind needs no more system calls for its backlog.
+fn write_by_link<M: Serialize>(mut messages: Vec<(Sender, M)>) {
+    messages.sort_by_key(|(sender, _)| Arc::as_ptr(&sender.0));
+    for run in messages.chunk_by(|(left, _), (right, _)| Arc::ptr_eq(&left.0, &right.0)) {
+        let (Sender(connection), _) = &run[0];
+        connection.send_messages(Lane::Priority, Vec::from_iter(run.iter().map(|(_, message)| encode(message))));
     }
 }

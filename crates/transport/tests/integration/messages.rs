@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwall_transport::{Role, Service, TransportError};
+use epochwall_transport::{Outbox, Role, Service, TransportError};
 use rand::prelude::*;
 
 use crate::fixture::{SERVICE, create_link_pair, run_with_timeout};
@@ -170,4 +170,15 @@ async fn closing_wakes_the_tasks_that_wait_on_the_link() {
         async { tokio::join!(client.receiver.receive::<()>(), client.sender.wait_until_drained(), close_later) };
     let outcomes = run_with_timeout(waiters).await;
     assert!(matches!(outcomes, (Err(TransportError::Closed), Err(TransportError::Closed), ())), "{outcomes:?}");
+}
+
+#[tokio::test]
+async fn outbox_keeps_the_order_of_each_link() {
+    let mut pairs = [create_link_pair(SERVICE).await, create_link_pair(SERVICE).await];
+    let outbox = parking_lot::Mutex::new(Outbox::default());
+    (0..200usize).for_each(|number| outbox.lock().push_message(pairs[number % 2].0.sender.clone(), number));
+    Outbox::write_messages(&mut outbox.lock(), |outbox| outbox);
+    for number in 0..200 {
+        assert_eq!(pairs[number % 2].1.receiver.receive::<usize>().await.unwrap(), number);
+    }
 }
