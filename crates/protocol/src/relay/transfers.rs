@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use az::Az;
 use bytes::Bytes;
+use epochwall_pacing::RateLimiter;
 
 use crate::messages::BodyKey;
 use crate::timing::BODY_RECEIPT_TIMEOUT;
@@ -19,6 +20,7 @@ const MIN_WINDOW_BYTES: usize = 512 << 10;
 const MAX_WINDOW_BYTES: usize = 16 << 20;
 /// Larger bodies have a window of their own, so that they never delay the staging of an ordinary VM.
 const SMALL_BODY_LIMIT_BYTES: usize = 128 << 10;
+const LARGE_CLASS: usize = 1;
 /// A receipt is late after this many idle round trips, which TCP's slow start may need, plus [`QUEUEING_LIMIT`].
 const ROUND_TRIPS_PER_BODY: u32 = 4;
 const QUEUEING_LIMIT: Duration = Duration::from_millis(5);
@@ -26,9 +28,12 @@ const QUEUEING_LIMIT: Duration = Duration::from_millis(5);
 const ROUND_TRIP_LIMIT: Duration = Duration::from_millis(3);
 /// More distinct bodies wait when many hosts start. That lasts longer than a lease, whose datagrams a full queue would lose.
 const GROWTH_BODY_LIMIT: usize = 4;
-/// A window of small bodies that may grow keeps 1 Gbit/s of growth for the round trips of a body. On a distant network,
-/// jitter makes some receipts late at any rate, and a wide replacement would get only a few bodies per round trip.
-const SUSTAINED_BYTES_PER_MICROSECOND: usize = 125;
+/// While a window may grow, bodies that are evenly spaced at 1 Gbit/s may exceed it. On a distant network, jitter and slow
+/// start make receipts late at any rate, and a wide replacement would get only a few bodies per round trip.
+const SUSTAINED_BYTE_COST: Duration = Duration::from_nanos(8);
+const SUSTAINED_BURST: Duration = Duration::from_millis(1);
+/// They exceed it by at most what that rate sends in this many idle round trips, which bounds the queue of a slower path.
+const SUSTAINED_ROUND_TRIPS: u32 = 8;
 
 /// What the relay's updates show of the paths that the bodies share with them.
 #[derive(Clone, Copy, Debug)]
@@ -64,11 +69,27 @@ struct SizeClass {
     in_flight_bytes: usize,
     /// The window's size above [`MIN_WINDOW_BYTES`].
     growth_bytes: usize,
+    sustained_rate: RateLimiter,
+    /// Set while the next body waits only for `sustained_rate`.
+    resume_at: Option<Time>,
 }
 
 impl SizeClass {
     fn can_grow(&self) -> bool {
         (1..=GROWTH_BODY_LIMIT).contains(&self.turns.len())
+    }
+
+    /// Returns whether another body may be sent now.
+    fn check_capacity(&mut self, can_grow: bool, round_trip: Duration, now: Time) -> bool {
+        if !can_grow {
+            self.growth_bytes = 0;
+        }
+        let excess_bytes = self.in_flight_bytes.saturating_sub(MIN_WINDOW_BYTES);
+        let may_exceed =
+            can_grow && SUSTAINED_BYTE_COST * excess_bytes.az::<u32>() < SUSTAINED_ROUND_TRIPS * round_trip;
+        let available_at = self.sustained_rate.get_available_time(SUSTAINED_BURST);
+        self.resume_at = (may_exceed && now < available_at).then_some(available_at);
+        self.in_flight_bytes < MIN_WINDOW_BYTES + self.growth_bytes || (may_exceed && now >= available_at)
     }
 
     /// A whole window of prompt receipts grows the window by half. A single late one takes a quarter of the growth away, so
@@ -118,20 +139,15 @@ impl BodyTransfers {
         path: PathState,
         now: Time,
     ) -> Option<(LinkId, Bytes)> {
-        // Large bodies and their builds leave the network and the hosts' processors to a wide change.
-        if path.has_paced_updates {
-            self.classes[1].growth_bytes = 0;
-        }
-        let round_trips = ROUND_TRIPS_PER_BODY * path.idle_round_trip.min(ROUND_TRIP_LIMIT);
-        let prompt_delay = round_trips + QUEUEING_LIMIT;
-        let min_growths = [round_trips.as_micros().az::<usize>() * SUSTAINED_BYTES_PER_MICROSECOND, 0];
-        let classes = self.classes.iter_mut().zip(min_growths);
-        for (class, min_growth_bytes) in classes.filter(|(class, _)| !class.turns.is_empty()) {
+        let round_trip = path.idle_round_trip.min(ROUND_TRIP_LIMIT);
+        let prompt_delay = ROUND_TRIPS_PER_BODY * round_trip + QUEUEING_LIMIT;
+        for (index, class) in self.classes.iter_mut().enumerate().filter(|(_, class)| !class.turns.is_empty()) {
             while class.in_flight.front().is_some_and(|sent| now >= sent.get_expiry_time()) {
                 class.finish_transfer(0, now);
             }
-            let growth_bytes = if class.can_grow() { class.growth_bytes.max(min_growth_bytes) } else { 0 };
-            let has_room = class.in_flight_bytes < MIN_WINDOW_BYTES + growth_bytes;
+            // Large bodies and their builds leave the network and the hosts' processors to a wide change.
+            let can_grow = class.can_grow() && !(index == LARGE_CLASS && path.has_paced_updates);
+            let has_room = class.check_capacity(can_grow, round_trip, now);
             while let Some(key) = class.turns.pop_front_if(|_| has_room) {
                 let (message, links) = class.waiting.get_mut(&key).expect("a body has a turn only while it waits");
                 let (message, link) = (message.clone(), links.pop_front().expect("a body waits only for a link"));
@@ -145,6 +161,9 @@ impl BodyTransfers {
                     let late_at = now + prompt_delay;
                     class.in_flight.push_back(SentBody { link, size_bytes: message.len(), sent_at: now, late_at });
                     class.in_flight_bytes += message.len();
+                    if class.sustained_rate.is_available(SUSTAINED_BURST, now) {
+                        class.sustained_rate.charge(SUSTAINED_BYTE_COST * message.len().az::<u32>(), now);
+                    }
                     return Some((link, message));
                 }
             }
@@ -163,6 +182,8 @@ impl BodyTransfers {
 
     pub fn get_next_deadline(&self) -> Option<Time> {
         let blocked_classes = self.classes.iter().filter(|class| !class.turns.is_empty());
-        blocked_classes.filter_map(|class| class.in_flight.front()).map(SentBody::get_expiry_time).min()
+        let list_deadlines =
+            |class: &SizeClass| [class.in_flight.front().map(SentBody::get_expiry_time), class.resume_at];
+        blocked_classes.flat_map(list_deadlines).flatten().min()
     }
 }

@@ -443,8 +443,8 @@ fn updates_beyond_the_budget_wait_and_merge() {
     assert!(updates.iter().all(|(_, revisions)| revisions.len() > 10 && revisions.last() == Some(&21)));
 }
 
-#[test]
-fn window_of_small_bodies_stays_larger_on_a_distant_network_despite_late_receipts() {
+/// Returns a relay whose idle round trip is 3 ms, and whose 100 hosts wait for one body of `size_bytes`.
+fn create_distant_relay(size_bytes: usize) -> RelayFixture {
     let mut fixture = RelayFixture::new(100);
     for revision in 2..250 {
         fixture.deliver(revision - 1, revision, [0]);
@@ -453,6 +453,26 @@ fn window_of_small_bodies_stays_larger_on_a_distant_network_despite_late_receipt
         fixture.report(0);
     }
     (0..100).for_each(|link| fixture.fetch(link, 5));
-    fixture.answer_fetch(FOLLOWER, 5, 100_000);
-    assert_eq!(confirm_bodies(&mut fixture, 20, 2), 21, "512 KiB, and 12 ms at 1 Gbit/s");
+    fixture.answer_fetch(FOLLOWER, 5, size_bytes);
+    fixture
+}
+
+/// Returns the number of bodies that have been sent after `duration_ms` more without a receipt.
+fn count_bodies_after(fixture: &mut RelayFixture, duration_ms: u64) -> usize {
+    (0..duration_ms).for_each(|_| fixture.run_for(1));
+    fixture.bodies.len()
+}
+
+#[test]
+fn bodies_exceed_the_window_at_one_gigabit_per_second_for_eight_round_trips() {
+    let (mut small, mut large) = (create_distant_relay(125_000), create_distant_relay(625_000));
+    assert_eq!([10, 5, 15].map(|duration_ms| count_bodies_after(&mut small, duration_ms)), [15, 20, 29]);
+    assert_eq!([10, 5, 15].map(|duration_ms| count_bodies_after(&mut large, duration_ms)), [3, 4, 6]);
+}
+
+#[test]
+fn large_bodies_stay_within_the_window_while_a_wide_change_is_queued() {
+    let mut fixture = create_distant_relay(625_000);
+    fixture.deliver(249, 250, 0..100);
+    assert_eq!(count_bodies_after(&mut fixture, 30), 1);
 }
