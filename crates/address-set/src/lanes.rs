@@ -22,20 +22,6 @@ pub trait AddressLanes<A>: Copy + Send + Sync {
     }
 }
 
-/// Starts to load every cache line of `value`, which must not straddle more lines than its size needs.
-#[inline(always)]
-#[allow(unsafe_code)]
-pub(crate) fn prefetch<T>(value: &T) {
-    #[cfg(target_arch = "x86_64")]
-    for offset in (0..size_of::<T>()).step_by(64) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: every x86-64 CPU has SSE, and a prefetch has no observable effect.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast::<i8>().wrapping_add(offset)) }
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = value;
-}
-
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]
 pub struct Ipv4Lanes([u32; LANE_COUNT]);

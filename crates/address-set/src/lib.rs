@@ -1,9 +1,12 @@
 //! Immutable sets of IPv4 and IPv6 prefixes. The store keeps them, and the hosts match packets against the same form.
 
+mod bucket;
 mod encoding;
 mod host_table;
 mod lanes;
 mod lineage;
+mod member_index;
+mod memory;
 mod node;
 mod range;
 mod search;
@@ -11,8 +14,8 @@ mod set;
 mod tree;
 
 pub use encoding::DecodeError;
-pub use host_table::{FilterKey, FilterProbe};
 pub use lineage::Lineage;
+pub use member_index::{HOST_LEVEL, Matches, MemberIndex};
 pub use range::Address;
 pub use search::{MAX_QUERIES, find_members, iter_bits};
 pub use set::{AddressDelta, AddressSet};

@@ -10,7 +10,8 @@ use arrayvec::ArrayVec;
 use az::Az;
 use fearless_simd::Simd;
 
-use crate::lanes::{AddressLanes, LANE_COUNT, prefetch};
+use crate::lanes::{AddressLanes, LANE_COUNT};
+use crate::memory::prefetch;
 use crate::range::{Address, Range};
 
 pub(crate) const LEAF_CAPACITY: usize = LANE_COUNT * LANE_COUNT;

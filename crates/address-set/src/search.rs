@@ -4,7 +4,8 @@
 use fearless_simd::Simd;
 
 use crate::AddressSet;
-use crate::lanes::prefetch;
+use crate::host_table::BucketState;
+use crate::memory::prefetch;
 use crate::node::{Branch, Leaf, Node};
 use crate::range::Address;
 
@@ -60,7 +61,7 @@ pub fn find_members<'a, S: Simd, A: Address>(
     let (mut members, mut indexes) = (0, [0; MAX_QUERIES]);
     for query in iter_bits(queries & !tree_queries) {
         let Some(bucket) = buckets[query] else { continue };
-        let (lanes, state) = (bucket.find_lanes(simd, hashes[query]), bucket.get_state());
+        let (lanes, state) = (bucket.find_lanes(simd, hashes[query], u32::MAX), BucketState::load(bucket));
         members |= u64::from(lanes != 0) << query;
         tree_queries |= u64::from(state.needs_tree_search(lanes != 0)) << query;
         indexes[query] = state.get_first_index() + lanes.trailing_zeros();

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::Lineage;
 use crate::range::{Address, Range};
 use crate::tree::Tree;
-use crate::{FilterKey, FilterProbe, Lineage};
 
 const MAX_DEBUG_PREFIXES: usize = 32;
 
@@ -54,7 +54,7 @@ impl AddressSet {
     }
 
     /// Returns the same version, with a hash table for each family of up to 131,072 single addresses. [`Self::apply_delta`]
-    /// maintains the tables, and [`crate::find_members`] uses them. They take 10 bytes per IPv4 and 26 per IPv6 address.
+    /// maintains the tables, and [`crate::find_members`] uses them. They take 8 bytes per IPv4 and 24 per IPv6 address.
     pub fn with_host_tables(&self) -> Self {
         let SetVersion { ipv4, ipv6, lineage } = &*self.0;
         Self(Arc::new(SetVersion {
@@ -89,12 +89,6 @@ impl AddressSet {
             IpAddr::V4(address) => self.0.ipv4.contains_address(address.to_bits()),
             IpAddr::V6(address) => self.0.ipv6.contains_address(address.to_bits()),
         }
-    }
-
-    /// Returns `None` if the family has no host table.
-    #[inline(always)]
-    pub fn prefetch_filter<A: Address>(&self, key: FilterKey<A>) -> Option<FilterProbe<'_>> {
-        A::get_tree(self).host_table.as_ref()?.prefetch_filter(key)
     }
 
     /// Returns the longest member that contains `address`.

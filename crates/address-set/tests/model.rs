@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use az::{Az, WrappingAs};
-use epochwall_address_set::{Address, AddressDelta, AddressSet, DecodeError, FilterKey, MAX_QUERIES, find_members};
+use epochwall_address_set::{
+    Address, AddressDelta, AddressSet, DecodeError, HOST_LEVEL, MAX_QUERIES, MemberIndex, find_members,
+};
 use fearless_simd::{Level, dispatch};
 use ipnet::IpNet;
 use rand::prelude::*;
@@ -117,9 +119,6 @@ fn check_search<A: Address>(set: &AddressSet, model: &BTreeSet<IpNet>, addresses
         let queries = u64::MAX >> (MAX_QUERIES - chunk.len());
         let addresses = std::array::from_fn(|query| chunk[query % chunk.len()]);
         let expected = (0..).zip(chunk).map(|(query, &address)| u64::from(is_member(address)) << query).sum::<u64>();
-        for &address in chunk.iter().filter(|&&address| is_member(address)) {
-            assert!(!set.prefetch_filter(FilterKey::new(address)).is_some_and(|probe| probe.is_absent()));
-        }
         for level in [Level::new(), Level::baseline()] {
             assert_eq!(dispatch!(level, simd => find_members(simd, queries, &addresses, |_| set)), expected);
         }
@@ -163,12 +162,101 @@ fn host_tables_agree_with_the_model_in_every_version() {
     }
 }
 
+/// Checks that `index` reports every set that has an address, and only those unless it is uncertain. A set that is `None`
+/// has not been adopted. Returns the number of certain matches.
+fn check_member_index<A: Address>(index: &MemberIndex, sets: &[Option<&AddressSet>], addresses: &[A]) -> u32 {
+    let is_ipv6 = A::BITS == 128;
+    let levels = (1..=sets.len()).fold(0, |levels, set_number| levels | index.get_levels(set_number, is_ipv6));
+    let mut certain_count = 0;
+    for (chunk, level) in addresses.chunks(MAX_QUERIES).zip([Level::new(), Level::baseline()].into_iter().cycle()) {
+        let mut reported = vec![BTreeSet::new(); chunk.len()];
+        let matches = dispatch!(level, simd => index.search(simd, levels, chunk, |query, number| _ = reported[query].insert(number)));
+        for (query, address) in chunk.iter().map(|address| address.to_ip_address()).enumerate() {
+            let (is_found, is_uncertain) = (matches.found >> query & 1 == 1, matches.uncertain >> query & 1 == 1);
+            assert_eq!(is_found, !reported[query].is_empty());
+            for (set_number, set) in (1..).zip(sets).filter_map(|(set_number, set)| Some((set_number, (*set)?))) {
+                let is_reported = reported[query].contains(&set_number);
+                assert!(
+                    is_reported == set.contains_address(address) || (is_reported && is_uncertain),
+                    "{address} in set {set_number}"
+                );
+            }
+        }
+        certain_count += (matches.found & !matches.uncertain).count_ones();
+    }
+    certain_count
+}
+
 #[test]
-fn the_filter_rules_out_most_other_addresses() {
-    let members = (0..50_000u32).map(|number| IpNet::from((2 * number).to_ip_address()));
-    let set = members.collect::<AddressSet>().with_host_tables();
-    let is_absent = |number: &u32| set.prefetch_filter(FilterKey::new(2 * number + 1)).unwrap().is_absent();
-    assert!((0..50_000).filter(is_absent).count() > 49_000);
+fn a_member_index_agrees_with_every_version_that_it_has_adopted() {
+    let (mut certain_count, mut refused_count) = (0, 0);
+    for (seed, (set_count, member_count)) in (0..).zip([(1, 0), (3, 50), (40, 600), (300, 30)].repeat(2)) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let generate_member = |_| match generate_prefix(random, 0.02) {
+            prefix if seed < 4 => prefix.addr().into(),
+            prefix => prefix,
+        };
+        // The sets overlap so much that buckets overflow.
+        let pool: Vec<IpNet> = (0..3 * member_count + 5).map(generate_member).collect();
+        let (mut ipv4_addresses, mut ipv6_addresses) = (vec![0, u32::MAX], vec![0, u128::MAX]);
+        for address in pool.iter().flat_map(|prefix| [prefix.network(), prefix.broadcast()]) {
+            match address {
+                IpAddr::V4(address) => ipv4_addresses.extend([address.to_bits(), address.to_bits() ^ 4]),
+                IpAddr::V6(address) => ipv6_addresses.extend([address.to_bits(), address.to_bits() ^ 4]),
+            }
+        }
+        let first_versions: Vec<AddressSet> =
+            (0..set_count).map(|_| pool.choose_multiple(random, member_count).copied().collect()).collect();
+        let (index, mut sets) = (MemberIndex::build(&Vec::from_iter(&first_versions)), first_versions.clone());
+        for step in 0..400 {
+            let set_index = random.random_range(0..set_count);
+            let [removed, added] = [(); 2].map(|()| pool.choose_multiple(random, 2).copied().collect());
+            sets[set_index] = sets[set_index].apply_delta(&AddressDelta { removed, added });
+            let is_adopted = index.adopt_version(set_index + 1, &sets[set_index]);
+            assert!(is_adopted || step >= 2 || seed >= 4);
+            refused_count += u32::from(!is_adopted);
+            if [0, 5, 20, 100, 399].contains(&step) {
+                let adopted = (1..).zip(&sets).map(|(number, set)| index.adopt_version(number, set).then_some(set));
+                for sets in [Vec::from_iter(adopted), first_versions.iter().map(Some).collect()] {
+                    certain_count += check_member_index(&index, &sets, &ipv4_addresses);
+                    check_member_index(&index, &sets, &ipv6_addresses);
+                }
+            }
+        }
+    }
+    assert!(certain_count > 5000 && refused_count > 100, "{certain_count} certain, {refused_count} refused");
+}
+
+#[test]
+fn a_member_index_distinguishes_every_ipv4_address() {
+    let members: Vec<_> =
+        (0..1500u32).map(|number| AddressSet::from_prefixes(&[number.to_ip_address().into()])).collect();
+    let (index, mut found_count) = (MemberIndex::build(&Vec::from_iter(&members)), 0);
+    for first_address in (0..1u32 << 24).step_by(MAX_QUERIES) {
+        let addresses: [u32; MAX_QUERIES] = std::array::from_fn(|query| first_address + query.az::<u32>());
+        let matches = dispatch!(Level::new(), simd => index.search(simd, HOST_LEVEL, &addresses, |_, _| ()));
+        found_count += matches.found.count_ones();
+    }
+    assert_eq!(found_count, 1500);
+}
+
+#[test]
+fn threads_adopt_versions_of_one_member_index_concurrently() {
+    let get_host = |number: u32| IpNet::from(number.to_ip_address());
+    let large_set: AddressSet = (1000..100_000).map(get_host).collect();
+    let (index, barrier) = (MemberIndex::build(&[&large_set; 4]), std::sync::Barrier::new(4));
+    let add_members = |set_number| {
+        barrier.wait();
+        (0..500).fold(large_set.clone(), |set, number| {
+            let set = set.apply_delta(&AddressDelta { removed: vec![], added: vec![get_host(number)] });
+            assert!(index.adopt_version(set_number, &set));
+            set
+        })
+    };
+    let sets = std::thread::scope(|scope| {
+        [1, 2, 3, 4].map(|set_number| scope.spawn(move || add_members(set_number))).map(|thread| thread.join().unwrap())
+    });
+    check_member_index(&index, &sets.each_ref().map(Some), &Vec::from_iter(0..2000u32));
 }
 
 #[test]

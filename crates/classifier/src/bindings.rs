@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use epochwall_address_set::{AddressSet, Lineage};
-use epochwall_policy::{Reference, ReferenceNumber, ReferenceTable};
+use epochwall_policy::{Reference, ReferenceTable};
 
 /// An immutable map from references to sets. Cloning is O(1).
 #[derive(Clone, Default)]
@@ -27,17 +27,6 @@ impl SetReplacement {
 
 fn allocate_bindings_id() -> u64 {
     Lineage::<()>::start().get_id()
-}
-
-/// For each reference number of one index, the position of its set in one [`SetBindings`].
-#[derive(Clone, Default)]
-pub struct SetPositions(Vec<u32>);
-
-/// The sets of one index's references.
-#[derive(Clone, Copy)]
-pub struct BoundSets<'a> {
-    entries: &'a [(Reference, AddressSet)],
-    positions: &'a [u32],
 }
 
 impl SetBindings {
@@ -66,20 +55,23 @@ impl SetBindings {
         self.id = replacement.bindings_id;
     }
 
-    /// Returns `None` if one of `references` is not bound.
-    pub fn find_positions(&self, references: &ReferenceTable) -> Option<SetPositions> {
+    /// Returns the position of each reference number's set, or `None` if one of `references` is not bound.
+    pub(crate) fn find_positions(&self, references: &ReferenceTable) -> Option<Vec<u32>> {
         let (mut positions, mut entries) = (Vec::new(), (0..).zip(self.iter()));
         for (number, reference) in references.iter() {
             positions.resize(positions.len().max(number.as_index() + 1), 0);
             positions[number.as_index()] = entries.find(|(_, (other, _))| other == reference)?.0;
         }
-        Some(SetPositions(positions))
+        Some(positions)
     }
 
-    /// `positions` must come from [`Self::find_positions`] of these bindings.
-    #[inline]
-    pub fn select_sets<'a>(&'a self, positions: &'a SetPositions) -> BoundSets<'a> {
-        BoundSets { entries: &self.entries, positions: &positions.0 }
+    #[inline(always)]
+    pub(crate) fn get_by_position(&self, position: usize) -> &AddressSet {
+        &self.entries[position].1
+    }
+
+    pub fn count_members(&self) -> usize {
+        self.iter().map(|(_, set)| set.len()).sum()
     }
 }
 
@@ -93,12 +85,5 @@ impl FromIterator<(Reference, AddressSet)> for SetBindings {
         entries.sort_by(|left, right| left.0.cmp(&right.0));
         entries.dedup_by(|next, previous| next.0 == previous.0);
         Self { id: allocate_bindings_id(), entries: entries.into() }
-    }
-}
-
-impl<'a> BoundSets<'a> {
-    #[inline(always)]
-    pub(crate) fn get(self, number: ReferenceNumber) -> &'a AddressSet {
-        &self.entries[self.positions[number.as_index()] as usize].1
     }
 }

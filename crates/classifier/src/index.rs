@@ -15,6 +15,7 @@ use crate::key::{Ipv4Key, Ipv6Key, Key};
 use crate::outcome::{Outcome, TOKEN_EGRESS, TOKEN_IPV6, TOKEN_SET_RULE, decode_position};
 use crate::part::Part;
 use crate::set_rules::{ReferenceUse, SetRules, get_rule_fields};
+use crate::{SetBindings, SetIndex, SetPlan};
 
 /// The parts of one address family, indexed by [`Direction`]. A part without rules is absent.
 pub(crate) type PartPair<const W: usize> = [Option<Arc<Part<W>>>; 2];
@@ -134,12 +135,23 @@ impl PolicyIndex {
     /// Estimates the nanoseconds of the slowest possible lookup in a full batch. Returns 0 if no rule can match.
     #[inline]
     pub fn get_lookup_cost(&self, direction: Direction, is_ipv6: bool) -> u32 {
+        self.get_lookup_cost_with_plan(direction, is_ipv6, &SetPlan::default())
+    }
+
+    /// [`Self::get_lookup_cost`] with the [`SetIndex`] of `plan`, if it has one.
+    #[inline]
+    pub fn get_lookup_cost_with_plan(&self, direction: Direction, is_ipv6: bool, plan: &SetPlan) -> u32 {
         let cost = if is_ipv6 {
             self.ipv6[direction as usize].as_ref().map(|part| part.lookup_cost)
         } else {
             self.ipv4[direction as usize].as_ref().map(|part| part.lookup_cost)
         };
-        cost.unwrap_or(0) + self.set_rules.get_lookup_cost(direction, is_ipv6)
+        cost.unwrap_or(0) + self.set_rules.get_lookup_cost(direction, is_ipv6, plan)
+    }
+
+    /// Returns `None` if `bindings` lack one of [`Self::get_references`]. The sets that `set_index` lacks are searched one by one.
+    pub fn plan_set_search(&self, bindings: &SetBindings, set_index: Option<&Arc<SetIndex>>) -> Option<SetPlan> {
+        SetPlan::new(&self.set_rules, bindings, set_index)
     }
 
     /// Classifies one packet; [`Self::classify_keys`] is several times faster per packet. A header whose addresses are of

@@ -7,7 +7,6 @@ use epochwall_policy::Direction;
 use fearless_simd::{Level, dispatch, prelude::*};
 
 use crate::batch::{BATCH_SIZE, Batch, Keys};
-use crate::bindings::BoundSets;
 use crate::entry::IS_CONTESTED_BY_TABLE;
 use crate::index::{PartPair, PolicyIndex};
 use crate::instruction_set::{InstructionSet, call_separately};
@@ -17,7 +16,7 @@ use crate::part::Part;
 use crate::probes::ProbeScratch;
 use crate::remainder::RemainderScratch;
 use crate::selection::Selection;
-use crate::set_rules::SetScratch;
+use crate::set_rules::{BoundSets, SetScratch};
 
 /// At least this many consecutive lookups with one index and direction form a batch of their own.
 const MIN_RUN_LENGTH: usize = 8;
@@ -50,7 +49,8 @@ impl PolicyIndex {
         K::classify(Level::new(), Request::Keys(self, direction, keys), outcomes);
     }
 
-    /// [`Self::classify_keys`] in which references resolve to `sets`, which must be selected for [`Self::get_references`].
+    /// [`Self::classify_keys`] in which references resolve to `sets`, which must have this index's [`crate::SetPlan`].
+    /// Returns how many times it searched a single set.
     #[inline]
     pub fn classify_keys_with_sets<K: Key>(
         &self,
@@ -58,8 +58,8 @@ impl PolicyIndex {
         sets: BoundSets<'_>,
         keys: &[K],
         outcomes: &mut [Outcome],
-    ) {
-        classify_with_sets(Level::new(), self, direction, sets, keys, outcomes);
+    ) -> usize {
+        classify_with_sets(Level::new(), self, direction, sets, keys, outcomes)
     }
 }
 
@@ -88,8 +88,8 @@ impl InstructionSet {
         sets: BoundSets<'_>,
         keys: &[K],
         outcomes: &mut [Outcome],
-    ) {
-        classify_with_sets(self.level, index, direction, sets, keys, outcomes);
+    ) -> usize {
+        classify_with_sets(self.level, index, direction, sets, keys, outcomes)
     }
 }
 
@@ -101,10 +101,12 @@ fn classify_with_sets<K: Key>(
     sets: BoundSets<'_>,
     keys: &[K],
     outcomes: &mut [Outcome],
-) {
+) -> usize {
     K::classify(level, Request::Keys(index, direction, keys), outcomes);
     if index.set_rules.has_rules(direction) {
-        K::search_set_rules(level, index, direction, sets, keys, outcomes);
+        K::search_set_rules(level, index, direction, sets, keys, outcomes)
+    } else {
+        0
     }
 }
 
@@ -128,7 +130,7 @@ pub trait Family: Sized {
         sets: BoundSets<'_>,
         keys: &[Self],
         outcomes: &mut [Outcome],
-    );
+    ) -> usize;
 }
 
 impl Family for Ipv4Key {
@@ -146,10 +148,10 @@ impl Family for Ipv4Key {
         sets: BoundSets<'_>,
         keys: &[Self],
         outcomes: &mut [Outcome],
-    ) {
+    ) -> usize {
         SCRATCH.with_borrow_mut(|scratch| {
-            dispatch!(level, simd => index.set_rules.search::<_, u32, _>(simd, direction, keys, outcomes, &mut scratch.sets, sets));
-        });
+            dispatch!(level, simd => index.set_rules.search::<_, u32, _>(simd, direction, keys, outcomes, &mut scratch.sets, sets))
+        })
     }
 }
 
@@ -168,10 +170,10 @@ impl Family for Ipv6Key {
         sets: BoundSets<'_>,
         keys: &[Self],
         outcomes: &mut [Outcome],
-    ) {
+    ) -> usize {
         SCRATCH.with_borrow_mut(|scratch| {
-            dispatch!(level, simd => index.set_rules.search::<_, u128, _>(simd, direction, keys, outcomes, &mut scratch.sets, sets));
-        });
+            dispatch!(level, simd => index.set_rules.search::<_, u128, _>(simd, direction, keys, outcomes, &mut scratch.sets, sets))
+        })
     }
 }
 

@@ -9,11 +9,14 @@ use std::hint::black_box;
 use std::io::{self, BufWriter, Write};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
 use epochwall_address_set::AddressSet;
-use epochwall_classifier::{BoundSets, InstructionSet, Ipv4Key, Ipv6Key, Key, Outcome, PolicyIndex, SetBindings};
+use epochwall_classifier::{
+    BoundSets, InstructionSet, Ipv4Key, Ipv6Key, Key, Outcome, PolicyIndex, SetBindings, SetIndex,
+};
 use epochwall_policy::{Direction, RuleSet, protocol};
 use rand::{SeedableRng, rngs::StdRng};
 use workload::{Header, Prefix, Shape, Traffic, Workload, create_reference};
@@ -28,6 +31,9 @@ struct Arguments {
     member_count: usize,
     #[arg(long)]
     ipv6: bool,
+    /// Search the sets one by one, as a VM does until its set index is built
+    #[arg(long)]
+    without_set_index: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[arg(long, default_value_t = 1 << 18)]
@@ -64,14 +70,17 @@ fn main() -> io::Result<()> {
             (create_reference(number), set.with_host_tables())
         })
         .collect();
-    let positions = bindings.find_positions(index.get_references()).expect("every set is bound");
+    let build_start = Instant::now();
+    let set_index = (!arguments.without_set_index).then(|| Arc::new(SetIndex::build(&bindings)));
+    let set_index_build_ms = build_start.elapsed().as_secs_f64() * 1e3;
+    let plan = index.plan_set_search(&bindings, set_index.as_ref()).expect("every set is bound");
     let is_selected =
         |set: &InstructionSet| arguments.instruction_set.as_ref().is_none_or(|name| name == set.get_name());
     let instruction_set = InstructionSet::list_supported().into_iter().find(is_selected);
     let classifier = Classifier {
         instruction_set: instruction_set.ok_or_else(|| io::Error::other("this CPU lacks --instruction-set"))?,
         index: &index,
-        sets: bindings.select_sets(&positions),
+        sets: plan.bind_sets(&bindings),
         duration: Duration::from_millis(arguments.duration_ms),
     };
     if let Some(directory) = &arguments.output_directory {
@@ -101,7 +110,9 @@ fn main() -> io::Result<()> {
             "matched_count": matches.iter().flatten().count(),
             "build_ms": build_ms,
             "index_bytes": index.get_size_bytes(),
-            "worst_case_ns": index.get_lookup_cost(Direction::Ingress, arguments.ipv6),
+            "set_index_build_ms": set_index_build_ms,
+            "set_index_bytes": set_index.as_ref().map(|set_index| set_index.get_size_bytes()),
+            "worst_case_ns": index.get_lookup_cost_with_plan(Direction::Ingress, arguments.ipv6, &plan),
         });
         writeln!(io::stdout(), "{report}")?;
     }

@@ -26,6 +26,8 @@ pub enum Shape {
     PortRanges,
     /// 1,000 sets of hosts; all rules have the same port
     OnePort,
+    /// 1,000 sets of prefixes of 24 to 32 bits; all rules have the same port
+    OnePortPrefixes,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -96,13 +98,18 @@ impl Workload {
             Shape::SharedPorts => (100, 11),
             Shape::PortRanges => (20, 11),
             Shape::OnePort => (RULE_COUNT, 4),
+            Shape::OnePortPrefixes => (RULE_COUNT, 0),
         };
         let space = Prefix::new(10 << 24, space_length);
         let generate_set = |_| {
             let offsets = rand::seq::index::sample(random, (space.last - space.first) as usize, member_count);
             let create_prefix = |offset: usize| {
                 let lengths = [32, 32, 32, 24, 24, 24, random.random_range(22..32), random.random_range(14..32)];
-                let length = if shape == Shape::Prefixes { lengths[random.random_range(0..lengths.len())] } else { 32 };
+                let length = match shape {
+                    Shape::Prefixes => lengths[random.random_range(0..lengths.len())],
+                    Shape::OnePortPrefixes => random.random_range(24..=32),
+                    _ => 32,
+                };
                 Prefix::new(space.first + offset.az::<u32>(), length)
             };
             offsets.into_iter().map(create_prefix).collect()
@@ -117,7 +124,7 @@ impl Workload {
                 Shape::PortRanges => {
                     PortRange { first: ports[index], last: ports[index].saturating_add(random.random_range(0..2000)) }
                 }
-                Shape::OnePort => PortRange::single(443),
+                Shape::OnePort | Shape::OnePortPrefixes => PortRange::single(443),
                 _ => PortRange::single(ports[index]),
             },
         };

@@ -4,7 +4,6 @@ use az::Az;
 use fearless_simd::{prelude::*, u64x8};
 
 use super::GROUP_RULES;
-use crate::batch::iter_bits;
 
 const ROW_WORDS: usize = GROUP_RULES / 64;
 
@@ -15,23 +14,31 @@ pub(crate) struct Row([[u64; 8]; ROW_WORDS / 8]);
 
 impl Row {
     pub const EMPTY: Self = Self([[0; _]; _]);
+    pub const FULL: Self = Self([[u64::MAX; _]; _]);
 
     pub fn toggle_rule(&mut self, rule: usize) {
         self.0.as_flattened_mut()[rule / 64] ^= 1 << (rule % 64);
     }
 
     #[inline(always)]
-    pub fn intersect<S: Simd>(mut self, simd: S, other: &Self) -> Self {
-        for (words, other) in self.0.iter_mut().zip(&other.0) {
-            *words = (u64x8::load_array_ref(simd, words) & u64x8::load_array_ref(simd, other)).to_array();
-        }
-        self
+    pub fn intersect(self, other: &Self) -> Self {
+        self.combine_words(other, |left, right| left & right)
     }
 
     #[inline(always)]
-    pub fn subtract<S: Simd>(mut self, simd: S, other: &Self) -> Self {
-        for (words, other) in self.0.iter_mut().zip(&other.0) {
-            *words = (u64x8::load_array_ref(simd, words) & !u64x8::load_array_ref(simd, other)).to_array();
+    pub fn unite(self, other: &Self) -> Self {
+        self.combine_words(other, |left, right| left | right)
+    }
+
+    #[inline(always)]
+    pub fn subtract(self, other: &Self) -> Self {
+        self.combine_words(other, |left, right| left & !right)
+    }
+
+    #[inline(always)]
+    fn combine_words(mut self, other: &Self, combine: impl Fn(u64, u64) -> u64) -> Self {
+        for (word, &other) in self.0.as_flattened_mut().iter_mut().zip(other.0.as_flattened()) {
+            *word = combine(*word, other);
         }
         self
     }
@@ -47,17 +54,8 @@ impl Row {
     }
 
     #[inline(always)]
-    pub fn visit_rules<S: Simd>(&self, simd: S, mut visit: impl FnMut(usize)) {
-        for index in iter_bits(self.find_used_words(simd)) {
-            for bit in iter_bits(self.0.as_flattened()[index % ROW_WORDS]) {
-                visit(64 * index + bit);
-            }
-        }
-    }
-
-    #[inline(always)]
-    pub fn remove_rule_if(&mut self, rule: usize, is_removed: bool) {
-        self.0.as_flattened_mut()[rule / 64 % ROW_WORDS] &= !(u64::from(is_removed) << (rule % 64));
+    pub fn has_rule(&self, rule: usize) -> bool {
+        self.0.as_flattened()[rule / 64 % ROW_WORDS] >> (rule % 64) & 1 == 1
     }
 
     /// Returns at least [`GROUP_RULES`] if the row is empty.
@@ -105,7 +103,25 @@ impl Cuts for SortedCuts {
     }
 }
 
-/// For a port or the protocol. Each element covers 32 values: a bit for each cut, and the number of earlier cuts. The
+/// For the protocol: the cell of each value.
+pub(super) struct ByteCuts([u8; 256]);
+
+impl Cuts for ByteCuts {
+    fn new(values: Vec<u32>) -> Self {
+        Self(std::array::from_fn(|value| values.partition_point(|&cut| (cut as usize) < value).az::<u8>()))
+    }
+
+    #[inline(always)]
+    fn find_cell(&self, value: u32) -> usize {
+        self.0[value as usize].into()
+    }
+
+    fn get_size_bytes(&self) -> usize {
+        0
+    }
+}
+
+/// For a port. Each element covers 32 values: a bit for each cut, and the number of earlier cuts. The
 /// last one has no cuts, and covers all higher values.
 pub(super) struct BitmapCuts(Vec<[u32; 2]>);
 

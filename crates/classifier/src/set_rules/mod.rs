@@ -1,8 +1,11 @@
-//! The rules that name sets. A bitmap index finds those that match a packet in every other field, and their sets are
-//! then searched in order of precedence. The index knows only references, so a change of membership does not affect it.
+//! The rules that name sets. A bitmap index finds those that match a packet in every other field, and a
+//! [`crate::SetIndex`] those whose sets contain its addresses. Sets that it lacks are searched in order of precedence.
+//! The bitmap index knows only references, so a change of membership does not affect it.
 
 mod column;
 mod group;
+mod plan;
+mod search;
 
 use std::sync::Arc;
 
@@ -12,15 +15,17 @@ use epochwall_policy::{Action, Direction, Reference, ReferenceTable, Rule, RuleD
 use fearless_simd::Simd;
 
 use crate::batch::BATCH_SIZE;
-use crate::bindings::BoundSets;
 use crate::key::PacketKey;
 use crate::outcome::{Outcome, TOKEN_EGRESS, TOKEN_IPV6};
 use group::Group;
-pub(crate) use group::SetScratch;
+pub use plan::{BoundSets, SetPlan};
+use search::GroupSearch;
+pub(crate) use search::SetScratch;
 
 const GROUP_RULES: usize = 1024;
-/// Estimates for [`SetRules::get_lookup_cost`], with a set that is not in the core's caches. A filter costs as much as a column.
+/// Estimates for [`SetRules::get_lookup_cost`], with a set that is not in the core's caches.
 const COLUMN_NANOSECONDS: usize = 5;
+const INDEX_ENTRY_NANOSECONDS: usize = 3;
 const IPV4_SET_NANOSECONDS: usize = 40;
 const IPV6_SET_NANOSECONDS: usize = 80;
 
@@ -95,7 +100,7 @@ impl SetRules {
         self.parts[direction as usize].is_some()
     }
 
-    /// Replaces each of `outcomes` that a matching rule precedes.
+    /// Replaces each of `outcomes` that a matching rule precedes. Returns how many times it searched a single set.
     #[inline(always)]
     pub fn search<S: Simd, A: Address, const W: usize>(
         &self,
@@ -105,14 +110,22 @@ impl SetRules {
         outcomes: &mut [Outcome],
         scratch: &mut SetScratch,
         sets: BoundSets<'_>,
-    ) {
-        let Some(part) = &self.parts[direction as usize] else { return };
+    ) -> usize {
+        let Some(part) = &self.parts[direction as usize] else { return 0 };
+        let mut search_count = 0;
         let part_token = (direction as u32 * TOKEN_EGRESS) | (u32::from(W == 8) * TOKEN_IPV6);
         for (keys, outcomes) in keys.chunks(BATCH_SIZE).zip(outcomes.chunks_mut(BATCH_SIZE)) {
-            for (first_rule, group) in (0..).step_by(GROUP_RULES).zip(&part.groups) {
-                group.search::<S, A, W>(simd, keys, outcomes, scratch, sets, part_token | first_rule);
+            for (group_index, group) in part.groups.iter().enumerate() {
+                let search = GroupSearch {
+                    group,
+                    sets,
+                    plans: sets.plan.get_group_plan(direction, group_index, W == 8),
+                    first_token: part_token | (group_index * GROUP_RULES).az::<u32>(),
+                };
+                search_count += search.classify_keys::<S, A, W>(simd, keys, outcomes, scratch);
             }
         }
+        search_count
     }
 
     /// Returns the rule at `position` of a token, and its source and destination references.
@@ -136,17 +149,17 @@ impl SetRules {
 
     /// Estimates the nanoseconds of the slowest possible search.
     #[inline]
-    pub fn get_lookup_cost(&self, direction: Direction, is_ipv6: bool) -> u32 {
+    pub fn get_lookup_cost(&self, direction: Direction, is_ipv6: bool, plan: &SetPlan) -> u32 {
         let set_nanoseconds = if is_ipv6 { IPV6_SET_NANOSECONDS } else { IPV4_SET_NANOSECONDS };
         let groups = self.parts[direction as usize].iter().flat_map(|part| &part.groups);
-        let bounds = groups.map(|group| group.get_read_bounds(is_ipv6));
-        bounds
-            .map(|bounds| {
-                ((bounds.column_count + bounds.filter_count) * COLUMN_NANOSECONDS
-                    + bounds.search_count * set_nanoseconds)
-                    .az::<u32>()
-            })
-            .sum()
+        let get_cost = |(group_index, group): (usize, &Group)| {
+            let plans = plan.get_group_plan(direction, group_index, is_ipv6);
+            let bounds = plans.map_or_else(|| group.get_read_bounds(is_ipv6), |(_, plan)| plan.bounds);
+            bounds.column_count * COLUMN_NANOSECONDS
+                + bounds.entry_count * INDEX_ENTRY_NANOSECONDS
+                + (bounds.level_count + bounds.round_count * bounds.searches_per_round) * set_nanoseconds
+        };
+        groups.enumerate().map(get_cost).sum::<usize>().az::<u32>()
     }
 
     pub fn get_size_bytes(&self) -> usize {

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use az::Az;
 use epochwall_address_set::AddressSet;
 use epochwall_classifier::{
-    InstructionSet, Ipv4Key, Ipv6Key, Key, Outcome, PolicyIndex, SetBindings, iter_fingerprints,
+    InstructionSet, Ipv4Key, Ipv6Key, Key, Outcome, PolicyIndex, SetBindings, SetIndex, iter_fingerprints,
 };
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::testing::RuleGenerator;
@@ -77,6 +78,24 @@ fn create_keys(header: &PacketHeader) -> (Option<Ipv4Key>, Option<Ipv6Key>) {
     }
 }
 
+/// Returns bindings of `members`: without a set index, with a new one, and with one that was built from other members.
+fn list_bindings(members: &Members) -> [(SetBindings, Option<Arc<SetIndex>>); 3] {
+    let (mut earlier, mut current) = (Vec::new(), Vec::new());
+    let other_members = members.values().cycle().skip(1);
+    // A set with 40 changes is missing from the earlier index.
+    for (((reference, prefixes), others), change_count) in
+        members.iter().zip(other_members).zip([1, 0, 2, 40, 0].into_iter().cycle())
+    {
+        let set = AddressSet::from_prefixes(prefixes);
+        let earlier_set: AddressSet =
+            prefixes.iter().skip(change_count).chain(others.iter().take(change_count)).copied().collect();
+        current.push((reference.clone(), earlier_set.apply_delta(&earlier_set.compute_delta(&set)).with_host_tables()));
+        earlier.push((reference.clone(), earlier_set));
+    }
+    let [earlier, current] = [earlier, current].map(SetBindings::from_iter);
+    [None, Some(&current), Some(&earlier)].map(|indexed| (current.clone(), indexed.map(SetIndex::build).map(Arc::new)))
+}
+
 struct Comparison<'a> {
     index: &'a PolicyIndex,
     rules: &'a RuleSet,
@@ -111,20 +130,14 @@ impl Comparison<'_> {
         let rules_by_fingerprint: HashMap<u64, Rule> = (rules.iter())
             .flat_map(|rule| iter_fingerprints(&rule).map(move |fingerprint| (fingerprint, rule.clone())))
             .collect();
-        let bindings: SetBindings = members
-            .iter()
-            .map(|(reference, prefixes)| (reference.clone(), AddressSet::from_prefixes(prefixes).with_host_tables()))
-            .collect();
-        let positions = bindings.find_positions(index.get_references()).unwrap();
-        for instruction_set in InstructionSet::list_supported() {
+        let cases = list_bindings(members)
+            .map(|(bindings, set_index)| (index.plan_set_search(&bindings, set_index.as_ref()).unwrap(), bindings));
+        let instruction_sets = InstructionSet::list_supported().into_iter();
+        for (instruction_set, (plan, bindings)) in
+            instruction_sets.flat_map(|set| cases.iter().map(move |case| (set, case)))
+        {
             let mut outcomes = vec![Outcome::default(); keys.len()];
-            instruction_set.classify_keys_with_sets(
-                index,
-                direction,
-                bindings.select_sets(&positions),
-                &keys,
-                &mut outcomes,
-            );
+            instruction_set.classify_keys_with_sets(index, direction, plan.bind_sets(bindings), &keys, &mut outcomes);
             for ((outcome, expected), header) in outcomes.into_iter().zip(&expected).zip(&headers) {
                 let expected = expected.as_ref().map(|rule| (rule.priority, rule.action));
                 assert_eq!(get_verdict(outcome), expected, "{context}, {}: {header:?}", instruction_set.get_name());
@@ -152,7 +165,7 @@ fn one_index_matches_the_reference_under_different_bindings() {
         let index = PolicyIndex::build(&rule_set);
         for has_only_hosts in [false, false, true] {
             let mut members = generate_members(&mut generator);
-            // Only such sets have hash tables and filters.
+            // Only such sets have hash tables, and certain matches in a set index.
             if has_only_hosts {
                 members.values_mut().flatten().for_each(|prefix| *prefix = prefix.addr().into());
             }
@@ -194,7 +207,7 @@ fn a_delta_that_removes_an_absent_rule_with_a_reference_needs_a_build() {
     for absent in [create_set_rule(1, 1), create_set_rule(2, 0), create_rule(1)] {
         assert!(index.apply_delta(&create_delta(&[absent], &[])).is_none());
     }
-    assert!(SetBindings::default().find_positions(index.get_references()).is_none());
+    assert!(index.plan_set_search(&SetBindings::default(), None).is_none());
 }
 
 /// Its precedence has all bits set, like that of a miss.
@@ -230,4 +243,32 @@ fn the_lookup_cost_counts_only_the_sets_that_one_packet_can_need() {
     let all = MAX_SET_RULES_PER_POLICY;
     assert_eq!(estimate_cost(1, 1), estimate_cost(all, all));
     assert!(estimate_cost(all, 1) > 100 * estimate_cost(all, all));
+}
+
+#[test]
+fn a_set_index_replaces_the_searches_of_single_sets() {
+    let create_set_rule = |number: u32| Rule {
+        source_reference: Some(create_reference(number as usize)),
+        priority: number,
+        ..create_rule(number)
+    };
+    let index = PolicyIndex::build(&RuleSet::from_rules((0..1000).map(create_set_rule).collect()).unwrap());
+    let bind_set = |number: u32| {
+        (create_reference(number as usize), AddressSet::from_prefixes(&[IpAddr::V4(number.into()).into()]))
+    };
+    let bindings: SetBindings = (0..1000).map(bind_set).collect();
+    let keys = [999, 1000].map(|source| Ipv4Key::new(source, 0, 6, 0, 0));
+    let [without_index, with_index] = [None, Some(Arc::new(SetIndex::build(&bindings)))].map(|set_index| {
+        let (plan, mut outcomes) =
+            (index.plan_set_search(&bindings, set_index.as_ref()).unwrap(), [Outcome::default(); 2]);
+        let search_count =
+            index.classify_keys_with_sets(Direction::Ingress, plan.bind_sets(&bindings), &keys, &mut outcomes);
+        assert_eq!(outcomes.map(Outcome::get_priority), [Some(999), None]);
+        assert_eq!(
+            (plan.has_unindexed_sets(), search_count),
+            if set_index.is_some() { (false, 0) } else { (true, 2000) }
+        );
+        index.get_lookup_cost_with_plan(Direction::Ingress, false, &plan)
+    });
+    assert!(without_index > 50 * with_index);
 }

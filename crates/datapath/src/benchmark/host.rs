@@ -63,7 +63,7 @@ impl<'a> Host<'a> {
                 identity: vm.identity.clone(),
                 policies: policies.map(|policy| (policy.id.clone(), policy.index.clone())).collect(),
                 tiers: Default::default(),
-                sets: Default::default(),
+                sets: vm.sets.clone(),
                 connections: create_table(&datapath, directory.as_ref(), &vm.id),
             }
         };

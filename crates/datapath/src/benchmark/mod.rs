@@ -14,6 +14,7 @@ use az::Az;
 use changes::ChangeStream;
 use clap::{ValueEnum, value_parser};
 use comparison::{SLICE, Usage, compare_hosts};
+use epochwall_policy::{MAX_POLICIES_PER_VM, MAX_SET_RULES_PER_POLICY};
 use host::Host;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
@@ -44,6 +45,10 @@ pub enum Scenario {
     OrdinaryNeighbor,
     /// Steady, except that one VM has 16 hostile policies of 20,000 rules
     HostileNeighbor,
+    /// Steady, except that the packets of one VM miss 1,000 rules with a set each
+    ManySetsNeighbor,
+    /// Steady, except that one VM has 16 policies of 4,096 rules whose sets no index can rule out
+    HostileSetsNeighbor,
     /// Steady, except that one VM receives a connection flood
     FloodedNeighbor,
     /// Every packet is a denied SYN, with and without the drop log
@@ -123,6 +128,10 @@ impl PipelineBenchmark {
             Scenario::Transfer => return self.measure_transfers(&config, &workload),
             Scenario::DeniedFlood => return self.measure_drop_logging(&config, &workload),
             Scenario::HostileNeighbor => workload.make_first_vm_hostile(self.seed),
+            Scenario::ManySetsNeighbor => workload.give_first_vm_sets(1, 1000, false),
+            Scenario::HostileSetsNeighbor => {
+                workload.give_first_vm_sets(MAX_POLICIES_PER_VM, MAX_SET_RULES_PER_POLICY, true)
+            }
             Scenario::NewConnections => config.connections.max_connections = flow_count.az::<u32>(),
             _ => {}
         }
@@ -135,6 +144,9 @@ impl PipelineBenchmark {
                 workload.generate_opening_trace(vm, config.connections.max_connections as usize / 2, random)
             }
             (Scenario::HostileNeighbor, 0) => workload.generate_hostile_trace(vm, random),
+            (Scenario::ManySetsNeighbor | Scenario::HostileSetsNeighbor, 0) => {
+                workload.generate_nonmember_trace(vm, random)
+            }
             _ => workload.generate_established_trace(vm, flow_count, random),
         })?;
         let report = if matches!(scenario, Scenario::Steady | Scenario::NewConnections) {
@@ -145,9 +157,11 @@ impl PipelineBenchmark {
                 workload.generate_established_trace(vm, flow_count, random)
             })?;
             let report = match scenario {
-                Scenario::OrdinaryNeighbor | Scenario::HostileNeighbor | Scenario::FloodedNeighbor => {
-                    self.measure_fairness(&mut reference, &mut host)
-                }
+                Scenario::OrdinaryNeighbor
+                | Scenario::HostileNeighbor
+                | Scenario::ManySetsNeighbor
+                | Scenario::HostileSetsNeighbor
+                | Scenario::FloodedNeighbor => self.measure_fairness(&mut reference, &mut host),
                 _ => self.measure_changes(&mut reference, &mut host, scenario),
             };
             reference.finish()?;

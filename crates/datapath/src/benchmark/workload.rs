@@ -4,10 +4,11 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use az::Az;
-use epochwall_classifier::PolicyIndex;
+use epochwall_address_set::AddressSet;
+use epochwall_classifier::{PolicyIndex, SetBindings};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{
-    Action, Direction, Id, MacAddress, NicIdentity, PacketHeader, PortRange, Rule, RuleSet, VmIdentity,
+    Action, Direction, Id, MacAddress, NicIdentity, PacketHeader, PortRange, Reference, Rule, RuleSet, VmIdentity,
 };
 use epochwall_policy::{find_policy_match, protocol};
 use rand::distr::weighted::WeightedIndex;
@@ -30,6 +31,8 @@ const SHARED_RULE_COUNTS: [usize; 2] = [500, 20_000];
 const OWN_RULE_COUNTS: [usize; 2] = [275, 1200];
 const SERVICE_PORTS: [u16; 10] = [22, 53, 80, 123, 443, 3306, 5432, 6379, 8080, 9090];
 const REMOTE_ADDRESSES: std::ops::Range<u32> = 0x0b00_0000..0xc000_0000;
+/// The first 32 bits of an address that no set contains.
+const NONMEMBER_ADDRESS: u32 = REMOTE_ADDRESSES.end;
 const DENIED_SHARE: f64 = 0.02;
 /// The packets in a VM's repeated trace, per flow.
 const PACKETS_PER_FLOW: usize = 5;
@@ -56,6 +59,7 @@ pub(super) struct Vm {
     pub identity: Arc<VmIdentity>,
     /// Positions in [`Workload::policies`], in evaluation order.
     pub policies: Vec<usize>,
+    pub sets: SetBindings,
 }
 
 pub(super) struct Workload {
@@ -90,7 +94,12 @@ impl Workload {
             };
             let mut policies = vec![OPERATOR_POLICY, 2 + 2 * number, 3 + 2 * number];
             policies.extend(number.is_multiple_of(4).then_some(LARGE_POLICY));
-            workload.vms.push(Vm { id: create_id("vm", number), identity: Arc::new(identity.into()), policies });
+            workload.vms.push(Vm {
+                id: create_id("vm", number),
+                identity: Arc::new(identity.into()),
+                policies,
+                sets: SetBindings::default(),
+            });
         }
         workload
     }
@@ -155,6 +164,41 @@ impl Workload {
         for &position in &self.vms[0].policies {
             self.policies.push(Policy::new(position, (0..20_000).map(&mut generate_rule).collect()));
         }
+    }
+
+    /// Replaces the policies of the first VM by ones whose rules each name another set. With `is_hostile`, every set has a
+    /// prefix so close to [`NONMEMBER_ADDRESS`] that a set index reports it.
+    pub fn give_first_vm_sets(&mut self, policy_count: usize, rule_count: usize, is_hostile: bool) {
+        let create_reference = |number| Reference::Set(create_id("set", number));
+        let close_address = if self.is_ipv6 {
+            self.expand_address(NONMEMBER_ADDRESS, 2)
+        } else {
+            self.expand_address(NONMEMBER_ADDRESS + 2, 0)
+        };
+        let close_prefix = IpNet::from(close_address).supernet().filter(|_| is_hostile);
+        let bind_set = |number: usize| {
+            let hosts =
+                REMOTE_ADDRESSES.skip(100 * number).take(100).map(|bits| IpNet::from(self.expand_address(bits, 0)));
+            (create_reference(number), hosts.chain(close_prefix).collect::<AddressSet>().with_host_tables())
+        };
+        self.vms[0].sets = (0..rule_count).map(bind_set).collect();
+        let create_rule = |number| Rule {
+            source_reference: Some(create_reference(number)),
+            ..Rule::new(create_id("rule", number), 0, Direction::Ingress, Action::Allow)
+        };
+        self.vms[0].policies = (self.policies.len()..).take(policy_count).collect();
+        for &position in &self.vms[0].policies {
+            self.policies.push(Policy::new(position, (0..rule_count).map(create_rule).collect()));
+        }
+    }
+
+    pub fn generate_nonmember_trace(&self, vm: &Vm, random: &mut SmallRng) -> Trace {
+        let (mut trace, source) = (Trace::new(&vm.identity), self.expand_address(NONMEMBER_ADDRESS, 0));
+        for _ in 0..BATCH_SIZE {
+            let header = PacketHeader { source, ..self.generate_header(vm, Direction::Ingress, None, random) };
+            trace.add_frame(Direction::Ingress, &header, SYN, false);
+        }
+        trace
     }
 
     pub fn generate_hostile_trace(&self, vm: &Vm, random: &mut SmallRng) -> Trace {

@@ -7,6 +7,7 @@ mod first_packets;
 mod fragments;
 mod link_history;
 mod policies;
+mod set_indexing;
 mod set_versions;
 mod tracking;
 

@@ -16,11 +16,12 @@ use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
 use az::WrappingAs;
-use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Outcome, PolicyIndex, SetPositions};
+use epochwall_classifier::{Ipv4Key, Ipv6Key, Key, Outcome, PolicyIndex, SetPlan};
 use epochwall_policy::{Action, Direction, Id, Rule, Tier};
 
 use super::BATCH_SIZE;
 use super::first_packets::{FirstPackets, MAX_SCANNED_LINES};
+use super::set_indexing::SetIndexer;
 use super::set_versions::{ChangedSet, SetVersions};
 use crate::connections::{ConnectionStore, Entry};
 use crate::flow::FlowKey;
@@ -88,8 +89,7 @@ struct PolicyState {
     index_id: u64,
     tier: Tier,
     has_pass: bool,
-    /// Of the index's references in the gate's sets.
-    set_positions: SetPositions,
+    set_plan: SetPlan,
     /// The last generation in which this policy may have started to deny or to divert packets that it or a later one
     /// allowed, without marking their entries.
     denied_at: u32,
@@ -108,6 +108,7 @@ pub(crate) struct PolicyTracker {
     policies: Vec<PolicyState>,
     tiers: Tiers,
     sets: SetVersions,
+    set_indexer: SetIndexer,
     /// Whether the gate has a set for every reference.
     has_all_sets: bool,
     /// Has a row for every judged entry.
@@ -127,6 +128,9 @@ impl PolicyTracker {
             || !adopted.eq(gate.policies.iter().map(|(id, index)| (index.get_id(), id)))
         {
             self.start_generation(gate, connections);
+        }
+        if self.set_indexer.poll_index(&gate.sets) {
+            self.plan_searches(gate);
         }
         self.has_all_sets.then_some(self.search_limit.min(BATCH_SIZE))
     }
@@ -163,14 +167,12 @@ impl PolicyTracker {
             // A packet that no longer passes reaches policies that were not searched for it.
             is_pass_changed |= denied_at == generation && state.is_some_and(|state| state.has_pass);
             prefix_denied_at = denied_at.max(prefix_denied_at);
-            let set_positions = gate.sets.find_positions(index.get_references());
-            self.has_all_sets &= set_positions.is_some();
             self.policies.push(PolicyState {
                 id: id.clone(),
                 index_id: index.get_id(),
                 tier,
                 has_pass: index.has_pass(),
-                set_positions: set_positions.unwrap_or_default(),
+                set_plan: SetPlan::default(),
                 denied_at,
                 removed_at,
                 valid_since: prefix_denied_at.max(removed_at),
@@ -184,8 +186,23 @@ impl PolicyTracker {
             state.hits.adopt_index(index);
         }
         self.tiers = gate.tiers;
+        self.plan_searches(gate);
+    }
+
+    #[cold]
+    fn plan_searches(&mut self, gate: &Gate) {
+        for (state, (_, index)) in self.policies.iter_mut().zip(&gate.policies) {
+            let set_plan = index.plan_set_search(&gate.sets, self.set_indexer.index.as_ref());
+            self.has_all_sets &= set_plan.is_some();
+            state.set_plan = set_plan.unwrap_or_default();
+        }
+        self.set_indexer
+            .set_coverage(&gate.sets, self.policies.iter().any(|state| state.set_plan.has_unindexed_sets()));
         let get_cost = |(direction, is_ipv6)| {
-            gate.policies.iter().map(|(_, index)| index.get_lookup_cost(direction, is_ipv6)).sum()
+            let policies = self.policies.iter().zip(&gate.policies);
+            policies
+                .map(|(state, (_, index))| index.get_lookup_cost_with_plan(direction, is_ipv6, &state.set_plan))
+                .sum()
         };
         let cost = Direction::ALL
             .into_iter()
@@ -281,9 +298,8 @@ impl PolicyTracker {
                 let mut selected_keys = ArrayVec::<_, BATCH_SIZE>::new();
                 selected_keys.extend(iter_bits(selected).map(|query_index| keys[query_index]));
                 let mut outcomes = [Outcome::default(); BATCH_SIZE];
-                let (sets, outcomes) =
-                    (gate.sets.select_sets(&state.set_positions), &mut outcomes[..selected_keys.len()]);
-                index.classify_keys_with_sets(direction, sets, &selected_keys, outcomes);
+                let (sets, outcomes) = (state.set_plan.bind_sets(&gate.sets), &mut outcomes[..selected_keys.len()]);
+                self.set_indexer.add_searches(index.classify_keys_with_sets(direction, sets, &selected_keys, outcomes));
                 if state.has_pass {
                     for (query_index, outcome) in iter_bits(selected).zip(&mut *outcomes) {
                         if outcome.get_action() == Some(Action::Pass) {

@@ -41,7 +41,7 @@ pub struct TestVm {
     pub port_kind: PortKind,
     pub nic: Option<&'static str>,
     publisher: Publisher<Gates>,
-    pipeline: Pipeline,
+    pub pipeline: Pipeline,
 }
 
 impl TestVm {

@@ -1,6 +1,7 @@
 //! Address sets, tiers and the action `pass`.
 
 use std::net::IpAddr;
+use std::time::{Duration, Instant};
 
 use epochwall_address_set::{AddressDelta, AddressSet};
 use epochwall_classifier::SetReplacement;
@@ -11,6 +12,7 @@ use epochwall_policy::{Action, Reference, Rule, RuleSet};
 use super::fixture::{TestVm, allow_port, create_id, create_rule};
 use super::frames::{FAMILIES, Packet};
 use crate::DropReason::*;
+use crate::filter::{BATCH_SIZE, Batch, PortKind};
 use crate::{GateIndex, SetBindings, Tiers};
 
 fn get_reference() -> Reference {
@@ -182,4 +184,46 @@ fn hits_count_passes_and_references_in_every_tier_that_has_the_policy() {
     }
     let hits = vm.gate.connections.get_rule_hits(&create_id("policy"), &RuleSet::from_rules(rules.to_vec()).unwrap());
     assert_eq!(hits, [(rules[0].id.clone(), 12)]);
+}
+
+/// Sends `packet` until the VM gets whole batches, which with hundreds of candidate sets needs a set index.
+fn wait_for_set_index(vm: &mut TestVm, packet: &Packet) {
+    let (frame, deadline) = (packet.to_frame(), Instant::now() + Duration::from_secs(60));
+    let batch = Batch { direction: Ingress, frames: &[&frame], port_kind: PortKind::Test, nic: None, can_hold: false };
+    assert!(vm.pipeline.process_batch("vm", &batch).frame_limit < BATCH_SIZE);
+    while vm.pipeline.process_batch("vm", &batch).frame_limit < BATCH_SIZE {
+        assert!(Instant::now() < deadline, "no set index was built");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn traffic_causes_a_set_index_that_follows_membership_changes() {
+    for ends in FAMILIES {
+        let references: Vec<_> =
+            (0..500).map(|number| Reference::Group(create_id(&format!("group-{number}")))).collect();
+        let create_set_rule = |reference: &Reference| Rule {
+            source_reference: Some(reference.clone()),
+            ..create_group_rule(Action::Allow)
+        };
+        let mut vm = TestVm::new(&Vec::from_iter(references.iter().map(create_set_rule)));
+        let datagram = Packet::create_udp(ends, Ingress, [9, 53], 0);
+        // The second pass replaces every set, which makes the first index useless.
+        for port in [22, 23] {
+            vm.gate.sets =
+                references.iter().map(|reference| (reference.clone(), AddressSet::from_prefixes(&[]))).collect();
+            vm.publish_gate();
+            wait_for_set_index(&mut vm, &datagram);
+            vm.assert_dropped(&datagram, NoMatchingRule);
+            let change_last_set = |vm: &mut TestVm, removed, added| {
+                let set = vm.gate.sets.iter().last().unwrap().1.apply_delta(&AddressDelta { removed, added });
+                vm.replace_index(references.len(), GateIndex::Set(SetReplacement::new(set)));
+            };
+            change_last_set(&mut vm, vec![], vec![parse_host(ends[1])]);
+            let segments = vm.connect(ends, Ingress, [9, port]);
+            change_last_set(&mut vm, vec![parse_host(ends[1])], vec![]);
+            segments.iter().for_each(|segment| vm.assert_dropped(segment, ConnectionRevoked));
+            vm.assert_dropped(&datagram, NoMatchingRule);
+        }
+    }
 }
