@@ -231,13 +231,13 @@ fn a_member_index_agrees_with_every_version_that_it_has_adopted() {
 fn a_member_index_distinguishes_every_ipv4_address() {
     let members: Vec<_> =
         (0..1500u32).map(|number| AddressSet::from_prefixes(&[number.to_ip_address().into()])).collect();
-    let (index, mut found_count) = (MemberIndex::build(&Vec::from_iter(&members)), 0);
+    let (index, mut reported) = (MemberIndex::build(&Vec::from_iter(&members)), BTreeSet::new());
     for first_address in (0..1u32 << 24).step_by(MAX_QUERIES) {
         let addresses: [u32; MAX_QUERIES] = std::array::from_fn(|query| first_address + query.az::<u32>());
-        let matches = dispatch!(Level::new(), simd => index.search(simd, HOST_LEVEL, &addresses, |_, _| ()));
-        found_count += matches.found.count_ones();
+        let record_match = |query: usize, number| reported.extend((number != 0).then_some((addresses[query], number)));
+        dispatch!(Level::new(), simd => index.search(simd, HOST_LEVEL, &addresses, record_match));
     }
-    assert_eq!(found_count, 1500);
+    assert!(reported.into_iter().eq((0..1500).zip(1..)));
 }
 
 #[test]

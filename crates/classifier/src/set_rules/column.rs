@@ -4,6 +4,7 @@ use az::Az;
 use fearless_simd::{prelude::*, u64x8};
 
 use super::GROUP_RULES;
+use crate::batch::iter_bits;
 
 const ROW_WORDS: usize = GROUP_RULES / 64;
 
@@ -56,6 +57,15 @@ impl Row {
     #[inline(always)]
     pub fn has_rule(&self, rule: usize) -> bool {
         self.0.as_flattened()[rule / 64 % ROW_WORDS] >> (rule % 64) & 1 == 1
+    }
+
+    #[inline(always)]
+    pub fn iter_rules(&self) -> impl Iterator<Item = usize> {
+        self.0
+            .as_flattened()
+            .iter()
+            .enumerate()
+            .flat_map(|(index, &word)| iter_bits(word).map(move |bit| 64 * index + bit))
     }
 
     /// Returns at least [`GROUP_RULES`] if the row is empty.

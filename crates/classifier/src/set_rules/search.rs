@@ -193,8 +193,65 @@ impl GroupSearch<'_> {
                 rows[packet] =
                     rows[packet].subtract(&self.group.condition_rules[usize::from(conditions[packet].code >> 1)]);
             }
+            // A round costs the latency of a search however few packets remain.
+            if unresolved.count_ones() as usize <= round {
+                for packet in iter_bits(unresolved) {
+                    search_count += call_separately(
+                        simd,
+                        #[inline(always)]
+                        || self.finish_packet::<S, A, W>(simd, &keys[packet], &mut outcomes[packet], rows[packet]),
+                    );
+                }
+                break;
+            }
         }
         search_count
+    }
+
+    /// Searches the sets of many of one packet's candidates at once, so that their cache misses overlap. Returns the number
+    /// of searches.
+    #[inline(always)]
+    fn finish_packet<S: Simd, A: Address, const W: usize>(
+        &self,
+        simd: S,
+        key: &PacketKey<W>,
+        outcome: &mut Outcome,
+        mut row: Row,
+    ) -> usize {
+        let candidates = &self.group.candidates[..];
+        let (mut conditions, mut addresses) = ([candidates[0].conditions[0]; BATCH_SIZE], [A::MAX; BATCH_SIZE]);
+        let (mut positions, mut search_count) = ([0; BATCH_SIZE], 0);
+        let queries_per_rule = 1 + usize::from(self.group.has_two_conditions);
+        loop {
+            let (mut query_count, mut first_queries) = (0, 0u64);
+            for position in row.iter_rules().take(BATCH_SIZE / queries_per_rule) {
+                if !outcome.is_overridden_by(candidates[position].precedence) {
+                    break;
+                }
+                positions[query_count] = position;
+                first_queries |= 1 << query_count;
+                for &condition in &candidates[position].conditions[..queries_per_rule] {
+                    conditions[query_count] = condition;
+                    addresses[query_count] = key.get_address(condition.code.wrapping_as::<u8>() % 2);
+                    query_count += 1;
+                }
+            }
+            if query_count == 0 {
+                return search_count;
+            }
+            search_count += query_count;
+            let queries = u64::MAX >> (BATCH_SIZE - query_count);
+            let members = self.check_conditions(simd, queries, &conditions, &addresses);
+            if let Some(query) = iter_bits(first_queries & members & members >> (queries_per_rule - 1)).next() {
+                let position = positions[query];
+                *outcome =
+                    Outcome::from_set_rule(candidates[position].precedence, self.first_token + position.az::<u32>());
+                return search_count;
+            }
+            for query in iter_bits(queries & !members) {
+                row = row.subtract(&self.group.condition_rules[usize::from(conditions[query].code >> 1)]);
+            }
+        }
     }
 
     /// Returns the bits of `packets` whose address meets their condition.

@@ -137,7 +137,13 @@ impl Comparison<'_> {
             instruction_sets.flat_map(|set| cases.iter().map(move |case| (set, case)))
         {
             let mut outcomes = vec![Outcome::default(); keys.len()];
-            instruction_set.classify_keys_with_sets(index, direction, plan.bind_sets(bindings), &keys, &mut outcomes);
+            let classify_keys = |keys: &[K], outcomes: &mut [Outcome]| {
+                instruction_set.classify_keys_with_sets(index, direction, plan.bind_sets(bindings), keys, outcomes);
+            };
+            let mut single_outcomes = outcomes.clone();
+            classify_keys(&keys, &mut outcomes);
+            keys.chunks(1).zip(single_outcomes.chunks_mut(1)).for_each(|(key, outcome)| classify_keys(key, outcome));
+            assert_eq!(outcomes, single_outcomes, "{context}");
             for ((outcome, expected), header) in outcomes.into_iter().zip(&expected).zip(&headers) {
                 let expected = expected.as_ref().map(|rule| (rule.priority, rule.action));
                 assert_eq!(get_verdict(outcome), expected, "{context}, {}: {header:?}", instruction_set.get_name());

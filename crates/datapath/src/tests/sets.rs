@@ -203,6 +203,7 @@ fn traffic_causes_a_set_index_that_follows_membership_changes() {
         let references: Vec<_> =
             (0..500).map(|number| Reference::Group(create_id(&format!("group-{number}")))).collect();
         let create_set_rule = |reference: &Reference| Rule {
+            id: reference.get_id().clone(),
             source_reference: Some(reference.clone()),
             ..create_group_rule(Action::Allow)
         };
