@@ -59,7 +59,7 @@ release, which answer nothing, prove a loss.
 ## When a restored store may serve
 
 A host that stays away from a restored store may be renewing at witnesses that the backup predates. `crates/simulation/src/restore_model.rs` compares what the store could
-accept, besides an operator's attestation, as proof that it is not. It has two sites for store nodes, one dedicated set, three hosts and two restores.
+accept, besides an operator's attestation, as proof that it is not. It has two sites for store nodes, one dedicated set, two hosts and two restores. Three hosts give the same results in about 35 s instead of 0.4 s.
 
 | Evidence | Shortest counterexample |
 |---|---|
@@ -67,11 +67,21 @@ accept, besides an operator's attestation, as proof that it is not. It has two s
 | The backup lists no dedicated witness | Witnesses join after the backup, and are cut off with a host. 108dc33 did this; it failed two restore tests, and was reverted |
 | A record in the store machines' runtime directories shows no other set, and neither do the hosts that return | The first site's stores stop. The operator attests to that, restores on the second site, and one host joins there. That site and host are then cut off, and the backup is restored on the first site, whose records know nothing of it |
 | Every host of the backup has returned | A host and a witness set both join after the backup, and are cut off together. The simulation reproduced it as a violation of P5 |
-| **The same, and every set that those hosts report is fenced** | The same, if no returning host knew the set either: each had restarted, or was cut off when the set was installed. Chosen |
+| The same, and every set in those hosts' last sessions is fenced | The same, if each returning host had restarted or was cut off when the set was installed, or if the leader had already replaced the set, which it does 10 s into the partition. The simulation reproduced all three |
+| The same with records that outlive the process, on hosts and store machines, and any node's record as evidence | The backup has no host, the store machines reboot, and a later host returns with a stale record |
+| **The same, and only the record of a store machine or of a host of the backup is evidence** | Every such record is stale. Chosen |
+| Every node that answers is exactly as after a restore without any fault | The hosts of the backup are cut off. The operator restores on the second site, with a true attestation, and a new host joins there. Both are cut off, and the backup is restored on the first site |
+
+The last row shows that no rule closes the rest: each rule that serves after a faultless restore without an attestation also serves there. Always attesting would
+add a flag and a 30 s wait, instead of 5 s, to every restore that 0.1 documents. Requiring a store machine's record would leave only the second site, and costs
+the same for each restore after a reboot of the store machines. Refusing new hosts until a host of the backup has learned the sets would let one dead host block a disaster recovery.
 
 The third row is why one absent host costs an attestation. Its last restore has the same commands, backup, records and answers as a harmless one beside a
 partitioned host, so no rule can serve in one and wait in the other. With real processes, that host still forwarded 75 s after the restore. Only the age of the records differs,
 because an attested restore waits 30 s. Trusting records younger than that would help only a scripted restore, and is wrong if two restores overlap.
 
-For the last row, an agent's notice of its abandoned session carries its witness view. A reported set is fenced once a majority of its members has reported the new history, or
+An agent's notice of its abandoned session carries its record, and a witness's status carries its store node's. A view also lists the replaced sets, so a retirement
+is now a change that every session holds. Records are written in the background: a node that fails before the write is like one that was cut off.
+Counting no restarted host as evidence would need no file, but would block every restore after a power loss of the site.
+A reported set is fenced once a majority of its members has reported the new history, or
 was checked by `store init`. Reporting only the view's revision would be smaller, but any replaced witness, and any second restore of one backup, would then need an attestation.

@@ -46,7 +46,10 @@ impl AgentNode {
                 }
             }
             AgentAction::SendToWitness { address, datagram } => self.lease_socket.send(&address, &datagram),
-            AgentAction::SetWitnesses(view) => self.lease_socket.set_view(&view),
+            AgentAction::SetWitnesses(view) => {
+                self.lease_socket.set_view(&view);
+                self.record_file.set_view(&view);
+            }
             AgentAction::StoreSecrets(secrets) => self.resources.lock.write_secrets(secrets),
             AgentAction::SetRevokedSerials(serials) => self.endpoint.set_revoked_serials(serials.into_iter().collect()),
             AgentAction::BuildIndex { build, rules, base, priority } => {

@@ -21,7 +21,7 @@ mod transfer_target;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::os::unix::net::UnixListener;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,9 +31,10 @@ use epochwall_clock::read_lease_clock;
 use epochwall_datapath::{ConnectionTable, Datapath, DatapathConfig};
 use epochwall_policy::Id;
 use epochwall_protocol::agent::{Agent, AgentConfig};
+use epochwall_protocol::lease::WitnessView;
 use epochwall_protocol::{LinkId, Time};
 use epochwall_transport::{Endpoint, Listener, Sender, Service, Timer, services};
-use epochwall_witness::LeaseSocket;
+use epochwall_witness::{LeaseSocket, RecordFile};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -73,6 +74,17 @@ impl AgentNodeConfig {
     }
 }
 
+/// A directory that only release 0.1 has used has no file, and its host knows of no set. A new directory gets an empty
+/// file, which holds no record, because its host may have lost one.
+fn open_record_file(data_directory: &Path, lock: &DirectoryLock) -> RecordFile {
+    let path = data_directory.join("witnesses.json");
+    let file = RecordFile::open(path.clone());
+    if std::fs::File::create_new(path).is_ok() && lock.has_earlier_holder() {
+        file.set_view(&WitnessView::default());
+    }
+    file
+}
+
 /// What a first process creates, and a successor inherits.
 struct Resources {
     lock: DirectoryLock,
@@ -93,6 +105,7 @@ pub struct AgentNode {
     core: Mutex<AgentCore>,
     timer: Timer,
     lease_socket: LeaseSocket,
+    record_file: RecordFile,
     prompt_datagrams_needed: Notify,
     state_changed: Notify,
 }
@@ -145,12 +158,17 @@ impl AgentNode {
     fn assemble_agent(
         config: &AgentNodeConfig,
         endpoint: Endpoint,
-        agent: Agent<Index>,
+        mut agent: Agent<Index>,
         datapath: Datapath,
         resources: Resources,
     ) -> anyhow::Result<Arc<Self>> {
         let (tables, relay_links, source_links, transfers, saved_tables) = Default::default();
+        let record_file = open_record_file(&config.data_directory, &resources.lock);
+        if let Some(view) = record_file.get_view() {
+            agent.inherit_witness_record(view);
+        }
         Ok(Arc::new(Self {
+            record_file,
             lease_socket: LeaseSocket::new(endpoint.get_source_address()).context("cannot open the lease socket")?,
             prompt_datagrams_needed: Notify::new(),
             endpoint,
@@ -179,6 +197,7 @@ impl AgentNode {
     fn spawn_tasks(self: &Arc<Self>) {
         let node = self.clone();
         tokio::spawn(self.clone().run_timer());
+        tokio::spawn(self.record_file.write_views());
         tokio::spawn(self.clone().clean_table_files());
         tokio::spawn(self.clone().read_prompt_datagrams());
         tokio::spawn(async move {

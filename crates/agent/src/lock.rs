@@ -55,6 +55,11 @@ impl DirectoryLock {
         self.identity.boot_id.trim()
     }
 
+    /// Returns whether an agent has run in this directory before, in any boot.
+    pub(crate) fn has_earlier_holder(&self) -> bool {
+        self.file.metadata().is_ok_and(|metadata| metadata.len() > 0)
+    }
+
     /// Returns the secrets that an earlier holder of this very lock wrote.
     pub(crate) fn read_secrets(&self) -> Vec<SessionSecret> {
         let mut bytes = Vec::new();

@@ -28,6 +28,10 @@ pub struct ConsensusConfig {
     pub snapshot_threshold_bytes: u64,
 }
 
+pub(crate) fn get_default_runtime_directory() -> PathBuf {
+    format!("/dev/shm/epochwall-{}", rustix::process::geteuid().as_raw()).into()
+}
+
 impl ConsensusConfig {
     /// The default settings.
     pub fn new(data_directory: impl Into<PathBuf>) -> Self {
@@ -37,6 +41,10 @@ impl ConsensusConfig {
             election_timeout_ms: DEFAULT_ELECTION_TIMEOUT_MS,
             snapshot_threshold_bytes: DEFAULT_SNAPSHOT_THRESHOLD_BYTES,
         }
+    }
+
+    pub fn get_runtime_directory(&self) -> PathBuf {
+        self.runtime_directory.clone().unwrap_or_else(get_default_runtime_directory)
     }
 
     pub(crate) fn get_election_timeout(&self) -> Duration {

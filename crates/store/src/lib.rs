@@ -68,11 +68,14 @@ impl Store {
     pub async fn start(config: StoreConfig, endpoint: Endpoint) -> anyhow::Result<Self> {
         let relay = RelayNode::start(endpoint.clone(), config.location.clone(), config.relay_capacity)?;
         config.store_addresses.iter().for_each(|address| relay.add_store(address));
+        // The store nodes of several clusters may share the default runtime directory, and their ids.
+        let record_name = format!("witnesses-{}.json", config.listen_address);
         let witness_config = WitnessConfig {
             listen_address: config.listen_address,
             advertised_address: config.location.address.clone(),
             failure_domain: config.location.failure_domain,
             store_addresses: config.store_addresses.clone(),
+            record_path: Some(config.consensus.get_runtime_directory().join(record_name)),
         };
         let witness = WitnessNode::start(witness_config, endpoint.clone())?;
         let machine = Arc::new(Machine::new(LeaderConfig { fencer: config.fencer, secret: rand::random() })?);

@@ -80,6 +80,7 @@ async fn main() {
         advertised_address: member.address.clone(),
         failure_domain: member.failure_domain.clone(),
         store_addresses: vec![address.to_string()],
+        record_path: None,
     };
     let node = WitnessNode::start(config, create_endpoint(Role::Witness, "witness")).unwrap();
     let mut link = listener.accept().await;

@@ -6,10 +6,12 @@
 
 mod datagrams;
 mod lease_socket;
+mod record_file;
 mod store_links;
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{Builder, JoinHandle};
@@ -21,6 +23,7 @@ use epochwall_transport::Endpoint;
 use parking_lot::Mutex;
 
 pub use lease_socket::LeaseSocket;
+pub use record_file::RecordFile;
 
 #[derive(Clone, Debug)]
 pub struct WitnessConfig {
@@ -31,6 +34,8 @@ pub struct WitnessConfig {
     pub failure_domain: String,
     /// The witness also connects to the voters that its table names.
     pub store_addresses: Vec<String>,
+    /// The path of a store node's [`RecordFile`].
+    pub record_path: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +52,7 @@ pub struct WitnessStatistics {
 struct Shared {
     witness: Mutex<Witness>,
     store_addresses: Mutex<Vec<String>>,
+    record_file: Option<RecordFile>,
     /// Each open link holds a clone.
     link_token: Arc<()>,
     is_stopping: AtomicBool,
@@ -67,15 +73,18 @@ pub struct WitnessNode {
 impl WitnessNode {
     /// The witness takes its id from the certificate of `endpoint`.
     pub fn start(config: WitnessConfig, endpoint: Endpoint) -> io::Result<Self> {
-        let WitnessConfig { listen_address, advertised_address, failure_domain, store_addresses } = config;
+        let WitnessConfig { listen_address, advertised_address, failure_domain, store_addresses, record_path } = config;
         let socket = datagrams::bind_socket(listen_address)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on UDP {listen_address}: {error}")))?;
         let member = Member { id: endpoint.get_identity().id, address: advertised_address, failure_domain };
         // Owning the port proves that a predecessor on this machine has sent its last approval.
-        let witness = Witness::new(member, rand::random(), read_authority_clock());
+        let mut witness = Witness::new(member, rand::random(), read_authority_clock());
+        let record_file = record_path.map(RecordFile::open);
+        witness.record = record_file.as_ref().and_then(RecordFile::get_view);
         let shared = Arc::new(Shared {
             witness: Mutex::new(witness),
             store_addresses: Mutex::new(store_addresses),
+            record_file,
             link_token: Arc::default(),
             is_stopping: AtomicBool::new(false),
         });

@@ -18,6 +18,9 @@ const LINK_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_RECONNECTION_DELAY: Duration = Duration::from_millis(200);
 
 pub(crate) async fn maintain_links(shared: Arc<Shared>, endpoint: Endpoint) {
+    if let Some(file) = &shared.record_file {
+        tokio::spawn(file.write_views());
+    }
     let mut tasks: BTreeMap<String, JoinHandle<()>> = BTreeMap::new();
     while !shared.is_stopping() {
         let mut addresses = BTreeSet::from_iter(shared.store_addresses.lock().clone());
@@ -66,27 +69,30 @@ async fn serve_link(shared: &Shared, Link { sender, mut receiver, .. }: Link) ->
     // The store node sends nothing before the first status.
     while silence < LINK_TIMEOUT {
         let reply = tokio::select! {
-            _ = ticks.tick() => {
-                silence += STATUS_INTERVAL;
-                Some(WitnessToStore::Status(shared.witness.lock().get_status(read_authority_clock())))
-            }
-            message = receiver.receive() => {
-                let message = match message {
-                    Ok(message) => message,
-                    Err(error) => return error.to_string(),
+                    _ = ticks.tick() => {
+                        silence += STATUS_INTERVAL;
+                        Some(WitnessToStore::Status(shared.witness.lock().get_status(read_authority_clock())))
+                    }
+                    message = receiver.receive() => {
+                        let message = match message {
+                            Ok(message) => message,
+                            Err(error) => return error.to_string(),
+                        };
+                        silence = Duration::ZERO;
+                        let mut witness = shared.witness.lock();
+                        let old_phase = witness.get_phase();
+                        let reply = witness.handle_message(&message, read_authority_clock());
+                        let phase = witness.get_phase();
+                        if let Some((file, view)) = shared.record_file.as_ref().zip(witness.record.as_ref()) {
+         file.set_view(view);
+        }
+                        drop(witness);
+                        if phase != old_phase {
+                            log_phase(phase);
+                        }
+                        reply
+                    }
                 };
-                silence = Duration::ZERO;
-                let mut witness = shared.witness.lock();
-                let old_phase = witness.get_phase();
-                let reply = witness.handle_message(&message, read_authority_clock());
-                let phase = witness.get_phase();
-                drop(witness);
-                if phase != old_phase {
-                    log_phase(phase);
-                }
-                reply
-            }
-        };
         if let Some(reply) = reply {
             sender.send(&reply);
         }

@@ -38,6 +38,7 @@ impl Fixture {
             advertised_address: format!("{advertised_host}:{}", listen_address.port()),
             failure_domain: "rack".into(),
             store_addresses: vec![listener.get_local_address().to_string()],
+            record_path: None,
         };
         let mut table = LeaseTable::new(1, Duration::from_secs(1));
         table.apply(1, &LeaseCommand::InstallSecret([1; 32]));

@@ -114,7 +114,7 @@ struct WitnessProbe<'a> {
 impl<'a> WitnessProbe<'a> {
     fn new(offer: &SessionOffer, set: &'a WitnessSet, member: &'a Member) -> Self {
         let sets = Arc::new(vec![WitnessSet { members: vec![member.clone()], ..set.clone() }]);
-        let view = WitnessView { revision: offer.witnesses.revision, sets };
+        let view = WitnessView { sets, ..offer.witnesses.clone() };
         Self { set, member, renewer: Renewer::new(offer.terms.clone(), view, Time::ZERO), has_answered: false }
     }
 

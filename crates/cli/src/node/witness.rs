@@ -35,6 +35,7 @@ pub fn run_witness(WitnessArgs { stores, common }: WitnessArgs) -> Result<()> {
             advertised_address: location.address,
             failure_domain: location.failure_domain,
             store_addresses: stores.clone(),
+            record_path: None,
         };
         let node = Arc::new(WitnessNode::start(config, endpoint.clone())?);
         tokio::spawn(run_renewals(endpoint.clone(), move || stores.clone()));

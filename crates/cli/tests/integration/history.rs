@@ -184,6 +184,49 @@ fn a_restore_waits_for_hosts_whose_lease_is_longer_than_its_backups() {
     assert!(!cluster.is_forwarded("host-0", "acme-vm", 80));
 }
 
+#[test]
+fn a_restore_reads_the_records_of_restarted_nodes_and_waits_if_there_is_none() {
+    let cluster = start_cluster(1, 3);
+    let (hosts, witnesses) = (["host-0", "host-1"], ["witness-0", "witness-1", "witness-2"]);
+    let count_sets = || cluster.get_operator().get("/v1/cluster")["lease"]["witness_sets"].as_array().unwrap().len();
+    witnesses.iter().for_each(|witness| cluster.kill_node(witness).unwrap());
+    wait_until("the dedicated set is retired", || count_sets() == 1);
+    cluster.get_operator().run("cluster backup backup").expect(0, "wrote");
+    witnesses.iter().for_each(|witness| cluster.restart_node(witness, RestartDisk::Current).unwrap());
+    let record_path = cluster.get_directory().join("data/host-0/witnesses.json");
+    wait_until("the host has recorded the new set", || {
+        let record: Value = serde_json::from_slice(&fs::read(&record_path).unwrap()).unwrap();
+        record["sets"].as_array().unwrap().len() == 2
+    });
+    revoke_rules(&cluster);
+    witnesses.iter().for_each(|witness| cluster.pause_node(witness).unwrap());
+    let restore = |is_store_rebooted: bool, removed_host_files: &[&str]| {
+        cluster.kill_node("store-0").unwrap();
+        if is_store_rebooted {
+            cluster.clear_runtime_directory("store-0").unwrap();
+        }
+        for host in hosts {
+            cluster.kill_node(host).unwrap();
+            let directory = cluster.get_directory().join("data").join(host);
+            removed_host_files.iter().for_each(|name| fs::remove_file(directory.join(name)).unwrap());
+            cluster.restart_node(host, RestartDisk::Current).unwrap();
+        }
+        restore_backup(&cluster, "restored", "");
+        start_store_from(&cluster, "restored");
+    };
+    let record = fs::read(&record_path).unwrap();
+    restore(false, &["witnesses.json", "agent.lock"]);
+    wait_for_suspension(&cluster, "in use after its source: witness-");
+    fs::write(record_path, record).unwrap();
+    restore(true, &[]);
+    wait_for_suspension(&cluster, "in use after its source: witness-");
+    restore(true, &["witnesses.json", "agent.lock"]);
+    wait_for_suspension(&cluster, "has a record");
+    // Release 0.1 leaves a lock file and no record.
+    restore(true, &["witnesses.json"]);
+    wait_for_later_epoch(&cluster, 0);
+}
+
 /// Starting two restores in reverse order is equivalent to stepping the wall clock back between them.
 #[test]
 fn a_restore_with_an_earlier_history_id_stops_and_the_next_raises_the_epochs() {

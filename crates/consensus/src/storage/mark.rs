@@ -12,6 +12,7 @@ use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use super::file::{FORMAT_VERSION, add_path, open_locked};
+use crate::config::get_default_runtime_directory;
 use crate::types::{LogId, RaftId, Vote};
 
 /// A mark has a fixed length, so that one `pwrite` replaces it.
@@ -36,7 +37,7 @@ pub struct MarkFile {
 impl MarkFile {
     pub fn open(runtime_directory: Option<&Path>, data_directory: &Path, name: &Id) -> anyhow::Result<Self> {
         let user_id = rustix::process::geteuid().as_raw();
-        let default_directory = PathBuf::from(format!("/dev/shm/epochwall-{user_id}"));
+        let default_directory = get_default_runtime_directory();
         let directory = runtime_directory.unwrap_or(&default_directory);
         let created = DirBuilder::new().recursive(true).mode(0o700).create(directory);
         created.with_context(|| format!("cannot create --runtime-directory {}", directory.display()))?;

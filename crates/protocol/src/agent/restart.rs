@@ -14,8 +14,10 @@ use super::report::OutageMeter;
 use super::session::{Secrets, Session};
 use super::{Agent, AgentAction, AgentConfig, RuleIndex};
 use crate::command::{SessionRequest, SessionSecret};
+use crate::lease::WitnessView;
+use crate::lineage::Position;
 use crate::lineage::get_era;
-use crate::messages::{BodyKey, Directory, SessionKey, VmView};
+use crate::messages::{AbandonedSession, BodyKey, Directory, SessionKey, VmView};
 use crate::state::{Content, DependencyId};
 use crate::{Revision, Time, released};
 
@@ -146,6 +148,11 @@ impl<I: RuleIndex> Agent<I> {
             table_records: self.table_records.clone(),
             outage: self.outage.clone(),
         }
+    }
+
+    /// Takes the last witness view of an earlier process. Unlike that process's position, it proves no lost entry.
+    pub fn inherit_witness_record(&mut self, witnesses: WitnessView) {
+        self.abandoned_session = Some(AbandonedSession { position: Position::default(), witnesses });
     }
 
     /// Returns the policy that a running [`AgentAction::BuildIndex`] is for.

@@ -182,7 +182,6 @@ impl<I: RuleIndex> Agent<I> {
         self.discard_vms();
         self.abandoned_session = self.session.take().map(|session| AbandonedSession {
             position: session.get_position(),
-            lease: session.renewer.as_ref().map_or(Time::ZERO, Renewer::get_lease_duration),
             witnesses: session.renewer.map(|renewer| renewer.get_view().clone()).unwrap_or_default(),
         });
         self.request_at = Time::ZERO;

@@ -1,11 +1,8 @@
 //! Passes what the hosts say through a relay to the leader's components.
 
-use std::time::Duration;
-
 use super::routes::Route;
 use super::{LastHop, Leader};
 use crate::command::{Command, SessionRequest};
-use crate::lineage::Position;
 use crate::messages::{HostBatch, HostEvent, Report};
 use crate::state::State;
 use crate::store::Replica;
@@ -52,11 +49,14 @@ impl Leader {
                 }
             }
             (HostEvent::Abandoned(session), _) => {
-                self.verification.record_witness_view(state, &session.witnesses);
-                self.record_host_position(state, route, session.position, session.lease);
+                if let Some(id) = self.routes.find_host_id(state, route) {
+                    self.verification.record_abandoned_session(state, id, &session);
+                }
             }
             (HostEvent::Report(report), host) if state.is_divergent(report.get_position()) => {
-                self.record_host_position(state, route, report.get_position(), Duration::ZERO);
+                if let Some(id) = self.routes.find_host_id(state, route) {
+                    self.verification.record_host_position(state, id, report.get_position());
+                }
                 if let Some(host) = host.filter(|_| self.get_suspension().is_none()) {
                     self.deliveries.queue_state(host);
                 }
@@ -73,12 +73,6 @@ impl Leader {
                     self.deliveries.send_empty_state(state, route);
                 }
             }
-        }
-    }
-
-    fn record_host_position(&mut self, state: &State, route: Route, position: Position, lease: Duration) {
-        if let Some(id) = self.routes.find_host_id(state, route) {
-            self.verification.record_host_position(state, id, position, lease);
         }
     }
 

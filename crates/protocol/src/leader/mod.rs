@@ -232,7 +232,7 @@ impl Leader {
         now: Time,
     ) {
         if let WitnessToStore::Status(status) = message {
-            self.verification.record_witness_status(&replica.state, id, status, now);
+            self.verification.record_witness_status(&replica.state, id, kind, status, now);
         }
         self.fencing.fencer.handle_message(&replica.state.leases, link, id, kind, message, now);
         self.perform_fencer_actions(&replica.state, now);

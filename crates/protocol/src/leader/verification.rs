@@ -5,8 +5,8 @@
 //! only the lost entries knew. A divergent position, from whichever node and however late, stops the history.
 //!
 //! The source of a restore may predate a witness set, which no fence can then cover. So the suspension lasts until every
-//! host has asked this history for a session and every set that those hosts report is fenced, or until an operator attests
-//! that the unlisted witnesses are stopped.
+//! host of the source has asked this history for a session, one of them or a store node has reported its record of the
+//! witness sets, and every reported set is fenced. Otherwise an operator attests that the unlisted witnesses are stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +18,7 @@ use super::proposals::ProposalTimer;
 use crate::command::Command;
 use crate::lease::{LeaseCommand, Member, SetId, SetKind, SetStatus, WitnessSet, WitnessStatus, WitnessView};
 use crate::lineage::{Continuity, Position, Proof};
+use crate::messages::AbandonedSession;
 use crate::state::State;
 use crate::{HostIndex, Time, add_drift_margin};
 
@@ -25,7 +26,7 @@ use crate::{HostIndex, Time, add_drift_margin};
 const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The greatest number of hosts that a [`Suspension`] names.
 const NAMED_HOST_LIMIT: usize = 5;
-/// Hosts repeat their reports, so a set beyond this limit is recorded once an earlier one is fenced.
+/// Nodes repeat their reports, so a set beyond this limit is recorded once an earlier one is fenced.
 const REPORTED_SET_LIMIT: usize = 64;
 
 /// Why the leader acknowledges nothing and opens no session.
@@ -48,13 +49,30 @@ pub enum Suspension {
     Hosts(Vec<Id>),
     #[error(
         "after a restore, the store waits for hosts that may still renew at witnesses that its source does not list: {}; \
-         if they stay away, stop or restart every witness and old store node, and run `epochwall cluster \
-         fence-witnesses {set} --confirm-stopped`",
-        join_ids(.hosts)
+         if they stay away, {}",
+        join_ids(.hosts),
+        describe_attestation(*.set)
     )]
     AbsentHosts { hosts: Vec<Id>, set: SetId },
+    #[error(
+        "after a restore, the store waits for witnesses that were in use after its source: {}; if they stay away, {}",
+        join_ids(.witnesses),
+        describe_attestation(*.set)
+    )]
+    ReportedWitnesses { witnesses: Vec<Id>, set: SetId },
+    #[error(
+        "after a restore, no store node and no host of the source has a record of the later witnesses; {}",
+        describe_attestation(*.set)
+    )]
+    NoRecord { set: SetId },
     #[error("the store waits out the leases that were granted before its recovery or restore")]
     Leases,
+}
+
+fn describe_attestation(set: SetId) -> String {
+    format!(
+        "stop or restart every witness and old store node, and run `epochwall cluster fence-witnesses {set} --confirm-stopped`"
+    )
 }
 
 fn join_ids(ids: &[Id]) -> String {
@@ -68,8 +86,10 @@ pub(crate) struct Verification {
     witnesses: BTreeMap<(Id, String), Time>,
     /// After a restore, the hosts that have not yet shown this leader that they hold no session.
     absent_hosts: BTreeSet<HostIndex>,
-    /// After a restore, the sets that hosts have reported, and that may still renew a host that the source does not list.
+    /// After a restore, the sets that nodes have reported, and that may still renew a host that the source does not list.
     reported_sets: Vec<WitnessSet>,
+    /// After a restore, a store node or a host of the source has reported its record.
+    has_record: bool,
     /// A lease that no witness accounts for may be valid until this time.
     lease_end: Time,
     /// The relay that last reached a store node of an earlier history, and when that node's leases end.
@@ -89,6 +109,7 @@ impl Verification {
         let mut verification = Self {
             absent_hosts: hosts.map(|(index, _)| index).collect(),
             reported_sets: Vec::new(),
+            has_record: false,
             started_at: now,
             witnesses: BTreeMap::new(),
             lease_end: now,
@@ -123,10 +144,15 @@ impl Verification {
         self.absent_hosts.remove(&host);
     }
 
-    /// Takes the witness view of a host's last session. The source of a restore accounts for every view up to its revision.
-    pub fn record_witness_view(&mut self, state: &State, view: &WitnessView) {
+    /// The source of a restore accounts for every view up to its revision.
+    fn record_witness_view(&mut self, state: &State, view: &WitnessView) {
+        // The source may predate both this lease and a host that is cut off with it.
+        if view.revision < state.history && view.max_lease > state.leases.get_max_lease() {
+            let lease = view.max_lease.min(state.leases.get_max_lease_of_any_history());
+            self.lease_end = self.lease_end.max(self.started_at + add_drift_margin(lease));
+        }
         let is_later = state.restore.as_ref().is_some_and(|restore| view.revision > restore.backup_revision);
-        for set in view.sets.iter().filter(|_| is_later && state.leases.is_unlisted_set_live()) {
+        for set in view.list_all_sets().filter(|_| is_later && state.leases.is_unlisted_set_live()) {
             if self.reported_sets.len() < REPORTED_SET_LIMIT
                 && !self.reported_sets.contains(set)
                 && !self.list_unfenced_members(state, set).is_empty()
@@ -136,20 +162,26 @@ impl Verification {
         }
     }
 
-    /// `lease` is that of the host's last session, if it has ended.
-    pub fn record_host_position(&mut self, state: &State, host: &Id, position: Position, lease: Duration) {
-        if !state.lineage.is_host_credible(state.find_host(host.as_str())) {
-            return;
+    pub fn record_abandoned_session(&mut self, state: &State, id: &Id, session: &AbandonedSession) {
+        let host = state.find_host(id.as_str());
+        if state.lineage.is_host_credible(host) {
+            self.has_record |= host.is_some();
+            self.record_witness_view(state, &session.witnesses);
+            self.record_position(state, id, session.position);
         }
-        // The source may predate both this lease and a host that is cut off with it.
-        if position.history < state.history && lease > state.leases.get_max_lease() {
-            let lease = lease.min(state.leases.get_max_lease_of_any_history());
-            self.lease_end = self.lease_end.max(self.started_at + add_drift_margin(lease));
-        }
-        self.record_position(state, host, position);
     }
 
-    pub fn record_witness_status(&mut self, state: &State, id: &Id, status: &WitnessStatus, now: Time) {
+    pub fn record_host_position(&mut self, state: &State, host: &Id, position: Position) {
+        if state.lineage.is_host_credible(state.find_host(host.as_str())) {
+            self.record_position(state, host, position);
+        }
+    }
+
+    pub fn record_witness_status(&mut self, state: &State, id: &Id, kind: SetKind, status: &WitnessStatus, now: Time) {
+        if let Some(view) = &status.earlier_view {
+            self.has_record |= kind == SetKind::Store;
+            self.record_witness_view(state, view);
+        }
         if let Some(position) = status.get_position() {
             self.record_position(state, id, position);
             if (position.history, position.era) == (state.history, state.lineage.get_era()) {
@@ -164,7 +196,7 @@ impl Verification {
         // A host that only the lost entries knew has no id here.
         match status.divergent_claim {
             Some((host, position)) if (host as usize) < state.hosts.len() => {
-                self.record_host_position(state, &state.get_host(host).id, position, Duration::ZERO);
+                self.record_host_position(state, &state.get_host(host).id, position);
             }
             Some((_, position)) => self.record_position(state, id, position),
             None => {}
@@ -212,8 +244,8 @@ impl Verification {
     /// The wait is for the hosts that the source does not list either.
     fn plan_unlisted_set_retirement(&self, state: &State, now: Time) -> Option<Command> {
         let set = state.leases.find_unlisted_set()?.id;
-        let is_due = now >= self.started_at + add_drift_margin(state.leases.get_max_lease());
-        let is_fenced = self.absent_hosts.is_empty() && self.reported_sets.is_empty();
+        let is_due = now >= self.started_at + add_drift_margin(state.leases.get_max_lease()).max(RECONNECTION_TIMEOUT);
+        let is_fenced = self.has_record && self.absent_hosts.is_empty() && self.reported_sets.is_empty();
         (is_due && is_fenced).then_some(Command::Lease(LeaseCommand::RetireSet { set }))
     }
 
@@ -236,19 +268,26 @@ impl Verification {
                 return Some(Suspension::Witnesses(missing));
             }
         }
-        if let Some(set) = self.reported_sets.first() {
-            return Some(Suspension::Witnesses(self.list_unfenced_members(state, set)));
-        }
         let name_hosts = |hosts: &mut dyn Iterator<Item = HostIndex>| {
             hosts.take(NAMED_HOST_LIMIT).map(|host| state.get_host(host).id.clone()).collect()
         };
-        if let Some(set) = state.leases.find_unlisted_set().filter(|set| set.status != SetStatus::Stopped)
-            && !self.absent_hosts.is_empty()
-        {
-            return Some(Suspension::AbsentHosts {
-                hosts: name_hosts(&mut self.absent_hosts.iter().copied()),
-                set: set.id,
-            });
+        if let Some(set) = state.leases.find_unlisted_set().filter(|set| set.status != SetStatus::Stopped) {
+            let set = set.id;
+            if let Some(reported_set) = self.reported_sets.first() {
+                return Some(Suspension::ReportedWitnesses {
+                    witnesses: self.list_unfenced_members(state, reported_set),
+                    set,
+                });
+            }
+            if !self.absent_hosts.is_empty() {
+                return Some(Suspension::AbsentHosts {
+                    hosts: name_hosts(&mut self.absent_hosts.iter().copied()),
+                    set,
+                });
+            }
+            if !self.has_record && now >= self.started_at + RECONNECTION_TIMEOUT {
+                return Some(Suspension::NoRecord { set });
+            }
         }
         if *continuity == Continuity::Recovered {
             if let Some((_, hosts)) = acknowledgements.list_awaited_hosts(state.lineage.get_first_revision()) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::sets::WitnessView;
 use super::table::{Floor, HostTerms, LeaseTable, Settings};
 use super::witness::WitnessPhase;
 use crate::lineage::{Era, Position};
@@ -46,6 +47,8 @@ pub struct WitnessStatus {
     pub phase: WitnessPhase,
     /// How long approvals from before this process or this history can still last, including the drift margin.
     pub inherited_wait: Duration,
+    /// Its record, while the history of its table has not fenced the earlier ones.
+    pub earlier_view: Option<WitnessView>,
 }
 
 impl WitnessStatus {

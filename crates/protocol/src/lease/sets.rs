@@ -1,6 +1,7 @@
 //! Witness sets, and the agents' view of them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
@@ -65,19 +66,28 @@ impl WitnessSet {
     }
 }
 
-/// The sets at which agents renew, in order of preference.
+/// The sets that can grant leases. Hosts and store nodes keep the last view as their record for a restored store.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WitnessView {
     /// The revision that last changed the view.
     pub revision: Revision,
+    /// The sets at which agents renew, in order of preference.
     pub sets: Arc<Vec<WitnessSet>>,
+    /// The sets at which only agents with an earlier view renew.
+    pub replaced_sets: Arc<Vec<WitnessSet>>,
+    /// The maximum lease of the view's history.
+    pub max_lease: Duration,
 }
 
 impl WitnessView {
+    pub(crate) fn list_all_sets(&self) -> impl Iterator<Item = &WitnessSet> {
+        self.sets.iter().chain(self.replaced_sets.iter())
+    }
+
     /// Returns the approximate size in memory.
     pub(crate) fn count_bytes(&self) -> usize {
-        let members = self.sets.iter().flat_map(|set| &set.members);
+        let members = self.list_all_sets().flat_map(|set| &set.members);
         let sizes = members.map(|member| size_of::<Member>() + member.address.len() + member.failure_domain.len());
-        size_of_val(self.sets.as_slice()) + sizes.sum::<usize>()
+        self.list_all_sets().count() * size_of::<WitnessSet>() + sizes.sum::<usize>()
     }
 }

@@ -95,6 +95,7 @@ pub(super) struct Settings {
     /// The secret from which the session keys of this history derive.
     pub lease_secret: Option<Secret>,
     pub sets: Vec<WitnessSet>,
+    pub view: WitnessView,
     pub registrations: OrdMap<Id, Registration>,
     pub lineage: Lineage,
 }
@@ -104,6 +105,11 @@ impl Settings {
     pub fn get_longest_lease(&self) -> Duration {
         let is_log_complete = self.lineage.continuity == Continuity::Verified && !self.has_set_of_other_history();
         if is_log_complete { self.longest_lease } else { self.max_lease }
+    }
+
+    /// Returns whether every lease of the earlier histories has ended.
+    pub fn are_earlier_histories_fenced(&self) -> bool {
+        self.lineage.continuity != Continuity::Restored && !self.has_set_of_other_history()
     }
 
     fn has_set_of_other_history(&self) -> bool {
@@ -124,7 +130,6 @@ pub struct LeaseTable {
     secret: Option<Secret>,
     settings: Arc<Settings>,
     settings_revision: Revision,
-    view: WitnessView,
     /// The terms of each host that ever had any, with the revision of their last change.
     hosts: OrdMap<HostIndex, (Revision, HostTerms)>,
     /// `hosts` by that revision.
@@ -142,6 +147,7 @@ impl LeaseTable {
             first_set_id: 0,
             lease_secret: None,
             sets: Vec::new(),
+            view: WitnessView::default(),
             registrations: OrdMap::new(),
             lineage: Lineage::default(),
         };
@@ -151,7 +157,6 @@ impl LeaseTable {
             secret: None,
             settings: Arc::new(settings),
             settings_revision: 0,
-            view: WitnessView::default(),
             hosts: OrdMap::new(),
             host_changes: OrdSet::new(),
             probation_hosts: OrdSet::new(),
@@ -319,7 +324,7 @@ impl LeaseTable {
     }
 
     pub fn get_witness_view(&self) -> WitnessView {
-        self.view.clone()
+        self.settings.view.clone()
     }
 
     /// Returns an HMAC of `message` that only store nodes can compute, or `None` until a secret is installed.
@@ -394,12 +399,17 @@ impl LeaseTable {
     }
 
     fn update_view(&mut self, revision: Revision) -> bool {
-        let is_visible = |set: &&WitnessSet| set.status == SetStatus::Current && set.kind != SetKind::Inherited;
-        let mut sets: Vec<_> = self.settings.sets.iter().filter(is_visible).cloned().collect();
+        let live_sets = self.settings.sets.iter().filter(|set| {
+            matches!(set.status, SetStatus::Current | SetStatus::Replaced { .. }) && set.kind != SetKind::Inherited
+        });
+        let (mut sets, replaced_sets): (Vec<_>, _) =
+            live_sets.cloned().partition(|set| set.status == SetStatus::Current);
         sets.sort_by_key(|set| set.kind);
-        let is_changed = sets != *self.view.sets;
+        let Settings { ref view, max_lease, .. } = *self.settings;
+        let is_changed = sets != *view.sets || replaced_sets != *view.replaced_sets;
         if is_changed {
-            self.view = WitnessView { revision, sets: Arc::new(sets) };
+            let (sets, replaced_sets) = (sets.into(), replaced_sets.into());
+            self.edit_settings(revision).view = WitnessView { revision, sets, replaced_sets, max_lease };
         }
         is_changed
     }

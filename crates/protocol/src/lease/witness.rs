@@ -12,7 +12,7 @@ use super::datagram::{Datagram, Request, Signer, Verdict};
 use super::feed::{
     AGE_UNIT, ApprovalAges, FenceAnswer, HostAnswer, StoreToWitness, TableUpdate, WitnessStatus, WitnessToStore,
 };
-use super::sets::{Member, MemberTag, SetId, SetKind, SetStatus};
+use super::sets::{Member, MemberTag, SetId, SetKind, SetStatus, WitnessView};
 use super::table::{Floor, HostTerms, Settings};
 use super::timing::{MIN_PROVISIONAL_LEASE, PROVISIONAL_LEASE_DIVISOR};
 use crate::lineage::{Continuity, Position};
@@ -62,6 +62,8 @@ struct Table {
 
 #[derive(Clone, Debug)]
 pub struct Witness {
+    /// The last view that covered every set that can grant a lease. A store node passes it to its next process.
+    pub record: Option<WitnessView>,
     member: Member,
     tag: MemberTag,
     nonce: u64,
@@ -81,6 +83,7 @@ impl Witness {
     /// `nonce` is random. At `now`, this process must already own the member's address.
     pub fn new(member: Member, nonce: u64, now: Time) -> Self {
         Self {
+            record: None,
             tag: member.compute_tag(),
             member,
             nonce,
@@ -126,6 +129,7 @@ impl Witness {
     }
 
     pub fn get_status(&self, now: Time) -> WitnessStatus {
+        let is_record_needed = self.table.as_ref().is_some_and(|table| !table.settings.are_earlier_histories_fenced());
         WitnessStatus {
             address: self.member.address.clone(),
             failure_domain: self.member.failure_domain.clone(),
@@ -135,6 +139,7 @@ impl Witness {
             divergent_claim: self.divergent_claim,
             phase: self.phase,
             inherited_wait: self.inherited_end_at.saturating_sub(now),
+            earlier_view: self.record.clone().filter(|_| is_record_needed),
         }
     }
 
@@ -259,6 +264,9 @@ impl Witness {
             if let Some(record) = self.get_record_mut(host) {
                 record.terms = terms;
             }
+        }
+        if settings.are_earlier_histories_fenced() {
+            self.record = Some(settings.view.clone());
         }
         self.update_phase(&settings);
         self.has_every_floor |=

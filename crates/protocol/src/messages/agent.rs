@@ -2,7 +2,6 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
@@ -40,7 +39,6 @@ pub enum AgentToRelay {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AbandonedSession {
     pub position: Position,
-    pub lease: Duration,
     pub witnesses: WitnessView,
 }
 

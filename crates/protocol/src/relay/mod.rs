@@ -39,7 +39,7 @@ pub const BODY_CACHE_LIMIT_BYTES: usize = 128 << 20;
 const LINKS_PER_HOST_LIMIT: usize = 8;
 /// Bounds the size of the log entry that an agent can cause.
 const SESSION_REQUEST_LIMIT_BYTES: usize = 1024;
-const WITNESS_VIEW_LIMIT_BYTES: usize = 16 << 10;
+const WITNESS_VIEW_LIMIT_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug)]
 pub struct RelayConfig {
@@ -227,9 +227,8 @@ impl Relay {
             AgentToRelay::Open(request) => self.batcher.add_event(slot, HostEvent::Open(request), Duration::ZERO, now),
             AgentToRelay::End(session) => self.batcher.add_event(slot, HostEvent::End(session), Duration::ZERO, now),
             AgentToRelay::Report { update_count, report } => self.handle_report(slot, link, update_count, report, now),
-            AgentToRelay::Abandoned(session) if session.witnesses.count_bytes() > WITNESS_VIEW_LIMIT_BYTES => {
-                self.close_agent_link(link, now);
-            }
+            // The view comes from the host's disk, so closing the link would exclude the host permanently.
+            AgentToRelay::Abandoned(session) if session.witnesses.count_bytes() > WITNESS_VIEW_LIMIT_BYTES => {}
             AgentToRelay::Abandoned(session) => {
                 self.batcher.add_event(slot, HostEvent::Abandoned(session), REPORT_HOLD_LIMIT, now)
             }

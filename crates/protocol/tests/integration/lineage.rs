@@ -162,6 +162,11 @@ impl World {
     }
 
     fn request_sessions(&mut self, hosts: std::ops::Range<Slot>) {
+        hosts.clone().for_each(|slot| self.send_event(slot, build_abandoned_event(Position::default(), LEASE)));
+        self.request_sessions_without_record(hosts);
+    }
+
+    fn request_sessions_without_record(&mut self, hosts: std::ops::Range<Slot>) {
         let (abandoned_secrets, failure_domain, handoff_address) = Default::default();
         let request = SessionRequest { nonce: [9; 32], abandoned_secrets, failure_domain, handoff_address };
         hosts.for_each(|slot| self.send_event(slot, HostEvent::Open(request.clone())));
@@ -366,6 +371,19 @@ fn a_restore_waits_for_an_absent_host_until_it_returns_or_every_lease_has_ended_
 }
 
 #[test]
+fn a_restore_without_any_record_waits_for_an_attestation() {
+    let mut world = World::start();
+    world.elect(world.get_state().clone().start_history(1000).into(), RECOVERY_TERM);
+    let set = world.get_state().leases.find_unlisted_set().unwrap().id;
+    world.request_sessions_without_record(0..3);
+    world.run_for(2 * MAX_RAISED_LEASE);
+    assert_eq!(world.get_suspension(), Some(&Suspension::NoRecord { set }));
+    world.commit(Command::Lease(LeaseCommand::AttestStopped { set }));
+    world.run_for(MAX_RAISED_LEASE + LEASE / 5);
+    assert!(world.is_watch_resolved);
+}
+
+#[test]
 fn no_entry_raises_the_lease_above_the_maximum() {
     let mut table = LeaseTable::new(1, LEASE / 5);
     for (revision, lease) in [(1, LEASE), (2, LEASE + Duration::from_millis(1))] {
@@ -374,8 +392,8 @@ fn no_entry_raises_the_lease_above_the_maximum() {
     }
 }
 
-fn build_abandoned_event(position: Position, lease: Duration) -> HostEvent {
-    HostEvent::Abandoned(AbandonedSession { position, lease, witnesses: WitnessView::default() })
+fn build_abandoned_event(position: Position, max_lease: Duration) -> HostEvent {
+    HostEvent::Abandoned(AbandonedSession { position, witnesses: WitnessView { max_lease, ..WitnessView::default() } })
 }
 
 #[test]
@@ -412,7 +430,7 @@ fn build_store_set(address: &str) -> WitnessSet {
 }
 
 fn build_abandoned_session(position: Position, revision: u64, set: WitnessSet) -> AbandonedSession {
-    AbandonedSession { position, lease: LEASE, witnesses: WitnessView { revision, sets: vec![set].into() } }
+    AbandonedSession { position, witnesses: WitnessView { revision, sets: vec![set].into(), ..WitnessView::default() } }
 }
 
 #[test]
@@ -433,7 +451,7 @@ fn a_restore_waits_for_a_reported_set_unless_its_source_accounts_for_it() {
         world.run_for(LEASE);
         assert_eq!(
             world.get_suspension().cloned(),
-            is_awaited.then(|| Suspension::Witnesses(vec![parse_id("store-0")]))
+            is_awaited.then(|| Suspension::ReportedWitnesses { witnesses: vec![parse_id("store-0")], set: 999 })
         );
         if let Some(set) = world.get_state().leases.find_unlisted_set().map(|set| set.id) {
             world.commit(Command::Lease(LeaseCommand::AttestStopped { set }));
@@ -444,19 +462,27 @@ fn a_restore_waits_for_a_reported_set_unless_its_source_accounts_for_it() {
 }
 
 #[test]
-fn a_relay_closes_the_link_of_a_host_that_reports_an_oversized_view() {
+fn a_relay_does_not_forward_an_oversized_view() {
     let location = Location { address: String::new(), failure_domain: String::new(), zone: None };
     let mut relay = Relay::new(RelayConfig { location, capacity: 10, body_cache_limit_bytes: 0 });
     relay.handle_agent_link_opened(0, parse_id("host-0"), Time::ZERO);
-    for (length, is_closed) in [(255, false), (16 << 10, true)] {
+    relay.handle_store_link_opened(1, parse_id("store-0"), Time::ZERO);
+    relay.handle_store_message(1, StoreToRelay::Leading { history: 1, term: TERM }, Time::ZERO);
+    for (length, is_forwarded) in [(64 << 10, false), (255, true)] {
         let session = build_abandoned_session(
             Position { history: 1, era: 0, revision: 1 },
             1,
             build_store_set(&"a".repeat(length)),
         );
         relay.handle_agent_message(0, AgentToRelay::Abandoned(session), Time::ZERO);
-        let mut actions = std::iter::from_fn(|| relay.poll_action(Time::ZERO));
-        assert_eq!(actions.any(|action| matches!(action, RelayAction::CloseAgentLink(0))), is_closed);
+        relay.handle_agent_message(0, AgentToRelay::End(SessionKey { history: 1, id: 1 }), Time::ZERO);
+        let batches = std::iter::from_fn(|| relay.poll_action(Time::ZERO)).filter_map(|action| match action {
+            RelayAction::SendToStore(_, RelayToStore::Hosts(batch)) => Some(batch.events),
+            _ => None,
+        });
+        let events: Vec<_> = batches.flatten().collect();
+        assert!(events.iter().any(|(_, event)| matches!(event, HostEvent::End(_))));
+        assert_eq!(events.iter().any(|(_, event)| matches!(event, HostEvent::Abandoned(_))), is_forwarded);
     }
 }
 

@@ -37,7 +37,7 @@ fn build_session_request() -> SessionRequest {
 }
 
 fn build_abandoned_session() -> AbandonedSession {
-    AbandonedSession { position: POSITION, lease: LEASE, witnesses: create_witness().0.get_witness_view() }
+    AbandonedSession { position: POSITION, witnesses: create_witness().0.get_witness_view() }
 }
 
 fn build_report() -> Report {

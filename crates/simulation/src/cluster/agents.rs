@@ -52,13 +52,17 @@ impl Cluster {
             random_seed: self.random.random(),
         };
         let (host, now) = (config.host.clone(), self.read_clock(node));
+        let record = self.nodes[node].witness_record.clone();
         let machine = self.get_agent_node(node);
-        let (agent, tables) = match machine.saved.take() {
+        let (mut agent, tables) = match machine.saved.take() {
             Some((bytes, tables)) => {
                 (Agent::resume(config, postcard::from_bytes(&bytes).expect("a saved agent decodes"), now), tables)
             }
             None => (Agent::new(config, machine.secrets.clone(), now), BTreeMap::new()),
         };
+        if let Some(view) = record {
+            agent.inherit_witness_record(view);
+        }
         let (links, datagrams, handoffs, early_handoffs) = Default::default();
         machine.process = Some(AgentProcess { agent, links, datagrams, handoffs, early_handoffs });
         self.oracle.record_start(node, host, tables);
@@ -251,7 +255,8 @@ impl Cluster {
                     self.get_process(node).handoffs[link.az::<usize>()].clone();
                 self.send_unlinked(node, source, Message::HandoffConfirmed(vm, epoch));
             }
-            AgentAction::CancelTransfer(_) | AgentAction::SetRevokedSerials(_) | AgentAction::SetWitnesses(_) => {}
+            AgentAction::SetWitnesses(view) => self.nodes[node].witness_record = Some(view),
+            AgentAction::CancelTransfer(_) | AgentAction::SetRevokedSerials(_) => {}
         }
     }
 

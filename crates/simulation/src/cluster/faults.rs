@@ -174,6 +174,7 @@ impl Cluster {
         machine.witness = None;
         if exit == Exit::PowerLoss {
             machine.clock = Clock::generate(&mut self.random, self.config.clock_error_ppm, self.now);
+            machine.witness_record.take_if(|_| !self.agents.contains_key(&node));
         }
     }
 }

@@ -23,7 +23,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use epochwall_policy::Id;
-use epochwall_protocol::lease::Witness;
+use epochwall_protocol::lease::{Witness, WitnessView};
 use epochwall_protocol::relay::Relay;
 use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::{Location, Time};
@@ -57,6 +57,8 @@ struct Node {
     store_links: Vec<store_links::StoreLink>,
     relay: Option<Relay>,
     witness: Option<Witness>,
+    /// A host keeps it on disk, and a store node until its machine loses power.
+    witness_record: Option<WitnessView>,
 }
 
 pub struct Cluster {
@@ -103,6 +105,7 @@ impl Cluster {
             store_links: Vec::new(),
             relay: None,
             witness: None,
+            witness_record: None,
         };
         let nodes: Vec<_> = names.map(create_node).collect();
         assert!(nodes.len() <= u64::BITS as usize, "{} nodes do not fit a bit mask", nodes.len());

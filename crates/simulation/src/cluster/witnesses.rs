@@ -12,6 +12,7 @@ impl Cluster {
         let Location { address, failure_domain, .. } = self.get_location(node);
         let member = Member { id: self.get_identity(node).clone(), address, failure_domain };
         self.nodes[node].witness = Some(Witness::new(member, self.random.random(), self.read_clock(node)));
+        self.get_witness(node).record = self.nodes[node].witness_record.clone();
         self.start_store_links(node, Service::WitnessFeed);
     }
 
@@ -25,6 +26,9 @@ impl Cluster {
         let now = self.read_clock(node);
         if let Some(reply) = self.get_witness(node).handle_message(message, now) {
             self.send(link, SERVER, Message::FromWitness(reply));
+        }
+        if self.list_stores().contains(&node) {
+            self.nodes[node].witness_record = self.get_witness(node).record.clone();
         }
     }
 

@@ -167,31 +167,79 @@ fn restore_outlasts_the_leases_of_a_witness_set_that_is_newer_than_its_backup() 
     });
 }
 
-#[test]
-fn restore_waits_for_the_witnesses_of_a_host_when_both_are_newer_than_its_backup() {
+/// Why the hosts of a backup no longer renew at a later witness set, or never did.
+#[derive(Clone, Copy, PartialEq)]
+enum ViewLoss {
+    PowerLoss,
+    Isolation,
+    Replacement,
+}
+
+fn restore_beside_unlisted_host_and_set(view_loss: Option<ViewLoss>) {
     run_scenario(configure_spare_witnesses(3), |scenario| {
         let (target, old_members) = (scenario.target, scenario.list_witness_members());
+        let listed_hosts = scenario.list_hosts().filter(|&host| host != target);
         scenario.stop_nodes([target], Exit::Crash);
         let id = scenario.get_identity(target).clone();
         let state = scenario.get_state();
         let silent_session = state.get_session_id(state.find_host(id.as_str()).unwrap());
         scenario.accept(Command::RemoveHost { id, silent_session });
         let backup = scenario.take_backup();
-        scenario.stop_nodes(old_members, Exit::Crash);
+        if view_loss == Some(ViewLoss::Isolation) {
+            listed_hosts.clone().for_each(|host| scenario.inject(Fault::Isolated(host)));
+        }
+        scenario.stop_nodes(old_members.clone(), Exit::Crash);
         scenario.wait(LEASE * 3);
-        scenario.repair_all();
+        old_members.iter().chain([&target]).for_each(|&node| scenario.repair(Fault::Stopped(node, Exit::Crash)));
         scenario.wait(LEASE * 2);
         scenario.place("vm", target);
-        scenario.wait_for_convergence();
+        scenario.wait_for_gate(TIMEOUT, target);
         let new_members = scenario.list_witness_members();
-        scenario.inject(Fault::Partitioned(build_mask(new_members.into_iter().chain([target]))));
+        scenario.inject(Fault::Partitioned(build_mask(new_members.iter().copied().chain([target]))));
+        match view_loss {
+            Some(ViewLoss::PowerLoss) => {
+                listed_hosts.clone().for_each(|host| scenario.restart_node(host, Exit::PowerLoss))
+            }
+            Some(ViewLoss::Replacement) => {
+                scenario.wait(LEASE * 3);
+                assert!(scenario.list_witness_members().iter().all(|member| !new_members.contains(member)));
+            }
+            Some(ViewLoss::Isolation) | None => {}
+        }
+        // Only one kind of node then has a record of the set.
+        if view_loss != Some(ViewLoss::Isolation) {
+            let stores = scenario.list_stores();
+            scenario.stop_nodes(stores, Exit::PowerLoss);
+        }
         scenario.restore_backup(backup);
+        scenario.list_stores().for_each(|store| scenario.repair(Fault::Stopped(store, Exit::PowerLoss)));
+        listed_hosts.for_each(|host| scenario.repair(Fault::Isolated(host)));
         let change = Condition::Acknowledged(scenario.change_policy("web", Edit::Patch));
         scenario.wait(MAX_RAISED_LEASE * 2);
         assert!(find_host(scenario, "vm") == Some(target) && !scenario.is_resolved(&change));
         scenario.repair_all();
         scenario.wait_for(LEASE * 2, change);
     });
+}
+
+#[test]
+fn restore_waits_for_the_witnesses_of_a_host_when_both_are_newer_than_its_backup() {
+    restore_beside_unlisted_host_and_set(None);
+}
+
+#[test]
+fn restore_waits_for_an_unlisted_set_that_only_rebooted_hosts_recorded() {
+    restore_beside_unlisted_host_and_set(Some(ViewLoss::PowerLoss));
+}
+
+#[test]
+fn restore_waits_for_an_unlisted_set_that_no_listed_host_learned_of() {
+    restore_beside_unlisted_host_and_set(Some(ViewLoss::Isolation));
+}
+
+#[test]
+fn restore_waits_for_an_unlisted_set_that_was_replaced_and_not_retired() {
+    restore_beside_unlisted_host_and_set(Some(ViewLoss::Replacement));
 }
 
 #[test]
