@@ -18,7 +18,7 @@ use addresses::AddressCheck;
 pub use addresses::is_identity_declared;
 use arrayvec::ArrayVec;
 use control::{ControlCheck, may_be_control_message};
-use epochwall_policy::Direction;
+use epochwall_policy::{Direction, protocol};
 pub use explain::{Decision, Prediction, predict_verdict};
 use fragments::{DatagramKey, FirstFragment, FragmentTracker, Subject};
 use link_history::LinkHistory;
@@ -38,6 +38,8 @@ use crate::{ConnectionConfig, DropReason, DropRecord, Gate, VmCounters};
 
 /// The most frames in a batch: one per bit of a `u64` mask.
 pub(crate) const BATCH_SIZE: usize = 64;
+/// The buckets of this many frames are prefetched together, so that their TLB misses overlap.
+const PREFETCH_GROUP_SIZE: usize = 8;
 
 /// Frames of one VM in one direction, in order of arrival.
 pub(crate) struct Batch<'a> {
@@ -71,7 +73,8 @@ struct Context<'a> {
     direction: Direction,
     port_kind: PortKind,
     nic: Option<&'a str>,
-    addresses: AddressCheck<'a>,
+    /// A reference, so that its cold calls do not force the other fields into memory.
+    addresses: &'a AddressCheck<'a>,
     /// In milliseconds of the clock.
     now: u64,
 }
@@ -113,7 +116,7 @@ impl VmState {
             verdicts.fill(Verdict::Drop(DropReason::IdentityUndeclared));
             return;
         };
-        let context = Context { gate, direction, port_kind, nic, addresses: AddressCheck::new(identity), now };
+        let context = Context { gate, direction, port_kind, nic, addresses: &AddressCheck::new(identity), now };
         let Some(batch_limit) = self.policies.adopt_gate(gate, &mut self.connections) else {
             return verdicts.fill(Verdict::Drop(DropReason::GateClosed));
         };
@@ -123,14 +126,9 @@ impl VmState {
         let frames = &batch.frames[..verdicts.len()];
 
         let mut packets = ArrayVec::new();
-        // Each arm is compiled with a constant direction.
         let exceptional = match direction {
-            Direction::Ingress => {
-                self.parse_frames(&Context { direction: Direction::Ingress, ..context }, frames, &mut packets, verdicts)
-            }
-            Direction::Egress => {
-                self.parse_frames(&Context { direction: Direction::Egress, ..context }, frames, &mut packets, verdicts)
-            }
+            Direction::Ingress => self.parse_frames::<false>(&context, frames, &mut packets, verdicts),
+            Direction::Egress => self.parse_frames::<true>(&context, frames, &mut packets, verdicts),
         };
         self.track_packets(&context, &packets, verdicts);
 
@@ -144,59 +142,44 @@ impl VmState {
     }
 
     /// Appends the ordinary packets and writes the verdicts of invalid frames. Returns a mask of the other frames.
-    #[inline(always)]
-    fn parse_frames(
+    #[inline(never)]
+    fn parse_frames<const IS_EGRESS: bool>(
         &self,
         context: &Context<'_>,
         frames: &[&[u8]],
         packets: &mut ArrayVec<Packet, BATCH_SIZE>,
         verdicts: &mut [Verdict],
     ) -> u64 {
+        let context =
+            &Context { direction: if IS_EGRESS { Direction::Egress } else { Direction::Ingress }, ..*context };
         let mut exceptional = 0;
-        for (frame_index, frame) in (0..).zip(frames) {
-            let ether_type_offset = context.port_kind.get_prefix_length() + ETHER_TYPE_OFFSET;
-            // Each arm is compiled with a constant address family.
-            let result = match frame
-                .get(ether_type_offset..)
-                .and_then(<[u8]>::first_chunk)
-                .map(|bytes| u16::from_be_bytes(*bytes))
-            {
-                Some(ether_type::IPV4) => self.add_packet(context, frame, ether_type::IPV4, frame_index, packets),
-                Some(ether_type::IPV6) => self.add_packet(context, frame, ether_type::IPV6, frame_index, packets),
-                _ => Ok(false),
-            };
-            match result {
-                Ok(true) => {}
-                Ok(false) => exceptional |= 1 << frame_index,
-                Err(reason) => verdicts[usize::from(frame_index)] = Verdict::Drop(reason),
+        for (first_index, group) in (0u8..).step_by(PREFETCH_GROUP_SIZE).zip(frames.chunks(PREFETCH_GROUP_SIZE)) {
+            let hashed_count = packets.len();
+            for (frame_index, frame) in (first_index..).zip(group) {
+                let ether_type_offset = context.port_kind.get_prefix_length() + ETHER_TYPE_OFFSET;
+                // Each arm is compiled with a constant address family.
+                let result = match frame
+                    .get(ether_type_offset..)
+                    .and_then(<[u8]>::first_chunk)
+                    .map(|bytes| u16::from_be_bytes(*bytes))
+                {
+                    Some(ether_type::IPV4) => add_packet(context, frame, ether_type::IPV4, frame_index, packets),
+                    Some(ether_type::IPV6) => add_packet(context, frame, ether_type::IPV6, frame_index, packets),
+                    _ => Ok(false),
+                };
+                match result {
+                    Ok(true) => {}
+                    Ok(false) => exceptional |= 1 << frame_index,
+                    Err(reason) => verdicts[usize::from(frame_index)] = Verdict::Drop(reason),
+                }
+            }
+            // The buckets load while the later groups are parsed.
+            for packet in &mut packets[hashed_count..] {
+                packet.hash = self.connections.hash_key(&packet.flow.key);
+                self.connections.prefetch_bucket(packet.hash);
             }
         }
         exceptional
-    }
-
-    /// Returns false for the packets that are decided one at a time: fragments and control messages.
-    #[inline(always)]
-    fn add_packet(
-        &self,
-        context: &Context<'_>,
-        bytes: &[u8],
-        ether_type: u16,
-        frame_index: u8,
-        packets: &mut ArrayVec<Packet, BATCH_SIZE>,
-    ) -> Result<bool, DropReason> {
-        let Frame { local_mac, content } = check_frame(context, bytes, Some(ether_type))?;
-        let Content::Ip(datagram) = content else { return Ok(false) };
-        if datagram.fragment.is_some() || may_be_control_message(&datagram) {
-            return Ok(false);
-        }
-        let flow = parse_flow(&datagram, context.direction)?;
-        let [local, _] = orient_pair(context.direction, datagram.addresses);
-        context.addresses.check_packet_address(context.direction, local, datagram.is_ipv6, local_mac)?;
-        let hash = self.connections.hash_key(&flow.key);
-        // The bucket loads while the later frames are parsed.
-        self.connections.prefetch_bucket(hash);
-        packets.push(Packet { flow, hash, frame_index });
-        Ok(true)
     }
 
     #[inline(never)]
@@ -206,7 +189,7 @@ impl VmState {
         frame: &[u8],
         has_first_fragment: &mut bool,
     ) -> Result<Verdict, DropReason> {
-        let &Context { direction, ref addresses, now, .. } = context;
+        let &Context { direction, addresses, now, .. } = context;
         let Frame { local_mac, content } = check_frame(context, frame, None)?;
         let datagram = match content {
             Content::Ip(datagram) => datagram,
@@ -331,6 +314,48 @@ impl VmState {
             evicted_connections: self.connections.evicted_count,
         }
     }
+}
+
+/// Appends a packet without its hash. Returns false for those that are decided one at a time: fragments and control
+/// messages.
+#[inline(always)]
+fn add_packet(
+    context: &Context<'_>,
+    bytes: &[u8],
+    ether_type: u16,
+    frame_index: u8,
+    packets: &mut ArrayVec<Packet, BATCH_SIZE>,
+) -> Result<bool, DropReason> {
+    let Frame { local_mac, content } = check_frame(context, bytes, Some(ether_type))?;
+    let Content::Ip(datagram) = content else { return Ok(false) };
+    // The first two arms are compiled with a constant protocol.
+    match datagram.protocol {
+        protocol::TCP => {
+            add_datagram(context, Datagram { protocol: protocol::TCP, ..datagram }, local_mac, frame_index, packets)
+        }
+        protocol::UDP => {
+            add_datagram(context, Datagram { protocol: protocol::UDP, ..datagram }, local_mac, frame_index, packets)
+        }
+        _ => add_datagram(context, datagram, local_mac, frame_index, packets),
+    }
+}
+
+#[inline(always)]
+fn add_datagram(
+    context: &Context<'_>,
+    datagram: Datagram<'_>,
+    local_mac: [u8; 6],
+    frame_index: u8,
+    packets: &mut ArrayVec<Packet, BATCH_SIZE>,
+) -> Result<bool, DropReason> {
+    if datagram.fragment.is_some() || may_be_control_message(&datagram) {
+        return Ok(false);
+    }
+    let flow = parse_flow(&datagram, context.direction)?;
+    let [local, _] = orient_pair(context.direction, datagram.addresses);
+    context.addresses.check_packet_address(context.direction, local, datagram.is_ipv6, local_mac)?;
+    packets.push(Packet { flow, hash: 0, frame_index });
+    Ok(true)
 }
 
 /// Parses a frame up to its transport header, and checks its virtio header and the VM's Ethernet address.

@@ -2,7 +2,6 @@
 //! misses overlap.
 
 use arrayvec::ArrayVec;
-use az::Az;
 use epochwall_policy::Action;
 
 use super::policies::Query;
@@ -28,7 +27,7 @@ impl VmState {
             *entry_index = self.connections.guess_entry(packet.hash);
             self.connections.prefetch_entry(*entry_index);
         }
-        let (mut stale, mut untracked) = (0u64, 0u64);
+        let (mut deferred, mut stale, mut untracked) = (0u64, 0u64, 0u64);
         for (index, (packet, entry_index)) in packets.iter().zip(&mut entry_indexes).enumerate() {
             let found = self.connections.find_with_hint(&packet.flow.key, packet.hash, *entry_index, context.now);
             let Some(found) = found.filter(|&found| !(packet.flow.can_open & self.connections.get(found).is_closed()))
@@ -38,7 +37,14 @@ impl VmState {
             };
             *entry_index = found;
             let entry = self.connections.get(found);
-            stale |= u64::from(!self.policies.is_current(entry)) << index;
+            let is_current = self.policies.is_current(entry);
+            // Every tracked packet after a deferred one is deferred too, which keeps each connection's order.
+            if deferred == 0 && is_current && entry.has_action(Action::Allow) {
+                self.forward_packet(context, packet, found, verdicts);
+                continue;
+            }
+            deferred |= 1 << index;
+            stale |= u64::from(!is_current) << index;
         }
         if stale != 0 {
             self.reclassify_entries(
@@ -47,12 +53,11 @@ impl VmState {
             );
         }
         let mut stateless = 0u64;
-        for index in iter_bits(!untracked & ((1u128 << packets.len()) - 1).az::<u64>()) {
+        for index in iter_bits(deferred) {
             let (packet, entry_index) = (&packets[index], entry_indexes[index]);
             let entry = self.connections.get(entry_index);
             if entry.has_action(Action::Allow) {
-                self.connections.record_packet(entry_index, &packet.flow, context.direction, context.now);
-                verdicts[usize::from(packet.frame_index)] = Verdict::Forward;
+                self.forward_packet(context, packet, entry_index, verdicts);
             } else if entry.has_action(Action::AllowStateless) {
                 stateless |= 1 << index;
             } else if packet.flow.can_open && self.connections.is_replaceable(entry_index, context.now) {
@@ -64,6 +69,12 @@ impl VmState {
         if untracked | stateless != 0 {
             self.classify_packets(context, packets, untracked | stateless, stateless, verdicts);
         }
+    }
+
+    #[inline(always)]
+    fn forward_packet(&mut self, context: &Context<'_>, packet: &Packet, entry_index: u32, verdicts: &mut [Verdict]) {
+        self.connections.record_packet(entry_index, &packet.flow, context.direction, context.now);
+        verdicts[usize::from(packet.frame_index)] = Verdict::Forward;
     }
 
     /// Searches the policies for the first packet of each connection.
