@@ -20,11 +20,13 @@ pub(crate) struct Pipeline {
     pub counters: Arc<VerdictCounters>,
     /// A recent clock reading, for timeouts. Whether a batch is forwarded depends on a fresh one.
     pub now: Duration,
+    /// The searches of single sets since the scheduler last reset it.
+    pub set_search_count: usize,
 }
 
 impl Pipeline {
     pub fn new(reader: Reader<Gates>) -> Self {
-        Self { reader, counters: Arc::default(), now: read_clock() }
+        Self { reader, counters: Arc::default(), now: read_clock(), set_search_count: 0 }
     }
 
     /// A port calls this after receiving, so that frames that arrived after the lease ended create no connections.
@@ -91,6 +93,7 @@ impl Pipeline {
                     result.verdicts.fill(Verdict::Drop(DropReason::LeaseExpired));
                 }
                 state.record_verdicts(gate, batch, now, &result);
+                self.set_search_count += state.policies.finish_batch();
             }
             self.counters.add_batch(&result);
         });

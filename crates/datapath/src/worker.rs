@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use az::Az;
 use parking_lot::Mutex;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
@@ -18,6 +19,8 @@ use crate::ports::{FrameBuffers, NextPoll, Port, create_frame_buffers};
 
 /// A busy worker looks for newly readable ports this often.
 const POLL_INTERVAL: Duration = Duration::from_micros(50);
+/// A turn with more searches of single sets takes about as long as a neighbour's ring needs to fill.
+const LONG_TURN_SET_SEARCHES: usize = 8192;
 const COMMAND_EVENT: u64 = 0;
 
 pub(crate) type SharedPort = Arc<Mutex<dyn Port>>;
@@ -169,10 +172,15 @@ struct ScheduledPort {
     has_event: bool,
     /// The worker time that the port has used, raised to the scheduler's virtual time when it was idle.
     used_time: Duration,
+    /// The port gets no turn before this time, even after an event.
+    throttled_until: Duration,
 }
 
 /// Start-time fair queueing: the next turn goes to the runnable port that has used the least time. A VM with expensive
 /// packets therefore gets fewer turns, and its neighbours keep their share.
+///
+/// A neighbour cannot queue frames for the whole of a long turn. After one, a port therefore leaves as much time to each
+/// other port, even if they are idle.
 struct Scheduler {
     mailbox: Arc<Mailbox>,
     pipeline: Pipeline,
@@ -192,6 +200,7 @@ impl Scheduler {
 
     /// Returns false if no port is runnable.
     fn run_next_turn(&mut self) -> bool {
+        let port_count = self.ports.len();
         let runnable = self.ports.iter_mut().filter(|port| port.next_poll == NextPoll::Immediately);
         let Some(port) = runnable.min_by_key(|port| port.used_time) else { return false };
         self.virtual_time = self.virtual_time.max(port.used_time);
@@ -203,7 +212,12 @@ impl Scheduler {
         port.next_poll = locked_port.poll_port(&mut self.pipeline, &mut self.buffers);
         drop(locked_port);
         self.pipeline.update_time();
-        port.used_time = self.virtual_time + (self.pipeline.now - start);
+        let turn_time = self.pipeline.now - start;
+        port.used_time = self.virtual_time + turn_time;
+        if std::mem::take(&mut self.pipeline.set_search_count) > LONG_TURN_SET_SEARCHES {
+            port.throttled_until = start + turn_time * port_count.az::<u32>();
+            port.next_poll = NextPoll::At(port.throttled_until);
+        }
         true
     }
 
@@ -225,7 +239,7 @@ impl Scheduler {
         for port in &mut self.ports {
             let is_due = matches!(port.next_poll, NextPoll::At(time) if time <= self.pipeline.now);
             port.has_event |= events.iter().any(|event| event.data.u64() == port.id);
-            if is_due || port.has_event {
+            if is_due || (port.has_event && port.throttled_until <= self.pipeline.now) {
                 port.next_poll = NextPoll::Immediately;
             }
         }
@@ -243,6 +257,7 @@ impl Scheduler {
                     next_poll: NextPoll::Immediately,
                     has_event: true,
                     used_time: self.virtual_time,
+                    throttled_until: Duration::ZERO,
                 }),
                 Command::Remove { port_id } => self.ports.retain(|port| port.id != port_id),
                 Command::Stop => return false,
@@ -254,7 +269,48 @@ impl Scheduler {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsFd;
+
     use super::*;
+
+    /// Reports the start of each turn.
+    struct SearchingPort {
+        set_search_count: usize,
+        turn_starts: std::sync::mpsc::Sender<Duration>,
+        event: Arc<OwnedFd>,
+    }
+
+    const TURN_TIME: Duration = Duration::from_millis(2);
+
+    impl Port for SearchingPort {
+        fn poll_port(&mut self, pipeline: &mut Pipeline, _: &mut FrameBuffers) -> NextPoll {
+            if self.set_search_count > 0 {
+                let _ = self.turn_starts.send(pipeline.now);
+                std::thread::sleep(TURN_TIME);
+                pipeline.set_search_count += self.set_search_count;
+                rustix::io::write(&self.event, &1u64.to_ne_bytes()).unwrap();
+            }
+            NextPoll::Never
+        }
+    }
+
+    #[test]
+    fn a_port_with_long_turns_gets_only_its_share_beside_idle_ports() {
+        let (_publisher, mut readers) = crate::publication::Publisher::new(1);
+        let worker = Worker::spawn("worker".into(), Pipeline::new(readers.remove(0)), None).unwrap();
+        let ((sender, turn_starts), event) =
+            (std::sync::mpsc::channel(), Arc::new(eventfd(0, EventfdFlags::CLOEXEC).unwrap()));
+        let registrations = [0, 0, 0, LONG_TURN_SET_SEARCHES + 1].map(|set_search_count| {
+            worker.add_port(Arc::new(Mutex::new(SearchingPort {
+                set_search_count,
+                turn_starts: sender.clone(),
+                event: event.clone(),
+            })))
+        });
+        registrations[3].watcher.watch(event.as_fd()).unwrap();
+        let turn_starts = [(); 4].map(|()| turn_starts.recv_timeout(Duration::from_secs(60)).unwrap());
+        assert!(turn_starts.is_sorted_by(|&previous, &next| next >= previous + 4 * TURN_TIME), "{turn_starts:?}");
+    }
 
     #[test]
     fn pinned_thread_is_unpinned_by_another_thread() {

@@ -12,6 +12,7 @@
 //! A small change marks the entries that it matches. Any other change makes every entry of its positions stale. The
 //! next packet of a marked or stale entry has the policies searched again.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
@@ -109,6 +110,8 @@ pub(crate) struct PolicyTracker {
     tiers: Tiers,
     sets: SetVersions,
     set_indexer: SetIndexer,
+    /// The searches of single sets in the current batch.
+    set_search_count: Cell<usize>,
     /// Whether the gate has a set for every reference.
     has_all_sets: bool,
     /// Has a row for every judged entry.
@@ -133,6 +136,14 @@ impl PolicyTracker {
             self.plan_searches(gate);
         }
         self.has_all_sets.then_some(self.search_limit.min(BATCH_SIZE))
+    }
+
+    /// Returns how many times the batch has searched a single set.
+    #[inline]
+    pub fn finish_batch(&mut self) -> usize {
+        let search_count = self.set_search_count.take();
+        self.set_indexer.add_searches(search_count);
+        search_count
     }
 
     /// Returns how many entries one batch may check for revocation.
@@ -299,7 +310,8 @@ impl PolicyTracker {
                 selected_keys.extend(iter_bits(selected).map(|query_index| keys[query_index]));
                 let mut outcomes = [Outcome::default(); BATCH_SIZE];
                 let (sets, outcomes) = (state.set_plan.bind_sets(&gate.sets), &mut outcomes[..selected_keys.len()]);
-                self.set_indexer.add_searches(index.classify_keys_with_sets(direction, sets, &selected_keys, outcomes));
+                let search_count = index.classify_keys_with_sets(direction, sets, &selected_keys, outcomes);
+                self.set_search_count.update(|total| total + search_count);
                 if state.has_pass {
                     for (query_index, outcome) in iter_bits(selected).zip(&mut *outcomes) {
                         if outcome.get_action() == Some(Action::Pass) {

@@ -2,7 +2,6 @@
 //!
 //! So an idle VM has no index, a membership change causes no build, and a VM's builds are bounded by its share of a worker.
 
-use std::cell::Cell;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError, channel};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -26,7 +25,7 @@ struct BuildRequest {
 pub(super) struct SetIndexer {
     pub index: Option<Arc<SetIndex>>,
     /// Since the last request, or since `index` last had every set.
-    search_count: Cell<usize>,
+    search_count: usize,
     /// The `search_count` that causes a request. `None` while `index` has every set.
     build_cost: Option<usize>,
     pending_reply: Option<Receiver<Arc<SetIndex>>>,
@@ -34,13 +33,13 @@ pub(super) struct SetIndexer {
 
 impl SetIndexer {
     #[inline(always)]
-    pub fn add_searches(&self, search_count: usize) {
-        self.search_count.update(|total| total + search_count);
+    pub fn add_searches(&mut self, search_count: usize) {
+        self.search_count += search_count;
     }
 
     pub fn set_coverage(&mut self, bindings: &SetBindings, has_unindexed_sets: bool) {
         if self.build_cost.is_none() {
-            self.search_count.set(0);
+            self.search_count = 0;
         }
         self.build_cost = has_unindexed_sets.then(|| MIN_SEARCHES_PER_BUILD + bindings.count_members());
     }
@@ -48,7 +47,7 @@ impl SetIndexer {
     /// Requests or receives an index, without waiting. Returns whether `self.index` has changed.
     #[inline]
     pub fn poll_index(&mut self, bindings: &SetBindings) -> bool {
-        let is_build_due = self.build_cost.is_some_and(|build_cost| self.search_count.get() >= build_cost);
+        let is_build_due = self.build_cost.is_some_and(|build_cost| self.search_count >= build_cost);
         (is_build_due || self.pending_reply.is_some()) && self.poll_builder(bindings)
     }
 
@@ -57,7 +56,7 @@ impl SetIndexer {
         let reply = self.pending_reply.get_or_insert_with(|| request_index(bindings.clone())).try_recv();
         if !matches!(reply, Err(TryRecvError::Empty)) {
             self.pending_reply = None;
-            self.search_count.set(0);
+            self.search_count = 0;
         }
         reply.map(|index| self.index = Some(index)).is_ok()
     }
