@@ -35,8 +35,8 @@ def measure_peer(settings: Settings, peer: Peer, trace_path: Path) -> float:
     return rate
 
 
-def compare_shape(settings: Settings, shape: str, seed: int, directory: Path) -> None:
-    full = [shape, "--seed", str(seed)]
+def compare_shape(settings: Settings, shape: str, seed: int, header_count: int, directory: Path) -> None:
+    full = [shape, "--seed", str(seed), "--header-count", str(header_count)]
     # A rule with two sets expands to their product.
     small = [*full, "--member-count", str(int(LINES_PER_RULE**0.5) if shape == "both-sides" else LINES_PER_RULE)]
     traffics = list(measure_epochwall(settings, [*small, "--output-directory", str(directory)]))
@@ -65,6 +65,7 @@ def main() -> None:
     parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=SHAPES)
     parser.add_argument("--program", type=Path, default=Path("target/release/examples/measure_sets"))
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--header-count", type=int, default=1 << 18, help="per trace")
     parser.add_argument("--core", type=int, default=max(os.sched_getaffinity(0)))
     parser.add_argument("--run-count", type=int, default=3)
     parser.add_argument("--duration-ms", type=int, default=100, help="per run and instruction set")
@@ -88,7 +89,7 @@ def main() -> None:
         print("| Shape | Traffic | Full sets | IPv6 | Small sets | rte_acl, small sets | Ratio, full | Ratio, small |")
         print("|---" * 8 + "|")
         for shape in arguments.shapes:
-            compare_shape(settings, shape, arguments.seed, Path(temporary_directory, shape))
+            compare_shape(settings, shape, arguments.seed, arguments.header_count, Path(temporary_directory, shape))
 
 
 if __name__ == "__main__":

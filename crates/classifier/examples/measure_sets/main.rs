@@ -13,12 +13,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
-use epochwall_address_set::AddressSet;
+use epochwall_address_set::{AddressDelta, AddressSet};
 use epochwall_classifier::{
-    BoundSets, InstructionSet, Ipv4Key, Ipv6Key, Key, Outcome, PolicyIndex, SetBindings, SetIndex,
+    BoundSets, InstructionSet, Ipv4Key, Ipv6Key, Key, Outcome, PolicyIndex, SetBindings, SetIndex, SetReplacement,
 };
 use epochwall_policy::{Direction, RuleSet, protocol};
-use rand::{SeedableRng, rngs::StdRng};
+use rand::prelude::*;
 use workload::{Header, Prefix, Shape, Traffic, Workload, create_reference};
 
 const BATCH_SIZE: usize = 64;
@@ -34,6 +34,9 @@ struct Arguments {
     /// Search the sets one by one, as a VM does until its set index is built
     #[arg(long)]
     without_set_index: bool,
+    /// Remove this many members and add them again, one by one, before the traffic
+    #[arg(long, default_value_t = 10)]
+    edit_count: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[arg(long, default_value_t = 1 << 18)]
@@ -64,7 +67,7 @@ fn main() -> io::Result<()> {
     let build_start = Instant::now();
     let index = PolicyIndex::build(&rules);
     let build_ms = build_start.elapsed().as_secs_f64() * 1e3;
-    let bindings: SetBindings = (workload.sets.iter().enumerate())
+    let mut bindings: SetBindings = (workload.sets.iter().enumerate())
         .map(|(number, set)| {
             let set: AddressSet = set.iter().map(|&prefix| workload.convert_prefix(prefix)).collect();
             (create_reference(number), set.with_host_tables())
@@ -73,6 +76,22 @@ fn main() -> io::Result<()> {
     let build_start = Instant::now();
     let set_index = (!arguments.without_set_index).then(|| Arc::new(SetIndex::build(&bindings)));
     let set_index_build_ms = build_start.elapsed().as_secs_f64() * 1e3;
+    let mut adoption_times = Vec::new();
+    for _ in 0..arguments.edit_count {
+        let set_number = random.random_range(0..workload.sets.len());
+        let member = workload.convert_prefix(*workload.sets[set_number].choose(random).expect("a set has members"));
+        let reference = create_reference(set_number);
+        let position = bindings.iter().position(|(other, _)| *other == reference).expect("every set is bound");
+        for (removed, added) in [(vec![member], vec![]), (vec![], vec![member])] {
+            let set =
+                bindings.get(&reference).expect("every set is bound").apply_delta(&AddressDelta { removed, added });
+            bindings.replace_set(position, &SetReplacement::new(set));
+            let start = Instant::now();
+            black_box(index.plan_set_search(&bindings, set_index.as_ref()));
+            adoption_times.push(start.elapsed());
+        }
+    }
+    adoption_times.sort_unstable();
     let plan = index.plan_set_search(&bindings, set_index.as_ref()).expect("every set is bound");
     let is_selected =
         |set: &InstructionSet| arguments.instruction_set.as_ref().is_none_or(|name| name == set.get_name());
@@ -112,6 +131,7 @@ fn main() -> io::Result<()> {
             "index_bytes": index.get_size_bytes(),
             "set_index_build_ms": set_index_build_ms,
             "set_index_bytes": set_index.as_ref().map(|set_index| set_index.get_size_bytes()),
+            "adoption_us": adoption_times.get(adoption_times.len() / 2).map(|time| time.as_secs_f64() * 1e6),
             "worst_case_ns": index.get_lookup_cost_with_plan(Direction::Ingress, arguments.ipv6, &plan),
         });
         writeln!(io::stdout(), "{report}")?;
