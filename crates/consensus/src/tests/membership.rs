@@ -47,14 +47,15 @@ async fn a_cluster_grows_from_one_voter_to_five_and_shrinks_to_the_newest_three(
 
 #[tokio::test]
 async fn impossible_changes_are_refused() {
-    let mut cluster = Cluster::create(3, 4).await;
-    cluster.start_stores(0..3).await;
-    cluster.wait_until_converged().await;
+    // With a short election timeout, a stall of the test would make the running follower unresponsive too.
+    let mut cluster = Cluster::start_with_stable_leader().await;
+    let stopped_raft_id = cluster.get_raft_id(2).unwrap();
     cluster.commit_without_store_2().await;
-    tokio::time::sleep(2 * super::cluster::ELECTION_TIMEOUT).await;
-    let [_, running, stopped, unknown] = [0, 1, 2, 3].map(|index| cluster.stores[index].id.clone());
-    cluster.move_leadership(0).await;
+    let [running, stopped] = [1, 2].map(|index| cluster.stores[index].id.clone());
+    let unknown = "store-3".parse().unwrap();
     let leader = cluster.get_consensus(0);
+    let instance = leader.node.get_instance().unwrap();
+    wait_until("store 2 is unresponsive", || !leader.node.is_responsive(&instance, stopped_raft_id)).await;
     assert_eq!(cluster.get_consensus(1).remove_voter(&stopped).await, Err(MembershipError::NotLeader));
     assert_eq!(leader.remove_voter(&running).await, Err(MembershipError::QuorumAtRisk(running)));
     assert_eq!(leader.transfer_leadership(Some(&stopped)).await, Err(MembershipError::Lagging(stopped.clone())));
