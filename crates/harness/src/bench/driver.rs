@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use az::SaturatingAs;
-use epochwall_client::Client;
+use epochwall_client::{Client, ClientError};
 use epochwall_policy::Id;
 use futures_util::StreamExt;
 use parking_lot::Mutex;
@@ -301,6 +301,7 @@ impl Driver {
         let is_overload = self.workload.events[call.event_index].is_overload;
         let status = match &outcome.error {
             None => Status::Succeeded,
+            Some(error) if self.is_creation_overtaken(call, error) => Status::Cancelled,
             Some(error) if is_overload && error.get_status() == Some(HTTP_TOO_MANY_REQUESTS) => Status::Throttled,
             Some(error) if outcome.is_refused && call.scheduled_time.elapsed() < self.timeout => {
                 Status::Refused(error.to_string())
@@ -312,6 +313,15 @@ impl Driver {
             server_timing: outcome.server_timing.clone(),
             ..self.create_sample_with_status(call, status)
         }
+    }
+
+    /// The VM's next event waits only for the commit of its creation, and may revoke the epoch before the host is ready.
+    fn is_creation_overtaken(&self, call: Call, error: &ClientError) -> bool {
+        call.operation == Operation::CreateVm
+            && error.get_problem().is_some_and(|problem| problem.get_code() == "superseded")
+            && self.steps[call.event_index]
+                .successor_time_ms
+                .is_some_and(|time_ms| self.to_instant(time_ms) <= Instant::now())
     }
 
     pub fn create_sample_with_status(&self, call: Call, status: Status) -> Sample {

@@ -46,7 +46,7 @@ pub enum Status {
     Failed(String),
     /// Deliberate overload that got 429.
     Throttled,
-    /// A migration step that an abort or delete overtook, or an abort that had nothing left to abort.
+    /// A creation or migration step that an abort or delete overtook, or an abort that had nothing left to abort.
     Cancelled,
 }
 

@@ -117,23 +117,38 @@ fn simultaneous_events_keep_their_order_and_cancelled_cutovers_are_no_failure() 
         events.push(json!({"time_ms": 0, "type": "add_rules", "policy": "t.p0", "rules": [create_rule(22)]}));
         events.push(json!({"time_ms": 0, "type": "remove_rules", "policy": "t.p0", "rule_ids": ["port-22"]}));
     }
-    let create_vm =
-        json!({"time_ms": 0, "type": "create_vm", "vm": "new", "tenant": "t", "host": "h0", "policies": ["t.new"]});
+    let create_vm = |label| json!({"time_ms": 0, "label": label, "type": "create_vm", "vm": "new", "tenant": "t", "host": "h0", "policies": ["t.new"]});
     events.extend([
         json!({"time_ms": 0, "type": "replace_policy", "policy": "t.new", "rules": [create_rule(80)]}),
-        create_vm.clone(),
+        create_vm("deleted"),
         json!({"time_ms": 0, "type": "set_vm_policies", "vm": "new", "policies": ["t.p0", "t.new"]}),
         json!({"time_ms": 0, "type": "migrate", "vm": "new", "target_host": "h1", "precopy_ms": 600_000}),
         json!({"time_ms": 0, "type": "delete_vm", "vm": "new"}),
-        create_vm,
+        create_vm("kept"),
         json!({"id": "aborted", "time_ms": 0, "type": "migrate", "vm": "v1", "target_host": "h2", "precopy_ms": 600_000}),
         json!({"time_ms": 0, "type": "abort_migration", "vm": "v1", "migration": "aborted"}),
         json!({"time_ms": 0, "label": "last", "type": "migrate", "vm": "v1", "target_host": "h3", "precopy_ms": 0}),
     ]);
-    let report =
-        run_clean_benchmark("--stores 1 --relays 0 --lease-ms 2000 --workload", &[write_workload(events).path()]);
+    let (workload, samples) = (write_workload(events), tempfile::NamedTempFile::new().unwrap());
+    let arguments = [workload.path(), Path::new("--samples"), samples.path()];
+    let report = run_clean_benchmark("--stores 1 --relays 0 --lease-ms 2000 --workload", &arguments);
     assert_eq!([&report["cutover_ms"]["count"], &report["labels"]["last"]["cutover_ms"]["count"]], [1, 1], "{report}");
-    assert_eq!(report["labels"][""]["create_vm_ms"]["count"], 2);
+    assert_eq!(report["labels"]["kept"]["create_vm_ms"]["count"], 1);
+    // The deletion may cancel the first creation, but only after its commit.
+    let samples = std::fs::read_to_string(samples.path()).unwrap();
+    let samples = samples.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    assert_eq!(samples.filter(|sample| sample["operation"] == "create_vm" && sample["revision"].is_u64()).count(), 2);
+}
+
+#[test]
+fn a_creation_that_a_deletion_overtakes_is_no_failure() {
+    let workload = write_workload(vec![
+        json!({"time_ms": 0, "type": "pause", "target": "host", "name": "h0", "duration_ms": 3000}),
+        json!({"time_ms": 500, "type": "create_vm", "vm": "new", "tenant": "t", "host": "h0", "policies": ["t.p0"]}),
+        json!({"time_ms": 500, "type": "delete_vm", "vm": "new"}),
+    ]);
+    let report = run_clean_benchmark("--stores 1 --relays 0 --lease-ms 10000 --workload", &[workload.path()]);
+    assert_eq!(report["labels"][""]["delete_vm_ms"]["count"], 1, "{report}");
 }
 
 #[test]
