@@ -10,6 +10,7 @@ mod inspection;
 mod leases;
 pub mod local;
 mod nodes;
+mod pipeline;
 mod request;
 pub mod types;
 

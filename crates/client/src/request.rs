@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::nodes::{Node, Nodes};
+use crate::pipeline::{Pipeline, PipelinedWrite};
 use crate::types::{ChangeState, Problem};
 use crate::{
     ClientError, DEFAULT_TIMEOUT_MS, FAILOVER_HEADER, IDEMPOTENCY_KEY_HEADER, LEADER_HEADER, PREDECESSOR_HEADER,
@@ -44,7 +45,8 @@ pub struct WriteOptions {
     /// Defaults to a random key. Repeating a `wait: false` call with its key and `wait: true` awaits its completion.
     pub idempotency_key: Option<String>,
     /// The idempotency key of a write by the same token, which need not have been answered or even sent. This write is
-    /// committed after that one, or refused with 424.
+    /// committed after that one, or refused with 424. If that write is an earlier call of this client or a clone, this
+    /// one is sent after it, and is repeated after a 424 unless that call fails.
     pub predecessor_key: Option<String>,
     /// Receives the `Server-Timing` header of a successful write, which says where the write waited.
     pub server_timing: Option<Arc<OnceLock<String>>>,
@@ -77,6 +79,7 @@ impl WriteOptions {
 #[derive(Clone)]
 pub struct Client {
     nodes: Arc<Nodes>,
+    pipeline: Arc<Pipeline>,
     authorization: HeaderValue,
     timeout: Duration,
     connect_timeout: Duration,
@@ -96,7 +99,13 @@ impl Client {
     pub fn new(urls: &[impl AsRef<str>], ca_file: &Path, token: &str) -> Result<Self, ClientError> {
         let nodes = Arc::new(Nodes::new(urls, ca_file)?);
         let timeout = Duration::from_millis(DEFAULT_TIMEOUT_MS);
-        Ok(Self { nodes, authorization: encode_token(token)?, timeout, connect_timeout: Duration::MAX })
+        Ok(Self {
+            nodes,
+            pipeline: Arc::default(),
+            authorization: encode_token(token)?,
+            timeout,
+            connect_timeout: Duration::MAX,
+        })
     }
 
     /// Returns a client that shares this one's connections and sends `token`.
@@ -195,9 +204,22 @@ impl Client {
         decode_json(response).await
     }
 
+    async fn send(&self, call: Call) -> Result<Response<Incoming>, ClientError> {
+        let find_key = |name| Some((self.authorization.clone(), call.headers.get(name)?.clone()));
+        let mut write =
+            find_key(IDEMPOTENCY_KEY_HEADER).map(|key| self.pipeline.register_write(key, find_key(PREDECESSOR_HEADER)));
+        let response = self.send_attempts(call, &mut write).await?;
+        write.iter().for_each(PipelinedWrite::record_success);
+        Ok(response)
+    }
+
     /// An attempt on a node that seems silent becomes *overdue*: it stays open beside the next one, and the first success
     /// counts. So suspecting a node that is only slow costs no time, and the idempotency key makes it safe.
-    async fn send(&self, call: Call) -> Result<Response<Incoming>, ClientError> {
+    async fn send_attempts(
+        &self,
+        call: Call,
+        write: &mut Option<PipelinedWrite<'_>>,
+    ) -> Result<Response<Incoming>, ClientError> {
         let deadline = Instant::now() + call.timeout;
         let node_count = self.nodes.nodes.len();
         // It doubles each time that all nodes have failed, so that a slow network is not mistaken for silent nodes forever.
@@ -210,11 +232,12 @@ impl Client {
             let (index, permit) = tokio::select! {
                 biased;
                 response = wait_for_success(&mut overdue_attempt) => return Ok(response),
-                turn = self.nodes.wait_for_preferred_node(deadline) => match turn {
+                turn = self.wait_for_turn(write.as_ref(), deadline) => match turn {
                     Some(turn) => turn,
                     None => return Err(effect.annotate_error(ClientError::Unreachable(QUEUE_TIMEOUT_MESSAGE.into()))),
                 },
             };
+            write.iter_mut().for_each(PipelinedWrite::record_attempt);
             let (node, attempt_start) = (&self.nodes.nodes[index], Instant::now());
             let mut attempt =
                 Box::pin(timeout_at(deadline + TIMEOUT_GRACE, self.send_attempt(node, permit, &call, deadline)));
@@ -236,10 +259,16 @@ impl Client {
             }
             if !is_retryable {
                 let wait_until = deadline.min(Instant::now() + OVERDUE_ANSWER_TIMEOUT);
-                if let Some(attempt) = overdue_attempt
+                if let Some(attempt) = overdue_attempt.take()
                     && let Ok(Some(response)) = timeout_at(wait_until, attempt).await
                 {
                     return Ok(response);
+                }
+                if error.get_status() == Some(StatusCode::FAILED_DEPENDENCY.as_u16())
+                    && let Some(write) = write
+                    && timeout_at(deadline, write.wait_for_repeat()).await == Ok(true)
+                {
+                    continue;
                 }
                 return Err(effect.annotate_error(error));
             }
@@ -256,6 +285,24 @@ impl Client {
             let outage_duration = outage_start.get_or_insert_with(Instant::now).elapsed();
             if Instant::now() >= deadline || effect.state.is_none() && outage_duration >= self.connect_timeout {
                 return Err(effect.annotate_error(error));
+            }
+        }
+    }
+
+    /// Returns the preferred node's index and a permit for its pool once `write` is behind its predecessor, or `None` at
+    /// `deadline`.
+    async fn wait_for_turn(
+        &self,
+        write: Option<&PipelinedWrite<'_>>,
+        deadline: Instant,
+    ) -> Option<(usize, SemaphorePermit<'_>)> {
+        loop {
+            if let Some(write) = write {
+                timeout_at(deadline, write.wait_for_predecessor()).await.ok()?;
+            }
+            let turn = self.nodes.wait_for_preferred_node(deadline).await?;
+            if !write.is_some_and(PipelinedWrite::is_predecessor_queued) {
+                return Some(turn);
             }
         }
     }
