@@ -147,7 +147,7 @@ impl BodyRequest {
             RequestState::Unsent => uplinks.choose_fetch_link(None, now)?,
             RequestState::Refused { link } => uplinks.choose_fetch_link(Some(link), now)?,
             RequestState::Sent { link, .. } => {
-                let is_better = |&other: &LinkId| uplinks.is_stalled(link, now) && !uplinks.is_stalled(other, now);
+                let is_better = |&other: &LinkId| uplinks.rank_link(other, now) < uplinks.rank_link(link, now);
                 let Some(other) = uplinks.choose_fetch_link(Some(link), now).filter(is_better) else {
                     self.state = RequestState::Sent { link, was_checked: true };
                     return may_ping.then(|| uplinks.start_ping(link, now))?;

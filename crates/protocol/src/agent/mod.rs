@@ -264,6 +264,10 @@ impl<I: RuleIndex> Agent<I> {
                 }
             }
             RelayToAgent::Pong => self.record_relay_contact(),
+            RelayToAgent::AvoidRelay(address) => {
+                self.uplinks.avoid_relay(&address, now);
+                self.fetches.requests.request_check();
+            }
         }
         self.reconcile(now);
     }

@@ -14,7 +14,7 @@ use super::{AgentAction, AgentConfig};
 use crate::messages::{AgentToRelay, Directory};
 use crate::timing::{
     AGENT_PING_INTERVAL, AGENT_PING_TIMEOUT, CONNECT_BACKOFF_LIMIT, CONNECT_INTERVAL, FETCH_CHECK_INTERVAL,
-    RELAY_REMOVAL_TIMEOUT, RETRANSMISSION_DELAY_LIMIT, SECOND_LINK_DELAY,
+    RELAY_AVOIDANCE_DURATION, RELAY_REMOVAL_TIMEOUT, RETRANSMISSION_DELAY_LIMIT, SECOND_LINK_DELAY,
 };
 use crate::{LinkId, Time};
 
@@ -34,6 +34,8 @@ struct Uplink {
     pinged_at: Option<Time>,
     /// Until this time, or its next update, the relay is taken to be cut off from the leader.
     suspect_until: Time,
+    /// Until this time, fetches prefer another link, because the leader has seen the relay stall.
+    avoided_until: Time,
     /// The role that was last announced on this link.
     is_primary: Option<bool>,
     update_count: u64,
@@ -201,7 +203,7 @@ impl Uplinks {
     /// Returns the link that the leader used last, unless it is stalled or `avoided` and there is another.
     pub fn choose_fetch_link(&self, avoided: Option<LinkId>, now: Time) -> Option<LinkId> {
         let get_rank =
-            |&link: &LinkId| (self.is_stalled(link, now), Some(link) == avoided, Some(link) != self.active_link);
+            |&link: &LinkId| (self.rank_link(link, now), Some(link) == avoided, Some(link) != self.active_link);
         self.list_ready_links().min_by_key(get_rank)
     }
 
@@ -210,8 +212,19 @@ impl Uplinks {
         self.choose_fetch_link(self.active_link, now)
     }
 
+    pub fn avoid_relay(&mut self, address: &str, now: Time) {
+        for link in self.links.iter_mut().filter(|link| link.address == address) {
+            link.avoided_until = now + RELAY_AVOIDANCE_DURATION;
+        }
+    }
+
+    /// Returns a lower value for a link that is likelier to answer a fetch.
+    pub fn rank_link(&self, id: LinkId, now: Time) -> (bool, bool) {
+        (self.is_stalled(id, now), self.links.iter().any(|link| link.id == id && now < link.avoided_until))
+    }
+
     /// Returns whether the link is closed or suspect, or has left a ping unanswered.
-    pub fn is_stalled(&self, id: LinkId, now: Time) -> bool {
+    fn is_stalled(&self, id: LinkId, now: Time) -> bool {
         self.links.iter().find(|link| link.id == id).is_none_or(|link| {
             now < link.suspect_until || link.pinged_at.is_some_and(|time| now >= time + FETCH_CHECK_INTERVAL)
         })
@@ -325,6 +338,7 @@ impl Uplinks {
             heard_at: None,
             pinged_at: None,
             suspect_until: Time::ZERO,
+            avoided_until: Time::ZERO,
             is_primary: None,
             update_count: 0,
             needs_report: true,

@@ -13,6 +13,7 @@ mod overload;
 mod preparations;
 mod proposals;
 mod recovery;
+mod redirection;
 mod reports;
 mod routes;
 mod status;
@@ -31,6 +32,7 @@ use self::overload::BacklogLimit;
 use self::preparations::Preparations;
 use self::proposals::{ProposalTimer, ProposalTimers};
 use self::recovery::Recoveries;
+use self::redirection::Redirections;
 use self::reports::Reports;
 use self::routes::Routes;
 pub use self::status::{AwaitedHost, ChangeStatus, DeliveryStatistics, HostStatus, RelayStatus};
@@ -67,6 +69,7 @@ pub struct Leader {
     routes: Routes,
     deliveries: Deliveries,
     reports: Reports,
+    redirections: Redirections,
     acknowledgements: Acknowledgements,
     preparations: Preparations,
     watches: Watches,
@@ -96,6 +99,7 @@ impl Leader {
             routes: Routes::default(),
             deliveries: Deliveries::default(),
             reports: Reports::default(),
+            redirections: Redirections::default(),
             acknowledgements: Acknowledgements::default(),
             preparations: Preparations::default(),
             watches: Watches::default(),
@@ -250,6 +254,7 @@ impl Leader {
             self.routes.register_host(state, host);
             self.deliveries.queue_state(host);
             self.fencing.handle_session_change(host);
+            self.reports.handle_session_change(host);
             self.acknowledgements.confirm_changes(host, Revision::MAX, &[]);
             self.preparations.confirm_host(host, Revision::MAX, &[]);
             self.resolve_watches(state, Some(LastHop::SessionEnd(host)), &[], now);
@@ -298,6 +303,7 @@ impl Leader {
             let create_action = |(link, _)| StoreAction::SendToRelay(link, StoreToRelay::Directory(directory.clone()));
             self.actions.extend(self.routes.list_relays().map(create_action));
         }
+        self.actions.extend(self.redirections.plan_notices(&self.reports, &self.routes, &self.directory));
         let better_store = relays.find_better_store(now);
         self.handover_at = better_store.map(|_| self.handover_at.unwrap_or(now + HANDOVER_DELAY));
         if let Some(store) = better_store.filter(|_| self.handover_at.take_if(|time| now >= *time).is_some()) {

@@ -1,5 +1,7 @@
 //! Each host's newest full report. Routine confirmations leave it alone, because they change no VM's status.
 
+use std::collections::BTreeSet;
+
 use epochwall_policy::Id;
 
 use crate::command::HandoffResult;
@@ -8,22 +10,41 @@ use crate::state::{GrantState, State};
 use crate::{Epoch, HostIndex};
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Reports(Vec<Option<Box<Report>>>);
+pub(super) struct Reports {
+    reports: Vec<Option<Box<Report>>>,
+    /// The live sessions that have yet to fetch or index a body.
+    fetching_hosts: BTreeSet<HostIndex>,
+}
 
 impl Reports {
     pub fn grow_hosts(&mut self, host_count: usize) {
-        self.0.resize(host_count, None);
+        self.reports.resize(host_count, None);
     }
 
     /// Returns whether `report` is newer than the one before. A report can arrive twice, and late, through two relays.
     pub fn record_report(&mut self, host: HostIndex, report: Report) -> bool {
         let get_order = |report: &Report| (report.session.id, report.sequence, report.received);
-        let current = &mut self.0[host as usize];
+        let current = &mut self.reports[host as usize];
         let is_newer = current.as_deref().is_none_or(|old| get_order(old) < get_order(&report));
         if is_newer {
+            match report.preparing.is_empty()
+                && report.lagging.is_empty()
+                && report.statuses.iter().all(|status| status.is_ready)
+            {
+                true => self.fetching_hosts.remove(&host),
+                false => self.fetching_hosts.insert(host),
+            };
             *current = Some(Box::new(report));
         }
         is_newer
+    }
+
+    pub fn handle_session_change(&mut self, host: HostIndex) {
+        self.fetching_hosts.remove(&host);
+    }
+
+    pub fn get_fetching_hosts(&self) -> &BTreeSet<HostIndex> {
+        &self.fetching_hosts
     }
 
     /// Returns the newest report of the host's live session.
@@ -32,7 +53,7 @@ impl Reports {
     }
 
     pub fn find_report(&self, host: HostIndex) -> Option<&Report> {
-        self.0[host as usize].as_deref()
+        self.reports[host as usize].as_deref()
     }
 
     /// Returns the host's revoked grants that it has released, and is no longer handing off.

@@ -113,6 +113,10 @@ impl Routes {
         self.get_relay(relay).link
     }
 
+    pub fn is_steady(&self, relay: RelayIndex) -> bool {
+        self.get_relay(relay).health == RelayHealth::Steady
+    }
+
     pub fn count_primary_hosts(&self, relay: RelayIndex) -> usize {
         self.get_relay(relay).primary_count
     }

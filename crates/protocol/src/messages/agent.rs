@@ -49,6 +49,8 @@ pub enum RelayToAgent {
     Update(Vec<ChainedEffect>),
     Body(Body),
     Pong,
+    /// The relay with this address has not been answering the leader, so bodies are better fetched from another.
+    AvoidRelay(String),
 }
 
 /// An agent's status at one instant. What it says of revisions stays true for ever.

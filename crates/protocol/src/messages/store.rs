@@ -36,6 +36,11 @@ pub enum StoreToRelay {
     },
     /// Every revoked certificate, ahead of the directory that lists it.
     RevokedSerials(Vec<String>),
+    /// Becomes [`RelayToAgent::AvoidRelay`](super::RelayToAgent::AvoidRelay) for each of these hosts.
+    AvoidRelay {
+        address: String,
+        slots: Vec<Slot>,
+    },
 }
 
 /// One effect, for some of a relay's hosts.

@@ -134,6 +134,10 @@ impl Fanout {
         }
     }
 
+    pub fn list_links(&self, slot: Slot) -> impl Iterator<Item = LinkId> {
+        self.slots.get(slot as usize).into_iter().flatten().map(|link| link.id)
+    }
+
     /// Returns the slot's oldest link if it has more than `limit`.
     pub fn find_surplus_link(&self, slot: Slot, limit: usize) -> Option<LinkId> {
         let links = &self.slots[slot as usize];

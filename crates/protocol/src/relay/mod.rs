@@ -185,6 +185,12 @@ impl Relay {
             }
             StoreToRelay::Directory(_) => {}
             StoreToRelay::RevokedSerials(serials) => self.actions.push_back(RelayAction::SetRevokedSerials(serials)),
+            StoreToRelay::AvoidRelay { address, slots } => {
+                let links = slots.into_iter().flat_map(|slot| self.fanout.list_links(slot));
+                self.actions.extend(
+                    links.map(|link| RelayAction::SendToAgent(link, RelayToAgent::AvoidRelay(address.clone()))),
+                );
+            }
             StoreToRelay::Body { key, is_found, message } => {
                 self.bodies.handle_answer(&self.stores, link, key, (is_found, message), now);
             }

@@ -163,6 +163,7 @@ fn agent_service_matches_the_golden_file() {
             rules: Some((38, Content::Rules(build_mixed_rules()))),
         }),
         RelayToAgent::Pong,
+        RelayToAgent::AvoidRelay("relay:1".into()),
     ];
     let encodings = [
         encode_variants(&requests),
@@ -208,6 +209,7 @@ fn store_service_matches_the_golden_file() {
         StoreToRelay::Directory(build_directory()),
         StoreToRelay::Body { key: create_key(POLICY, 52), is_found: true, message: "body".into() },
         StoreToRelay::RevokedSerials(vec!["0a1b".into()]),
+        StoreToRelay::AvoidRelay { address: "relay:1".into(), slots: vec![1, 2] },
     ];
     let encodings = [encode_variants(&requests), encode_variants(&replies), encode_variants(&events)];
     assert_golden("store-v1.bin", &encodings.concat());

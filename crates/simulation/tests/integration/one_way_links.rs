@@ -1,8 +1,8 @@
 //! Partitions that keep an effect or its fetch from a host that still renews its lease.
 
 use epochwall_protocol::leader::Condition;
-use epochwall_simulation::cluster::{Config, Fault};
-use epochwall_simulation::workload::Edit;
+use epochwall_simulation::cluster::{Author, Config, Fault};
+use epochwall_simulation::workload::{Edit, put_policy};
 
 use crate::scenario::*;
 
@@ -75,4 +75,17 @@ fn open_gate_survives_stores_that_hear_other_nodes_only_briefly() {
             scenario.wait(duration);
         }
     });
+}
+
+#[test]
+fn staging_leaves_a_relay_that_has_lost_the_stores() {
+    for relay_index in 0..2 {
+        run_scenario(Config { relay_count: 2, ..Config::default() }, |scenario| {
+            scenario.require_full_availability();
+            let (relay, stores) = (scenario.list_dedicated_relays().start + relay_index, scenario.list_stores());
+            scenario.block_receivers(relay, stores);
+            scenario.start_upload(put_policy("web", Edit::Fetch, 100), Author::Waits);
+            scenario.wait_for_event(millis(150), "committed uploads");
+        });
+    }
 }
