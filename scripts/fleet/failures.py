@@ -26,9 +26,8 @@ def format_latencies(samples: list[Record]) -> str:
 
 def print_slowest_change(samples: list[Record]) -> None:
     if sample := max(samples, key=lambda sample: sample["latency_ms"], default=None):
-        print(
-            f"    {sample['latency_ms']:.0f} at {sample['time_ms']:.0f} ms,", sample["label"], sample["server_timing"]
-        )
+        timing = sample.get("server_timing", f"status {sample['status']}")
+        print(f"    {sample['latency_ms']:.0f} at {sample['time_ms']:.0f} ms,", sample["label"], timing)
 
 
 def describe_store_logs(cluster: Path) -> str:
