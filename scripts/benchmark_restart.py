@@ -17,7 +17,7 @@ from testbed.classbench import convert_to_box, generate_frames, load_rules
 from testbed.cluster import Cluster, add_binary_option, create_rule
 from testbed.filters import VM_ADDRESSES, VM_ID, VM_MAC, FilteredLink, create_agent_link, declare_every_ipv4_address
 from testbed.generator import FrameGenerator
-from testbed.namespaces import check_condition, open_testbed
+from testbed.namespaces import check_condition, open_testbed, wait_until
 
 PING_RULE = create_rule("ping", "ingress", "icmp", icmp_type=8)
 FILL_PACKETS_PER_S = 100_000
@@ -28,6 +28,7 @@ def measure_gap(link: FilteredLink, action: Callable[[], object]) -> tuple[float
     command = link.client.wrap_command(["ping", "-nD", "-i0.001", "-w20", VM_ADDRESSES[4]])
     output_file = link.client.directory / "ping"
     with output_file.open("w") as output, subprocess.Popen(command, stdout=output) as ping:
+        wait_until(lambda: "bytes from" in output_file.read_text(), "the first reply arrives")
         time.sleep(0.2)
         action()
         time.sleep(0.2)
