@@ -393,6 +393,11 @@ impl Recorder {
         let _ = self.sender.send(record);
     }
 
+    /// Prints `message` to standard error, after the current time.
+    pub fn print_progress(&self, message: &str) {
+        eprintln!("{}: {message}", format_time(self.read_clock()));
+    }
+
     pub fn report_violation(&self, promise: Promise, message: String) {
         self.append(Record::Violation(Violation { promise, time: self.read_clock(), message }));
     }

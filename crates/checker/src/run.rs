@@ -82,7 +82,7 @@ pub struct CheckOptions {
 /// `binary` is the `epochwall` executable. Progress goes to standard error.
 pub fn run_check(binary: &Path, options: &CheckOptions) -> Result<Report> {
     if let Some(path) = &options.history {
-        return Ok(judge_history(History::read(path)?));
+        return judge_file(path);
     }
     let mut fault_kinds = select_kinds(&options.fault_kinds)?;
     let mut temporary_directory = tempfile::Builder::new().prefix("epochwall-check-").tempdir()?;
@@ -109,17 +109,34 @@ pub fn run_check(binary: &Path, options: &CheckOptions) -> Result<Report> {
             (cluster.get_manifest().clone(), Some(cluster))
         }
     };
-    let thread_count = std::thread::available_parallelism()?.get().clamp(2, MAX_THREAD_COUNT);
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(get_thread_count()?).enable_all().build()?;
     runtime.block_on(record_history(options, &manifest, cluster.as_ref(), clocks.as_ref(), &fault_kinds, &path))?;
     drop((runtime, cluster));
 
-    let report = judge_history(History::read(&path)?);
+    let report = judge_file(&path)?;
     if options.directory.is_some() || report.get_violation_count() > 0 {
         temporary_directory.disable_cleanup(options.directory.is_none());
         eprintln!("The history is in {}.", path.display());
     }
     Ok(report)
+}
+
+fn get_thread_count() -> Result<usize> {
+    Ok(std::thread::available_parallelism()?.get().clamp(2, MAX_THREAD_COUNT))
+}
+
+fn judge_file(path: &Path) -> Result<Report> {
+    let history = History::read(path)?;
+    eprintln!(
+        "Judging {} writes, {} reads and {} probes.",
+        history.writes.len(),
+        history.reads.len(),
+        history.probes.len()
+    );
+    // Each thread holds the model of one shard, so their number bounds the memory.
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(get_thread_count()?).build()?;
+    Ok(threads.install(|| judge_history(history)))
 }
 
 async fn record_history(
@@ -141,6 +158,7 @@ async fn record_history(
     );
     let fault_log = options.fault_log.as_deref().map(FaultLog::create).transpose()?;
     if fault_log.is_some() {
+        eprintln!("Waiting for {} nodes to join.", manifest.nodes.len());
         block_in_place(|| wait_until_ready(manifest))?;
     }
     let lease_ms = manifest.create_client()?.get_cluster().await?.lease.duration_ms;
@@ -172,30 +190,32 @@ async fn record_history(
             let run_load = load.run_during(inject_faults(cluster, &load, fault_kinds, fault_count, duration));
             match clocks.filter(|_| !options.are_clocks_slewed) {
                 Some(clocks) => tokio::select! {
-                    () = run_load => {}
+                    result = run_load => result?,
                     Err(error) = clocks.step_continuously(manifest, &load) => return Err(error),
                 },
-                None => run_load.await,
+                None => run_load.await?,
             }
             if let Err(error) = cluster.check_running() {
                 load.recorder.report_violation(Promise::Recovery, format!("{error:#}"));
             }
         }
-        None => {
-            match fault_log {
-                Some(log) => load.run_during(async { fault_log_result = log.follow(&load, manifest).await }).await,
-                None => load.run_during(tokio::time::sleep(duration)).await,
-            }
-            if let Err(error) = load.delete_objects().await {
-                eprintln!(
-                    "warning: the check's VMs, policies and sets, named check-*, were not all deleted: {error:#}"
-                );
-            }
-        }
+        None => match fault_log {
+            Some(log) => load.run_during(async { fault_log_result = log.follow(&load, manifest).await }).await?,
+            None => load.run_during(tokio::time::sleep(duration)).await?,
+        },
     }
     // Without every fault the history cannot be judged, so it gets no end record.
-    fault_log_result?;
-    load.recorder.append(Record::End(load.recorder.read_clock()));
-    let result = writer.join().map_err(|_| anyhow!("the history writer panicked"))?;
-    result.with_context(|| format!("cannot write {}", path.display()))
+    let result = fault_log_result.and_then(|()| {
+        load.recorder.append(Record::End(load.recorder.read_clock()));
+        let result = writer.join().map_err(|_| anyhow!("the history writer panicked"))?;
+        result.with_context(|| format!("cannot write {}", path.display()))?;
+        load.recorder.print_progress(&format!("saved {}", path.display()));
+        Ok(())
+    });
+    if cluster.is_none()
+        && let Err(error) = load.delete_objects().await
+    {
+        eprintln!("warning: the check's VMs, policies and sets, named check-*, were not all deleted: {error:#}");
+    }
+    result
 }

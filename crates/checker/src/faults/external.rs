@@ -71,6 +71,7 @@ impl FaultLog {
                 _ => bail!("expected `injecting` or `finished` between faults"),
             }
         }
+        load.recorder.print_progress("waiting for every node");
         let all_nodes: Vec<_> = manifest.nodes.iter().map(|node| node.id.clone()).collect();
         wait_for_recovery(load, manifest, &all_nodes, &mut unrecovered_faults).await;
         Ok(())

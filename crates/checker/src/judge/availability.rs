@@ -101,7 +101,7 @@ pub fn check_sanctions(history: &History, model: &Model, report: &mut Report) {
         let faults = history.faults.iter().filter(is_outage);
         faults.filter(move |fault| fault.start <= until && from <= fault.recovered + aftereffect)
     };
-    for probation in &history.probations {
+    for probation in history.probations.iter().filter(|probation| model.shard.contains(&probation.host)) {
         let is_restored =
             history.restores.iter().any(|restore| (probation.from..probation.until).contains(&restore.sent));
         let mut faults = list_faults(probation.from.saturating_sub(PROBATION_WINDOW), probation.until);

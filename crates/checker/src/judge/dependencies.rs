@@ -70,16 +70,18 @@ impl Model {
         if let Some(address) = awaited_address {
             self.update_dependents(&Dependency::RemovedAddress(address), write, commit, "group")?;
         }
+        self.remove_member(vm_id, &previous);
+        self.add_member(vm_id, specification);
         let mut changed_groups = Vec::new();
         for id in previous.policies.iter().chain(&specification.policies) {
-            let members = self.collect_members(id, Some((vm_id, specification)));
+            let members = self.collect_members(id);
             if self.groups.insert(id.clone(), members.clone()).unwrap_or_default() == members {
                 continue;
             }
             let group = Dependency::Group(id.clone());
             if let Some(address) = previous.address.filter(|address| !members.prefixes.contains(&(*address).into())) {
                 for (dependent_id, state_index) in self.dependents.get(&group).cloned().unwrap_or_default() {
-                    self.add_dependent(Dependency::RemovedAddress(address), &dependent_id, state_index);
+                    self.add_dependencies([Dependency::RemovedAddress(address)], &dependent_id, state_index);
                 }
             }
             changed_groups.push(group);
@@ -94,27 +96,39 @@ impl Model {
 
     /// Recomputes the groups and the dependents after a restore has replaced every state.
     pub(super) fn rebuild_dependencies(&mut self) {
-        self.groups = self.groups.keys().map(|id| (id.clone(), self.collect_members(id, None))).collect();
+        self.member_vms.clear();
         for vm_id in Vec::from_iter(self.vms.keys().cloned()) {
             let states = &self.vms[&vm_id].states;
             let state_index = states.len() - 1;
+            let specification = states[state_index].specification.clone();
             if states[state_index].incarnation.is_some()
-                && let Ok((_, dependencies)) = self.resolve_rules(&states[state_index].specification)
+                && let Ok((_, dependencies)) = self.resolve_rules(&specification)
             {
-                dependencies.into_iter().for_each(|dependency| self.add_dependent(dependency, &vm_id, state_index));
+                self.add_dependencies(dependencies, &vm_id, state_index);
             }
+            self.add_member(&vm_id, &specification);
+        }
+        self.groups = self.groups.keys().map(|id| (id.clone(), self.collect_members(id))).collect();
+    }
+
+    fn add_member(&mut self, vm_id: &Id, specification: &VmSpecification) {
+        let Some(address) = specification.address else { return };
+        for id in &specification.policies {
+            self.member_vms.entry(id.clone()).or_default().entry(address).or_default().insert(vm_id.clone());
         }
     }
 
-    /// Returns the group of `policy_id`. `replacement` overrides the specification of one VM.
-    fn collect_members(&self, policy_id: &Id, replacement: Option<(&Id, &VmSpecification)>) -> Arc<SetContent> {
-        let (replaced_id, replacement) = replacement.unzip();
-        let other_vms = self.vms.iter().filter(|(id, _)| Some(*id) != replaced_id);
-        let specifications = other_vms.filter_map(|(_, vm)| Some(&*vm.states.last()?.specification)).chain(replacement);
-        let members = specifications.filter(|specification| specification.policies.contains(policy_id));
-        let mut prefixes: Vec<_> = members.filter_map(|specification| Some(specification.address?.into())).collect();
-        prefixes.sort_unstable();
-        prefixes.dedup();
+    fn remove_member(&mut self, vm_id: &Id, specification: &VmSpecification) {
+        let Some(address) = specification.address else { return };
+        for id in &specification.policies {
+            self.member_vms.entry(id.clone()).or_default().entry(address).or_default().remove(vm_id);
+        }
+    }
+
+    /// Returns the group of `policy_id`.
+    fn collect_members(&self, policy_id: &Id) -> Arc<SetContent> {
+        let members = self.member_vms.get(policy_id).into_iter().flatten().filter(|(_, vm_ids)| !vm_ids.is_empty());
+        let prefixes = members.map(|(address, _)| (*address).into()).collect();
         Arc::new(SetContent { prefixes, ..SetContent::default() })
     }
 
@@ -159,13 +173,18 @@ impl Model {
         }
         let (revision, sent, state_index) = (commit.revision, write.sent, states.len());
         states.push(VmState { revision, sent, incarnation, cause, specification, rules, obsolete_from: NEVER });
-        dependencies.into_iter().for_each(|dependency| self.add_dependent(dependency, vm_id, state_index));
+        self.add_dependencies(dependencies, vm_id, state_index);
         Ok(())
     }
 
-    fn add_dependent(&mut self, dependency: Dependency, vm_id: &Id, state_index: usize) {
-        let last_index = self.dependents.entry(dependency).or_default().entry(vm_id.clone()).or_default();
-        *last_index = state_index.max(*last_index);
+    fn add_dependencies(&mut self, dependencies: impl IntoIterator<Item = Dependency>, vm_id: &Id, state_index: usize) {
+        if !self.shard.contains(vm_id) {
+            return;
+        }
+        for dependency in dependencies {
+            let last_index = self.dependents.entry(dependency).or_default().entry(vm_id.clone()).or_default();
+            *last_index = state_index.max(*last_index);
+        }
     }
 
     fn resolve_rules(&self, specification: &VmSpecification) -> Result<(VmRules, Vec<Dependency>), Rejection> {

@@ -11,18 +11,29 @@ mod reads;
 mod report;
 mod restores;
 mod safety;
+mod shards;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
+use parking_lot::Mutex;
+use rayon::prelude::*;
 pub use report::Report;
 
 use self::availability::Outages;
-use self::model::{Model, VmModel};
+use self::model::{Model, VmModel, list_events};
+use self::reads::Observations;
+use self::shards::{Shard, choose_shard_count};
 use crate::history::{History, NEVER, Operation, Promise, Write};
 
-pub fn judge_history(mut history: History) -> Report {
+pub fn judge_history(history: History) -> Report {
+    let shard_count = choose_shard_count(history.settings.host_count);
+    judge_in_shards(history, shard_count)
+}
+
+/// The report does not depend on `shard_count`.
+fn judge_in_shards(mut history: History, shard_count: u64) -> Report {
     let mut report = Report::new(&history);
     check_completion(&history, &mut report);
     merge_unchanged_vm_writes(&mut history);
@@ -31,20 +42,32 @@ pub fn judge_history(mut history: History) -> Report {
     history.probes.retain(|probe| probe.received < horizon.unwrap_or(NEVER));
     history.reads.retain(|read| read.received < horizon.unwrap_or(NEVER));
 
-    let model = Model::build(&history, &mut report);
-    reads::check_order(&history, &model, &mut report);
     exclusion::check_history(&history, &mut report);
-    let outages = Outages::new(&history);
-    availability::check_sanctions(&history, &model, &mut report);
+    let (events, outages, unknown_vm) = (list_events(&history), Outages::new(&history), VmModel::default());
     let mut probes_by_vm = HashMap::<_, Vec<_>>::new();
     history.probes.iter().for_each(|probe| probes_by_vm.entry(&probe.vm).or_default().push(probe));
-    let unknown_vm = VmModel::default();
-    for (vm_id, probes) in probes_by_vm {
-        let vm = model.vms.get(vm_id).unwrap_or(&unknown_vm);
-        safety::check_probes(vm, &probes, &mut report);
-        availability::check_probes(vm, &probes, &outages, &mut report);
-        connections::check_probes(vm, &probes, &outages, &mut report);
+    // Every shard replays every write, so several may reject the same one.
+    let (mut observations, mut rejections) = (Observations::default(), BTreeMap::new());
+    let results = Mutex::new((&mut report, &mut observations, &mut rejections));
+    (0..shard_count).into_par_iter().for_each(|index| {
+        let shard = Shard { index, count: shard_count };
+        let (model, shard_rejections) = Model::build(&history, &events, shard);
+        let (report, observations, rejections) = &mut *results.lock();
+        rejections.extend(shard_rejections);
+        observations.add_reads(&history, &model, report);
+        availability::check_sanctions(&history, &model, report);
+        for (vm_id, probes) in probes_by_vm.iter().filter(|(vm_id, _)| shard.contains(vm_id)) {
+            let vm = model.vms.get(*vm_id).unwrap_or(&unknown_vm);
+            observations.add_probes(vm, probes);
+            safety::check_probes(vm, probes, report);
+            availability::check_probes(vm, probes, &outages, report);
+            connections::check_probes(vm, probes, &outages, report);
+        }
+    });
+    for (write, commit, (promise, reason)) in rejections.into_values() {
+        report.add_violation(promise, commit.received, reason, write);
     }
+    observations.check_order(&history, &mut report);
     if report.counts.forwarded_probes == 0 {
         report.add_violation(Promise::P6, history.end, "no probe was forwarded", &history.settings);
     }

@@ -3,12 +3,13 @@
 //! The reported revisions only propose an order. `reads` verifies that order against real time and every read.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use epochwall_policy::Id;
 
-use super::Report;
 use super::dependencies::Dependency;
+use super::shards::Shard;
 use crate::history::{Commit, History, NEVER, Operation, Promise, ReadValue, Restore, Time, VmSpecification, Write};
 use crate::rules::{PolicyContent, SetContent, VmRules};
 
@@ -90,7 +91,8 @@ pub struct LostSource {
 }
 
 /// What changed the store's state at one revision.
-enum Event<'a> {
+#[derive(Clone, Copy)]
+pub enum Event<'a> {
     Restore(&'a Restore),
     Write(&'a Write, Commit),
     /// No recorded call issued this epoch of the VM, which a read or a gate first showed at this time.
@@ -99,24 +101,28 @@ enum Event<'a> {
 
 #[derive(Default)]
 pub struct Model {
+    pub shard: Shard,
     pub objects: HashMap<Id, Vec<ObjectState>>,
     /// The current members of each policy's group.
     pub(super) groups: HashMap<Id, Arc<SetContent>>,
+    /// For each policy, the VMs that now contribute each address to its group.
+    pub(super) member_vms: HashMap<Id, BTreeMap<IpAddr, HashSet<Id>>>,
+    /// The VMs of `shard`. During the replay also the others, with only the states of their own writes.
     pub vms: HashMap<Id, VmModel>,
-    /// For each dependency, the VMs that have ever had it, each with the index of its last state that does.
+    /// For each dependency, the shard's VMs that have ever had it, each with the index of its last state that does.
     pub(super) dependents: HashMap<Dependency, HashMap<Id, usize>>,
 }
 
 impl Model {
-    pub fn build(history: &History, report: &mut Report) -> Self {
+    pub fn build<'a>(history: &History, events: &[(u64, Event<'a>)], shard: Shard) -> (Self, Rejections<'a>) {
         let mut release_times = HashMap::new();
         for release in &history.releases {
             let time = release_times.entry(release.epoch).or_insert(NEVER);
             *time = release.sent.min(*time);
         }
-        let mut model = Self::default();
+        let (mut model, mut rejections) = (Self { shard, ..Self::default() }, Rejections::new());
         let mut revisions: HashSet<_> = history.restores.iter().map(|restore| restore.revision).collect();
-        for (revision, event) in list_events(history) {
+        for (event_index, &(revision, event)) in events.iter().enumerate() {
             let (write, commit) = match event {
                 Event::Write(write, commit) => (write, commit),
                 Event::Restore(restore) => {
@@ -137,10 +143,11 @@ impl Model {
                 true => model.apply_write(write, commit, &release_times),
                 false => Err((Promise::Durability, "another write has the same revision")),
             };
-            if let Err((promise, reason)) = result {
-                report.add_violation(promise, commit.received, reason, write);
+            if let Err(rejection) = result {
+                rejections.insert(event_index, (write, commit, rejection));
             }
         }
+        model.vms.retain(|vm_id, _| shard.contains(vm_id));
         for release in &history.releases {
             if let Some(grant) = model.vms.get_mut(&release.vm).and_then(|vm| vm.grants.get_mut(&release.epoch)) {
                 grant.confirmed_release = release.confirmed;
@@ -152,7 +159,7 @@ impl Model {
                     vm.states[index - 1].obsolete_from.min(vm.states[index].obsolete_from);
             }
         }
-        model
+        (model, rejections)
     }
 
     fn apply_write(&mut self, write: &Write, commit: Commit, release_times: &HashMap<u64, Time>) -> WriteResult {
@@ -199,7 +206,7 @@ impl Model {
 }
 
 /// Returns the events in the order of their revisions.
-fn list_events(history: &History) -> Vec<(u64, Event<'_>)> {
+pub fn list_events(history: &History) -> Vec<(u64, Event<'_>)> {
     let restores = history.restores.iter().map(|restore| (restore.revision, Event::Restore(restore)));
     let commits = history.writes.iter().filter_map(|write| Some((write, write.commit?)));
     let writes = commits.map(|(write, commit)| (commit.revision, Event::Write(write, commit)));
@@ -224,6 +231,8 @@ fn list_events(history: &History) -> Vec<(u64, Event<'_>)> {
 
 /// Why the store should have refused a write that it committed.
 pub type Rejection = (Promise, &'static str);
+/// By the index of the write's event.
+pub type Rejections<'a> = BTreeMap<usize, (&'a Write, Commit, Rejection)>;
 pub type WriteResult = Result<(), Rejection>;
 
 impl VmModel {

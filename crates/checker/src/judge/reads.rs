@@ -9,7 +9,7 @@ use std::ops::Range;
 use super::Report;
 use super::maximum::RunningMaximum;
 use super::model::{Content, Model, VmModel};
-use crate::history::{History, Promise, Read, ReadValue, Time, VmValue, format_time};
+use crate::history::{History, Probe, Promise, Read, ReadValue, Time, VmValue, format_time};
 use crate::rules::{Padding, compute_digest};
 
 /// The revisions `start..end`, of which the first was written by a call sent at `sent`.
@@ -56,43 +56,64 @@ impl PaddingDigests {
 
 const ALWAYS: Validity = Validity { start: 0, sent: 0, end: u64::MAX };
 
-pub fn check_order(history: &History, model: &Model, report: &mut Report) {
-    let mut padding_digests = PaddingDigests::default();
-    let mut reads = Vec::new();
-    for read in &history.reads {
-        match find_validity(model, read, &mut padding_digests) {
-            Some(validity) if validity.start < validity.end && validity.sent <= read.received => {
-                reads.push((read, validity))
+/// The revisions that reads and gates have shown.
+#[derive(Default)]
+pub struct Observations<'a> {
+    reads: Vec<(&'a Read, Validity)>,
+    probed_versions: Vec<(Time, u64)>,
+    padding_digests: PaddingDigests,
+}
+
+impl<'a> Observations<'a> {
+    /// Reports each read of the model's shard that no revision explains.
+    pub fn add_reads(&mut self, history: &'a History, model: &Model, report: &mut Report) {
+        for read in history.reads.iter().filter(|read| model.shard.contains(&read.object)) {
+            match find_validity(model, read, &mut self.padding_digests) {
+                Some(validity) if validity.start < validity.end && validity.sent <= read.received => {
+                    self.reads.push((read, validity))
+                }
+                _ => report.add_violation(
+                    get_promise(read),
+                    read.received,
+                    "no committed write explains the value",
+                    read,
+                ),
             }
-            _ => report.add_violation(get_promise(read), read.received, "no committed write explains the value", read),
         }
     }
-    let commits = history.writes.iter().filter_map(|write| write.commit);
-    // A host applies only committed changes.
-    let probed_versions = history.probes.iter().filter_map(|probe| {
-        let version = probe.get_open_reply()?.version;
-        model.vms.get(&probe.vm)?.find_state_index(version).map(|_| (probe.received, version))
-    });
-    let known_revisions = RunningMaximum::new(
-        (commits.map(|commit| (commit.received, commit.revision)))
-            .chain(reads.iter().map(|(read, validity)| (read.received, validity.start)))
-            .chain(probed_versions),
-    );
-    let find_excess = |sent, end| {
-        let (time, revision) = known_revisions.find_before(sent).filter(|(_, revision)| *revision >= end)?;
-        Some(format!("revision {revision} was known to be committed at {}", format_time(time)))
-    };
-    for (read, validity) in reads {
-        if let Some(excess) = find_excess(read.sent, validity.end) {
-            let reason = format!("revision {} replaced this value, and {excess}", validity.end);
-            report.add_violation(get_promise(read), read.received, &reason, read);
-        }
+
+    /// A host applies only committed changes. `probes` are those of one VM.
+    pub fn add_probes(&mut self, vm: &VmModel, probes: &[&Probe]) {
+        self.probed_versions.extend(probes.iter().filter_map(|probe| {
+            let version = probe.get_open_reply()?.version;
+            vm.find_state_index(version).map(|_| (probe.received, version))
+        }));
     }
-    for (write, commit) in history.writes.iter().filter_map(|write| Some((write, write.commit?))) {
-        // The model has verified that such a write changed nothing.
-        let is_restored = history.restores.iter().any(|restore| restore.revision == commit.revision);
-        if let Some(excess) = find_excess(write.sent, commit.revision).filter(|_| !is_restored) {
-            report.add_violation(Promise::Durability, commit.received, &excess, write);
+
+    pub fn check_order(self, history: &History, report: &mut Report) {
+        let Self { reads, probed_versions, .. } = self;
+        let commits = history.writes.iter().filter_map(|write| write.commit);
+        let known_revisions = RunningMaximum::new(
+            (commits.map(|commit| (commit.received, commit.revision)))
+                .chain(reads.iter().map(|(read, validity)| (read.received, validity.start)))
+                .chain(probed_versions),
+        );
+        let find_excess = |sent, end| {
+            let (time, revision) = known_revisions.find_before(sent).filter(|(_, revision)| *revision >= end)?;
+            Some(format!("revision {revision} was known to be committed at {}", format_time(time)))
+        };
+        for (read, validity) in reads {
+            if let Some(excess) = find_excess(read.sent, validity.end) {
+                let reason = format!("revision {} replaced this value, and {excess}", validity.end);
+                report.add_violation(get_promise(read), read.received, &reason, read);
+            }
+        }
+        for (write, commit) in history.writes.iter().filter_map(|write| Some((write, write.commit?))) {
+            // The model has verified that such a write changed nothing.
+            let is_restored = history.restores.iter().any(|restore| restore.revision == commit.revision);
+            if let Some(excess) = find_excess(write.sent, commit.revision).filter(|_| !is_restored) {
+                report.add_violation(Promise::Durability, commit.received, &excess, write);
+            }
         }
     }
 }

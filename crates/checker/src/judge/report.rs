@@ -12,7 +12,7 @@ const EXAMPLES_PER_PROMISE: usize = 20;
 const EXAMPLE_INTERVAL: Time = 5_000_000;
 const MAX_MESSAGE_LENGTH: usize = 600;
 
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Counts {
     pub faults: usize,
     /// Faults during which the changes that they had delayed were seen to be acknowledged.

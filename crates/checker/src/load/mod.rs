@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use az::SaturatingAs;
 use epochwall_client::local::{AGENT_SOCKET_NAME, AgentClient};
 use epochwall_client::{Client, ClientError};
@@ -32,7 +32,7 @@ use tokio::sync::{Notify, RwLock, Semaphore};
 use tokio::task::JoinSet;
 
 pub use self::steps::{MigrationStep, ReachedStep, StepWatchers};
-use crate::history::{Record, Recorder, TimerDelay};
+use crate::history::{Promise, Record, Recorder, TimerDelay};
 use crate::rules::{Padding, create_id};
 
 const VMS_PER_HOST: usize = 2;
@@ -47,6 +47,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Creating thousands of VMs at once would queue the first writes for minutes.
 const MAX_CONCURRENT_CREATIONS: usize = 128;
 const MAX_CONCURRENT_CALLS: usize = 16;
+/// For the creation of the policies and sets, for the final reads, and for the deletion.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(120);
 const TIMER_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_RECORDED_TIMER_DELAY: Duration = Duration::from_millis(100);
 
@@ -85,6 +87,7 @@ pub struct Load {
     /// Held from a VM's first creation until it is placed.
     creation_permits: Semaphore,
     placed_vm_count: AtomicUsize,
+    moving_gate_count: AtomicU32,
     /// Set when the load stops. Everything must have completed by then.
     recovery_deadline: OnceLock<Instant>,
     stopped: Notify,
@@ -165,6 +168,7 @@ impl Load {
             vms: (0..vm_count).map(create_vm).collect(),
             creation_permits: Semaphore::new(MAX_CONCURRENT_CREATIONS),
             placed_vm_count: AtomicUsize::new(0),
+            moving_gate_count: AtomicU32::new(0),
             tenant,
             settings,
             recovery_deadline: OnceLock::new(),
@@ -173,13 +177,17 @@ impl Load {
     }
 
     /// Runs the load until `faults` completes, waits for the cluster to recover, and reads every object once more.
-    pub async fn run_during(self: &Arc<Self>, faults: impl Future<Output = ()>) {
+    pub async fn run_during(self: &Arc<Self>, faults: impl Future<Output = ()>) -> Result<()> {
         // These objects precede the first fault, so that every backup has them.
-        join_all((0..self.sets.len()).map(|index| sets::create_set(self, index))).await;
-        join_all((0..self.policies.len()).map(|index| policies::create_policy(self, index))).await;
-        if self.settings.has_fleet_policies {
-            fleet::create_fleet_policies(self).await;
-        }
+        let create_objects = async {
+            join_all((0..self.sets.len()).map(|index| sets::create_set(self, index))).await;
+            join_all((0..self.policies.len()).map(|index| policies::create_policy(self, index))).await;
+            if self.settings.has_fleet_policies {
+                fleet::create_fleet_policies(self).await;
+            }
+        };
+        self.run_phase("creating the policies and sets", create_objects).await?;
+        self.recorder.print_progress("starting the load");
         let start_load = async {
             let (mut writers, mut observers) = (JoinSet::new(), JoinSet::new());
             policies::spawn_writers(self, &mut writers);
@@ -203,19 +211,39 @@ impl Load {
         };
         let stop_load = async {
             faults.await;
+            self.recorder.print_progress("waiting for the last writes and for every gate");
             self.recovery_deadline.get_or_init(|| Instant::now() + self.settings.recovery_timeout);
             self.stopped.notify_waiters();
         };
         tokio::join!(start_load, stop_load);
-        join_all((0..self.stores.len()).map(|index| reads::read_final_state(self, index))).await;
+        let read_objects = join_all((0..self.stores.len()).map(|index| reads::read_final_state(self, index)));
+        if let Err(error) = self.run_phase("reading every object from each store", read_objects).await {
+            self.recorder.report_violation(Promise::Recovery, error.to_string());
+        }
         // A probe that is still in flight has its own reference, and may have opened a connection.
         while Arc::strong_count(self) > 1 {
             tokio::time::sleep(RETRY_DELAY).await;
         }
+        Ok(())
+    }
+
+    /// Cancels `phase` after [`PHASE_TIMEOUT`], but not before the recovery deadline.
+    async fn run_phase<T>(&self, description: &str, phase: impl Future<Output = T>) -> Result<T> {
+        self.recorder.print_progress(description);
+        let recovery_time = self.recovery_deadline.get().map(|deadline| deadline.duration_since(Instant::now()));
+        let timeout = PHASE_TIMEOUT.max(recovery_time.unwrap_or_default());
+        tokio::time::timeout(timeout, phase)
+            .await
+            .ok()
+            .with_context(|| format!("{description} took over {timeout:.0?}"))
     }
 
     /// Deletes the VMs, policies and sets that the load created.
     pub async fn delete_objects(&self) -> Result<()> {
+        self.run_phase("deleting the VMs, policies and sets", self.send_deletions()).await?
+    }
+
+    async fn send_deletions(&self) -> Result<()> {
         let options = epochwall_client::WriteOptions::without_waiting();
         if self.settings.has_fleet_policies {
             self.client.put_fleet_policies(&[], &options).await?;

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use super::policies::WIDE_POLICY_INDEX;
 use super::writes::Confirmation;
 use super::{Load, MigrationStep, RETRY_DELAY, VmTarget, traffic};
-use crate::history::{Operation, Promise, Record, Release, VmSpecification, Write, format_time};
+use crate::history::{Operation, Promise, Record, Release, VmSpecification, Write};
 
 const ACTIONS_PER_SECOND: u32 = 50;
 const MIN_ACTION_INTERVAL: Duration = Duration::from_millis(800);
@@ -25,6 +25,8 @@ const RECENT_HOST_COUNT: usize = 4;
 /// The pause between probes while a gate moves. It doubles after each.
 const FIRST_HANDOFF_PROBE_DELAY: Duration = Duration::from_millis(1);
 const MAX_HANDOFF_PROBE_DELAY: Duration = Duration::from_millis(100);
+/// With more moving gates the longest pause grows in proportion, so that the total rate of probes stays bounded.
+const MAX_FULL_RATE_MOVE_COUNT: u32 = 100;
 
 struct Driver<'a> {
     load: &'a Arc<Load>,
@@ -53,7 +55,7 @@ pub async fn drive_vm(load: Arc<Load>, index: usize) {
         if creation_permit.take().is_some()
             && load.placed_vm_count.fetch_add(1, Ordering::Relaxed) + 1 == load.vms.len()
         {
-            eprintln!("{}: placed all {} VMs", format_time(load.recorder.read_clock()), load.vms.len());
+            load.recorder.print_progress(&format!("placed all {} VMs", load.vms.len()));
         }
         if load.is_stopped() {
             // Nothing moves the VM any more, so its host must recover by itself.
@@ -228,13 +230,16 @@ impl Driver<'_> {
 
     async fn probe_during<T>(&mut self, call: impl Future<Output = T>) -> T {
         let (mut call, mut delay) = (std::pin::pin!(call), FIRST_HANDOFF_PROBE_DELAY);
+        self.load.moving_gate_count.fetch_add(1, Ordering::Relaxed);
         loop {
             if let Ok(result) = tokio::time::timeout(delay, &mut call).await {
+                self.load.moving_gate_count.fetch_sub(1, Ordering::Relaxed);
                 return result;
             }
             let packet = traffic::create_random_packet(self.load, &self.vm.view.lock(), &mut self.random);
             self.load.probe_recent_hosts(self.vm, packet, 2);
-            delay = MAX_HANDOFF_PROBE_DELAY.min(2 * delay);
+            let slowdown = self.load.moving_gate_count.load(Ordering::Relaxed).div_ceil(MAX_FULL_RATE_MOVE_COUNT);
+            delay = (MAX_HANDOFF_PROBE_DELAY * slowdown).min(2 * delay);
         }
     }
 }

@@ -16,7 +16,7 @@
 use epochwall_policy::{Action, Direction, PortRange, Rule};
 
 use crate::history::*;
-use crate::judge::judge_history;
+use crate::judge::{judge_history, judge_in_shards};
 use crate::packet::{CONNECTION_PORT, Packet};
 use crate::rules::{Padding, compute_digest, create_id};
 
@@ -138,11 +138,18 @@ impl History {
         self.releases.push(Release { vm: create_id("vm"), epoch: 5, sent, confirmed: Some(sent + 10) });
     }
 
-    /// Asserts that the judge finds violations of exactly these promises.
+    /// Asserts that the judge finds violations of exactly these promises, with one shard and with several.
     #[track_caller]
     pub fn assert_violations(&self, expected: &[Promise]) {
         let report = judge_history(self.clone());
         assert_eq!(report.violation_counts.keys().copied().collect::<Vec<_>>(), expected, "{report}");
+        for shard_count in [2, 7] {
+            let sharded_report = judge_in_shards(self.clone(), shard_count);
+            assert_eq!(
+                (&sharded_report.violation_counts, &sharded_report.counts),
+                (&report.violation_counts, &report.counts)
+            );
+        }
     }
 }
 
