@@ -13,12 +13,12 @@ use epochwall_clock::read_authority_clock;
 use epochwall_pacing::RateLimiter;
 use epochwall_store::StoreError;
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout_at;
 
 use crate::call::Call;
+use crate::cpu_budget::read_thread_cpu_time;
 use crate::error::{ApiError, Result};
 
 /// A tenant may spend this much of its `cpu_ms_per_second` at once. At the default, that parses its whole quota of rules.
@@ -112,8 +112,4 @@ impl Call {
 /// Frees a value whose deallocation would stall an async thread.
 pub fn drop_in_background(value: impl Send + 'static) {
     FOREGROUND.spawn_blocking(move || drop(value));
-}
-
-fn read_thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

@@ -10,6 +10,7 @@
 mod access;
 mod audit;
 mod call;
+mod cpu_budget;
 mod dispatch;
 mod error;
 mod gateway;
@@ -49,6 +50,7 @@ struct Api {
     limits: limits::Limits,
     /// The jobs of operators and orchestrators.
     operator_jobs: Arc<jobs::JobQueue>,
+    progress_budget: cpu_budget::CpuBudget,
     sequencer: sequencing::Sequencer,
     metrics: metrics::Metrics,
     operations: openapi::Operations,
@@ -63,6 +65,7 @@ pub async fn serve(listener: TcpListener, store: Store, endpoint: &Endpoint, ca_
         host_queries: host_queries::HostQueries::new(endpoint.clone()),
         limits: limits::Limits::default(),
         operator_jobs: Arc::new(jobs::JobQueue::new(jobs::count_job_threads())),
+        progress_budget: cpu_budget::CpuBudget::default(),
         sequencer: sequencing::Sequencer::default(),
         operations: openapi::Operations::from_document(openapi::build_document()),
         openapi_json: generate_openapi_json().into(),

@@ -6,6 +6,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use epochwall_client::SERVER_TIMING_HEADER;
 use epochwall_client::types::{Change, ChangeState};
+use epochwall_clock::read_authority_clock;
 use epochwall_policy::Id;
 use epochwall_protocol::command::{Author, Command, Idempotency, Outcome, Refusal, Request};
 use epochwall_protocol::leader::Condition;
@@ -15,6 +16,7 @@ use epochwall_store::{Store, StoreError};
 use ring::digest::{Context, SHA256};
 use tokio::time::{Instant, timeout_at};
 
+use crate::Api;
 use crate::access::read_unix_time_ms;
 use crate::call::{Call, encode_json};
 use crate::error::{ApiError, Result};
@@ -168,7 +170,7 @@ impl Call {
                 }
                 Err(error) => error,
                 Ok(None) => {
-                    return Err(describe_timeout(describe_unmet_condition(&self.api.store, &condition, change)));
+                    return Err(describe_timeout(describe_unmet_condition(&self.api, &condition, change)));
                 }
             };
             return Err(error.with_change(change));
@@ -294,13 +296,25 @@ pub fn find_progress(store: &Store, revision: Revision) -> Result<Option<Change>
     }))
 }
 
-fn describe_unmet_condition(store: &Store, condition: &Condition, mut change: Change) -> Change {
-    if let Ok(Some(progress)) = find_progress(store, change.revision) {
+/// Like [`find_progress`], but omits the hosts if many requests have just asked for them.
+///
+/// Listing them walks every pending prerequisite under the store's lock. If each timeout of a backlog did that, the leader
+/// would have no time left to shorten the backlog.
+pub fn find_progress_within_budget(api: &Api, revision: Revision) -> Result<Option<Change>> {
+    let progress = api.progress_budget.run_if_available(read_authority_clock(), || find_progress(&api.store, revision));
+    progress.unwrap_or_else(|| {
+        let is_acknowledged = api.store.read_leader(|leader, state, _| leader.is_acknowledged(state, revision))?;
+        Ok((!is_acknowledged).then(|| Change::new(revision, ChangeState::Committed)))
+    })
+}
+
+fn describe_unmet_condition(api: &Api, condition: &Condition, mut change: Change) -> Change {
+    if let Ok(Some(progress)) = find_progress_within_budget(api, change.revision) {
         return Change { epoch: change.epoch, ..progress };
     }
     // Every live holder has the change, so the host that the epoch is granted to is down or not yet ready.
     if let Condition::Staged { vm, epoch } | Condition::Open { vm, epoch } = condition {
-        let host = store.read_state(|state| {
+        let host = api.store.read_state(|state| {
             let grant = state.vms.get(vm)?.grants.iter().find(|grant| grant.epoch == *epoch)?;
             Some(state.get_host(grant.host).id.clone())
         });

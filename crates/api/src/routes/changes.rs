@@ -16,7 +16,7 @@ use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::openapi::ChangeResponses;
 use crate::parameters::{Paging, WaitQuery};
-use crate::write::{describe_timeout, encode_change, find_progress, get_first_revision};
+use crate::write::{describe_timeout, encode_change, find_progress, find_progress_within_budget, get_first_revision};
 
 /// Waits until a change is enforced. With `wait=false`, reports its progress at once.
 #[utoipa::path(get, path = "/v1/changes/{revision}", tag = "changes", params(("revision" = u64, Path), WaitQuery),
@@ -41,12 +41,16 @@ pub async fn get_change(
     if call.read_local_state(check_revision).is_err() {
         call.read_state(check_revision).await?;
     }
-    let store = &call.api.store;
     let enforced = Change::new(revision, ChangeState::Enforced);
     if call.parameters.should_wait && call.wait_for(Condition::Acknowledged(revision)).await? == Some(true) {
         return Ok(encode_change(&enforced));
     }
-    let Some(mut change) = find_progress(store, revision)? else { return Ok(encode_change(&enforced)) };
+    let progress = if call.parameters.should_wait || call.caller.get_tenant().is_some() {
+        find_progress_within_budget(&call.api, revision)
+    } else {
+        find_progress(&call.api.store, revision)
+    };
+    let Some(mut change) = progress? else { return Ok(encode_change(&enforced)) };
     if let Some(tenant) = call.caller.get_tenant()
         && !is_change_of_tenant(&call, &change, tenant).await?
     {
