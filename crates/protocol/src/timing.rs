@@ -82,6 +82,9 @@ pub const CONNECT_BACKOFF_LIMIT: Duration = Duration::from_millis(3200);
 pub const SECOND_LINK_DELAY: Duration = Duration::from_millis(1500);
 /// The interval at which an agent repeats a request to open or end its session.
 pub const SESSION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// Allows all relays together to pass 2,000 repeated requests for a session per second to the leader.
+pub const SESSION_REPEAT_COST: Duration = Duration::from_micros(500);
+pub const SESSION_REPEAT_BURST: Duration = SESSION_RETRY_INTERVAL;
 
 pub(crate) const fn is_shorter(left: Duration, right: Duration) -> bool {
     left.as_nanos() < right.as_nanos()
