@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use epochwall_harness::cluster::{DiskSnapshot, LocalCluster, RestartDisk, Role};
-use epochwall_harness::probe::Prober;
 use epochwall_harness::workload::PartitionDirection;
 use epochwall_policy::Id;
 use rand::Rng;
@@ -19,6 +18,7 @@ use super::stall::DiskStall;
 use super::{Injector, retry_until_recovered, wait_for_progress};
 use crate::history::Effect;
 use crate::load::ReachedStep;
+use crate::load::create_prober;
 
 /// One fault, ready to start.
 pub struct FaultPlan {
@@ -215,7 +215,7 @@ impl Injector<'_> {
     async fn run_duplicate_agent(&mut self, plan: &mut FaultPlan) -> Result<Effect> {
         let (id, is_paused) = (plan.nodes[0].clone(), plan.action == Action::PauseAndDuplicate);
         let mut duplicate = block_in_place(|| self.cluster.start_duplicate_agent(id.as_str(), self.random.random()))?;
-        let prober = Prober::for_agents([&duplicate.node]).await?;
+        let prober = create_prober(duplicate.node.clone()).await?;
         self.load.duplicate_probers.lock().insert(id.clone(), Arc::new(prober));
         if is_paused {
             self.pause_nodes(plan).await?;

@@ -31,6 +31,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::{Notify, RwLock, Semaphore};
 use tokio::task::JoinSet;
 
+pub use self::probes::create_prober;
 pub use self::steps::{MigrationStep, ReachedStep, StepWatchers};
 use crate::history::{Promise, Record, Recorder, TimerDelay};
 use crate::rules::{Padding, create_id};
@@ -146,7 +147,7 @@ impl Load {
         }
         let mut probers = HashMap::new();
         for host in &settings.hosts {
-            probers.insert(host.clone(), Prober::for_agents([manifest.find_node(host.as_str())?]).await?);
+            probers.insert(host.clone(), create_prober(manifest.find_node(host.as_str())?.clone()).await?);
         }
         let agents = (manifest.iter_nodes(Role::Agent).filter(|_| settings.owns_cluster))
             .map(|node| (node.id.clone(), AgentClient::new(node.data_directory.join(AGENT_SOCKET_NAME))));

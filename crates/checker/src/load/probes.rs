@@ -1,14 +1,18 @@
 //! Probes each VM on its current, staged and former hosts.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use anyhow::Result;
+use epochwall_harness::cluster::Node;
 use epochwall_harness::probe::Prober;
 use epochwall_policy::Id;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinHandle;
 
 use super::writes::{Confirmation, PendingWrite};
 use super::{Load, VmTarget, VmView, traffic};
@@ -22,12 +26,29 @@ const FAULTY_HOST_PROBE_INTERVAL: Duration = Duration::from_millis(80);
 /// With more faulty nodes the interval grows in proportion, so that the total rate of probes stays bounded.
 const MAX_FULL_RATE_NODE_COUNT: usize = 50;
 
+/// Probes have their own threads. Behind thousands of API calls, a probe would time out while its reply was unread.
+static PROBE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread().worker_threads(2).thread_name("probe").enable_all().build();
+    runtime.expect("cannot start the probe threads")
+});
+
+pub async fn create_prober(agent: Node) -> Result<Prober> {
+    PROBE_RUNTIME.spawn(async move { Prober::for_agents([&agent]).await }).await?
+}
+
 impl Load {
     /// Returns whether the host answered from an open gate.
-    pub(super) async fn send_probe(&self, vm: &Id, host: &Id, packet: Packet) -> bool {
-        // Only a placement that the checker did not make can name a host outside the sample.
-        let Some(prober) = self.probers.get(host) else { return false };
-        self.record_probe(prober, false, vm, host, packet).await
+    pub(super) async fn send_probe(self: &Arc<Self>, vm: &Id, host: &Id, packet: Packet) -> bool {
+        self.spawn_host_probe(vm, host, packet).await.expect("a probe does not panic")
+    }
+
+    fn spawn_host_probe(self: &Arc<Self>, vm: &Id, host: &Id, packet: Packet) -> JoinHandle<bool> {
+        let (load, vm, host) = (self.clone(), vm.clone(), host.clone());
+        PROBE_RUNTIME.spawn(async move {
+            // Only a placement that the checker did not make can name a host outside the sample.
+            let Some(prober) = load.probers.get(&host) else { return false };
+            load.record_probe(prober, false, &vm, &host, packet).await
+        })
     }
 
     async fn record_probe(&self, prober: &Prober, is_to_duplicate: bool, vm: &Id, host: &Id, packet: Packet) -> bool {
@@ -46,10 +67,9 @@ impl Load {
         // A connection's first packet is sent only once.
         if let Some(prober) = self.duplicate_probers.lock().get(host).filter(|_| !packet.opens_connection()).cloned() {
             let (load, vm, host) = (self.clone(), vm.clone(), host.clone());
-            tokio::spawn(async move { load.record_probe(&prober, true, &vm, &host, packet).await });
+            PROBE_RUNTIME.spawn(async move { load.record_probe(&prober, true, &vm, &host, packet).await });
         }
-        let (load, vm, host) = (self.clone(), vm.clone(), host.clone());
-        tokio::spawn(async move { load.send_probe(&vm, &host, packet).await });
+        self.spawn_host_probe(vm, host, packet);
     }
 
     /// Probes the current host and the `count` newest ones, without waiting for the replies.
