@@ -20,6 +20,17 @@ looked like a dead one, and every repeat made the relay busier.
 An agent can stop repeating only if silence means failure. So a relay now answers every fetch, with a refusal if it has no store node, has tried
 three times or has too many misses.
 
+## A relay that fails during a fetch
+
+A replacement took 549 ms at 1,000 hosts when a relay lost the store nodes: that relay still answered pings, so its agents waited 500 ms for its refusal.
+By reading, a relay that stalls after its first ping is tested again only after 1.3 s.
+
+| Option | Result |
+|---|---|
+| Agents ping throughout a transfer | Not built. A wide replacement would add two pings per host and interval, and a cut-off relay answers them |
+| A relay refuses once no store node has pinged for 100 ms | Not built. It misses a relay that cannot send, and a busy link would cause refusals |
+| **The leader names the stalled relay to the hosts that report an unfinished fetch** | Chosen. It already tests every relay each 20 ms. It does so only for up to 512 hosts, a limit that was not tuned, so that it cannot double a cold start's load |
+
 ## What remains
 
 At 30,000 hosts on 79 machines, three cold starts took 80, 82 and 105 s, against a goal of 60. No machine was saturated in the first, whose phases were:
