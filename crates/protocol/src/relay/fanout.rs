@@ -256,6 +256,7 @@ impl Fanout {
             let round_trip = now.saturating_sub(update.sent_at);
             if update.priority == Priority::Paced {
                 self.pacer.remove_update(id);
+                self.pacer.record_paced_round_trip(round_trip);
             }
             if update.is_round_trip_sample {
                 self.pacer.record_idle_round_trip(round_trip);
