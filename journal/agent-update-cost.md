@@ -112,3 +112,11 @@ against 3.4 and 3.3. The build takes 3.5 minutes on 32 cores instead of 1.1. Wit
 - A thread that blocks in `recv` on the primary link would remove `epoll_wait` and tokio from the path, an estimated 12%. It costs a thread
   per link, and the transport would need a second way to read.
 - A TLS record layer of our own over the keys that rustls extracts would save an estimated 6%. It would be security code that a library already has.
+
+## After sets and direct renewals
+
+With 4,000 agents on 14 cores, a wide edit cost an agent 147 µs against 118 in 0.1. About 13 of the difference are renewals, which are now datagrams to two witnesses, and the rest is spread over
+the lookups of dependencies, at under 4 µs each.
+
+On a kernel whose ext4 has large folios, linking with 2 MiB segments and `MADV_HUGEPAGE` maps the code with huge pages. That gave 116 and 114 µs against 140 and 149, and a wide median of 30 and 29 ms against 34 and 36.
+Store nodes, relays and narrow changes gained nothing. It was not kept: it costs nine bits of address randomization in a process that parses hostile packets, and saves a real host 25 µs.

@@ -44,5 +44,21 @@ and the next edit of that policy waited behind it, which set the wide p99 at 960
 | **1 Gbit/s** | 626, 914 | 837 without LTO; 582, 566 | 437; 176, 197 |
 | 3.2 Gbit/s | 568, 598 | Not run | |
 
-The first sample of the rotation was cold. The larger value may be faster, but its effect on narrow changes was not measured. The window of large bodies is unchanged, so a 20,000-rule
-replacement still takes 7 to 10 s there, against under 2.1 s in 0.1: one body per round trip. Opening it would put seconds of queueing in front of every other tenant.
+The first sample of the rotation was cold. The larger value may be faster, but its effect on narrow changes was not measured. The window of large bodies was unchanged, so a 20,000-rule
+replacement still took 7 to 10 s there, against under 2.1 s in 0.1: one body per round trip.
+
+## A rate instead of a larger window
+
+Two network namespaces, joined by a program that delays each packet by 1.2 to 2.7 ms at 4 Gbit/s, reproduced that with 1,000 hosts and two relays. The first replacement is the slowest:
+a new connection needs about eight round trips for 600 KB, so every receipt counted as late. Four replacements of 20,000 rules in turn, in ms, with one-rule edits of another tenant on ten hosts beside them:
+
+| Build | Replacements | The edits meanwhile, p50 / p90 / p99 | The edits otherwise |
+|---|---|---|---|
+| 0.1, which has no window | 1,869, 1,865, 1,845, 1,877 | 8 / 10 / 1,114 | 8 / 9 / 13 |
+| The window alone | 16,789, 3,339, 2,278, 1,579; 17,353, 6,031, 2,518, 1,690 | 10 / 16 / 30; 11 / 18 / 40 | 10 / 13 / 18; 10 / 15 / 30 |
+| A window of at least 1 Gbit/s for eight round trips | 2,662, 1,393, 1,326, 1,371; 3,093, 1,443, 1,490, 1,424 | 13 / 31 / 79; 15 / 36 / 99 | 8 / 10 / 13; 10 / 13 / 17 |
+| **Bodies spaced at 1 Gbit/s may exceed the window by as much** | 2,836, 1,463, 1,430, 1,323 | 14 / 21 / 66 | 9 / 12 / 17 |
+
+A window that is large enough for cold connections fills the path once they are warm. A rate does not, and it replaces the floor that only small bodies had. The edits are sent one after
+another, so 0.1's stalls of a second show in few samples. The price against the window alone is a neighbour's p99 of 66 instead of 30 to 40 ms, for a sixth of the time. The agents' builds shared 14 cores, which
+is part of that. This was not run at 30,000 hosts.

@@ -99,3 +99,30 @@ the cold start above 70 s. Compressed uploads were not tried.
 with 19 ms in the client, 23 in the commit and 24 between leader and relay at the overall median. The likely cause is the leader's tunnel with 50 relays. Then a replacement of 20,000 rules on 62,500 VMs outlasted
 the 10 s of staging, its hosts built after the commit, and that tenant's wide edits waited up to 17 s. In the cold start, agents with overdue fetches filled the store nodes' handshake queues.
 There was one run, so nothing was tuned at this size.
+
+## The pacing window was too large for hosts that share processors
+
+On one machine, the slowest 2% of the narrow changes were mostly ordinary ones that began during a wide change. They did not wait in the relay's queue, but at every hop, for a core.
+An earlier test of the minimum window had shown little, probably because the idle round trip, not the minimum, set the window there. 10,000 hosts on an idle 32-core machine, variants in rotation every second for 120 s:
+
+| Window | Narrow p50 / p95 / p99 | Those during a wide change, p50 / p90 | Wide p50 / p90 |
+|---|---|---|---|
+| The idle round trip / 10 µs, at least 24 | 5 / 74 / 169 | 47 / 135 | 92 / 180 |
+| The same plus 8, less up to 96 while updates take twice the idle round trip | 5 / 22 / 53 | 13 / 29 | 75 / 99 |
+| The same from 1.5 idle round trips | 5 / 72 / 98 | 27 / 86 | 92 / 169 |
+| 12 | 6 / 28 / 40 | 16 / 31 | 99 / 127 |
+| 8 | 5 / 21 / 43 | 12 / 23 | 85 / 139 |
+| 5 | 5 / 14 / 21 | 10 / 17 | 93 / 139 |
+
+The second row was kept, with 6 in place of 8. The third row should have been as good, and its result is unexplained. A shrinking window had been removed once, because jitter closed it at 30,000 hosts and made wide changes a third
+slower. A limit on the reduction serves both: with an idle round trip of 2 to 3 ms, 110 to 210 updates remain, and half of the window had been enough there. That was not run again on those machines.
+
+## One write per link
+
+The store's outbox made one system call per message, and each ping of the leader is followed by its position. It now sorts its backlog by link and writes each once. That saves 50 writes per second
+for each relay when idle, and bounds a backlog at one write per relay. Its effect on the saturation at 3,000 changes/s was not measured.
+
+## A bulk load with groups
+
+Applying 5,000 VMs that have groups takes about 0.45 s of CPU time, and up to 1.5 s beside 4,000 starting agents. A third derives the hosts' effects, and the rest is spread over validation and indexes, mostly in lookups
+of ordered maps. No part exceeds a sixth, so it was left.

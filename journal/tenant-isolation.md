@@ -85,3 +85,24 @@ On one host, parsing and planning take 37 ms of CPU time, with a flat profile. A
 The predecessor blocked its event loop while its successor indexed every policy. It now sends the rules first, and then their deltas in rounds, while it still applies changes.
 It blocks once a round has at most 2,048 rules, or after 3 s. The successor continues unfinished preparations.
 In the same commit, later messages overtake a large one that is being decoded, and a prepared body is fetched on the link that carries no updates. None of these was measured by itself.
+
+## What remains beside six heavy tenants
+
+On an idle machine, 32 of 36 p99s were within 15 ms, and the others at most 16.4. A trace of context switches explained the slowest changes of one run:
+
+| Cause | Delay |
+|---|---|
+| The six tenants' requests of 17 MB arrive at once. Their clients and the threads that decrypt them wake each other on a few cores, and preempt the others | 4 to 12 ms per wake-up |
+| A thread that grows its heap waits for the process's `mmap` lock | 5 ms |
+| Paravirtual spinlocks in the Raft thread's socket calls | 2 to 3 ms |
+
+So the chunks in the log are no longer the cause, and further limits on them gained nothing. `six-writers` with IPv6 on an idle machine, without LTO, three runs of 4 s:
+
+| Variant | p99 on the same host | On another | Heavy requests |
+|---|---|---|---|
+| **A window of 6 chunks, one every 4 ms** | 12.9, 15.4, 18.3 | 18.3, 17.4, 15.1 | 62 to 64 |
+| A window of 1, one every 4 ms | 11.9, 15.2, 18.0 | 12.8, 12.4, 17.8 | 61 to 62 |
+| The same, with glibc's heaps padded to 64 MiB | 14.1, 17.3, 18.4 | 17.8, 14.2, 17.4 | 59 to 63 |
+| A window of 1 without spacing | 11.9, 13.6, 16.4 | 18.7, 15.0, 16.7 | 87 to 94 |
+
+Chunks of 32 and 64 KiB were no better on a busy machine.
