@@ -97,11 +97,19 @@ impl Prober {
         let tag = self.next_tag.fetch_add(1, Ordering::Relaxed);
         let prefix = [u8::from(direction == Direction::Egress), u8::try_from(vm.len())?];
         let request = [&tag.to_be_bytes()[..], &prefix, vm.as_bytes(), frame].concat();
-        let (sender, receiver) = oneshot::channel();
+        let (sender, mut receiver) = oneshot::channel();
         self.pending.lock().insert(tag, sender);
         let exchange = async {
             self.socket.send_to(&request, address).await?;
-            anyhow::Ok(tokio::time::timeout(REPLY_TIMEOUT, receiver).await??)
+            if let Ok(reply) = tokio::time::timeout(REPLY_TIMEOUT, &mut receiver).await {
+                return anyhow::Ok(reply?);
+            }
+            // If this process is overloaded, the reply may still be unread.
+            let mut buffer = [0; REPLY_BYTES];
+            while let Ok(byte_count) = rustix::io::read(&self.socket, &mut buffer) {
+                deliver_reply(&buffer[..byte_count], &self.pending);
+            }
+            receiver.try_recv().ok().with_context(|| format!("no reply within {REPLY_TIMEOUT:?}"))
         };
         let result = exchange.await;
         if result.is_err() {
@@ -120,13 +128,17 @@ impl Drop for Prober {
 async fn receive_replies(socket: Arc<UdpSocket>, pending: Arc<PendingProbes>) {
     let mut buffer = [0; REPLY_BYTES];
     while let Ok(byte_count) = socket.recv(&mut buffer).await {
-        let read_u64 = |offset: usize| u64::from_be_bytes(std::array::from_fn(|index| buffer[offset + index]));
-        if byte_count == REPLY_BYTES
-            && let Some(sender) = pending.lock().remove(&read_u64(0))
-        {
-            // The caller may have been cancelled.
-            let _ = sender.send(ProbeReply { verdict: buffer[8], epoch: read_u64(9), version: read_u64(17) });
-        }
+        deliver_reply(&buffer[..byte_count], &pending);
+    }
+}
+
+fn deliver_reply(datagram: &[u8], pending: &PendingProbes) {
+    let read_u64 = |offset: usize| u64::from_be_bytes(std::array::from_fn(|index| datagram[offset + index]));
+    if datagram.len() == REPLY_BYTES
+        && let Some(sender) = pending.lock().remove(&read_u64(0))
+    {
+        // The caller may have been cancelled.
+        let _ = sender.send(ProbeReply { verdict: datagram[8], epoch: read_u64(9), version: read_u64(17) });
     }
 }
 
