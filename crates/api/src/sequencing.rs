@@ -118,6 +118,11 @@ impl Slot<'_> {
         self.sequencer.0.lock().states[&self.key].attempt_count > 0
     }
 
+    /// Returns whether two or more attempts at the write are running.
+    pub fn has_concurrent_attempts(&self) -> bool {
+        self.sequencer.0.lock().states[&self.key].attempt_count > 1
+    }
+
     /// Returns false if the write was refused instead.
     pub async fn wait_until_queued(&self) -> bool {
         *self.is_queued.wait().await

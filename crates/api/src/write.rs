@@ -201,7 +201,13 @@ impl Call {
             else {
                 return attempt.finish(result);
             };
-            self.wait_for(Condition::Settled { vm: vm.clone() }).await?.ok_or_else(|| refusal.clone())?;
+            if self.wait_for(Condition::Settled { vm: vm.clone() }).await?.is_none() {
+                if attempt.slot.as_ref().is_some_and(Slot::has_concurrent_attempts) {
+                    let detail = format!("{refusal}; another attempt with this idempotency key may yet be committed");
+                    return Err(ApiError::timeout(detail).with_unknown_state());
+                }
+                return attempt.finish(attempt.find_repeated_result()?.unwrap_or(result));
+            }
         }
     }
 

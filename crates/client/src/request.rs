@@ -373,7 +373,8 @@ impl PossibleEffect {
         let Self { state: state @ Some(_), revision, epoch } = self else { return error };
         let problem = match error {
             ClientError::Problem(problem) if problem.status >= 500 || matches!(problem.status, 401 | 429) => *problem,
-            ClientError::Problem(_) => return error,
+            // `fence-pending` only ends this attempt's wait. An earlier attempt that arrived late waits longer.
+            ClientError::Problem(ref problem) if problem.get_code() != "fence-pending" => return error,
             _ => Problem {
                 kind: format!("{}timeout", Problem::KIND_PREFIX),
                 title: "Gateway Timeout".to_owned(),

@@ -2,8 +2,11 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
-use epochwall_client::MAX_BODY_BYTES;
+use epochwall_client::types::{Placement, VmSpec};
+use epochwall_client::{MAX_BODY_BYTES, WriteOptions};
+use epochwall_harness::cluster::{ClusterConfig, LocalCluster};
 use serde_json::Value::Null;
 use serde_json::json;
 
@@ -212,4 +215,28 @@ fn node_endpoints_need_no_token_and_survive_malformed_connections() {
         "api_requests_total{operation=\"get_identity\",status=\"200\"}",
     );
     assert_eq!(anonymous.get("/openapi.json"), anonymous.run("openapi").expect_json());
+}
+
+#[tokio::test]
+async fn a_write_is_not_refused_while_another_attempt_at_it_waits_for_a_fence() {
+    let config = ClusterConfig::new(1, 0, 1);
+    let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_epochwall"), &config).unwrap();
+    let (client, options) = (cluster.create_client().unwrap(), WriteOptions::default());
+    let (vm, spec) =
+        ("vm".parse::<epochwall_policy::Id>().unwrap(), VmSpec::new("tenant".parse().unwrap(), Vec::new()));
+    client.put_vm(&vm, &spec, &options).await.unwrap();
+    client.place_vm(&vm, &Placement { host: "host-0".parse().unwrap(), expected_epoch: None }, &options).await.unwrap();
+    cluster.pause_node("host-0").unwrap();
+    client.delete_vm(&vm, &WriteOptions::without_waiting()).await.unwrap();
+
+    let options = WriteOptions { idempotency_key: Some("recreate".into()), ..options };
+    let repeat_with_short_timeout = async {
+        let options = WriteOptions { timeout: Some(Duration::from_secs(1)), ..options.clone() };
+        let result = client.put_vm(&vm, &spec, &options).await;
+        cluster.resume_node("host-0").unwrap();
+        result.unwrap_err()
+    };
+    let (result, error) = tokio::join!(client.put_vm(&vm, &spec, &options), repeat_with_short_timeout);
+    result.unwrap();
+    assert!(!error.is_definite_refusal(), "{error}");
 }
