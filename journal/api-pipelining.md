@@ -79,3 +79,26 @@ the number of policies. Without that bound each stalled request opens a connecti
 A client now runs at most 16 handshakes for each server, and drops a queued one once its request has found another connection. Later runs on that machine, at
 500 hosts, kept the driver at 50 to 64% but were still seconds behind, so this gain was not measured by itself. HTTP/2 would remove these connections altogether.
 It was not built, because the server's limits on idle, slow and anonymous clients all assume one request for each connection.
+
+## A starved client refused its own writes
+
+A driver without enough CPU time got mostly 424s until its calls timed out. It reproduces with `--scenario storm --hosts 20 --duration 5 --changes-per-second 5000
+--timeout-ms 10000 --probes-per-change 0` when the driver shares one core with busy loops. One late write makes the leader refuse all of its successors. Each caller
+repeats at once, mostly ahead of its predecessor's repeat, and holds a connection for another 250 ms.
+
+| Option | Result |
+|---|---|
+| A write waits in the client for a predecessor whose call has already begun | No gain: 23,010 failures against 22,112, one run. A trace showed over 2,000 calls that began before their predecessor's, and these kept repeating |
+| Also for one that begins later, within 500 ms of any 424; and a refused write is repeated only after its predecessor is sent again | 15,512 against 20,974, one run of a less optimized build |
+| **Also check the predecessor again on leaving the queue for a connection** | Chosen; below. Its own gain was not separated from the noise |
+| Wait until the predecessor has a connection | Not built. A chain would open one connection per handshake time, which is slow on a distant network |
+
+Three alternating runs with eight busy loops, of 24,933 changes each:
+
+| Client | Answers of 424 | Failed calls |
+|---|---|---|
+| Before | 23,726, 21,983, 17,425 | 10,254, 16,434, 17,342 |
+| Ordered | 4,513, 932, 4,283 | 1,611, 6,372, 1,689 |
+
+The rate no longer falls to nothing: the client works off its backlog at about 2,000 changes/s, and at 100 µs each its share of the core allows 2,400.
+Its first second is slower than before, 970 to 1,700 changes against 1,820 to 3,330, which was not traced.

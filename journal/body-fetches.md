@@ -31,6 +31,9 @@ By reading, a relay that stalls after its first ping is tested again only after 
 | A relay refuses once no store node has pinged for 100 ms | Not built. It misses a relay that cannot send, and a busy link would cause refusals |
 | **The leader names the stalled relay to the hosts that report an unfinished fetch** | Chosen. It already tests every relay each 20 ms. It does so only for up to 512 hosts, a limit that was not tuned, so that it cannot double a cold start's load |
 
+In `link-pairs relay store`, the slowest change of the three directions went from 529, 559 and 532 ms to 26, 29 and 46, in one run each. A run of all pairs on a far busier
+machine still had 712 in one direction, and as much in pairs that share no link. A relay that loses only the follower that it fetches from still waits 500 ms.
+
 ## What remains
 
 At 30,000 hosts on 79 machines, three cold starts took 80, 82 and 105 s, against a goal of 60. No machine was saturated in the first, whose phases were:
