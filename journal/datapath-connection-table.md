@@ -113,3 +113,23 @@ file's under another name: `ShmemPmdMapped` is 80 MiB, which is every entry arra
 At 23d1d3f on the busy Zen 5 machine, alternating 4 s runs gave 12.1, 12.4 and 12.8 against 6bbaf7d's 12.9, 13.4 and 13.6, and for IPv6 12.2, 11.7 and 11.6 against 12.9,
 12.8 and 11.8. With both builds sharing one core for 9 s, and the newer built without link-time optimization, the ratios were 1.00, 0.87 and 0.95, and for IPv6 1.02,
 0.98 and 1.02. So a loss of up to 9% remains. The longer parser and the 2 s before a UDP flow is established are its known parts; no further variant was tried.
+
+## Winning back the established path
+
+Three alternating runs on a busy machine had shown established connections 7% to 9% slower than in 6bbaf7d. The machine has no hardware counters, and one binary's
+rate differs by 20% between processes. Both builds had all 120 MiB of their tables in huge pages. Seven more alternating runs gave means of 18.6M packets/s for 6bbaf7d and
+18.3M for 4a7eb26, so much of that loss was probably noise.
+
+The variants were therefore switched inside one process, every 50 ms, 25 times each. Two copies of one variant then differed by about 1%. Median ratios, per process:
+
+| Variant | IPv4 | IPv6 | New connections | Kept |
+|---|---|---|---|---|
+| Entries prefetched in a loop of their own | 0.99, 0.97 | 0.99 | 0.98 | No |
+| A guess without branches, and a prefetch of the second matching tag | 0.99, 0.97 | 0.98 | 0.96 | No |
+| Buckets prefetched in groups of 16 | 1.02, 1.01 | 1.02 | 1.00 | In groups of 8 |
+| F: a current entry is updated in the pass that verifies it | 1.04, 1.01 | 1.05 | 0.99 | Yes |
+| A parser per protocol, with groups of 16, and a cold path for other protocols | 0.95, 0.97 | 0.98 | 0.98 | No: the datagram and the context went through the stack |
+| F, and that parser without the cold path, with the address check outside the context | 1.06, 1.06 | 1.03 | 1.01 | |
+| The same in groups of 8 | 1.07, 1.06 | 1.08 | 1.02 | Yes |
+
+About 15% of the worker's samples remain on the two prefetch instructions, which probably wait for nested page walks.

@@ -99,7 +99,7 @@ On an idle machine, 46e4c2c and then 338107c, three alternating runs of `measure
 
 The filter is a trade: it reads every candidate, also those after the match, so matches in `port-ranges` lose up to 35%. It was kept because misses, which a flood
 consists of, were the slowest case. A candidate still costs about 9 ns when all sets are cached, in 55 instructions with six dependent loads, and 16 ns with sets of
-50,000. So ten candidates stay below 10M packets/s. Only one map from an address to all its sets would remove that cost, and it was not built.
+50,000. So ten candidates stay below 10M packets/s. Only one map from an address to all its sets removes that cost: see [set-index.md](set-index.md).
 
 Without sets, `bench classify` on eight small and eight large cases, alternating with 6bbaf7d. Geometric means of three runs: small 62.6, 62.0, 63.0 against
 62.5, 63.2, 62.7; large 20.5, 19.8, 19.6 against 20.5, 19.7, 19.1.
