@@ -133,3 +133,6 @@ The variants were therefore switched inside one process, every 50 ms, 25 times e
 | The same in groups of 8 | 1.07, 1.06 | 1.08 | 1.02 | Yes |
 
 About 15% of the worker's samples remain on the two prefetch instructions, which probably wait for nested page walks.
+
+With the release profile, three builds sharing one core at the same time, in M packets/s: 6bbaf7d 6.30, 6.21, 5.49, 5.63, 4.80; 4a7eb26 6.36, 6.50, 5.39, 5.43, 4.87;
+5bedb26 6.56, 6.82, 5.80, 5.92, 5.14. For IPv6, four such runs of the first build with these changes gave 1.08, 1.07, 0.96 and 1.06 times the rate of 6bbaf7d.
