@@ -249,6 +249,72 @@ In each of those two runs the load drew the same specification for a VM twice in
 returned the first write's revision, and the judge took that for a reused one. The load is unchanged. The judge now accepts only a write that equals the VM's previous one and
 returns its revision, with no restore between them, and holds its acknowledgement against P1. The same two histories then have no violation.
 
+## 5,040 hosts
+
+The first run on separate machines (`646c08f`, 26 machines, 10,080 VMs, seed 301, 14 faults) had printed no verdict five minutes after its last fault, and its logs are lost.
+Rehearsals at that size found two causes, either of which fits: a quadratic judge, and a fleet that did not recover from a total power loss.
+
+Each machine of a rehearsal is a network namespace with its own ext4 image, which a power loss shuts down without a flush. The machines stand for 53 to 58 cores and
+got 5 to 11, at load averages up to 2,400. Every figure is from one run.
+
+### The judge
+
+| Cost | Fix |
+|---|---|
+| Each VM write scanned every VM for each of its groups: 68% of the profile | An index of each group's members |
+| A change of a fleet policy stored a new state for every VM, all in one model | Shards of about 512 VMs. Each replays every write, derives versions only for its own VMs, and is dropped once judged |
+
+Resolving rules only for probed versions would save more, but would rewrite the derivation that P1 rests on. Sharding changes no rule. With both fixes, 52,028 writes and
+2.0 million probes take 16 s on six threads (37 s of CPU time) instead of 128 to 141 s. The old and new judges' JSON reports are identical on two such histories, one with 62 violations.
+
+### No recovery after a total power loss
+
+About 8,000 callers retry their writes when the fleet returns, because the load evacuates half of a faulty host's VMs. `4a7eb26` recovered twice, in 30 and 16 s, and needed
+up to another 48 s for the backlog. In those runs the check spent its CPU time on up to 30,000 probes a second. Once it bounded the probes of moving gates, the fleet collapsed:
+
+| Change; the last two each include the 504 budget | Every node has rejoined after |
+|---|---|
+| None | Over 70 s, twice: 6,370 and 9,363 recovery violations |
+| A 504 lists its awaited hosts within 2% of a core. That walk held the store's lock, and led the leader's profile | Over 70 s. The leader built 170,000 whole states for 5,040 hosts |
+| The leader answers at most 2,000 repeated session requests a second. Not kept | Over 70 s. Hosts still heard of a session a minute after asking, when it had expired |
+| **Relays pass on at most 2,000 repeated session requests a second** | 22, 48 and 28 s; 15,695 whole states in the first run |
+
+An agent repeats its request five times a second on two links: 50,000 a second in all. They queued in the relays' links, in front of reports and pongs. Dropping them at the leader came
+too late, since the queue was before it. A backoff in the agent was not built: it would slow a single host's restart, and its total would still grow with the fleet. The relays' limit was not
+measured without the budget for 504s. The failed runs also had 11 and 22 P3 and 3 and 1 P5 reports. The four that were traced came from the judge ignoring the records after an unresolved write.
+
+### A refused write took effect
+
+Three `put_vm` calls on deleted VMs got 409 `fence-pending` just after a failover, and the VMs then existed with those specifications. That gave 344 P2, 338 P3, 1 P5, 9 durability and 23 linearizability
+reports. By the code, two attempts with one idempotency key can both wait for the old host's fence, and the one that outlasts the other commits. The leader now answers 504 with an
+unknown state while another attempt runs, and the client does so after an unanswered attempt. Storing refusals by key would also cover an attempt that arrives after any other
+refusal, but changes the replicated state.
+
+### The check's own overload
+
+Unanswered probes came in bursts that were equal on all agent machines, with 2 s timeouts firing after up to 15 s: the check had not read the replies. Giving probes their own threads
+was not enough (2,531 P6 reports before, 19,267 after, on a busier machine). A probe that times out now first reads its socket.
+
+### Results at `98b7aaa`
+
+`--hosts 40 --duration 200 --faults 35`, four at once without LTO. Each run had 35 faults:
+
+| Seed | Acknowledged writes | Reads | Probes | Violations |
+|---|---|---|---|---|
+| 311 | 20,351 | 24,938 | 619,039 | None |
+| 312 | 21,300 | 26,633 | 647,414 | None |
+| 313 | 19,900 | 23,402 | 685,114 | None |
+| 314 | 28,165 | 30,933 | 675,729 | None |
+
+The rehearsal with 5,040 hosts, seed 303, seven power losses and five partitions had 97,299 acknowledged writes, 122,621 reads and 1,900,163 probes. The fleet rejoined 29 s after the total power loss.
+It had **16 P6 reports** and no other. They fall in two episodes of 2 s, in each of which one agent machine left probes unanswered and answered others after up to 1.6 s. That fits a lack of CPU time, and does not prove it.
+
+Three single reports from earlier rehearsals are open. Each may be overload too:
+
+- A gate was closed on a host without a fault, while fleet-wide changes took 5 s (`4a7eb26`).
+- A lease had expired 3 s after all relays returned from a power loss.
+- A cutover of 463 ms lost a connection that the source had opened during the call. A handoff times out after 250 ms.
+
 ## Wrong guesses
 
 - The first finding looked like a safety hole, because hosts lost their sessions 20 ms after the heal while their leases were
