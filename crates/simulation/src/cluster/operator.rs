@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use epochwall_protocol::Term;
 use epochwall_protocol::command::Command;
+use epochwall_protocol::leader::Suspension;
 use epochwall_protocol::lease::LeaseCommand;
 use epochwall_protocol::lineage::{Continuity, Position, TERMS_PER_ERA, get_era};
 use epochwall_protocol::state::{State, Tables};
@@ -72,6 +73,13 @@ impl Cluster {
         self.list_dedicated_witnesses().for_each(|witness| self.restart_node(witness, Exit::Crash));
         self.submit(Command::Lease(LeaseCommand::AttestStopped { set }).into());
         true
+    }
+
+    /// Returns whether the leader waits for a record of the witnesses, and no host has one.
+    pub fn lacks_witness_record(&self) -> bool {
+        let leader = self.get_leader().and_then(|node| self.stores[node].machine.as_ref()?.get_leader());
+        leader.is_some_and(|(leader, _)| matches!(leader.get_suspension(), Some(Suspension::NoRecord { .. })))
+            && self.list_hosts().all(|host| self.nodes[host].witness_record.is_none())
     }
 
     pub fn is_log_verified(&self) -> bool {

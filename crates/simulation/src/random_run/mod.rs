@@ -210,12 +210,14 @@ impl Run {
         self.finish_restore()
     }
 
-    /// Converges. After a restore, the operator attests that the witnesses were stopped only if a host is dead.
+    /// Converges. After a restore, the operator attests that the witnesses were stopped only if a host is dead, or
+    /// if no node can know of them.
     fn finish_restore(&mut self) -> Result<(), String> {
         let cluster = &mut self.cluster;
         let result = cluster.run_until_converged(RECOVERY_TIMEOUT);
         let is_blocked = result.is_err() && cluster.oracle.violation.is_none() && !cluster.is_history_stopped();
-        match is_blocked && cluster.is_host_stopped(cluster.list_hosts().start) && cluster.fence_unlisted_witnesses() {
+        let needs_attestation = cluster.is_host_stopped(cluster.list_hosts().start) || cluster.lacks_witness_record();
+        match is_blocked && needs_attestation && cluster.fence_unlisted_witnesses() {
             true => cluster.run_until_converged(RECOVERY_TIMEOUT),
             false => result,
         }
