@@ -75,11 +75,11 @@ impl Cluster {
         true
     }
 
-    /// Returns whether the leader waits for a record of the witnesses, and no host has one.
+    /// Returns whether the leader waits for a record of the witnesses, and no store node or host has one.
     pub fn lacks_witness_record(&self) -> bool {
         let leader = self.get_leader().and_then(|node| self.stores[node].machine.as_ref()?.get_leader());
         leader.is_some_and(|(leader, _)| matches!(leader.get_suspension(), Some(Suspension::NoRecord { .. })))
-            && self.list_hosts().all(|host| self.nodes[host].witness_record.is_none())
+            && self.list_stores().chain(self.list_hosts()).all(|node| self.nodes[node].witness_record.is_none())
     }
 
     pub fn is_log_verified(&self) -> bool {
