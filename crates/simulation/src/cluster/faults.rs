@@ -93,7 +93,7 @@ impl Cluster {
         self.repair(Fault::Stopped(node, exit));
     }
 
-    pub(super) fn has_fault(&self, fault: Fault) -> bool {
+    pub fn has_fault(&self, fault: Fault) -> bool {
         self.faults.contains(&fault)
     }
 

@@ -216,7 +216,8 @@ impl Run {
         let cluster = &mut self.cluster;
         let result = cluster.run_until_converged(RECOVERY_TIMEOUT);
         let is_blocked = result.is_err() && cluster.oracle.violation.is_none() && !cluster.is_history_stopped();
-        let needs_attestation = cluster.is_host_stopped(cluster.list_hosts().start) || cluster.lacks_witness_record();
+        let has_dead_host = cluster.has_fault(Fault::Stopped(cluster.list_hosts().start, Exit::PowerLoss));
+        let needs_attestation = has_dead_host || cluster.lacks_witness_record();
         match is_blocked && needs_attestation && cluster.fence_unlisted_witnesses() {
             true => cluster.run_until_converged(RECOVERY_TIMEOUT),
             false => result,
