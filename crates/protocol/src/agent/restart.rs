@@ -167,7 +167,10 @@ impl<I: RuleIndex> Agent<I> {
         agent.actions.push_back(AgentAction::StoreSecrets(agent.secrets.list.clone()));
         let revoked_serials = agent.uplinks.adopt_directory(&agent.config, saved.directory, now);
         agent.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));
-        agent.actions.extend(agent.get_renewer().map(|renewer| AgentAction::SetWitnesses(renewer.get_view().clone())));
+        if let Some(view) = agent.get_renewer().map(|renewer| renewer.get_view().clone()) {
+            agent.uplinks.record_store_addresses(&view);
+            agent.actions.push_back(AgentAction::SetWitnesses(view));
+        }
         saved.body_keys.iter().for_each(|key| agent.fetches.record_key(key));
         if let Some(key) = agent.get_session_key() {
             agent.cache.enter_history(key.history);

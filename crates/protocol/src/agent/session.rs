@@ -172,6 +172,7 @@ impl<I: RuleIndex> Agent<I> {
     pub(super) fn set_witness_view(&mut self, view: &WitnessView) {
         if let Some(renewer) = self.session.as_mut().and_then(|session| session.renewer.as_mut()) {
             renewer.set_view(view.clone());
+            self.uplinks.record_store_addresses(renewer.get_view());
             self.actions.push_back(AgentAction::SetWitnesses(view.clone()));
         }
     }

@@ -11,6 +11,7 @@ use epochwall_policy::Id;
 
 use super::relay_ranking::{compute_score, rank_relays};
 use super::{AgentAction, AgentConfig};
+use crate::lease::{SetKind, WitnessView};
 use crate::messages::{AgentToRelay, Directory};
 use crate::timing::{
     AGENT_PING_INTERVAL, AGENT_PING_TIMEOUT, CONNECT_BACKOFF_LIMIT, CONNECT_INTERVAL, FETCH_CHECK_INTERVAL,
@@ -58,6 +59,8 @@ pub(super) struct Uplinks {
     directory: Arc<Directory>,
     /// The relays' addresses, best first.
     ranking: Vec<String>,
+    /// The store nodes of a large fleet are not in the directory, and only a host below its floor turns to them.
+    store_addresses: Vec<String>,
     /// The working links come first, best first.
     links: Vec<Uplink>,
     next_link: LinkId,
@@ -88,6 +91,7 @@ impl Uplinks {
             host: config.host.clone(),
             ranking: rank_relays(config, &directory),
             directory,
+            store_addresses: Vec::new(),
             links: Vec::new(),
             next_link: 0,
             failures: BTreeMap::new(),
@@ -158,6 +162,13 @@ impl Uplinks {
             }
             self.schedule_selection(now);
         }
+    }
+
+    /// A store node's witness and its relay have one address.
+    pub fn record_store_addresses(&mut self, view: &WitnessView) {
+        let members = view.sets.iter().filter(|set| set.kind == SetKind::Store).flat_map(|set| &set.members);
+        self.store_addresses = members.map(|member| member.address.clone()).collect();
+        self.store_addresses.sort_by_cached_key(|address| compute_score(&self.host, address));
     }
 
     /// Returns the revoked serial numbers if they have changed.
@@ -364,14 +375,17 @@ impl Uplinks {
             let handicap = if rank < listed_count { 0 } else { UNLISTED_FAILURE_COUNT };
             self.failures.get(address).map_or(0, |&(count, _)| count).saturating_add(handicap)
         };
+        let stores = self.store_addresses.iter().filter(|_| self.is_below_floor).map(|address| (0, address));
         let candidates = self
             .ranking
             .iter()
             .enumerate()
+            .chain(stores.filter(|(_, address)| !self.ranking[..listed_count].contains(address)))
             .filter(|(_, address)| find_link(address).is_none() && is_available(address));
         // A host below its floor has no time to try each relay. A store node's own relay depends on no other link.
         let is_fallback = |address: &String| {
-            self.directory.relays.iter().any(|relay| relay.address == *address && !relay.is_preferred)
+            let entry = self.directory.relays.iter().find(|relay| relay.address == *address);
+            entry.map_or(self.store_addresses.contains(address), |relay| !relay.is_preferred)
         };
         let needs_fallback = self.is_below_floor && !self.links.iter().any(|link| is_fallback(&link.address));
         let get_rank =

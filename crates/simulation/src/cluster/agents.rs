@@ -42,7 +42,8 @@ struct AgentProcess {
 impl Cluster {
     pub(super) fn start_agent(&mut self, node: NodeId) {
         let Location { address, failure_domain, zone } = self.get_location(node);
-        let relays = &self.nodes[..self.list_dedicated_relays().end];
+        let first_seed = if self.config.has_store_seeds { 0 } else { self.list_dedicated_relays().start };
+        let relays = &self.nodes[first_seed..self.list_dedicated_relays().end];
         let config = AgentConfig {
             host: self.get_identity(node).clone(),
             failure_domain,

@@ -21,6 +21,8 @@ pub struct Config {
     pub max_lease: Duration,
     pub relay_capacity: u32,
     pub embedded_relay_capacity: u32,
+    /// Agents have the store nodes as seeds, besides the dedicated relays.
+    pub has_store_seeds: bool,
     pub effect_log_limit_bytes: usize,
     pub body_cache_limit_bytes: usize,
     pub build_duration: Duration,
@@ -52,6 +54,7 @@ impl Default for Config {
             max_lease: Duration::from_secs(5),
             relay_capacity: DEDICATED_CAPACITY,
             embedded_relay_capacity: EMBEDDED_CAPACITY,
+            has_store_seeds: true,
             effect_log_limit_bytes: EFFECT_LOG_LIMIT_BYTES,
             body_cache_limit_bytes: BODY_CACHE_LIMIT_BYTES,
             build_duration: Duration::from_millis(5),

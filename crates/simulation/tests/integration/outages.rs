@@ -212,6 +212,22 @@ fn fleet_that_the_store_nodes_cannot_serve_keeps_its_leases_while_every_relay_is
 }
 
 #[test]
+fn host_that_is_below_its_floor_when_every_relay_fails_turns_to_an_unlisted_store_node() {
+    let config = Config { host_count: 4, embedded_relay_capacity: 1, has_store_seeds: false, ..Config::default() };
+    run_scenario(config, |scenario| {
+        scenario.require_full_availability();
+        scenario.wait(LEASE);
+        let (source, relays) = (scenario.source, scenario.list_dedicated_relays());
+        scenario.block_senders(relays.clone(), source);
+        scenario.change_policy("web", Edit::Patch);
+        scenario.wait_for_event(LEASE / 2, "floor proposals");
+        relays.for_each(|relay| scenario.inject_for(Fault::Stopped(relay, Exit::Crash), LEASE * 3));
+        scenario.wait(LEASE * 3);
+        scenario.repair_all();
+    });
+}
+
+#[test]
 fn hosts_on_witness_leases_keep_their_sessions_when_the_store_is_cut_off_as_a_whole() {
     for outage in [LEASE, LEASE * 2, LEASE * 8] {
         run_scenario(Config::default(), |scenario| {
