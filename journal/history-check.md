@@ -336,3 +336,21 @@ Three single reports from earlier rehearsals are open. Each may be overload too:
 - A run with 729 P6 reports looked like overload and nothing else, since two other clusters on the machine were as slow in those
   seconds. But one of its three examples had the verdict `gate_closed`, not `lease_expired`, and led to the first takeover defect. The
   check now records its own timer delays, and still excuses nothing because of them.
+
+### On 18 machines
+
+`ba7f881` with LTO, 59 cores, 5,040 hosts, 10,080 VMs, seed 301, seven real power losses and five partitions in 642 s. It had 140,262 acknowledged writes, 165,243 reads and 3,135,840 probes.
+Every fault was recovered from, the total power loss in 17.7 s. There was no violation of P1 to P5, durability or linearizability, and there were **1,627 of P6**.
+
+| Reports | Finding |
+|---|---|
+| About 1,560 unanswered probes | One agent machine had 97% of all such probes, also before the first fault. The p99 of its answers was 616 ms, against 39 to 138 on the others. Its network or processors were probably overloaded, which the check cannot tell from a drop |
+| 58 probes of one host on that machine, with an expired lease | **A real fault**, below |
+| About 7 other answered probes, such as a closed gate just after the relays' power loss | Not traced |
+
+The split comes from judging the history again without its unanswered probes.
+
+The host lost its lease 5 s after every relay lost power, and regained it 18 s later, when they returned. That fits a floor which rose just before the outage: the host then needs the change to renew, and
+above 4,500 hosts the directory omits the store nodes that it would turn to. No smaller check had such a directory. A host below its floor now takes the store nodes' addresses from its witness view.
+A scenario covers it. Its first version failed with the fix too, because agents that had the store nodes as seeds took all of their capacity. The example configuration therefore lists dedicated relays.
+Reserving capacity for hosts below their floors would cover both, and was not built. The check was not repeated on separate machines after this fix.

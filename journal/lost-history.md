@@ -85,3 +85,6 @@ is now a change that every session holds. Records are written in the background:
 Counting no restarted host as evidence would need no file, but would block every restore after a power loss of the site.
 A reported set is fenced once a majority of its members has reported the new history, or
 was checked by `store init`. Reporting only the view's revision would be smaller, but any replaced witness, and any second restore of one backup, would then need an attestation.
+
+Two of 100,000 seeds then failed for liveness, both because the simulated operator withheld an attestation that the store rightly asked for. In seed 25521 no node had a record. In seed 80938 a host was dead, but
+its stopped duplicate had saved state, so it did not count as stopped. The first correction trusted the leader about the store nodes' records, and a review rejected it as less strict.
