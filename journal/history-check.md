@@ -352,5 +352,9 @@ The split comes from judging the history again without its unanswered probes.
 
 The host lost its lease 5 s after every relay lost power, and regained it 18 s later, when they returned. That fits a floor which rose just before the outage: the host then needs the change to renew, and
 above 4,500 hosts the directory omits the store nodes that it would turn to. No smaller check had such a directory. A host below its floor now takes the store nodes' addresses from its witness view.
-A scenario covers it. Its first version failed with the fix too, because agents that had the store nodes as seeds took all of their capacity. The example configuration therefore lists dedicated relays.
+With real processes, such a host found no relay before the fix and a store node after it, twice each.
+A scenario and a mutation cover it. The scenario's first version failed with the fix too, because agents that had the store nodes as seeds took all of their capacity. The example configuration therefore lists dedicated relays.
 Reserving capacity for hosts below their floors would cover both, and was not built. The check was not repeated on separate machines after this fix.
+
+On one machine, `ba7f881` had no violation with 500 hosts and 260 faults in 30 minutes (seed 3403679489; 338,280 acknowledged writes, 281,870 reads, 7,229,375 probes).
+Nor had `2279cee`, which has the fix, with 40 hosts and seeds 321 to 323 (35 faults each; in all 79,385 writes, 89,315 reads, 1,924,179 probes).

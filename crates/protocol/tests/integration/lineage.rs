@@ -1,5 +1,7 @@
 //! What the leader and the witnesses do after a recovery that may have lost entries, and after a restore.
 
+mod restores;
+
 use std::time::Duration;
 
 use az::Az;
@@ -335,93 +337,8 @@ fn a_replaced_history_stops_and_grants_no_lease() {
     assert!(world.is_stopped() && !world.renew(0, session, position));
 }
 
-/// Returns a restored world, and a position of the history that it replaces.
-fn restore_world() -> (World, Position) {
-    let mut world = World::start();
-    let state = world.get_state().clone();
-    let replaced = state.get_position();
-    world.elect(state.start_history(1000).into(), RECOVERY_TERM);
-    world.request_sessions(0..3);
-    (world, replaced)
-}
-
-#[test]
-fn a_restore_waits_for_an_absent_host_until_it_returns_or_every_lease_has_ended_after_an_attestation() {
-    for is_attested in [false, true] {
-        let mut world = World::start();
-        world.elect(world.get_state().clone().start_history(1000).into(), RECOVERY_TERM);
-        let set = world.get_state().leases.find_unlisted_set().unwrap().id;
-        // A recovery in between must not end the wait.
-        for term in [RECOVERY_TERM + 1, 2 * RECOVERY_TERM] {
-            world.elect(world.get_state().clone(), term);
-            world.request_sessions(0..2);
-            world.run_for(2 * MAX_RAISED_LEASE);
-            assert_eq!(world.get_suspension(), Some(&Suspension::AbsentHosts { hosts: vec![parse_id("host-2")], set }));
-        }
-        if is_attested {
-            world.commit(Command::Lease(LeaseCommand::AttestStopped { set }));
-            world.run_for(MAX_RAISED_LEASE);
-            assert!(!world.is_watch_resolved);
-        } else {
-            world.request_sessions(2..3);
-        }
-        world.run_for(LEASE / 5);
-        assert!(world.is_watch_resolved);
-    }
-}
-
-#[test]
-fn a_restore_without_any_record_waits_for_an_attestation() {
-    let mut world = World::start();
-    world.elect(world.get_state().clone().start_history(1000).into(), RECOVERY_TERM);
-    let set = world.get_state().leases.find_unlisted_set().unwrap().id;
-    world.request_sessions_without_record(0..3);
-    world.run_for(2 * MAX_RAISED_LEASE);
-    assert_eq!(world.get_suspension(), Some(&Suspension::NoRecord { set }));
-    world.commit(Command::Lease(LeaseCommand::AttestStopped { set }));
-    world.run_for(MAX_RAISED_LEASE + LEASE / 5);
-    assert!(world.is_watch_resolved);
-}
-
-#[test]
-fn no_entry_raises_the_lease_above_the_maximum() {
-    let mut table = LeaseTable::new(1, LEASE / 5);
-    for (revision, lease) in [(1, LEASE), (2, LEASE + Duration::from_millis(1))] {
-        table.apply(revision, &LeaseCommand::SetLease(lease));
-        assert_eq!((table.get_lease(), table.start_history(1000).get_max_lease()), (LEASE, LEASE));
-    }
-}
-
 fn build_abandoned_event(position: Position, max_lease: Duration) -> HostEvent {
     HostEvent::Abandoned(AbandonedSession { position, witnesses: WitnessView { max_lease, ..WitnessView::default() } })
-}
-
-#[test]
-fn a_restore_outlasts_the_longer_lease_that_a_host_reports() {
-    let (mut world, position) = restore_world();
-    world.run_for(Duration::from_secs(1));
-    world.send_event(1, build_abandoned_event(position, 6 * LEASE));
-    world.run_for(6 * LEASE - Duration::from_secs(1));
-    assert!(!world.is_watch_resolved);
-    world.run_for(LEASE / 5);
-    assert!(world.is_watch_resolved);
-}
-
-#[test]
-fn a_restore_outlasts_the_approvals_of_witnesses_that_the_backup_lacks() {
-    let mut world = World::start();
-    let mut tables = Tables::clone(world.get_state());
-    tables.leases.set_max_lease(3 * LEASE);
-    world.elect(tables.into(), TERM + 1);
-    world.commit(Command::Lease(LeaseCommand::SetLease(3 * LEASE)));
-    world.run_for(LEASE / 10);
-    assert!(world.renew(0, world.get_state().get_session_id(0).unwrap(), world.get_state().get_position()));
-    world.elect(Fixture::new().state.start_history(1000).into(), RECOVERY_TERM);
-    world.request_sessions(0..3);
-    world.run_for(3 * LEASE);
-    assert!(!world.is_watch_resolved);
-    world.run_for(LEASE / 5);
-    assert!(world.is_watch_resolved);
 }
 
 fn build_store_set(address: &str) -> WitnessSet {
@@ -431,95 +348,4 @@ fn build_store_set(address: &str) -> WitnessSet {
 
 fn build_abandoned_session(position: Position, revision: u64, set: WitnessSet) -> AbandonedSession {
     AbandonedSession { position, witnesses: WitnessView { revision, sets: vec![set].into(), ..WitnessView::default() } }
-}
-
-#[test]
-fn a_restore_waits_for_a_reported_set_unless_its_source_accounts_for_it() {
-    for (address, is_later, is_awaited) in [("listed", true, false), ("other", false, false), ("other", true, true)] {
-        let mut world = World::start();
-        let mut state = world.get_state().clone();
-        let (id, members) = (state.leases.get_revision(), build_store_set("listed").members);
-        let installation = Command::Lease(LeaseCommand::InstallSet { id, kind: SetKind::Store, members });
-        state.apply(TERM, Some(installation.into())).0.unwrap();
-        let position = state.get_position();
-        world.elect(state.start_history(1000).into(), RECOVERY_TERM);
-        world.run_for(2 * LEASE);
-        let session =
-            build_abandoned_session(position, position.revision + u64::from(is_later), build_store_set(address));
-        world.send_event(1, HostEvent::Abandoned(session));
-        world.request_sessions(0..3);
-        world.run_for(LEASE);
-        assert_eq!(
-            world.get_suspension().cloned(),
-            is_awaited.then(|| Suspension::ReportedWitnesses { witnesses: vec![parse_id("store-0")], set: 999 })
-        );
-        if let Some(set) = world.get_state().leases.find_unlisted_set().map(|set| set.id) {
-            world.commit(Command::Lease(LeaseCommand::AttestStopped { set }));
-            world.run_for(MAX_RAISED_LEASE + LEASE / 5);
-        }
-        assert!(world.is_watch_resolved);
-    }
-}
-
-#[test]
-fn a_relay_does_not_forward_an_oversized_view() {
-    let location = Location { address: String::new(), failure_domain: String::new(), zone: None };
-    let mut relay = Relay::new(RelayConfig { location, capacity: 10, body_cache_limit_bytes: 0 });
-    relay.handle_agent_link_opened(0, parse_id("host-0"), Time::ZERO);
-    relay.handle_store_link_opened(1, parse_id("store-0"), Time::ZERO);
-    relay.handle_store_message(1, StoreToRelay::Leading { history: 1, term: TERM }, Time::ZERO);
-    for (length, is_forwarded) in [(64 << 10, false), (255, true)] {
-        let session = build_abandoned_session(
-            Position { history: 1, era: 0, revision: 1 },
-            1,
-            build_store_set(&"a".repeat(length)),
-        );
-        relay.handle_agent_message(0, AgentToRelay::Abandoned(session), Time::ZERO);
-        relay.handle_agent_message(0, AgentToRelay::End(SessionKey { history: 1, id: 1 }), Time::ZERO);
-        let batches = std::iter::from_fn(|| relay.poll_action(Time::ZERO)).filter_map(|action| match action {
-            RelayAction::SendToStore(_, RelayToStore::Hosts(batch)) => Some(batch.events),
-            _ => None,
-        });
-        let events: Vec<_> = batches.flatten().collect();
-        assert!(events.iter().any(|(_, event)| matches!(event, HostEvent::End(_))));
-        assert_eq!(events.iter().any(|(_, event)| matches!(event, HostEvent::Abandoned(_))), is_forwarded);
-    }
-}
-
-#[test]
-fn a_relay_tells_the_leaders_of_two_histories_about_each_other() {
-    let location = Location { address: String::new(), failure_domain: String::new(), zone: None };
-    let mut relay = Relay::new(RelayConfig { location, capacity: 10, body_cache_limit_bytes: 0 });
-    for (link, history) in [(0, 1), (1, 1000)] {
-        relay.handle_store_link_opened(link, parse_id(&format!("store-{link}")), Time::ZERO);
-        relay.handle_store_message(link, StoreToRelay::Leading { history, term: TERM }, Time::ZERO);
-    }
-    relay.handle_store_message(0, StoreToRelay::Ping { relay_count: 1 }, Time::ZERO);
-    let actions: Vec<_> = std::iter::from_fn(|| relay.poll_action(Time::ZERO)).collect();
-    assert!(actions.iter().any(|action| matches!(action, RelayAction::SendToStore(1, RelayToStore::EarlierStore))));
-    assert!(actions.iter().any(|action| {
-        matches!(action, RelayAction::SendToStore(0, RelayToStore::Position(Position { history: 1000, .. })))
-    }));
-}
-
-#[test]
-fn a_restore_waits_while_a_relay_reaches_an_earlier_store() {
-    let (mut world, _) = restore_world();
-    for _ in 0..3 {
-        world.send(RelayToStore::EarlierStore);
-        world.run_for(LEASE);
-        assert_eq!(world.get_suspension(), Some(&Suspension::EarlierStore(parse_id("relay-0"))));
-    }
-    world.run_for(LEASE / 5);
-    assert!(world.is_watch_resolved);
-}
-
-#[test]
-fn a_restore_stops_if_its_revisions_were_issued_before() {
-    for (history, revision) in [(2000, 2000), (900, 1000)] {
-        let (mut world, _) = restore_world();
-        world.send_event(1, build_abandoned_event(Position { history, era: 0, revision }, LEASE));
-        world.run_for(2 * LEASE);
-        assert!(world.is_stopped() && !world.is_watch_resolved);
-    }
 }
