@@ -106,3 +106,6 @@ So the chunks in the log are no longer the cause, and further limits on them gai
 | A window of 1 without spacing | 11.9, 13.6, 16.4 | 18.7, 15.0, 16.7 | 87 to 94 |
 
 Chunks of 32 and 64 KiB were no better on a busy machine.
+
+The author's ratio to 0.1 sits near its goal of 1.25. On a busy machine it was 1.06, 1.18, 1.20 on one host and 1.17, 1.02, 1.15 on 1,000. At `2279cee` on an idle one it was 1.45, 1.25, 1.07 and 0.69, 1.03, 1.27.
+An upload has four rounds of commits where 0.1 had one.
