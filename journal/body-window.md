@@ -57,8 +57,8 @@ a new connection needs about eight round trips for 600 KB, so every receipt coun
 | 0.1, which has no window | 1,869, 1,865, 1,845, 1,877 | 8 / 10 / 1,114 | 8 / 9 / 13 |
 | The window alone | 16,789, 3,339, 2,278, 1,579; 17,353, 6,031, 2,518, 1,690 | 10 / 16 / 30; 11 / 18 / 40 | 10 / 13 / 18; 10 / 15 / 30 |
 | A window of at least 1 Gbit/s for eight round trips | 2,662, 1,393, 1,326, 1,371; 3,093, 1,443, 1,490, 1,424 | 13 / 31 / 79; 15 / 36 / 99 | 8 / 10 / 13; 10 / 13 / 17 |
-| **Bodies spaced at 1 Gbit/s may exceed the window by as much** | 2,836, 1,463, 1,430, 1,323 | 14 / 21 / 66 | 9 / 12 / 17 |
+| **Bodies spaced at 1 Gbit/s may exceed the window by as much** | 2,836, 1,463, 1,430, 1,323; 3,082, 2,045, 2,044, 1,651 | 14 / 21 / 66; 16 / 28 / 105 | 9 / 12 / 17; 10 / 15 / 28 |
 
 A window that is large enough for cold connections fills the path once they are warm. A rate does not, and it replaces the floor that only small bodies had. The edits are sent one after
-another, so 0.1's stalls of a second show in few samples. The price against the window alone is a neighbour's p99 of 66 instead of 30 to 40 ms, for a sixth of the time. The agents' builds shared 14 cores, which
+another, so 0.1's stalls of a second show in few samples. The price against the window alone is a neighbour's p99 of 66 to 105 instead of 30 to 40 ms, for a sixth of the time. The agents' builds shared 14 cores, which
 is part of that. This was not run at 30,000 hosts.
