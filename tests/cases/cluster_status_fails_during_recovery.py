@@ -1,0 +1,32 @@
+"""`cluster status` gives no answer while the store waits for a voter after a power loss.
+
+Trigger: all three voters lose power, and two return.
+Expected (J17; docs/troubleshooting.md: "`epochwall cluster status`, which also answers without a leader"): output with
+the members and no leader.
+Got: exit code 7, and "a majority of the store's voters must run and reach each other", although a majority runs.
+`--control` stops two processes instead, which also leaves no leader.
+"""
+
+import time
+
+from store_driver import StoreCluster, run_case
+
+
+def check_case(is_control):
+    with StoreCluster() as cluster:
+        if is_control:
+            cluster.stop_nodes("store-1", "store-2")
+        else:
+            cluster.stop_nodes(*cluster.stores)
+            cluster.clear_runtime_directories(*cluster.stores)
+            cluster.start_nodes("store-0", "store-1")
+        time.sleep(3)
+        result = cluster.run_client("cluster", "status", check=False)
+        has_answer = all(store in result.stdout for store in cluster.stores)
+        return (
+            not has_answer,
+            f"exit code {result.returncode}, lists the members: {has_answer}; {result.stderr.strip()}",
+        )
+
+
+run_case(check_case)

@@ -1,0 +1,66 @@
+"""`vm explain` matches protocol 51 (AH) on IPv6, which the port never does.
+
+Trigger: the rules `deny protocol 51` and `allow` (any), and an explanation of an IPv6 packet with `--protocol 51`.
+Expected (docs/rules.md: "Without an address, 51 matches only IPv4"; docs/packets.md: the port's verdict): the port's verdict,
+an entry in `exceptions`, or a refusal of the query.
+Got: `drop` by the deny rule with no exception, while the port forwards the IPv6 AH packet.
+--control: the same over IPv4, where both drop.
+"""
+
+import json
+import struct
+
+import rules_driver as driver
+
+AUTHENTICATION_HEADER = 51
+
+
+def list_failures(cluster):
+    cluster.call_api(
+        "PUT",
+        "/v1/policies/acme.web",
+        {
+            "rules": [
+                {
+                    "id": "no-ah",
+                    "priority": 1,
+                    "direction": "ingress",
+                    "action": "deny",
+                    "protocol": AUTHENTICATION_HEADER,
+                },
+                {"id": "rest", "priority": 2, "direction": "ingress", "action": "allow"},
+            ]
+        },
+    )
+    cluster.place_vm("web-1", ["acme.web"])
+    source, destination = ("203.0.113.9", "10.0.0.5") if driver.IS_CONTROL else ("2001:db8:1::9", "2001:db8::5")
+    result = cluster.run_client(
+        "vm",
+        "explain",
+        "web-1",
+        "--source",
+        source,
+        "--destination",
+        destination,
+        "--protocol",
+        AUTHENTICATION_HEADER,
+        "--json",
+        check=False,
+    )
+    print(result.stdout, result.stderr)
+    if result.returncode:
+        return []
+    explanation = json.loads(result.stdout)
+    payload = (
+        struct.pack("!BBHII", driver.TCP, 4, 0, 256, 1)
+        + bytes(12)
+        + driver.build_transport_header(driver.TCP, 40000, 22)
+    )
+    frame = driver.build_frame(driver.INGRESS, source, destination, AUTHENTICATION_HEADER, payload)
+    is_forwarded = cluster.probe_frame("web-1", driver.INGRESS, frame) == driver.FORWARDED
+    if is_forwarded and explanation["verdict"] == "drop" and not explanation["exceptions"]:
+        return ["explain says drop with no exception, and the port forwards the packet"]
+    return []
+
+
+driver.run_case(list_failures)

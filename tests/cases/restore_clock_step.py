@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""Recovery: agents must open new sessions after a restore, even if the wall clock has stepped back since an earlier one.
+
+One backup is restored twice. The first `store init` runs with its clock one hour ahead (needs Debian's libfaketime),
+or with the correct clock given `--control`.
+"""
+
+import glob
+import sys
+
+from fault_driver import Cluster, build_rule, enter_namespaces, wait_until
+
+TIMEOUT_SECONDS = 40
+
+enter_namespaces()
+[library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+offset = "+0" if "--control" in sys.argv else "+1h"
+with Cluster() as cluster:
+    cluster.create_vm("web", "host-0", [build_rule("ssh", 22)])
+    backup_file = cluster.directory / "backup"
+    cluster.run_client("cluster", "backup", backup_file)
+    cluster.restore_backup(
+        backup_file, prefix=["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "DONT_FAKE_MONOTONIC=1"]
+    )
+    cluster.wait_until_ready()
+    first_epoch = cluster.send_probe("host-0", "web", 22)[1]
+
+    cluster.restore_backup(backup_file)
+    outage_seconds = wait_until(lambda: cluster.is_forwarded("host-0", "web", 22), TIMEOUT_SECONDS)
+    print("live hosts:", cluster.get_status().get("live_host_count"), "of", len(cluster.hosts))
+    cluster.stop_nodes("host-0")
+    cluster.start_nodes("host-0")
+    wait_until(lambda: cluster.is_forwarded("host-0", "web", 22), TIMEOUT_SECONDS)
+    second_epoch = cluster.send_probe("host-0", "web", 22)[1]
+    print(f"epoch after the first restore {first_epoch}; after the second and an agent restart {second_epoch}")
+print(
+    f"seconds without forwarding after the restore (observed for {TIMEOUT_SECONDS}): {outage_seconds or TIMEOUT_SECONDS:.1f}"
+)
+sys.exit(outage_seconds is None or second_epoch <= first_epoch)

@@ -1,0 +1,50 @@
+#!/usr/bin/env python3
+"""NA2: after a restore, a cut-off host forwards under the old history while the new one acknowledges changes.
+
+Trigger: after a backup, host-0 stops; host-1 and three witnesses join, and host-1 gets the VM. They are cut off together, so
+the operator cannot stop those witnesses. The store machines reboot, the backup is restored without --confirm-stopped, and
+host-0 returns with its stale witness record. The VM's only rule is then revoked.
+Expected (A1, A2, A3): the store stays suspended, or host-1 has stopped forwarding when the revocation returns 200.
+Got: 200 `enforced`, and host-1 keeps forwarding under the revoked rule. Before the revocation, both hosts forward.
+--control: the store machines do not reboot, so they keep their witness records.
+"""
+
+import signal
+
+from fault_driver import wait_until
+from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, run_check
+
+OBSERVATION_SECONDS = 20
+
+
+def list_violations():
+    with Cluster(has_witnesses=False, relay_count=1, host_count=1, lease_ms=2000) as cluster:
+        cluster.create_vm("vm", "host-0", [ALLOW_RULE])
+        backup_file = cluster.directory / "backup"
+        cluster.run_client("cluster", "backup", backup_file)
+        cluster.stop_nodes("host-0", signal_number=signal.SIGTERM)
+        cluster.add_witnesses()
+        cluster.add_host()
+        cluster.wait_until_ready(live_host_count=1)
+        epoch = cluster.call_api("GET", "/v1/vms/vm")["latest_epoch"]
+        cluster.call_api("POST", "/v1/vms/vm/place", {"host": "host-1", "expected_epoch": epoch})
+
+        cluster.isolate_nodes("host-1", *cluster.witnesses)
+        cluster.stop_nodes(*cluster.stores)
+        if not IS_CONTROL:
+            cluster.clear_runtime_directories(*cluster.stores)
+        cluster.restore_backup(backup_file)
+        cluster.start_nodes("host-0")
+        wait_until(lambda: cluster.is_forwarded("host-0", "vm", ALLOWED_PORT), 25)
+        forwarders = [host for host in cluster.hosts if cluster.is_forwarded(host, "vm", ALLOWED_PORT)]
+        status, reply = cluster.send_request("PUT", "/v1/policies/acme.vm?timeout_ms=5000", {"rules": []})
+        print(f"forwarding hosts: {forwarders}; revocation: {status} {reply}")
+        stale_seconds = (
+            cluster.measure_forwarding("host-1", "vm", ALLOWED_PORT, OBSERVATION_SECONDS) if status == 200 else 0
+        )
+        return ["two hosts forward the VM"] * (len(forwarders) > 1) + [
+            f"host-1 forwarded under the revoked rule for {stale_seconds:.0f} of {OBSERVATION_SECONDS} s"
+        ] * (stale_seconds > 0)
+
+
+run_check(list_violations)
