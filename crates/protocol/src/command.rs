@@ -21,7 +21,10 @@ use crate::{Epoch, HostIndex, Revision, SessionId, Term, released};
 pub type FeatureLevel = u32;
 
 /// The highest level that this release supports. It writes every entry at this level.
-pub const FEATURE_LEVEL: FeatureLevel = 2;
+pub const FEATURE_LEVEL: FeatureLevel = LEVEL_3;
+
+/// The level of release 0.3. Every result that differs from release 0.2 requires the state to have reached it.
+pub const LEVEL_3: FeatureLevel = 3;
 
 /// Starts an entry of format 2. No entry of format 1 starts with a byte above 0x7f.
 const FORMAT_TAG: u8 = 0x82;
