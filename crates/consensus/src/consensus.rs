@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::machine::Applier;
 use crate::metrics::Metrics;
-use crate::network::{Connector, RAFT_SERVICE, serve_link};
+use crate::network::{Connector, RAFT_SERVICE, Request, call_peer, serve_link};
 use crate::node::{Failure, Node};
 use crate::read_barrier::{ReadIndexReply, run_read_index_requests};
 use crate::storage::Storage;
@@ -86,6 +86,7 @@ impl<M: StateMachine> Consensus<M> {
                 own_peer,
                 peer_addresses,
                 process_nonce: rand::random(),
+                feature_level: M::FEATURE_LEVEL,
                 connector: Arc::new(connector),
                 storage,
                 applier: Arc::new(applier),
@@ -220,6 +221,23 @@ impl<M: StateMachine> Consensus<M> {
     /// the successor once it leads. Writes pause for one election, and no transfer starts toward a voter that lags.
     pub async fn transfer_leadership(&self, id: Option<&Id>) -> Result<Id, MembershipError> {
         self.node.transfer_leadership(id).await
+    }
+
+    /// Returns the voters and learners that did not report support for `feature_level`, whether they are older or silent.
+    /// Returns `None` unless this node leads.
+    pub async fn list_members_below(&self, feature_level: u32) -> Option<Vec<Id>> {
+        let stored = self.node.get_leading_instance()?.get_membership();
+        let check_member = async |peer: &Peer| {
+            let mut link = self.node.connector.connect_to_peer(peer).await.ok()?;
+            call_peer::<u32>(&mut link, &Request::FeatureLevel).await.ok().filter(|level| *level >= feature_level)
+        };
+        let mut names = Vec::new();
+        for (_, peer) in stored.membership().nodes() {
+            if peer.name != self.node.own_peer.name && check_member(peer).await.is_none() {
+                names.push(peer.name.clone());
+            }
+        }
+        Some(names)
     }
 
     /// Returns whether this node leads, but has lacked a majority for so long that the others may soon replace it.

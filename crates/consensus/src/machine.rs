@@ -33,6 +33,9 @@ pub type SnapshotWriter = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Sen
 pub trait StateMachine: Send + Sync + 'static {
     type Output: Send + 'static;
 
+    /// The highest level of entries that this build can apply, as [`Consensus::list_members_below`](crate::Consensus::list_members_below) reads it.
+    const FEATURE_LEVEL: u32 = 0;
+
     /// Receives every entry once and in order, Raft's own included, and returns one output per entry.
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Self::Output>;
 

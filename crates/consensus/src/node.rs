@@ -76,6 +76,7 @@ pub(crate) struct Node {
     pub own_peer: Peer,
     pub peer_addresses: Vec<String>,
     pub process_nonce: u64,
+    pub feature_level: u32,
     pub connector: Arc<Connector>,
     pub storage: Storage,
     pub applier: Arc<Applier>,

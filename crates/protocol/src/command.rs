@@ -16,15 +16,18 @@ use crate::{Epoch, HostIndex, Revision, SessionId, Term, released};
 
 /// Selects the rules by which entries are applied, so that replicas of different releases compute the same state.
 ///
-/// A release that changes the result of any entry defines the next level, and keeps the old results below it. To roll out
-/// without a pause, it writes entries at the state's level until every store node supports the new one.
+/// A release that changes the result of any entry defines the next level, and keeps the old results below it. The leader
+/// proposes [`Command::RaiseFeatureLevel`] once every store node supports the new level, so an upgrade needs no pause.
 pub type FeatureLevel = u32;
 
-/// The highest level that this release supports. It writes every entry at this level.
+/// The highest level that this release supports, and that of a new cluster.
 pub const FEATURE_LEVEL: FeatureLevel = LEVEL_3;
 
 /// The level of release 0.3. Every result that differs from release 0.2 requires the state to have reached it.
 pub const LEVEL_3: FeatureLevel = 3;
+
+/// The level of release 0.2. An entry at this level leaves a higher state's level as it is, and follows that level's rules.
+pub const LEVEL_2: FeatureLevel = 2;
 
 /// Starts an entry of format 2. No entry of format 1 starts with a byte above 0x7f.
 const FORMAT_TAG: u8 = 0x82;
@@ -71,7 +74,7 @@ impl Request {
 impl From<Command> for Request {
     fn from(command: Command) -> Self {
         Self {
-            feature_level: FEATURE_LEVEL,
+            feature_level: if matches!(command, Command::RaiseFeatureLevel) { FEATURE_LEVEL } else { LEVEL_2 },
             command,
             author: None,
             idempotency: None,
@@ -284,6 +287,8 @@ pub enum Command {
         id: Id,
         write: LostWrite,
     },
+    /// Only carries its entry's level. Release 0.2 cannot decode this command or any below it.
+    RaiseFeatureLevel,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 mod chunk_pacer;
+mod feature_level;
 mod history;
 mod links;
 mod machine;
@@ -97,6 +98,7 @@ impl Store {
             renewals: renewals::Renewals::new(endpoint.clone()),
         }));
         tokio::spawn(store.clone().follow_raft_status());
+        tokio::spawn(store.clone().raise_feature_level());
         tokio::spawn(store.clone().watch_state(endpoint));
         Ok(store)
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use epochwall_clock::read_authority_clock;
 use epochwall_consensus::{CommittedEntry, Consensus, StateMachine};
 use epochwall_policy::Id;
-use epochwall_protocol::command::{Outcome, Refusal, Request};
+use epochwall_protocol::command::{FEATURE_LEVEL, Outcome, Refusal, Request};
 use epochwall_protocol::leader::{LeaderConfig, Resolution, WatchId};
 use epochwall_protocol::lease::StoreToWitness;
 use epochwall_protocol::messages::StoreToRelay;
@@ -172,6 +172,8 @@ pub(crate) fn decode_request(data: Option<&[u8]>) -> Option<Request> {
 
 impl StateMachine for Machine {
     type Output = Result<Outcome, Refusal>;
+
+    const FEATURE_LEVEL: u32 = FEATURE_LEVEL;
 
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Self::Output> {
         let _context = self.runtime.enter();

@@ -92,6 +92,7 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         term: status.term,
         revision: state.revision,
         history_id: state.history,
+        feature_level: state.feature_level,
         suspension: None,
         members: members.collect(),
         relays: Vec::new(),

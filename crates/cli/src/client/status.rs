@@ -99,6 +99,7 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
     let summary = format_fields([
         ("Leader", format!("{} (term {})", format_optional(cluster.leader.as_ref()), cluster.term)),
         ("Revision", format!("{}{rate}", cluster.revision)),
+        ("Feature level", cluster.feature_level.to_string()),
         ("Hosts", hosts),
         ("Cordoned hosts", format_count(cluster.cordoned_host_count)),
         ("VMs", format_count(cluster.vm_count)),

@@ -69,6 +69,9 @@ pub struct Cluster {
     pub term: u64,
     pub revision: u64,
     pub history_id: u64,
+    /// Selects the rules by which writes are applied. It rises to 3 once every store node runs release 0.3.
+    #[serde(default)]
+    pub feature_level: u32,
     /// Why the store serves no policies or VMs, after a recovery or a restore. Null in normal operation.
     #[serde(default)]
     pub suspension: Option<String>,

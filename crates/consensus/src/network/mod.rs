@@ -44,6 +44,8 @@ pub(crate) enum Request {
     Raft { cluster_id: u64, target: RaftId, request: RaftRequest },
     /// Never answered. The sender waits for the link to close.
     Idle,
+    /// Answered with the `u32` [`StateMachine::FEATURE_LEVEL`](crate::StateMachine::FEATURE_LEVEL). Release 0.2 closes the link.
+    FeatureLevel,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -41,6 +41,7 @@ async fn serve_requests(node: &Node, mut link: Link) -> anyhow::Result<()> {
                 link.sender.send(&node.confirm_leadership().await.ok().map(|confirmation| confirmation.read_index));
             }
             Request::Idle => {}
+            Request::FeatureLevel => link.sender.send(&node.feature_level),
             Request::Raft { cluster_id, target, request } => {
                 check_cluster_id(node, cluster_id)?;
                 let instance = find_instance(node, target)?;

@@ -277,6 +277,7 @@ impl State {
                 return self.begin_upload(term, id, base, item_count, author);
             }
             Command::ExtendUpload { upload, chunk } => return self.extend_upload(upload, chunk),
+            Command::RaiseFeatureLevel => return self.accept(),
             Command::FreeUpload { upload } => return self.free_upload(upload),
             Command::OpenSession { host, request } => return self.open_session(host, request),
             Command::RemoveHost { id, silent_session } => return self.remove_host(id, silent_session),

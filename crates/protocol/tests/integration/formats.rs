@@ -2,7 +2,7 @@
 
 use epochwall_policy::{Action, Direction, NicIdentity, PortRange, Rule, RulePatch, RuleSet};
 use epochwall_protocol::command::{
-    Author, BulkVm, Command, DecodeError, FEATURE_LEVEL, HandoffResult, Idempotency, Request,
+    Author, BulkVm, Command, DecodeError, FEATURE_LEVEL, HandoffResult, Idempotency, LEVEL_2, Request,
 };
 use epochwall_protocol::lease::Member;
 use epochwall_protocol::state::{Decision, Quota, SnapshotError, State, Tables, Token, TokenRole, VmSpec};
@@ -118,6 +118,9 @@ fn replaying_released_entries_gives_the_released_snapshot() {
     fixture.accept(retirement);
     assert_eq!(format!("{:?}", *restored), format!("{:?}", *fixture.state));
     fixture.accept(put_policy("new", [1]));
+    assert_eq!(fixture.state.feature_level, LEVEL_2);
+    fixture.accept(Command::RaiseFeatureLevel);
+    fixture.accept(put_policy("new", [2]));
     assert_eq!(fixture.state.feature_level, FEATURE_LEVEL);
 }
 

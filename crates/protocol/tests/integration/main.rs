@@ -14,6 +14,7 @@ mod placement;
 mod properties;
 mod reconciliation;
 mod relay;
+mod replay;
 mod requests;
 mod store;
 mod uplinks;
