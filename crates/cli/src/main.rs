@@ -12,7 +12,6 @@ mod client;
 mod dev;
 mod node;
 
-use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -67,12 +66,12 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         #[cfg(feature = "test-tools")]
         Command::Dev(command) => dev::run(command),
         Command::Certificate(command) => epochwall_authority::run_command(command),
-        Command::Openapi => Ok(writeln!(std::io::stdout(), "{}", epochwall_api::generate_openapi_json())?),
+        Command::Openapi => client::print_line(&epochwall_api::generate_openapi_json()),
         Command::Completions { shell } => {
             // `generate` panics on a closed pipe, so it writes to memory.
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "epochwall", &mut script);
-            Ok(std::io::stdout().write_all(&script)?)
+            client::print_line(String::from_utf8(script)?.trim_end())
         }
     }
 }

@@ -198,9 +198,12 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
     let warnings: String = conversion.warnings.iter().map(|warning| format!("warning: {warning}\n")).collect();
     io::stderr().write_all(warnings.as_bytes())?;
     let mut output = BufWriter::new(io::stdout().lock());
-    serde_json::to_writer_pretty(&mut output, &document).map_err(io::Error::from)?;
-    writeln!(output)?;
-    Ok(output.flush()?)
+    let result = serde_json::to_writer_pretty(&mut output, &document).map_err(io::Error::from);
+    match result.and_then(|()| writeln!(output)).and_then(|()| output.flush()) {
+        // The reader, such as `head`, has closed the output, and no work is left.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => Ok(result?),
+    }
 }
 
 /// Returns the file's name without its extension, reduced to the characters of an id.

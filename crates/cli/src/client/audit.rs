@@ -10,7 +10,7 @@ use epochwall_client::{ClientError, MAX_PAGE_SIZE};
 use epochwall_policy::Id;
 
 use super::Context;
-use super::output::{escape_control_characters, format_time};
+use super::output::{escape_control_characters, format_time, is_output_closed};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A line of text names this many resources of a bulk load.
@@ -104,6 +104,9 @@ impl AuditReader {
             match &result {
                 Ok(page) => self.print_page(context, page)?,
                 Err(error) => eprintln!("warning: {}; retrying", escape_control_characters(&format!("{error}"))),
+            }
+            if is_output_closed() {
+                return Ok(());
             }
             if !result.is_ok_and(|page| page.has_more) {
                 tokio::time::sleep(POLL_INTERVAL).await;

@@ -16,7 +16,7 @@ use serde::Serialize;
 use super::Context;
 use super::host::{HostSelection, format_host_state, set_cordons};
 use super::migrate::migrate_vm;
-use super::output::{format_count, format_optional, format_quantity, format_table};
+use super::output::{format_count, format_optional, format_quantity, format_table, print_diagnostic};
 use super::progress::Progress;
 
 #[derive(Args)]
@@ -67,7 +67,8 @@ impl EvacuateArgs {
         let mut moves = self.plan_moves(&context.client, &sources).await?;
         if !self.dry_run {
             set_cordons(&context.client, &sources, true).await?;
-            eprintln!("cordoned {}; `epochwall host uncordon` reverses that", format_quantity(sources.len(), "host"));
+            let hosts = format_quantity(sources.len(), "host");
+            print_diagnostic(&format!("cordoned {hosts}; `epochwall host uncordon` reverses that"));
             let total_count = moves.len();
             let mut progress = Progress::new();
             let executions = moves.iter_mut().map(|planned| self.execute_move(&context.client, planned));

@@ -1,12 +1,11 @@
 //! Turns a failure into a message and an exit code that scripts can branch on.
 
-use std::io;
 use std::process::ExitCode;
 
 use epochwall_client::ClientError;
 use epochwall_client::types::Problem;
 
-use super::output::escape_control_characters;
+use super::output::{escape_control_characters, print_diagnostic};
 
 pub const EXIT_CODE_HELP: &str = "\
 Exit codes:
@@ -40,12 +39,8 @@ pub struct NoLeaderError;
 pub struct SuspensionError(pub String);
 
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
-    // The reader of the output, such as `head`, has closed it.
-    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
-        return ExitCode::SUCCESS;
-    }
     let lines: Vec<_> = format!("{error:#}").lines().map(escape_control_characters).collect();
-    eprintln!("error: {}", lines.join("\n"));
+    print_diagnostic(&format!("error: {}", lines.join("\n")));
     ExitCode::from(match error.downcast_ref::<ClientError>() {
         _ if error.is::<UnconfirmedChange>() => 6,
         Some(ClientError::Problem(problem)) => get_problem_exit_code(problem),
@@ -64,5 +59,16 @@ fn get_problem_exit_code(problem: &Problem) -> u8 {
         429 | 502 | 503 | 504 => 7,
         400..500 => 4,
         _ => 1,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn broken_pipe_of_a_socket_is_a_failure() {
+        let error = anyhow::Error::new(std::io::Error::from(std::io::ErrorKind::BrokenPipe)).context("takeover");
+        assert_eq!(report_error(&error), ExitCode::from(1));
     }
 }

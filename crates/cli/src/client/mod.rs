@@ -29,6 +29,7 @@ use epochwall_client::{ClientError, MAX_PAGE_SIZE};
 
 use self::connection::{Context, ContextArgs};
 pub use self::exit_code::{EXIT_CODE_HELP, report_error};
+pub use self::output::print_line;
 
 #[derive(Subcommand)]
 pub enum ClientCommand {

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write as _};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use epochwall_client::types::Page;
@@ -23,15 +24,32 @@ impl Context {
     ) -> Result<()> {
         self.print(page, |page| format_table(header, page.items.iter().map(format_row)))?;
         if let Some(next) = page.next.as_ref().filter(|_| !self.is_json) {
-            eprintln!("There are more items: use --after {next} or --all.");
+            print_diagnostic(&format!("There are more items: use --after {next} or --all."));
         }
         Ok(())
     }
 }
 
-/// Unlike `println!`, returns an error if the output is closed.
+static IS_OUTPUT_CLOSED: AtomicBool = AtomicBool::new(false);
+
+/// Discards `text` if the reader of standard output, such as `head`, has closed it. The command continues, so that its
+/// exit code states the result of all of its work.
 pub fn print_line(text: &str) -> Result<()> {
-    Ok(writeln!(io::stdout().lock(), "{text}")?)
+    match writeln!(io::stdout().lock(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => IS_OUTPUT_CLOSED.store(true, Ordering::Relaxed),
+        result => result?,
+    }
+    Ok(())
+}
+
+/// Returns whether [`print_line`] has discarded text. A command that only prints, without end, stops then.
+pub fn is_output_closed() -> bool {
+    IS_OUTPUT_CLOSED.load(Ordering::Relaxed)
+}
+
+/// Unlike `eprintln!`, does not panic if standard error is closed.
+pub fn print_diagnostic(text: &str) {
+    let _ = writeln!(io::stderr().lock(), "{text}");
 }
 
 /// Keeps text from other users, such as a rack name, from controlling the terminal.

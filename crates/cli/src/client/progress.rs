@@ -10,7 +10,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use super::Context;
 use super::exit_code::UnconfirmedChange;
-use super::output::{format_count, format_list};
+use super::output::{format_count, format_list, print_diagnostic};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The least time between two progress lines when standard error is not a terminal.
@@ -35,7 +35,7 @@ impl Progress {
             self.bar.set_message(message);
         } else if self.last_line_time.is_none_or(|time| time.elapsed() >= LINE_INTERVAL) {
             self.last_line_time = Some(Instant::now());
-            eprintln!("{message}");
+            print_diagnostic(&message);
         }
     }
 }

@@ -14,7 +14,9 @@ use serde::Serialize;
 
 use super::Context;
 use super::exit_code::{NoLeaderError, SuspensionError};
-use super::output::{format_count, format_fields, format_list, format_optional, format_table, format_time, print_line};
+use super::output::{
+    format_count, format_fields, format_list, format_optional, format_table, format_time, is_output_closed, print_line,
+};
 use super::vm::format_migration;
 
 /// The greatest number of rows in each list of a status.
@@ -66,6 +68,9 @@ pub async fn run_top(context: &Context, interval: Duration, count: Option<u64>) 
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let mut previous: Option<(Instant, u64)> = None;
     for _ in 0..count.unwrap_or(u64::MAX) {
+        if is_output_closed() {
+            break;
+        }
         ticks.tick().await;
         match fetch_status(&context.client).await {
             Ok(status) => {

@@ -4,6 +4,7 @@ mod access;
 mod address_sets;
 mod audit;
 mod certificates;
+mod closed_output;
 mod commands;
 mod cordons;
 mod drops;
