@@ -338,7 +338,7 @@ def main() -> None:
     add_binary_option(parser)
     parser.add_argument("--released-binary", type=Path, help=f"(default: built from commit {RELEASED_COMMIT})")
     arguments = parser.parse_args()
-    released_binary = arguments.released_binary or build_released_binary()
+    released_binary = arguments.released_binary or build_released_binary(RELEASED_COMMIT)
     if released_binary is None:
         print(f"Skipped: this repository lacks commit {RELEASED_COMMIT}. Fetch it, or pass --released-binary.")
         return

@@ -1,4 +1,4 @@
-"""A `dev up` cluster of release 0.1, and the steps of docs/operations.md that upgrade it."""
+"""A `dev up` cluster of an earlier release, and the steps of docs/operations.md that upgrade it."""
 
 import json
 import os
@@ -19,13 +19,13 @@ RELEASED_COMMIT = "6bbaf7d"
 RELAY_PORT, WITNESS_PORT = 7411, 7403
 
 
-def build_released_binary() -> Path | None:
+def build_released_binary(commit: str) -> Path | None:
     """Returns None if the repository lacks the commit."""
-    directory = REPOSITORY / "target" / f"release-{RELEASED_COMMIT}"
+    directory = REPOSITORY / "target" / f"release-{commit}"
     binary = directory / "epochwall"
     if binary.exists():
         return binary
-    archive = subprocess.run(["git", "-C", REPOSITORY, "archive", RELEASED_COMMIT], capture_output=True, check=False)
+    archive = subprocess.run(["git", "-C", REPOSITORY, "archive", commit], capture_output=True, check=False)
     if archive.returncode != 0:
         return None
     source = directory / "source"
@@ -45,7 +45,9 @@ class UpgradingCluster:
         self.testbed, self.dev, self.namespace, self.binary = testbed, dev, namespace, binary
         # Closed before the nodes stop.
         self.cleanup = ExitStack()
-        self.nodes = {node["id"]: node for role in ("store", "relay", "agent") for node in dev.read_nodes(role)}
+        self.nodes = {
+            node["id"]: node for role in ("store", "witness", "relay", "agent") for node in dev.read_nodes(role)
+        }
 
     def list_ids(self, role: str) -> list[str]:
         return [node_id for node_id, node in self.nodes.items() if node["role"] == role]
@@ -128,14 +130,16 @@ class UpgradingCluster:
 
 
 @contextmanager
-def start_released_cluster(testbed: Testbed, released_binary: Path, relay_count: int) -> Iterator[UpgradingCluster]:
+def start_released_cluster(
+    testbed: Testbed, released_binary: Path, relay_count: int, *arguments: str
+) -> Iterator[UpgradingCluster]:
     """Moves this thread, and the threads that it starts, into the cluster's network namespace."""
     namespace = testbed.create_namespace("upgrade")
     binary = Path(shutil.copy(released_binary, testbed.directory / "epochwall"))
     with open("/proc/thread-self/ns/net") as original, open(f"/run/netns/{namespace.name}") as private:
         enter_network_namespace(private.fileno())
         try:
-            with start_dev_cluster(binary, "--hosts=4", f"--relays={relay_count}") as dev:
+            with start_dev_cluster(binary, "--hosts=4", f"--relays={relay_count}", *arguments) as dev:
                 cluster = UpgradingCluster(testbed, dev, namespace, binary)
                 try:
                     yield cluster

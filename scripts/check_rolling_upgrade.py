@@ -1,0 +1,189 @@
+#!/usr/bin/env python3
+"""Upgrades a cluster of release 0.2 one node at a time, under traffic, by the steps in CHANGELOG.md. Needs root."""
+
+import argparse
+import shutil
+import urllib.request
+from pathlib import Path
+
+from check_upgrade import (
+    HOSTS,
+    REVOKED_PORT,
+    SERVICE_PORT,
+    VM_HOSTS,
+    PortTraffic,
+    TrackedFlows,
+    create_vm,
+    read_sessions,
+)
+from testbed.cluster import add_binary_option
+from testbed.namespaces import JsonValue, check_condition, open_testbed, wait_until
+from testbed.probes import FORWARDED, GATE_CLOSED, INGRESS, NO_MATCHING_RULE, ProbeClient
+from testbed.traffic import RepeatingTask
+from testbed.upgrade import UpgradingCluster, build_released_binary, start_released_cluster
+
+RELEASED_COMMIT = "c273afd"
+# The log is compacted so often that an empty node needs a snapshot.
+SNAPSHOT_ARGUMENT = "--store-argument=--snapshot-threshold-bytes=2000"
+# Its agent is restarted instead of reloaded, so the new release reads the tables that the old one saved.
+RESTARTED_HOST = "host-3"
+VM_FIELDS = ("id", "tenant", "policies", "host", "epoch", "latest_epoch", "version")
+
+
+def read_monitoring(cluster: UpgradingCluster, node: str, path: str) -> str:
+    """Returns an empty text unless the response is 200."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(f"http://{cluster.nodes[node]['metrics_address']}{path}", timeout=5) as response:
+            return f"200\n{response.read().decode()}"
+    except OSError:
+        return ""
+
+
+def read_metric(cluster: UpgradingCluster, node: str, name: str) -> float:
+    lines = read_monitoring(cluster, node, "/metrics").splitlines()
+    return next((float(line.split()[1]) for line in lines if line.startswith(f"epochwall_{name} ")), 0)
+
+
+def restart_node(cluster: UpgradingCluster, node: str, binary: Path, is_emptied: bool = False) -> None:
+    is_store = node in cluster.list_ids("store")
+    applied_index = read_metric(cluster, node, "raft_applied_index")
+    cluster.stop_node(node)
+    if is_emptied:
+        shutil.rmtree(cluster.nodes[node]["data_directory"])
+    cluster.nodes[node]["command"][0] = str(binary)
+    cluster.start_node(node)
+    wait_until(lambda: bool(read_monitoring(cluster, node, "/readyz")), f"{node} is ready", 60)
+    if is_store:
+        # In release 0.2, /readyz ignores the replay of the log.
+        wait_until(lambda: read_metric(cluster, node, "raft_applied_index") >= applied_index, f"{node} has replayed")
+    cluster.wait_for_witness_sets("store", "dedicated")
+
+
+def transfer_leadership(cluster: UpgradingCluster, store: str) -> None:
+    def is_leading() -> bool:
+        cluster.namespace.try_command(
+            cluster.binary, "cluster", "transfer-leadership", store, "--dir", cluster.dev.directory
+        )
+        return read_metric(cluster, store, "raft_is_leader") == 1
+
+    wait_until(is_leading, f"{store} leads", 60)
+
+
+def read_data(cluster: UpgradingCluster) -> list[JsonValue]:
+    vms = [[vm[field] for field in VM_FIELDS] for vm in cluster.call_api("GET", "vms")["items"]]
+    policies = [
+        cluster.call_api("GET", f"policies/{item['id']}") for item in cluster.call_api("GET", "policies")["items"]
+    ]
+    return [vms, [[policy["id"], policy["version"], policy["rules"]] for policy in policies]]
+
+
+def check_replicas_agree(cluster: UpgradingCluster) -> None:
+    """Only the leader answers reads, so each store node leads in turn."""
+    expected = read_data(cluster)
+    for store in cluster.list_ids("store"):
+        transfer_leadership(cluster, store)
+        check_condition(read_data(cluster) == expected, f"{store} has {read_data(cluster)}, not {expected}")
+
+
+def check_main_job(cluster: UpgradingCluster, vm: str) -> None:
+    """Migrates a new VM with its flows over every host and back, and revokes one of its rules."""
+    client = ProbeClient(cluster.dev.probe_addresses)
+    create_vm(cluster, vm, HOSTS[0])
+    flows = TrackedFlows(cluster, {vm: HOSTS[0]})
+    for index, target in enumerate([*HOSTS[1:], HOSTS[0]]):
+        source = flows.vm_hosts[vm]
+        epoch = cluster.call_api("POST", f"vms/{vm}/migration", {"target": target})["epoch"]
+        if index % 2:
+            cluster.run_local_command(source, "local", "release", vm, "--epoch", epoch)
+        cluster.call_api("POST", f"vms/{vm}/migration/cutover", {"epoch": epoch})
+        flows.vm_hosts[vm] = target
+        flows.check_replies()
+        reply = client.send_datagram(source, vm, INGRESS, 1024, SERVICE_PORT)
+        check_condition(reply.verdict == GATE_CLOSED, f"{source} still answers for {vm}: {reply}")
+    reply = client.send_datagram(HOSTS[0], vm, INGRESS, 1024, REVOKED_PORT)
+    check_condition(reply.verdict == FORWARDED, f"a permitted datagram of {vm} got {reply}")
+    cluster.call_api("PATCH", f"policies/{vm}", {"remove": ["revoked"]})
+    reply = client.send_datagram(HOSTS[0], vm, INGRESS, 1025, REVOKED_PORT)
+    check_condition(reply.verdict == NO_MATCHING_RULE, f"a revoked rule of {vm} gives {reply}")
+    status, _ = cluster.send_request("DELETE", f"policies/{vm}")
+    check_condition(status == 409, f"deleting the attached policy {vm} returned {status}")
+    create_vm(cluster, f"{vm}-deleted", HOSTS[1])
+    cluster.call_api("DELETE", f"vms/{vm}-deleted")
+    cluster.call_api("DELETE", f"policies/{vm}-deleted")
+
+
+def read_feature_level(cluster: UpgradingCluster) -> int:
+    """Release 0.2 omits the field."""
+    return int(cluster.call_api("GET", "cluster").get("feature_level", 2))
+
+
+def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path) -> None:
+    for vm, host in VM_HOSTS.items():
+        create_vm(cluster, vm, host)
+    port = PortTraffic(cluster, "host-0")
+    flows = TrackedFlows(cluster, {vm: host for vm, host in VM_HOSTS.items() if host != RESTARTED_HOST})
+    saved_flows = TrackedFlows(cluster, {vm: host for vm, host in VM_HOSTS.items() if host == RESTARTED_HOST})
+    tasks = [RepeatingTask(flows.check_replies, 0.002, cluster.cleanup), port.udp_task]
+    sessions, steps = read_sessions(cluster), []
+
+    def check_step(step: str) -> None:
+        steps.append(step)
+        check_main_job(cluster, f"step-{len(steps)}")
+        saved_flows.check_replies()
+        for task in tasks:
+            task.wait_for_progress(f"no packet is lost: {step}")
+        print(f"{step}: longest TCP round trip {port.tcp_stream.take_longest_round_trip_ms():.0f} ms", flush=True)
+
+    check_step("release 0.2")
+    restart_node(cluster, "store-0", binary)
+    for leader, follower, follower_binary in (("store-0", "store-1", released_binary), ("store-2", "store-0", binary)):
+        transfer_leadership(cluster, leader)
+        check_step(f"{leader} leads a mixed store")
+        check_condition(read_feature_level(cluster) == 2, "the feature level rose beside nodes of release 0.2")
+        restart_node(cluster, follower, follower_binary, is_emptied=True)
+        check_replicas_agree(cluster)
+    restart_node(cluster, "store-1", binary)
+    transfer_leadership(cluster, "store-1")
+    check_step("one store node is left")
+    check_condition(read_feature_level(cluster) == 2, "the feature level rose beside a node of release 0.2")
+    restart_node(cluster, "store-2", binary)
+    wait_until(lambda: read_feature_level(cluster) == 3, "the feature level is 3")
+    check_step("store nodes upgraded")
+    check_replicas_agree(cluster)
+
+    for node in (*cluster.list_ids("witness"), *cluster.list_ids("relay")):
+        restart_node(cluster, node, binary)
+        check_step(f"{node} upgraded")
+    cluster.install_binary(binary)
+    for host in HOSTS:
+        if host != RESTARTED_HOST:
+            cluster.run_local_command(host, "local", "restart")
+            check_step(f"{host} upgraded")
+    check_condition(read_sessions(cluster) == sessions, f"the sessions changed from {sessions}")
+    cluster.stop_node(RESTARTED_HOST)
+    cluster.start_node(RESTARTED_HOST)
+    wait_until(
+        lambda: cluster.try_local_command(RESTARTED_HOST, "local", "wait", "vm-3").returncode == 0, "vm-3 is open"
+    )
+    check_step(f"{RESTARTED_HOST} restarted")
+    print(
+        f"none lost of {flows.client.sent_count} probes and {port.udp_task.call_count} UDP echoes through a real port"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_binary_option(parser)
+    parser.add_argument("--released-binary", type=Path, help=f"(default: built from commit {RELEASED_COMMIT})")
+    arguments = parser.parse_args()
+    released_binary = arguments.released_binary or build_released_binary(RELEASED_COMMIT)
+    if released_binary is None:
+        print(f"Skipped: this repository lacks commit {RELEASED_COMMIT}. Fetch it, or pass --released-binary.")
+        return
+    with open_testbed() as testbed, start_released_cluster(testbed, released_binary, 2, SNAPSHOT_ARGUMENT) as cluster:
+        check_upgrade(cluster, released_binary, arguments.binary)
+
+
+if __name__ == "__main__":
+    main()
