@@ -81,6 +81,7 @@ pub async fn delete_vm(Extension(call): CallExtension, PathId(id): PathId) -> Re
 pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
     let bulk: BulkLoad = call.parse_body().await?;
+    check_bulk_fields(&call, &bulk)?;
     let vm_count = bulk.vms.len() + bulk.vm_patches.len();
     if vm_count > MAX_BULK_VM_COUNT {
         return Err(ApiError::invalid(format!(
@@ -101,10 +102,22 @@ pub async fn load_bulk(Extension(call): CallExtension) -> Result<Response> {
         expected_vm_versions: convert_versions(bulk.expected_vms),
     };
     edit.vms.iter().try_for_each(|(_, edit, _)| check_operator_policies(&call, edit))?;
-    if !edit.policies.is_empty() {
-        call.caller.require_operator()?;
-    }
     call.write(Command::EditBulk(edit), Completion::Acknowledged).await
+}
+
+/// An orchestrator reaches only VMs. A refused `expected_policies` would tell it a policy's version.
+fn check_bulk_fields(call: &Call, bulk: &BulkLoad) -> Result<()> {
+    // The pattern is exhaustive, so that a new field cannot be left out.
+    let BulkLoad { address_sets, policies, expected_policies, vms: _, vm_patches: _, expected_vms: _ } = bulk;
+    let lengths = [
+        ("address_sets", address_sets.len()),
+        ("policies", policies.len()),
+        ("expected_policies", expected_policies.len()),
+    ];
+    match lengths.into_iter().find(|&(_, length)| length > 0 && !call.caller.is_operator()) {
+        Some((field, _)) => Err(ApiError::forbidden(format!("only an operator token can send {field} in a bulk load"))),
+        None => Ok(()),
+    }
 }
 
 /// Returns a VM with its placement.

@@ -18,4 +18,5 @@ mod released_data;
 mod repeats;
 mod requests;
 mod restrictions;
+mod roles;
 mod tokens;
