@@ -1,10 +1,10 @@
 """`vm explain` matches protocol 51 (AH) on IPv6, which the port never does.
 
-Trigger: the rules `deny protocol 51` and `allow` (any), and an explanation of an IPv6 packet with `--protocol 51`.
+Trigger: the rules `allow protocol 51` and `deny` (any), and an explanation of an IPv6 packet with `--protocol 51`.
 Expected (docs/rules.md: "Without an address, 51 matches only IPv4"; docs/packets.md: the port's verdict): the port's verdict,
 an entry in `exceptions`, or a refusal of the query.
-Got: `drop` by the deny rule with no exception, while the port forwards the IPv6 AH packet.
---control: the same over IPv4, where both drop.
+Got: `forward` by the allow rule with no exception, while the port drops the IPv6 AH packet.
+--control: the same over IPv4, where both forward.
 """
 
 import json
@@ -22,13 +22,13 @@ def list_failures(cluster):
         {
             "rules": [
                 {
-                    "id": "no-ah",
+                    "id": "ah",
                     "priority": 1,
                     "direction": "ingress",
-                    "action": "deny",
+                    "action": "allow",
                     "protocol": AUTHENTICATION_HEADER,
                 },
-                {"id": "rest", "priority": 2, "direction": "ingress", "action": "allow"},
+                {"id": "rest", "priority": 2, "direction": "ingress", "action": "deny"},
             ]
         },
     )
@@ -49,6 +49,8 @@ def list_failures(cluster):
     )
     print(result.stdout, result.stderr)
     if result.returncode:
+        if driver.IS_CONTROL or "extension header" not in result.stderr:
+            raise RuntimeError("explain failed for another reason")
         return []
     explanation = json.loads(result.stdout)
     payload = (
@@ -58,8 +60,8 @@ def list_failures(cluster):
     )
     frame = driver.build_frame(driver.INGRESS, source, destination, AUTHENTICATION_HEADER, payload)
     is_forwarded = cluster.probe_frame("web-1", driver.INGRESS, frame) == driver.FORWARDED
-    if is_forwarded and explanation["verdict"] == "drop" and not explanation["exceptions"]:
-        return ["explain says drop with no exception, and the port forwards the packet"]
+    if is_forwarded == (explanation["verdict"] == "drop") and "extension" not in str(explanation["exceptions"]):
+        return [f"explain says {explanation['verdict']} with no exception, and the port does the opposite"]
     return []
 
 

@@ -104,6 +104,19 @@ impl Options {
         self.tenant.as_ref().map_or_else(|| Ok(id.clone()), |tenant| Id::new(&format!("{tenant}.{id}")))
     }
 
+    /// A sheet is written for Epochwall, so it may already name the tenant.
+    fn qualify_references(&self, rules: &RuleSet) -> Result<RuleSet> {
+        let mut rules: Vec<_> = rules.iter().collect();
+        let references =
+            rules.iter_mut().flat_map(|rule| [&mut rule.source_reference, &mut rule.destination_reference]);
+        for Reference::Set(id) | Reference::Group(id) in references.flatten() {
+            if self.tenant.as_ref().is_some_and(|tenant| !id.as_str().starts_with(&format!("{tenant}."))) {
+                *id = self.qualify_id(id)?;
+            }
+        }
+        Ok(RuleSet::from_rules(rules)?)
+    }
+
     fn qualify_keys<T>(&self, items: BTreeMap<Id, T>) -> Result<BTreeMap<Id, T>, IdError> {
         items.into_iter().map(|(id, item)| Ok((self.qualify_id(&id)?, item))).collect()
     }
@@ -128,7 +141,9 @@ pub fn convert_text(source: Source, text: &str, options: &Options) -> Result<Con
         Source::Aws => aws::convert_export(text, options)?,
         Source::Neutron => neutron::convert_export(text, options)?,
         Source::Classbench => name_policy(classbench::convert_filters(text)?),
-        Source::Csv => name_policy((files::parse_policy(text, files::Format::Csv)?, Vec::new())),
+        Source::Csv => {
+            name_policy((options.qualify_references(&files::parse_policy(text, files::Format::Csv)?)?, Vec::new()))
+        }
         Source::Addresses => Conversion {
             address_sets: [(options.default_id.clone(), files::parse_addresses(text)?)].into(),
             ..Conversion::default()
@@ -180,17 +195,31 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
     let ConvertArgs { from, file, id, tenant, members, stateless, ambiguous_icmp, ambiguous_protocol } = arguments;
     let read_members =
         |path: PathBuf| Members::parse(&files::read_text(&path)?).with_context(|| files::format_path(&path));
+    let derived_id = derive_id(&file);
     let options = Options {
         is_id_explicit: id.is_some(),
         tenant,
-        default_id: id.unwrap_or_else(|| derive_id(&file)),
+        default_id: id.or(derived_id.clone()).unwrap_or_else(|| Id::from_validated("imported")),
         members: members.map(read_members).transpose()?.unwrap_or_default(),
         is_stateless: stateless,
         ambiguous_icmp,
         ambiguous_protocol,
     };
-    let conversion =
+    let mut conversion =
         convert_text(from, &files::read_text(&file)?, &options).with_context(|| files::format_path(&file))?;
+    let is_named_by_file = |id: &Id| conversion.policies.contains_key(id) || conversion.address_sets.contains_key(id);
+    if !options.is_id_explicit
+        && let Some(id) = options.qualify_id(&options.default_id).ok().filter(is_named_by_file)
+    {
+        // An import replaces what has the same id, so two files must not share one unnoticed.
+        let path = files::format_path(&file);
+        ensure!(derived_id.is_some(), "{path}: no id can be derived from this name; give one with --id");
+        if file.file_stem() != Some(options.default_id.as_str().as_ref()) {
+            conversion
+                .warnings
+                .push(format!("{path} is named {id}, as other file names could be; choose an id with --id"));
+        }
+    }
     let document = Document {
         policies: conversion.policies.into_iter().map(|(id, rules)| Policy { id, rules }).collect(),
         address_sets: conversion.address_sets.into_iter().map(|(id, addresses)| NamedSet { id, addresses }).collect(),
@@ -206,9 +235,9 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
     }
 }
 
-/// Returns the file's name without its extension, reduced to the characters of an id.
-fn derive_id(path: &Path) -> Id {
-    let stem = path.file_stem().unwrap_or_default().to_string_lossy().to_ascii_lowercase();
+/// Returns the file's name without its extension, in lowercase and with hyphens for punctuation, unless it is not ASCII.
+fn derive_id(path: &Path) -> Option<Id> {
+    let stem = path.file_stem()?.to_str().filter(|stem| stem.is_ascii())?.to_ascii_lowercase();
     let name = stem.replace(|character: char| !character.is_ascii_alphanumeric() && !"._".contains(character), "-");
-    Id::new(name.trim_matches(['-', '.', '_'])).unwrap_or_else(|_| Id::from_validated("imported"))
+    Id::new(name.trim_matches(['-', '.', '_'])).ok()
 }

@@ -262,8 +262,9 @@ impl RuleFields {
 /// Refuses a protocol that stands for an IPv6 extension header, which no packet matches. Stored rules are not checked.
 pub(crate) fn check_protocol_can_match(rule: &Rule) -> Result<(), RuleError> {
     let Some(number) = rule.protocol.filter(|&number| protocol::is_ipv6_extension(number)) else { return Ok(()) };
-    // Of these numbers, only AH is also an IPv4 protocol.
-    if !rule.is_ipv6().unwrap_or(number != protocol::AH) {
+    // Of these numbers, only AH is also an IPv4 protocol. Missing IPv6 is safe only for a rule that allows.
+    let is_allowing = matches!(rule.action, Action::Allow | Action::AllowStateless);
+    if !rule.is_ipv6().unwrap_or(number != protocol::AH || !is_allowing) {
         return Ok(());
     }
     let reason = "this is an IPv6 extension header, and rules match the protocol that follows it; use that protocol \

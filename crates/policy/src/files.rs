@@ -58,7 +58,8 @@ impl Format {
             Some("csv" | "tsv") => Self::Csv,
             // YAML's flow style also starts with a bracket, but has no quote before its first key.
             _ if is_json(text) && text.trim_start_matches(JSON_OPENING_CHARACTERS).starts_with('"') => Self::Json,
-            _ if spreadsheet::open_table(text).is_ok() => Self::Csv,
+            // A YAML comment or description can look like a header.
+            _ if spreadsheet::open_table(text).is_ok() && parse_policy(text, Self::Yaml).is_err() => Self::Csv,
             _ => Self::Yaml,
         }
     }

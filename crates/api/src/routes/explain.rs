@@ -182,6 +182,11 @@ fn build_header(packet: &PacketQuery) -> Result<PacketHeader> {
             "source {source} and destination {destination} are of different address families"
         )));
     }
+    if source.is_ipv6() && protocol::is_ipv6_extension(number) {
+        return Err(ApiError::invalid(format!(
+            "protocol {number} is an IPv6 extension header, and rules match the protocol that follows it; give that protocol"
+        )));
+    }
     let (has_ports, is_icmp) = (protocol::has_ports(number), protocol::is_icmp(number));
     for (field, is_given, is_allowed, is_required) in [
         ("source_port", packet.source_port.is_some(), has_ports, false),

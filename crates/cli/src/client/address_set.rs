@@ -115,6 +115,9 @@ fn format_set(set: &NamedAddressSet) -> String {
         format_quantity(set.addresses.len(), "address"),
         format_quantity(set.policy_count, "policy"),
     );
+    if set.addresses.is_empty() {
+        return heading + "\n[]";
+    }
     std::iter::once(heading).chain(set.addresses.iter().map(|prefix| format!("\n{prefix}"))).collect()
 }
 

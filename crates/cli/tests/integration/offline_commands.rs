@@ -30,7 +30,8 @@ fn convert_prints_policies_and_keeps_warnings_apart() {
 fn convert_keeps_a_reference_unless_members_are_supplied() {
     let directory = tempfile::tempdir().unwrap();
     let permission = json!({"IpProtocol": "-1", "UserIdGroupPairs": [{"GroupId": "sg-2"}]});
-    let export = json!({"SecurityGroups": [{"GroupId": "sg-1", "IpPermissions": [permission]}]});
+    let export =
+        json!({"SecurityGroups": [{"GroupId": "sg-1", "IpPermissions": [permission], "IpPermissionsEgress": []}]});
     std::fs::write(directory.path().join("aws.json"), export.to_string()).unwrap();
     std::fs::write(directory.path().join("members.json"), r#"{"sg-2": ["10.0.0.5"]}"#).unwrap();
     let output = run_binary(directory.path(), "policy convert --from aws aws.json");
@@ -51,4 +52,22 @@ fn a_certificate_is_issued_rotated_and_shown() {
     assert_eq!(run_command("show nodes/host-0.pem"), rotated);
     assert_eq!((&rotated["role"], &rotated["id"]), (&json!("agent"), &json!("host-0")));
     assert_ne!(issued["serial"], rotated["serial"]);
+}
+
+#[test]
+fn convert_derives_no_id_that_another_file_name_could_share_silently() {
+    let directory = tempfile::tempdir().unwrap();
+    let convert_file = |name: &str, options: &str| {
+        std::fs::write(directory.path().join(name), "192.0.2.1\n").unwrap();
+        let output = run_binary(directory.path(), &format!("policy convert --from addresses {name}{options}"));
+        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+    };
+    for name in ["\u{529e}\u{516c}\u{5ba4}.txt", "\u{43e}\u{444}\u{438}\u{441}-1.txt", "+.txt"] {
+        let (is_converted, message) = convert_file(name, "");
+        assert!(!is_converted && message.contains("--id"), "{name}: {message}");
+        assert_eq!(convert_file(name, " --id office"), (true, String::new()));
+    }
+    assert_eq!(convert_file("office.txt", ""), (true, String::new()));
+    let (is_converted, message) = convert_file("Office.txt", "");
+    assert!(is_converted && message.starts_with("warning:"), "{message}");
 }

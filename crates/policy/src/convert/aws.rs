@@ -25,7 +25,6 @@ struct Export {
 struct Group {
     group_id: Id,
     ip_permissions: Vec<Permission>,
-    #[serde(default)]
     ip_permissions_egress: Vec<Permission>,
 }
 

@@ -11,6 +11,7 @@ use crate::{
     error::quote,
     fields::{check_protocol_can_match, parse_prefix, parse_prefix_with_host_bits},
     files::{MAX_FILE_ENTRIES, parse_json_document},
+    protocol,
     record::encode_rule,
     rule_set::RuleCollector,
 };
@@ -145,8 +146,8 @@ impl<'a> GroupConverter<'a> {
             Direction::Ingress => rule = Rule { source_reference: reference, destination: family, ..rule },
             Direction::Egress => rule = Rule { destination_reference: reference, source: family, ..rule },
         }
-        // Without an address, the protocol would be refused for both families.
-        if family.is_none() && check_protocol_can_match(&rule).is_err() {
+        // Such a protocol matches only IPv4, and its IPv6 half gets the warning.
+        if family.is_none() && rule.protocol.is_some_and(protocol::is_ipv6_extension) {
             for is_ipv6 in [false, true] {
                 let template = Template { is_ipv6: Some(is_ipv6), rule: template.rule.clone(), ..*template };
                 self.add_reference_rules(&template, field, name, create_reference)?;

@@ -1,9 +1,9 @@
 //! Neutron security groups, as the networking API returns them.
 
-use std::collections::{BTreeMap, HashMap, hash_map::Entry};
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de::Error as _};
 
 use super::{
     Conversion, Options, Reading,
@@ -44,6 +44,43 @@ const PROTOCOL_NAMES: [(&str, u8); 20] = [
     ("vrrp", 112),
 ];
 
+/// The fields of groups and rules that have no effect on what passes.
+const METADATA_FIELDS: [&str; 14] = [
+    "belongs_to_default_sg",
+    "created_at",
+    "description",
+    "is_default",
+    "logging",
+    "name",
+    "normalized_cidr",
+    "project_id",
+    "revision_number",
+    "shared",
+    "standard_attr_id",
+    "tags",
+    "tenant_id",
+    "updated_at",
+];
+
+/// Keeps a null distinct from a missing field.
+pub(super) fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
+}
+
+/// A plugin's field might restrict a rule or make it block, so it is refused unless it is null.
+fn refuse_unknown_fields<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(), D::Error> {
+    let fields = BTreeMap::<String, Value>::deserialize(deserializer)?;
+    match fields.iter().find(|(name, value)| **value != Value::Null && !METADATA_FIELDS.contains(&name.as_str())) {
+        Some((name, _)) => Err(D::Error::custom(format!(
+            "unknown field {} may change what a rule permits; remove it from the export if it does not",
+            quote(name)
+        ))),
+        None => Ok(()),
+    }
+}
+
 #[derive(Deserialize)]
 struct Export {
     security_group: Option<Group>,
@@ -75,7 +112,11 @@ struct Group {
     id: Id,
     /// Absent where Neutron has only stateful groups.
     stateful: Option<bool>,
+    /// From the NSX plugin: the group's rules block traffic.
+    provider: Option<bool>,
     security_group_rules: Option<Vec<NeutronRule>>,
+    #[serde(flatten, deserialize_with = "refuse_unknown_fields")]
+    _other_fields: (),
 }
 
 /// Null means any, so a match field must be present: `deserialize_with` makes an `Option` required.
@@ -95,8 +136,11 @@ pub(super) struct NeutronRule {
     #[serde(deserialize_with = "Option::deserialize")]
     pub remote_group_id: Option<String>,
     /// Absent where Neutron has no address groups.
-    pub remote_address_group_id: Option<String>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    pub remote_address_group_id: Option<Option<String>>,
     pub description: Option<String>,
+    #[serde(flatten, deserialize_with = "refuse_unknown_fields")]
+    pub _other_fields: (),
 }
 
 pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion> {
@@ -135,17 +179,15 @@ pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion
             continue;
         }
         let policy = rule.security_group_id.as_ref().unwrap_or(&options.default_id);
-        let is_stateful = match is_group_stateful.entry(policy.clone()) {
-            Entry::Occupied(entry) => *entry.get(),
-            Entry::Vacant(entry) if options.is_stateless => *entry.insert(false),
-            Entry::Vacant(entry) => {
+        let is_stateful = *is_group_stateful.entry(policy.clone()).or_default().get_or_insert_with(|| {
+            if !options.is_stateless {
                 converter.warnings.push(format!(
                     "group {policy}: the export does not say whether it is stateful; converted as stateful, which \
                      allows replies; otherwise use --stateless"
                 ));
-                *entry.insert(true)
             }
-        };
+            !options.is_stateless
+        });
         let action = if is_stateful { Action::Allow } else { Action::AllowStateless };
         let entry = format!("group {policy}: rule {}", rule.id);
         rule.add_rules(&mut converter, policy, &entry, action, options).context(entry)?;
@@ -155,7 +197,7 @@ pub(super) fn convert_export(text: &str, options: &Options) -> Result<Conversion
 
 fn read_api_response(
     text: &str,
-    is_group_stateful: &mut HashMap<Id, bool>,
+    is_group_stateful: &mut HashMap<Id, Option<bool>>,
     address_sets: &mut BTreeMap<Id, AddressSet>,
 ) -> Result<Vec<NeutronRule>> {
     let export: Export = parse_json_document(text).context("expected a Neutron API response with all fields")?;
@@ -184,9 +226,14 @@ fn read_api_response(
             "group {}: security_group_rules: missing field",
             group.id
         );
+        ensure!(
+            group.provider != Some(true),
+            "group {}: provider: its rules block traffic; write them as deny rules",
+            group.id
+        );
         let group_rules = group.security_group_rules.into_iter().flatten();
         rules.extend(group_rules.map(|rule| NeutronRule { security_group_id: Some(group.id.clone()), ..rule }));
-        is_group_stateful.insert(group.id, group.stateful.unwrap_or(true));
+        is_group_stateful.insert(group.id, group.stateful);
     }
     Ok(rules)
 }
@@ -250,7 +297,14 @@ impl NeutronRule {
             None => whole_family,
         };
         // The OpenStack CLI prints the whole family beside a remote group; the group applies.
-        match (&self.remote_group_id, &self.remote_address_group_id, prefix == whole_family) {
+        if (&self.remote_ip_prefix, &self.remote_group_id, &self.remote_address_group_id) == (&None, &None, &None) {
+            converter.warnings.push(format!(
+                "{entry}: remote_address_group_id is missing; converted for any address, which is right only if this \
+                 Neutron has no address groups"
+            ));
+        }
+        let address_group = self.remote_address_group_id.as_ref().and_then(Option::as_ref);
+        match (&self.remote_group_id, address_group, prefix == whole_family) {
             (None, None, _) => converter.add_prefix_rule(&template, prefix),
             (Some(group), None, true) => {
                 converter.add_reference_rules(&template, "remote_group_id", group, Reference::Group)

@@ -1,11 +1,11 @@
 //! The JSON and CSV output of `openstack security group rule list`.
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Deserialize;
 
 use super::{
     Reading,
-    neutron::{NeutronRule, convert_protocol},
+    neutron::{NeutronRule, convert_protocol, deserialize_present},
 };
 use crate::{
     Direction, Id,
@@ -29,8 +29,9 @@ const COLUMNS: [&str; 9] = [
     "Direction",
     "Remote Security Group",
     "Remote Address Group",
-    "Security Group",
+    OPTIONAL_COLUMN,
 ];
+const OPTIONAL_COLUMN: &str = "Security Group";
 
 /// One row's values in the order of [`COLUMNS`]; `None` for a missing column.
 type Row = [Option<Value>; COLUMNS.len()];
@@ -57,11 +58,6 @@ struct JsonRow {
     group: Option<Value>,
 }
 
-/// Keeps a null distinct from a missing field.
-fn deserialize_present<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<Value>, D::Error> {
-    Value::deserialize(deserializer).map(Some)
-}
-
 pub(super) fn read_rules(
     text: &str,
     ambiguous_icmp: Option<Reading>,
@@ -81,6 +77,11 @@ pub(super) fn read_rules(
         let names = COLUMNS.map(normalize_column);
         let mut table = Table::open(text, &names.each_ref().map(String::as_str))?;
         let indexes = names.map(|name| table.columns.iter().position(|column| *column == name));
+        if let Some((name, _)) =
+            COLUMNS.iter().zip(indexes).find(|(name, index)| index.is_none() && **name != OPTIONAL_COLUMN)
+        {
+            return Err(describe_missing_column(name));
+        }
         while table.read_row()? {
             if indexes.iter().flatten().any(|&index| table.get_cell(index).is_none()) {
                 bail!(table.create_error("the row has fewer cells than the header; export the rules again"));
@@ -88,16 +89,25 @@ pub(super) fn read_rules(
             let row = indexes.map(|index| table.get_cell(index?).map(|cell| Value::Text(cell.into())));
             push_row(row).with_context(|| format!("line {}", table.line))?;
         }
+        // An empty or shortened last cell has a meaning, so the row must show that it is whole.
+        ensure!(
+            text.ends_with(['\n', '\r', '"']),
+            "the last row has no line end, so the export may be truncated; export it again, or end the line if it is whole"
+        );
     }
     Ok(rules)
+}
+
+fn describe_missing_column(name: &str) -> anyhow::Error {
+    anyhow!("{name}: missing column; export all columns with a current OpenStack CLI")
 }
 
 fn convert_row(row: Row, ambiguous_icmp: Option<Reading>, warnings: &mut Vec<String>) -> Result<NeutronRule> {
     let mut cells: [Option<String>; COLUMNS.len()] = Default::default();
     for ((cell, value), name) in cells.iter_mut().zip(row).zip(COLUMNS) {
         *cell = match value {
-            None if name == "Security Group" => None,
-            None => bail!("{name}: missing column; export all columns with a current OpenStack CLI"),
+            None if name == OPTIONAL_COLUMN => None,
+            None => return Err(describe_missing_column(name)),
             Some(Value::Null) => None,
             Some(Value::Text(text)) => Some(text.to_ascii_lowercase()).filter(|text| !matches!(&**text, "" | "none")),
             Some(Value::Integer(number)) => Some(number.to_string()),
@@ -139,8 +149,9 @@ fn convert_row(row: Row, ambiguous_icmp: Option<Reading>, warnings: &mut Vec<Str
         port_range_max,
         remote_ip_prefix,
         remote_group_id,
-        remote_address_group_id: address_group,
+        remote_address_group_id: Some(address_group),
         description: None,
+        _other_fields: (),
     })
 }
 

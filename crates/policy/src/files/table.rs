@@ -19,6 +19,7 @@ const MAX_ROW_BYTES: u64 = 256 << 10;
 
 pub(crate) struct Table<'a> {
     reader: Reader<Take<&'a [u8]>>,
+    separator: u8,
     lines: LineCounter<'a>,
     row: StringRecord,
     /// The normalized column names; empty for a column without a name.
@@ -30,6 +31,15 @@ pub(crate) struct Table<'a> {
 /// Lowercases a column name and joins its words with underscores.
 pub(crate) fn normalize_column(name: &str) -> String {
     name.trim().to_lowercase().replace(|character: char| character == '-' || character.is_whitespace(), "_")
+}
+
+fn create_reader<R: Read>(input: R, separator: u8) -> Reader<R> {
+    ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).from_reader(input)
+}
+
+/// The reader accepts an open quote at the end of its input. Such a quote would absorb a further row.
+fn ends_within_quotes(row: &[u8], separator: u8) -> bool {
+    create_reader(row.chain(&b"\nrow"[..]), separator).into_byte_records().count() == 1
 }
 
 impl<'a> Table<'a> {
@@ -50,13 +60,15 @@ impl<'a> Table<'a> {
     }
 
     fn find_header(text: &'a str, separator: u8, known_columns: &[&str]) -> Result<Option<Self>, ParseError> {
-        let reader = ReaderBuilder::new()
-            .delimiter(separator)
-            .has_headers(false)
-            .flexible(true)
-            .from_reader(text.as_bytes().take(0));
-        let mut table =
-            Self { reader, lines: LineCounter::new(text), row: StringRecord::new(), columns: Vec::new(), line: 1 };
+        let reader = create_reader(text.as_bytes().take(0), separator);
+        let mut table = Self {
+            reader,
+            separator,
+            lines: LineCounter::new(text),
+            row: StringRecord::new(),
+            columns: Vec::new(),
+            line: 1,
+        };
         let mut misplaced_rule_line = None;
         for _ in 0..MAX_HEADER_ROW {
             if !table.read_record()? {
@@ -92,6 +104,14 @@ impl<'a> Table<'a> {
             if self.line > MAX_FILE_ENTRIES {
                 return Err(self.create_error(format!("the file exceeds the limit of {MAX_FILE_ENTRIES} rows")));
             }
+            let rest = &self.lines.text[offset..];
+            if self.reader.position().byte().az::<usize>() == self.lines.text.len()
+                && ends_within_quotes(rest, self.separator)
+            {
+                return Err(
+                    self.create_error("the file ends within a cell; close its quote, unless the file is truncated")
+                );
+            }
             if !self.row.as_slice().trim().is_empty() {
                 return Ok(true);
             }
@@ -113,6 +133,13 @@ impl<'a> Table<'a> {
                 continue;
             };
             return Err(self.create_error(format!("cell {} ({}) {reason}", index + 1, quote(cell))));
+        }
+        // Even a blank surplus cell shows that the values before it have shifted.
+        if self.row.len() > self.columns.len() {
+            let (cell_count, column_count) = (self.row.len(), self.columns.len());
+            return Err(self.create_error(format!(
+                "the row has {cell_count} cells, and the header {column_count}; check this row for an extra separator"
+            )));
         }
         Ok(true)
     }

@@ -61,6 +61,9 @@ impl<'a> Reader<'a> {
                 let reason = format!("the file holds more than a policy of {MAX_RULES_PER_POLICY} rules can; split it");
                 return Err(self.create_error(reason));
             }
+            if event.tag().is_some() {
+                return Err(self.create_error("YAML tags are not supported; remove the tag"));
+            }
             if event.is_node()
                 || matches!(event, Event::SequenceEnd { .. } | Event::MappingEnd { .. } | Event::StreamEnd { .. })
             {
@@ -146,9 +149,6 @@ impl<'a> Reader<'a> {
 
     fn read_value(&mut self) -> Result<Value, ParseError> {
         let description = match self.read_event()? {
-            Event::Scalar { tag: Some(_), .. } => {
-                return Err(self.create_error("YAML tags are not supported; remove the tag"));
-            }
             Event::Scalar { value, style, anchor_id, .. } => {
                 let is_null = matches!(style, ScalarStyle::Plain { .. })
                     && matches!(&*value, "" | "~" | "null" | "Null" | "NULL");

@@ -45,7 +45,8 @@ fn a_file_that_could_be_misread_is_refused() {
         ("010.0.0.1", "use one address or one prefix"),
         ("10.0.0.1; 10.0.0.2", "put each address on its own line"),
         (r#"["10.0.0.1", null]"#, "address null"),
-        (r#"{"adresses": []}"#, "expected exactly one of"),
+        (r#"{"adresses": []}"#, "unknown field `adresses`"),
+        ("{}", "expected exactly one of"),
         (r#"{"Entries": [], "NextToken": "a"}"#, "truncated"),
         (&"::\n".repeat(MAX_ADDRESSES_PER_SET + 1), "line 1000001: too many addresses: the limit is 1000000"),
     ] {

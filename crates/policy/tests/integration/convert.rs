@@ -35,7 +35,9 @@ fn assert_rules(conversion: &Conversion, policy: &str, expected: &[&str]) {
 }
 
 fn wrap_aws_permission(permission: &str) -> String {
-    format!(r#"{{"SecurityGroups": [{{"GroupId": "sg-1", "IpPermissions": [{{{permission}}}]}}]}}"#)
+    format!(
+        r#"{{"SecurityGroups": [{{"GroupId": "sg-1", "IpPermissions": [{{{permission}}}], "IpPermissionsEgress": []}}]}}"#
+    )
 }
 
 #[test]
@@ -127,7 +129,11 @@ fn aws_rule_lists_keep_their_ids() {
 fn neutron_address_groups_become_sets_and_references_keep_their_ethertype() {
     let export = NEUTRON
         .replacen('{', r#"{"address_groups": [{"id": "x", "addresses": ["10.0.0.0/8", "2001:db8::1/128"]}], "#, 1)
-        .replacen(r#"{"id": "a","#, r#"{"id": "a", "remote_address_group_id": "x", "description": "Backups","#, 1);
+        .replacen(
+            r#""remote_address_group_id": null"#,
+            r#""remote_address_group_id": "x", "description": "Backups""#,
+            1,
+        );
     let conversion = convert_text(Source::Neutron, &export, &create_options()).unwrap();
     let expected = r#""action":"allow","source":"::/0","destination_set":"x","description":"Backups"}"#;
     assert_contains(&serde_json::to_string(&conversion.policies["g1"].get("a")).unwrap(), &[expected]);
@@ -200,7 +206,7 @@ fn neutron_entries_that_could_widen_access_are_refused() {
 fn neutron_protocol_zero_needs_an_explicit_reading() {
     let header = OPENSTACK_CSV.lines().next().unwrap();
     for name in ["0", "ip", "IP", "hopopt"] {
-        let text = format!("{header}\nz,{name},IPv4,10.0.0.0/8,,ingress,,");
+        let text = format!("{header}\nz,{name},IPv4,10.0.0.0/8,,ingress,,\n");
         assert_refused(Source::Neutron, &text, &["rule z", "--ambiguous-protocol"]);
         assert_refused(Source::Neutron, &NEUTRON.replace("vrrp", name), &["rule e", "--ambiguous-protocol"]);
         for (reading, expected) in [(Reading::Any, ""), (Reading::Zero, " 0")] {
@@ -216,7 +222,7 @@ fn neutron_protocol_zero_needs_an_explicit_reading() {
 fn ipv6_extension_headers_yield_a_warning_and_no_rule() {
     let header = OPENSTACK_CSV.lines().next().unwrap();
     for name in ["ah", "ipv6-frag", "ipv6-opts", "ipv6-route", "51"] {
-        let text = format!("{header}\nz,{name},IPv6,::/0,,ingress,,");
+        let text = format!("{header}\nz,{name},IPv6,::/0,,ingress,,\n");
         let conversion = convert_text(Source::Neutron, &text, &create_options()).unwrap();
         assert_rules(&conversion, "default", &[]);
         assert_contains(&conversion.warnings.concat(), &["rule z", "extension header"]);
@@ -272,7 +278,11 @@ fn openstack_csv_survives_a_spreadsheet_but_not_truncation() {
     for text in [OPENSTACK_CSV, &resaved] {
         assert_rules(&convert_text(Source::Neutron, text, &create_options()).unwrap(), "default", &expected);
     }
-    assert_refused(Source::Neutron, OPENSTACK_CSV.trim_end_matches(['"', ',', '\n']), &["line 4", "fewer cells"]);
+    assert_refused(
+        Source::Neutron,
+        &format!("{}\"", OPENSTACK_CSV.trim_end_matches(['"', ',', '\n'])),
+        &["line 4", "fewer cells"],
+    );
     assert_refused(Source::Neutron, &OPENSTACK_CSV.replace("22:22", "22:22:00"), &["line 3", "Port Range"]);
 }
 
@@ -285,7 +295,7 @@ fn an_unprinted_icmp_value_needs_an_explicit_reading() {
         ("type=3", Reading::Zero, " icmp_type:3 icmp_code:0"),
     ] {
         let header = OPENSTACK_CSV.lines().next().unwrap();
-        let text = format!("{header}\nc,icmp,IPv4,0.0.0.0/0,{ports},ingress,,");
+        let text = format!("{header}\nc,icmp,IPv4,0.0.0.0/0,{ports},ingress,,\n");
         assert_refused(Source::Neutron, &text, &["line 2", "rule c", "Port Range", "--ambiguous-icmp"]);
         let options = Options { ambiguous_icmp: Some(reading), ..create_options() };
         let conversion = convert_text(Source::Neutron, &text, &options).unwrap();

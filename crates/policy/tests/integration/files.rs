@@ -121,7 +121,7 @@ c,3,ingress,deny,any,,,";
 #[test]
 fn a_protocol_that_no_packet_matches_is_refused() {
     for number in [0, 43, 44, 51, 60] {
-        for (source, is_valid) in [("::/0", false), ("0.0.0.0/0", true), ("any", number == 51)] {
+        for (source, is_valid) in [("::/0", false), ("0.0.0.0/0", true), ("any", false)] {
             let text = format!("id,priority,direction,action,protocol,source\nx,1,ingress,deny,{number},{source}");
             match read_file("a.csv", text) {
                 Ok(_) => assert!(is_valid, "protocol {number} from {source}"),

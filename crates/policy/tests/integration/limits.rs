@@ -42,7 +42,7 @@ fn conversions_stop_at_their_limits() {
     let header = include_str!("../data/openstack.csv").lines().next().unwrap();
     let references: String = (0..1000).map(|index| format!("\nr{index},tcp,IPv4,,,ingress,g,")).collect();
     for (source, text, expected) in [
-        (Source::Neutron, format!("{header}{references}"), "more than 2000000 members"),
+        (Source::Neutron, format!("{header}{references}\n"), "more than 2000000 members"),
         (Source::Neutron, format!("[{}", "{},".repeat(2_000_000)), "2000000 objects"),
         (Source::Aws, format!(r#"{{"SecurityGroups": "{}"}}"#, "a".repeat(10_000)), "expected a sequence"),
         (Source::Classbench, "@0.0.0.0/0 0.0.0.0/0 1 : 1 1 : 1 0x2f/0xFF\n".repeat(100_001), "100000 filters"),

@@ -155,6 +155,8 @@ fn tenant_changes_only_the_policy_list_of_its_vm() {
         [&json!("drop"), &json!("no-mail"), &Null]
     );
     assert_eq!(operator.run(explain).expect_json()["rule"]["id"], "port-25");
+    let explain = "vm explain editor-vm --source 2001:db8::9 --destination 2001:db8::5 --protocol 51";
+    operator.run(explain).expect(4, "IPv6 extension header");
     tenant.run("vm update editor-vm --policies editor.web").expect(0, "enforced");
     assert!(SHARED.is_forwarded("host-2", "editor-vm", 80));
 }

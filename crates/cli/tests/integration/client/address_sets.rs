@@ -283,7 +283,7 @@ fn a_restored_backup_enforces_its_sets_groups_and_fleet_policies() {
 fn an_export_with_references_is_imported_by_its_tenant() {
     let tenant = SHARED.create_tenant("refs");
     let create_group = |id: &str, peer: &str| {
-        json!({"GroupId": id, "IpPermissions": [{"IpProtocol": "tcp", "FromPort": 22, "ToPort": 22,
+        json!({"GroupId": id, "IpPermissionsEgress": [], "IpPermissions": [{"IpProtocol": "tcp", "FromPort": 22, "ToPort": 22,
             "UserIdGroupPairs": [{"GroupId": peer}, {"GroupId": "sg-other"}], "PrefixListIds": [{"PrefixListId": "pl-1"}]}]})
     };
     let export = json!({"SecurityGroups": [create_group("sg-a", "sg-b"), create_group("sg-b", "sg-a")]});
