@@ -23,11 +23,13 @@ use std::net::SocketAddr;
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
 use epochwall_client::local::AGENT_SOCKET_NAME;
 use epochwall_clock::read_lease_clock;
+pub use epochwall_clock::read_namespace_offset;
 use epochwall_datapath::{ConnectionTable, Datapath, DatapathConfig};
 use epochwall_policy::Id;
 use epochwall_protocol::agent::{Agent, AgentConfig};
@@ -36,7 +38,7 @@ use epochwall_protocol::{LinkId, Time};
 use epochwall_transport::{Endpoint, Listener, Sender, Service, Timer, services};
 use epochwall_witness::{LeaseSocket, RecordFile};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OnceCell};
 
 pub use self::indexing::Index;
 pub use self::lock::DirectoryLock;
@@ -48,6 +50,7 @@ pub use self::takeover::{TAKE_OVER_VARIABLE, Takeover};
 pub const SERVICES: &[Service] = &[services::HANDOFF, services::HOST_QUERY];
 /// How long a stopping agent waits for its session to end. Otherwise the session has to expire.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+const LISTEN_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 pub struct AgentNodeConfig {
     pub data_directory: PathBuf,
@@ -108,6 +111,8 @@ pub struct AgentNode {
     record_file: RecordFile,
     prompt_datagrams_needed: Notify,
     state_changed: Notify,
+    is_stopping: AtomicBool,
+    shutdown: OnceCell<()>,
 }
 
 struct AgentCore {
@@ -149,7 +154,7 @@ impl AgentNode {
         node.core.lock().own_table_files(&node.datapath);
         node.update(|_, _| ());
         descriptor_store::discard_inherited_sockets();
-        node.ports.reattach_ports(&node.datapath).await;
+        node.reattach_ports().await;
         node.spawn_tasks();
         tokio::spawn(node.clone().accept_sources(listener));
         Ok(node)
@@ -191,7 +196,14 @@ impl AgentNode {
             }),
             timer: Timer::new().context("cannot create a timer")?,
             state_changed: Notify::new(),
+            is_stopping: AtomicBool::new(false),
+            shutdown: OnceCell::new(),
         }))
+    }
+
+    /// Attaches each recorded port that the datapath lacks, or forgets it.
+    pub async fn reattach_ports(&self) {
+        self.ports.reattach_ports(&self.datapath).await;
     }
 
     fn spawn_tasks(self: &Arc<Self>) {
@@ -201,14 +213,26 @@ impl AgentNode {
         tokio::spawn(self.clone().clean_table_files());
         tokio::spawn(self.clone().read_prompt_datagrams());
         tokio::spawn(async move {
-            if let Err(error) = tokio::try_join!(node.clone().serve_local_api(), node.accept_successors()) {
-                tracing::error!(%error, "the local sockets are no longer served");
+            while let Err(error) = tokio::try_join!(node.clone().serve_local_api(), node.clone().accept_successors()) {
+                tracing::error!(%error, "cannot serve the local sockets; retrying");
+                tokio::time::sleep(LISTEN_RETRY_DELAY).await;
             }
         });
     }
 
     /// Closes every gate, saves the connection tables, and ends the session so that no change waits for this host.
+    /// A further call only waits for the first.
     pub async fn shut_down(self: &Arc<Self>) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        self.shutdown.get_or_init(|| self.run_shutdown()).await;
+    }
+
+    /// From then on no successor may take over.
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    async fn run_shutdown(self: &Arc<Self>) {
         let gates: Vec<_> =
             self.core.lock().tables.keys().filter_map(|vm| self.datapath.get_gate(vm.as_str())).collect();
         let writer = TableWriter::start(&self.data_directory, self.resources.lock.get_boot_id(), &gates);

@@ -12,6 +12,7 @@
 mod tests;
 
 use std::cell::Cell;
+use std::io;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
@@ -28,13 +29,37 @@ const BOUND_VALIDITY_NS: i64 = 100_000;
 /// A duration on `CLOCK_BOOTTIME` falls short of the true one by less than itself divided by this. The kernel slows that
 /// clock by at most 10% through the tick length, and by 12.5% through its phase-locked loop.
 const SLEW_DIVISOR: u32 = 3;
+const NAMESPACE_OFFSETS_PATH: &str = "/proc/self/timens_offsets";
 
 /// The greatest lower bound of `CLOCK_BOOTTIME - CLOCK_MONOTONIC` that this process has measured.
 static SUSPENDED_TIME_NS: AtomicI64 = AtomicI64::new(i64::MIN);
 
-/// Reads the clock of a lease holder. It counts suspension, is not slewed, and is the same in all processes of a boot.
+/// Reads the clock of a lease holder. It counts suspension, is not slewed, and is the same in all processes of a boot
+/// that have the same [`read_namespace_offset`].
 pub fn read_lease_clock() -> Duration {
     to_duration(measure_lease_clock(&read_system_clock, &SUSPENDED_TIME_NS))
+}
+
+/// Returns the nanoseconds that this process's time namespace adds to [`read_lease_clock`] and [`read_boot_clock`].
+///
+/// The namespace's other offset applies to `CLOCK_MONOTONIC` and `CLOCK_MONOTONIC_RAW` alike, so it cancels out.
+pub fn read_namespace_offset() -> io::Result<i128> {
+    match std::fs::read_to_string(NAMESPACE_OFFSETS_PATH) {
+        Ok(text) => parse_boot_clock_offset(&text).ok_or_else(|| {
+            io::Error::other(format!("{NAMESPACE_OFFSETS_PATH} has no valid boottime offset: {text:?}"))
+        }),
+        // The kernel has no time namespaces.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+        Err(error) => Err(error),
+    }
+}
+
+/// Each line has a clock, seconds and nanoseconds. The first kernels with the file give the clock's number.
+fn parse_boot_clock_offset(text: &str) -> Option<i128> {
+    text.lines().find_map(|line| {
+        let ["boottime" | "7", seconds, nanoseconds] = Vec::from_iter(line.split_whitespace())[..] else { return None };
+        Some(i128::from(seconds.parse::<i64>().ok()?) * 1_000_000_000 + i128::from(nanoseconds.parse::<u32>().ok()?))
+    })
 }
 
 /// Returns a time that is not before [`read_lease_clock`], and less than 0.1 ms after it. It never decreases within a

@@ -132,3 +132,10 @@ fn system_clocks_agree_with_each_other() {
     let converted = convert_boot_time_to_lease_time(read_boot_clock());
     assert!((start - Duration::from_secs(60)..=read_lease_clock()).contains(&converted));
 }
+
+#[test]
+fn namespace_offset_is_that_of_the_boot_clock() {
+    assert_eq!(parse_boot_clock_offset("monotonic     5     0\nboottime     -60     7\n"), Some(-59_999_999_993));
+    assert_eq!(parse_boot_clock_offset("1 5 0\n7 2 0\n"), Some(2_000_000_000));
+    assert_eq!(parse_boot_clock_offset("monotonic 5 0\n"), None);
+}

@@ -81,12 +81,13 @@ impl PortRegistry {
         Ok(Self { path, file: Mutex::new(file) })
     }
 
-    /// Attaches each recorded port whose interfaces still exist, and forgets the others.
+    /// Attaches each recorded port that `datapath` lacks if its interfaces still exist, and otherwise forgets it. A takeover
+    /// lacks the ports that its predecessor had closed or forgotten.
     ///
     /// The filters outlive an agent, so they are renewed only once every port forwards: each takes a run of `tc`.
     pub async fn reattach_ports(&self, datapath: &Datapath) {
         let mut file = self.file.lock().await;
-        let records = std::mem::take(&mut file.ports);
+        let records = Vec::from_iter(file.ports.extract_if(.., |id, _| datapath.get_port_status(id).is_none()));
         if records.is_empty() {
             return;
         }

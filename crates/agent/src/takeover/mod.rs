@@ -10,7 +10,7 @@
 //! | | imports the changes, sends `()`, and resumes the workers |
 //! | exits | |
 //!
-//! The second `()` is the commit point: the successor acts only once it has written it, and the predecessor carries on
+//! The second `()` is the commit point: the successor sends and writes nothing until it has written it, and the predecessor carries on
 //! only once it can no longer be written. Frames wait in the kernel while the workers are suspended.
 
 mod channel;
@@ -27,7 +27,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use epochwall_datapath::{PortId, SavedDevice};
 use epochwall_policy::Id;
-use epochwall_protocol::agent::SavedAgent;
+use epochwall_protocol::agent::{SavedAdditions, SavedAgent};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::predecessor::SuccessorLauncher;
@@ -37,8 +37,10 @@ pub(crate) const SOCKET_NAME: &str = "takeover.sock";
 /// The environment variable of `epochwall agent --take-over`.
 pub const TAKE_OVER_VARIABLE: &str = "EPOCHWALL_TAKE_OVER";
 /// Raise this with any change to the encoding of the messages below, [`SavedAgent`] and table chunks included.
-const FORMAT_VERSION: u32 = 2;
-/// The format of release 0.1, which differs only in the type of [`Snapshot::agent`].
+const FORMAT_VERSION: u32 = 3;
+/// The format of release 0.2, which lacks [`Snapshot::additions`]. That release ignores them.
+const PREVIOUS_FORMAT_VERSION: u32 = 2;
+/// The format of release 0.1, which differs from that only in the type of [`Snapshot::agent`].
 const RELEASED_FORMAT_VERSION: u32 = 1;
 
 type TableChunks = BTreeMap<Id, Vec<Bytes>>;
@@ -57,7 +59,8 @@ struct Request {
 enum Answer {
     /// The state follows in [`RELEASED_FORMAT_VERSION`].
     AcceptedByRelease,
-    /// The successor does not read the predecessor's format, so the predecessor shuts down and the successor starts a session of its own.
+    /// The predecessor is stopping, or stops because the successor does not read its format. The successor waits for its
+    /// exit, and starts a session of its own.
     ShuttingDown,
     Refused(String),
     Accepted {
@@ -67,11 +70,20 @@ enum Answer {
 
 /// Followed by the descriptors of the lock and of the two Unix listeners.
 #[derive(Serialize, Deserialize)]
-struct Snapshot<A = SavedAgent> {
+struct Snapshot<A = SavedAgent, B = Option<SavedAdditions>> {
     agent: A,
     tables: TableChunks,
     listen_address: SocketAddr,
     handoff_address: String,
+    /// `()`, which takes no bytes, in the earlier formats.
+    additions: B,
+}
+
+impl<A> Snapshot<A, ()> {
+    fn convert_agent(self, convert: impl FnOnce(A) -> SavedAgent) -> Snapshot {
+        let Self { agent, tables, listen_address, handoff_address, additions: () } = self;
+        Snapshot { agent: convert(agent), tables, listen_address, handoff_address, additions: None }
+    }
 }
 
 /// Followed by the descriptors of the probe socket, if any, and of each port's guest side and uplink.

@@ -17,7 +17,9 @@ use tokio::process::Command;
 
 use super::channel::Channel;
 use super::preload::{Preload, SentRules, count_rules};
-use super::{Answer, FORMAT_VERSION, Remainder, Request, Snapshot, TAKE_OVER_VARIABLE, TableChunks};
+use super::{
+    Answer, FORMAT_VERSION, PREVIOUS_FORMAT_VERSION, Remainder, Request, Snapshot, TAKE_OVER_VARIABLE, TableChunks,
+};
 use crate::{AgentCore, AgentNode};
 
 /// How long a new process may take to ask for the takeover and, after a failure, to exit.
@@ -79,7 +81,12 @@ impl AgentNode {
         let Request { oldest_format_version, fixed_settings, newest_format_version } =
             channel.receive_message().context("cannot read the successor's request; release 0.1 cannot take over")?;
         let versions = oldest_format_version..=newest_format_version;
-        if !versions.contains(&FORMAT_VERSION) {
+        let format_version = newest_format_version.clamp(PREVIOUS_FORMAT_VERSION, FORMAT_VERSION);
+        if self.is_stopping() {
+            channel.send_message(&Answer::ShuttingDown)?;
+            // The process's exit closes the channel.
+            return std::future::pending().await;
+        } else if !versions.contains(&format_version) {
             tracing::warn!("the successor reads takeover formats {versions:?}, not {FORMAT_VERSION}; shutting down");
             channel.send_message(&Answer::ShuttingDown)?;
             self.shut_down().await;
@@ -88,7 +95,7 @@ impl AgentNode {
             channel.send_message(&Answer::Refused(reason.clone()))?;
             bail!(reason);
         } else {
-            channel.send_message(&Answer::Accepted { format_version: FORMAT_VERSION })?;
+            channel.send_message(&Answer::Accepted { format_version })?;
             // No other task may run between the return of this call and the end of the takeover.
             let (mut channel, saved) = self.preload_rules(channel).await?;
             let core = self.core.lock();
@@ -118,8 +125,11 @@ impl AgentNode {
             let wait_for_state = self.wait_until(|agent, _| agent.is_resumable().then(|| agent.save()));
             let saved = tokio::time::timeout(RESUMABLE_TIMEOUT, wait_for_state).await;
             channel.set_timeout(self.compute_blocking_timeout());
-            let Ok(mut saved) = saved else {
-                let reason = format!("a rule change or a handoff was in progress for {RESUMABLE_TIMEOUT:?}; try again");
+            let Some(mut saved) = saved.ok().filter(|_| !self.is_stopping()) else {
+                let reason = match self.is_stopping() {
+                    true => "it is stopping".to_owned(),
+                    false => format!("a rule change or a handoff was in progress for {RESUMABLE_TIMEOUT:?}; try again"),
+                };
                 channel.send_message(&Preload::Refuse(reason.clone()))?;
                 bail!(reason);
             };
@@ -138,9 +148,10 @@ impl AgentNode {
         }
     }
 
-    fn send_state(&self, core: &AgentCore, agent: SavedAgent, channel: &mut Channel) -> Result<()> {
+    fn send_state(&self, core: &AgentCore, mut agent: SavedAgent, channel: &mut Channel) -> Result<()> {
         core.tables.keys().for_each(|vm| core.saved_tables.wait_for_restore(vm));
         channel.send_message(&Snapshot {
+            additions: agent.additions.take(),
             agent,
             tables: export_tables(core, ConnectionTable::export_all),
             listen_address: self.resources.listen_address,

@@ -1,32 +1,40 @@
 //! The new process's side of a takeover.
 
+use std::cell::Cell;
 use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use epochwall_client::local::SocketPath;
-use epochwall_clock::{convert_boot_time_to_lease_time, read_lease_clock};
+use epochwall_clock::{convert_boot_time_to_lease_time, read_boot_clock, read_lease_clock};
 use epochwall_datapath::{Datapath, Descriptors, ImportError, PortDevice, PortDevices};
 use epochwall_protocol::agent::{Agent, AgentAction, SavedAgent};
+use epochwall_protocol::{Time, released};
 use epochwall_transport::Endpoint;
 
 use super::channel::Channel;
 use super::preflight::check_cluster;
 use super::preload::PreloadedPolicies;
-use super::{Answer, FORMAT_VERSION, RELEASED_FORMAT_VERSION, Remainder, Request, SOCKET_NAME, Snapshot, TableChunks};
+use super::{
+    Answer, FORMAT_VERSION, PREVIOUS_FORMAT_VERSION, RELEASED_FORMAT_VERSION, Remainder, Request, SOCKET_NAME,
+    Snapshot, TableChunks,
+};
 use crate::lock::DirectoryLock;
 use crate::{AgentNode, AgentNodeConfig, Index, Resources};
 
 /// The predecessor applies the timeout that protects its lease. This one only guards against a stopped predecessor.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(15);
+/// Held until the commit point, so that the listeners and the links that follow it find free descriptors.
+const SPARE_DESCRIPTOR_COUNT: usize = 32;
 
 pub enum Takeover {
-    /// The node forwards. It needs a listener on `listen_address`, which is free once the predecessor has exited.
+    /// The node forwards. It needs [`AgentNode::reattach_ports`], and a listener on `listen_address`, which is free once
+    /// the predecessor has exited.
     Complete { node: Arc<AgentNode>, listen_address: SocketAddr },
-    /// No agent was running, or it had another format and is exiting.
+    /// No agent was running, or it is exiting.
     NoPredecessor,
 }
 
@@ -41,13 +49,20 @@ impl AgentNode {
             result => result.with_context(|| format!("cannot connect to {}", path.display()))?,
         };
         let mut channel = Channel::new(stream, PREDECESSOR_TIMEOUT)?;
-        channel.send_message(&Request {
+        let request = Request {
             oldest_format_version: RELEASED_FORMAT_VERSION,
             fixed_settings: config.fixed_settings.clone(),
             newest_format_version: FORMAT_VERSION,
-        })?;
-        let snapshot = match channel.receive_message().context("the running agent did not answer")? {
-            Answer::Accepted { format_version: FORMAT_VERSION } => receive_snapshot(&mut channel),
+        };
+        let answer = match channel.send_message(&request).and_then(|()| channel.receive_message()) {
+            // The agent is exiting. If it is not, it keeps the directory's lock.
+            Err(error) if is_disconnection(&error) => return Ok(Takeover::NoPredecessor),
+            result => result.context("the running agent did not answer")?,
+        };
+        let snapshot = match answer {
+            Answer::Accepted { format_version: format_version @ PREVIOUS_FORMAT_VERSION..=FORMAT_VERSION } => {
+                receive_snapshot(&mut channel, format_version)
+            }
             Answer::Accepted { format_version } => bail!("the running agent chose the unknown format {format_version}"),
             Answer::AcceptedByRelease => receive_released_snapshot(config, endpoint, &mut channel)
                 .map(|snapshot| (snapshot, PreloadedPolicies::default())),
@@ -59,18 +74,23 @@ impl AgentNode {
         };
         let result = snapshot
             .and_then(|(snapshot, policies)| Self::adopt_state(config, endpoint, &mut channel, snapshot, &policies));
-        result.context("the takeover failed")
+        result.map_err(|error| match error.downcast_ref::<io::Error>().filter(|error| is_disconnection(error)) {
+            Some(_) => anyhow!("the takeover failed: the running agent gave it up or exited, and its log says why"),
+            None => error.context("the takeover failed"),
+        })
     }
 
     fn adopt_state(
         config: &AgentNodeConfig,
         endpoint: &Endpoint,
         channel: &mut Channel,
-        Snapshot { agent, tables, listen_address, handoff_address }: Snapshot,
+        Snapshot { mut agent, tables, listen_address, handoff_address, additions }: Snapshot,
         policies: &PreloadedPolicies,
     ) -> Result<Takeover> {
         let started_at = Instant::now();
         let now = read_lease_clock();
+        check_clock_reading(agent.get_clock_reading(), now)?;
+        agent.additions = additions;
         let agent = Agent::resume(config.create_agent_config(endpoint, &handoff_address), agent, now);
         let resources = Resources {
             lock: DirectoryLock::from_locked_file(channel.receive_descriptor()?.into())?,
@@ -82,30 +102,59 @@ impl AgentNode {
         let datapath = Datapath::start_suspended(&config.datapath).context("cannot start the datapath")?;
         let node = Self::assemble_agent(config, endpoint.clone(), agent, datapath, resources)?;
         node.import_tables(tables)?;
-        {
-            let mut core = node.core.lock();
-            while let Some(action) = core.agent.poll_action() {
-                match action {
-                    AgentAction::BuildIndex { build, rules, base, .. } => {
-                        let preloaded = core.agent.find_build_policy(build).and_then(|id| policies.find_index(id));
-                        let index = preloaded.unwrap_or_else(|| Index::build(&rules, base.as_ref()));
-                        core.agent.handle_index_built(build, index, now);
-                    }
-                    action => node.perform_action(&mut core, action),
-                }
-            }
-        }
+        let deferred_actions = node.open_gates(policies, now);
+        let spare_descriptors: io::Result<Vec<_>> =
+            (0..SPARE_DESCRIPTOR_COUNT).map(|_| node.resources.lock.file.try_clone()).collect();
+        let spare_descriptors = spare_descriptors.context("too few file descriptors are left")?;
         let loaded_at = Instant::now();
         channel.send_message(&())?;
         let descriptors = node.receive_remainder(channel)?;
         channel.send_message(&())?;
-        node.datapath.resume(descriptors).context("cannot resume the ports")?;
-        node.core.lock().own_table_files(&node.datapath);
+        // This is the host's only agent now, so no error may end it.
+        drop(spare_descriptors);
+        node.resume_ports(descriptors);
+        {
+            let mut core = node.core.lock();
+            core.own_table_files(&node.datapath);
+            deferred_actions.into_iter().for_each(|action| node.perform_action(&mut core, action));
+        }
         let (load_us, pause_us) = ((loaded_at - started_at).as_micros(), loaded_at.elapsed().as_micros());
         tracing::info!(load_us, pause_us, "took over from the previous process");
         node.update(|_, _| ());
         node.spawn_tasks();
         Ok(Takeover::Complete { node, listen_address })
+    }
+
+    /// Performs the actions that only this process's suspended workers see, and returns the others. The predecessor may
+    /// still continue, with other gates than these, so no claim, report or file of this process may exist yet.
+    fn open_gates(self: &Arc<Self>, policies: &PreloadedPolicies, now: Time) -> Vec<AgentAction<Index>> {
+        let (mut core, mut deferred_actions) = (self.core.lock(), Vec::new());
+        while let Some(action) = core.agent.poll_action() {
+            match action {
+                AgentAction::BuildIndex { build, rules, base, .. } => {
+                    let preloaded = core.agent.find_build_policy(build).and_then(|id| policies.find_index(id));
+                    let index = preloaded.unwrap_or_else(|| Index::build(&rules, base.as_ref()));
+                    core.agent.handle_index_built(build, index, now);
+                }
+                AgentAction::SetGates { .. } | AgentAction::ReplaceIndexes(_) | AgentAction::ExtendLease(_) => {
+                    self.perform_action(&mut core, action)
+                }
+                action => deferred_actions.push(action),
+            }
+        }
+        deferred_actions
+    }
+
+    /// A port that fails is left to [`Self::reattach_ports`].
+    fn resume_ports(&self, Descriptors { probe_socket, ports }: Descriptors) {
+        for (id, devices) in ports {
+            if let Err(error) = self.datapath.attach_port(id.clone(), devices) {
+                tracing::warn!(port = %id, %error, "cannot resume the port");
+            }
+        }
+        if let Err(error) = self.datapath.resume(Descriptors { probe_socket, ports: Vec::new() }) {
+            tracing::warn!(%error, "cannot resume the probe port");
+        }
     }
 
     fn receive_remainder(&self, channel: &mut Channel) -> Result<Descriptors> {
@@ -130,10 +179,25 @@ impl AgentNode {
     }
 }
 
-fn receive_snapshot(channel: &mut Channel) -> Result<(Snapshot, PreloadedPolicies)> {
+fn is_disconnection(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset | io::ErrorKind::UnexpectedEof)
+}
+
+/// The inherited lease deadline would be late on a clock that is behind. The fixed settings show a clock offset, except
+/// that of a predecessor of an earlier release.
+fn check_clock_reading(past_reading: Time, now: Time) -> Result<()> {
+    let offset = past_reading.saturating_sub(now);
+    ensure!(offset.is_zero(), "the running agent's clock is at least {offset:?} ahead; start in its time namespace");
+    Ok(())
+}
+
+fn receive_snapshot(channel: &mut Channel, format_version: u32) -> Result<(Snapshot, PreloadedPolicies)> {
     let policies = PreloadedPolicies::receive_rounds(channel)?;
     channel.set_timeout(PREDECESSOR_TIMEOUT);
-    let mut snapshot: Snapshot = channel.receive_message()?;
+    let mut snapshot: Snapshot = match format_version {
+        PREVIOUS_FORMAT_VERSION => channel.receive_message::<Snapshot<_, ()>>()?.convert_agent(|agent| agent),
+        _ => channel.receive_message()?,
+    };
     policies.restore_rules(&mut snapshot.agent)?;
     Ok((snapshot, policies))
 }
@@ -141,9 +205,15 @@ fn receive_snapshot(channel: &mut Channel) -> Result<(Snapshot, PreloadedPolicie
 /// The predecessor's relays cannot renew this release's lease. So if there is a lease to lose, this fails unless the
 /// upgraded cluster can.
 fn receive_released_snapshot(config: &AgentNodeConfig, endpoint: &Endpoint, channel: &mut Channel) -> Result<Snapshot> {
-    let Snapshot { agent, tables, listen_address, handoff_address } = channel.receive_message()?;
-    let mut agent = SavedAgent::from_released(agent, convert_boot_time_to_lease_time);
-    let agent_config = config.create_agent_config(endpoint, &handoff_address);
+    let snapshot: Snapshot<released::agent::SavedAgent, ()> = channel.receive_message()?;
+    let latest_reading = Cell::new(Time::ZERO);
+    let convert_time = |reading: Time| {
+        latest_reading.set(latest_reading.get().max(reading));
+        convert_boot_time_to_lease_time(reading)
+    };
+    let mut snapshot = snapshot.convert_agent(|agent| SavedAgent::from_released(agent, convert_time));
+    check_clock_reading(latest_reading.get(), read_boot_clock())?;
+    let (agent, agent_config) = (&mut snapshot.agent, config.create_agent_config(endpoint, &snapshot.handoff_address));
     if let Some(request) = agent.get_leased_session_request(&agent_config, read_lease_clock()) {
         let listed_addresses = agent.get_directory().relays.iter().map(|relay| &relay.address);
         let addresses = listed_addresses.chain(&config.seed_addresses).cloned().collect();
@@ -151,5 +221,5 @@ fn receive_released_snapshot(config: &AgentNodeConfig, endpoint: &Endpoint, chan
             check_cluster(endpoint, addresses, request).context("the agent of release 0.1 keeps running")?;
         agent.update_directory(directory);
     }
-    Ok(Snapshot { agent, tables, listen_address, handoff_address })
+    Ok(snapshot)
 }

@@ -35,12 +35,16 @@ fn first_exchange_never_changes() {
 
 #[test]
 fn takeover_messages_match_their_version() {
-    assert_eq!(FORMAT_VERSION, 2);
+    assert_eq!(FORMAT_VERSION, 3);
     let agent = Agent::<Index>::new(create_config(), Vec::new(), Time::ZERO).save();
     let expected = [&encode(&agent)[..], b"\x01\x02vm\x01\x05chunk\x00\x7f\x00\x00\x01\x50\x04host"].concat();
     let tables = TableChunks::from([(parse_id("vm"), vec!["chunk".into()])]);
     let (listen_address, handoff_address) = (([127, 0, 0, 1], 80).into(), "host".into());
-    assert_eq!(encode(&Snapshot { agent, tables: tables.clone(), listen_address, handoff_address }), expected);
+    assert!(postcard::take_from_bytes::<Snapshot<SavedAgent, ()>>(&expected).unwrap().1.is_empty());
+    let additions = agent.additions.clone();
+    let expected = [&expected[..], &encode(&additions)].concat();
+    let snapshot = Snapshot { agent, tables: tables.clone(), listen_address, handoff_address, additions };
+    assert_eq!(encode(&snapshot), expected);
     let ports = vec![(parse_id("vm").into(), [SavedDevice::Tap, SavedDevice::PacketSocket])];
     let remainder = Remainder { table_changes: tables, has_probe_socket: false, ports };
     assert_eq!(encode(&remainder), &b"\x01\x02vm\x01\x05chunk\x00\x01\x02vm\x01\x00"[..]);
@@ -71,7 +75,7 @@ const RELEASED_SNAPSHOT: (&[u8], Time) = (include_bytes!("snapshot-6bbaf7d.bin")
 #[test]
 fn released_agents_state_is_resumed_whole() {
     const CLOCK_OFFSET: Time = Time::from_secs(1_000_000);
-    let (snapshot, rest) = postcard::take_from_bytes::<Snapshot<_>>(RELEASED_SNAPSHOT.0).unwrap();
+    let (snapshot, rest) = postcard::take_from_bytes::<Snapshot<_, ()>>(RELEASED_SNAPSHOT.0).unwrap();
     assert!(rest.is_empty());
     let now = RELEASED_SNAPSHOT.1 + CLOCK_OFFSET;
     let saved = SavedAgent::from_released(snapshot.agent, |time| {

@@ -6,9 +6,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
-use epochwall_agent::{AgentNode, AgentNodeConfig, DirectoryLock, SERVICES, TAKE_OVER_VARIABLE, Takeover};
+use epochwall_agent::{
+    AgentNode, AgentNodeConfig, DirectoryLock, SERVICES, TAKE_OVER_VARIABLE, Takeover, read_namespace_offset,
+};
 use epochwall_datapath::{DatapathConfig, DropReason};
 use epochwall_transport::renewal::run_renewals;
 use epochwall_transport::{Endpoint, Role};
@@ -47,20 +49,24 @@ pub fn run_agent(arguments: AgentArgs) -> Result<()> {
     let result = runtime.block_on(async {
         let stop_signal = watch_stop_signals()?;
         let endpoint = arguments.common.create_endpoint(Role::Agent, Some(&arguments.data_directory))?;
-        let agent = arguments.start_agent(endpoint.clone()).await?;
+        let (agent, has_taken_over) = arguments.start_agent(endpoint.clone()).await?;
         let (renewed, seeds) = (agent.clone(), arguments.relays.clone());
         tokio::spawn(run_renewals(endpoint.clone(), move || {
             renewed.read(|agent, _| {
                 agent.get_directory().relays.iter().map(|relay| &relay.address).chain(&seeds).cloned().collect()
             })
         }));
-        let start_monitoring = async || {
-            let (measured, checked) = (agent.clone(), agent.clone());
+        let (monitored, metrics_address) = (agent.clone(), arguments.common.metrics_listen);
+        let start_monitoring = move || {
+            let (measured, checked) = (monitored.clone(), monitored.clone());
             let render = create_renderer(endpoint.clone(), move |writer| write_agent_metrics(&measured, writer));
             let is_ready = move || checked.read(|agent, now| agent.has_lease(now));
-            serve_monitoring(arguments.common.metrics_listen, render, is_ready).await
+            serve_monitoring(metrics_address, render, is_ready)
         };
-        arguments.retry_while_predecessor_exits(start_monitoring).await?;
+        match has_taken_over {
+            true => drop(tokio::spawn(retry_after_takeover(start_monitoring))),
+            false => arguments.retry_while_predecessor_exits(async || start_monitoring().await).await?,
+        }
         stop_signal.await;
         agent.shut_down().await;
         Ok(())
@@ -70,7 +76,8 @@ pub fn run_agent(arguments: AgentArgs) -> Result<()> {
 }
 
 impl AgentArgs {
-    async fn start_agent(&self, endpoint: Endpoint) -> Result<Arc<AgentNode>> {
+    /// Also returns whether the agent has taken over from another process.
+    async fn start_agent(&self, endpoint: Endpoint) -> Result<(Arc<AgentNode>, bool)> {
         let config = AgentNodeConfig {
             data_directory: self.data_directory.clone(),
             runtime_directory: self.runtime_directory.clone(),
@@ -78,23 +85,28 @@ impl AgentArgs {
             zone: self.common.zone.clone(),
             seed_addresses: self.relays.clone(),
             datapath: self.datapath.clone(),
-            fixed_settings: self.describe_fixed_settings(&endpoint),
+            fixed_settings: self.describe_fixed_settings(&endpoint)?,
         };
         if self.take_over
             && let Takeover::Complete { node, listen_address } = AgentNode::take_over(&config, &endpoint)?
         {
-            let listen = async || Ok(endpoint.listen(listen_address, SERVICES).await?);
-            tokio::spawn(node.clone().accept_sources(self.retry_while_predecessor_exits(listen).await?));
-            return Ok(node);
+            let listening_node = node.clone();
+            tokio::spawn(async move {
+                let listen = || async { Ok(endpoint.listen(listen_address, SERVICES).await?) };
+                listening_node.accept_sources(retry_after_takeover(listen).await).await
+            });
+            node.reattach_ports().await;
+            return Ok((node, true));
         }
         let lock = self.retry_while_predecessor_exits(async || DirectoryLock::acquire(&self.data_directory)).await?;
         let listen = async || self.common.start_listening(endpoint.clone(), SERVICES).await;
         let Node { endpoint, listener, location } = self.retry_while_predecessor_exits(listen).await?;
-        AgentNode::start(&config, lock, endpoint, listener, location.address).await
+        Ok((AgentNode::start(&config, lock, endpoint, listener, location.address).await?, false))
     }
 
-    /// The session records some of these, and a new address could fail to bind once the predecessor is gone.
-    fn describe_fixed_settings(&self, endpoint: &Endpoint) -> String {
+    /// The session records some of these, and a new address could fail to bind once the predecessor is gone. The lease
+    /// deadline passes on as a reading of the clock.
+    fn describe_fixed_settings(&self, endpoint: &Endpoint) -> Result<String> {
         let CommonArgs { listen, advertise, failure_domain, metrics_listen, .. } = &self.common;
         let format_address =
             |address: Option<SocketAddr>| address.map(|address| address.to_string()).unwrap_or_default();
@@ -102,13 +114,19 @@ impl AgentArgs {
             feature = "test-tools" => self.datapath.probe_address,
             _ => None,
         };
-        format!(
-            "host={} listen={listen} advertise={} failure-domain={failure_domain} metrics-listen={} probe-address={}",
+        // Without an offset, the text is that of the earlier releases.
+        let clock_offset = match read_namespace_offset().context("cannot read the time namespace's clock offset")? {
+            0 => String::new(),
+            offset => format!(" time-namespace-offset={offset}ns"),
+        };
+        Ok(format!(
+            "host={} listen={listen} advertise={} failure-domain={failure_domain} metrics-listen={} probe-address={}\
+             {clock_offset}",
             endpoint.get_identity().id,
             advertise.as_deref().unwrap_or_default(),
             format_address(*metrics_listen),
             format_address(probe_address),
-        )
+        ))
     }
 
     /// An exiting process releases its lock and its addresses one by one.
@@ -120,6 +138,22 @@ impl AgentArgs {
                 result => return result,
             }
         }
+    }
+}
+
+/// The predecessor is gone after a takeover, so an error must not end the agent. It forwards without its listeners.
+async fn retry_after_takeover<T, F: Future<Output = Result<T>>>(acquire: impl Fn() -> F) -> T {
+    let mut warning_time = Instant::now() + PREDECESSOR_EXIT_TIMEOUT;
+    loop {
+        match acquire().await {
+            Ok(resource) => return resource,
+            Err(error) if Instant::now() >= warning_time => {
+                tracing::warn!("{error:#}; retrying");
+                warning_time = Instant::now() + PREDECESSOR_EXIT_TIMEOUT;
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
 }
 

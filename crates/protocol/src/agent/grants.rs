@@ -50,17 +50,21 @@ pub(super) struct GrantTracker {
     pub minimum_version: Revision,
     /// The gate has been open under a lease since the last release.
     pub has_forwarded: bool,
-    /// The epoch that `predecessors` precede: this host's newest.
     #[serde(skip)]
-    newest_epoch: Epoch,
-    /// The hosts that held an older epoch and have not delivered their handoff. Once a host's grant is removed, it has the
-    /// time until which its table is admitted.
-    #[serde(skip)]
-    predecessors: BTreeMap<Id, Option<Time>>,
+    pub predecessors: Predecessors,
     pub transfer: Option<Transfer>,
     /// The link whose handoff is confirmed once the gate is open.
     #[serde(skip)]
     pub handoff_link: Option<LinkId>,
+}
+
+/// The hosts that held an older epoch than this host's newest, and have not delivered their handoff.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Predecessors {
+    /// This host's newest epoch.
+    epoch: Epoch,
+    /// Once a host's grant is removed, it has the time until which its table is admitted.
+    hosts: BTreeMap<Id, Option<Time>>,
 }
 
 /// The move of a VM from this host to the holder of `epoch`.
@@ -102,10 +106,10 @@ impl VmView {
 
 impl GrantTracker {
     fn track_predecessors(&mut self, view: &VmView, own: &GrantView, now: Time) {
-        if std::mem::replace(&mut self.newest_epoch, own.epoch) != own.epoch {
-            self.predecessors = view.list_predecessors(own.epoch).map(|host| (host.clone(), None)).collect();
+        if std::mem::replace(&mut self.predecessors.epoch, own.epoch) != own.epoch {
+            self.predecessors.hosts = view.list_predecessors(own.epoch).map(|host| (host.clone(), None)).collect();
         }
-        for (host, deadline) in &mut self.predecessors {
+        for (host, deadline) in &mut self.predecessors.hosts {
             if view.list_predecessors(own.epoch).all(|other| other != host) {
                 // A source that is removed before the cutover was fenced. Refusing its handoff from now on makes this
                 // host's report, on which the leader recovers the source, final.
@@ -122,9 +126,9 @@ impl GrantTracker {
         else {
             return None;
         };
-        let is_source_fenced = self.predecessors.values().any(|deadline| *deadline == Some(Time::ZERO));
+        let is_source_fenced = self.predecessors.hosts.values().any(|deadline| *deadline == Some(Time::ZERO));
         let is_unused = self.permitted_epoch.is_none() && self.released_epoch < epoch;
-        (is_source_fenced && is_unused && self.newest_epoch == epoch).then_some(epoch)
+        (is_source_fenced && is_unused && self.predecessors.epoch == epoch).then_some(epoch)
     }
 
     pub fn is_staging(&self) -> bool {
@@ -148,7 +152,7 @@ impl GrantTracker {
 
 impl<I: RuleIndex> Agent<I> {
     /// The hypervisor has paused the VM for the cutover to `epoch`. This needs no store, so it is refused while the target
-    /// would need one to open its gate. A repeat succeeds.
+    /// would need one to open its gate. A repeat succeeds unless `epoch` has been revoked.
     pub fn release_for_cutover(&mut self, id: &Id, epoch: Epoch, now: Time) -> Result<(), ReleaseError> {
         if self.check_release(id, epoch)? {
             self.measure_outage(now);
@@ -163,7 +167,8 @@ impl<I: RuleIndex> Agent<I> {
         let vm = self.vms.get(id).ok_or_else(|| ReleaseError::NotActive(id.clone()))?;
         let transfer = vm.grants.transfer.as_ref().filter(|transfer| transfer.epoch == epoch);
         if transfer.is_some_and(|transfer| transfer.released_at.is_some()) {
-            return Ok(false);
+            let is_held = vm.view.grants.iter().any(|grant| grant.epoch == epoch && grant.state != Revoked);
+            return if is_held { Ok(false) } else { Err(ReleaseError::NotStaged { vm: id.clone(), epoch }) };
         }
         let own_grant = vm.grants.permitted_epoch.and_then(|epoch| vm.view.find_own_grant(epoch));
         if own_grant.is_none_or(|grant| grant.state != Active) {
@@ -198,7 +203,7 @@ impl<I: RuleIndex> Agent<I> {
     /// still admitted, until its handoff ends the table or [`TABLE_DELIVERY_TIMEOUT`] has passed.
     pub fn admit_sender(&self, sender: &Id, history: HistoryId, vm: &Id, epoch: Epoch, now: Time) -> TransferAdmission {
         let is_admitted = |vm: &HostedVm<I>| {
-            let late_deadline = vm.grants.predecessors.get(sender).copied().flatten();
+            let late_deadline = vm.grants.predecessors.hosts.get(sender).copied().flatten();
             vm.view.get_newest_own_grant().is_some_and(|own| own.epoch == epoch)
                 && (vm.view.list_predecessors(epoch).any(|host| host == sender)
                     || late_deadline.is_some_and(|deadline| now < deadline))
@@ -226,7 +231,7 @@ impl<I: RuleIndex> Agent<I> {
             vm.grants.minimum_version = vm.grants.minimum_version.max(handoff.version);
         }
         vm.grants.handoff_link = Some(link);
-        vm.grants.predecessors.remove(sender);
+        vm.grants.predecessors.hosts.remove(sender);
         self.reconcile(now);
         TransferAdmission::Accepted
     }

@@ -29,7 +29,7 @@ pub use self::builds::BuildPriority;
 pub use self::cache::{EditJob, EditResult, Index as GateIndex};
 pub use self::grants::{ReleaseError, TABLE_DELIVERY_TIMEOUT, TransferAdmission};
 pub use self::inventory::FinalView;
-pub use self::restart::SavedAgent;
+pub use self::restart::{SavedAdditions, SavedAgent};
 use crate::command::SessionSecret;
 use crate::lease::{Datagram, Renewer, WitnessView};
 use crate::messages::{AbandonedSession, AgentToRelay, Handoff, Peer, RelayToAgent};

@@ -36,6 +36,10 @@ impl OutageMeter {
         Self { totals: Default::default(), measured_at: now, running_count: 0, open_count: 0 }
     }
 
+    pub fn get_measurement_time(&self) -> Time {
+        self.measured_at
+    }
+
     pub fn count_gates(&mut self, running_count: usize, open_count: usize) {
         self.running_count = running_count.az::<u32>();
         self.open_count = open_count.min(running_count).az::<u32>();

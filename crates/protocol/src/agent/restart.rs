@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::cache::DependencyUpdate;
 use super::gates::ConnectionTableRecord;
-use super::grants::{GrantTracker, Transfer};
-use super::hosted_vms::DependencyGraph;
+use super::grants::{GrantTracker, Predecessors, Transfer};
+use super::hosted_vms::{DependencyGraph, HostedVm};
 use super::report::OutageMeter;
 use super::session::{Secrets, Session};
 use super::{Agent, AgentAction, AgentConfig, RuleIndex};
@@ -36,6 +36,17 @@ pub struct SavedAgent {
     contents: Vec<(DependencyId, Revision, Content)>,
     table_records: BTreeMap<Id, ConnectionTableRecord>,
     outage: OutageMeter,
+    /// Encoded separately. `None` if the predecessor is of release 0.1 or 0.2.
+    #[serde(skip)]
+    pub additions: Option<SavedAdditions>,
+}
+
+/// What takeover format 3 adds to [`SavedAgent`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SavedAdditions {
+    predecessors: BTreeMap<Id, Predecessors>,
+    /// The addresses of the relays whose links work.
+    relay_addresses: Vec<String>,
 }
 
 impl SavedAgent {
@@ -49,21 +60,20 @@ impl SavedAgent {
             let key = SessionKey { history: old.history, id: old.id };
             Session { era: get_era(term), ..Session::new(key, deadline, old.received) }
         };
-        let convert_grants = |old: released::agent::GrantTracker| {
-            let mut grants = GrantTracker::default();
-            grants.permitted_epoch = old.permitted_epoch;
-            grants.released_epoch = old.released_epoch;
-            grants.minimum_version = old.minimum_version;
-            grants.has_forwarded = old.has_forwarded;
-            grants.transfer = old.transfer.map(|old| Transfer {
+        let convert_grants = |old: released::agent::GrantTracker| GrantTracker {
+            permitted_epoch: old.permitted_epoch,
+            released_epoch: old.released_epoch,
+            minimum_version: old.minimum_version,
+            has_forwarded: old.has_forwarded,
+            transfer: old.transfer.map(|old| Transfer {
                 epoch: old.epoch,
                 peer: old.peer.into(),
                 is_contacted: old.is_contacted,
                 peer_version: None,
                 released_at: old.released_at.map(&convert_time),
                 result: old.result.map(Into::into),
-            });
-            grants
+            }),
+            ..GrantTracker::default()
         };
         let convert_table_record =
             |released::agent::ConnectionTableRecord { epoch, is_running }| ConnectionTableRecord { epoch, is_running };
@@ -89,6 +99,7 @@ impl SavedAgent {
                 .map(|(id, table_record)| (id, convert_table_record(table_record)))
                 .collect(),
             outage,
+            additions: None,
         }
     }
 
@@ -111,6 +122,11 @@ impl SavedAgent {
         })
     }
 
+    /// Returns a reading of the predecessor's clock from before it saved this.
+    pub fn get_clock_reading(&self) -> Time {
+        self.outage.get_measurement_time()
+    }
+
     pub fn get_directory(&self) -> &Arc<Directory> {
         &self.directory
     }
@@ -125,12 +141,14 @@ impl SavedAgent {
 
 impl<I: RuleIndex> Agent<I> {
     /// Whether a successor would lose nothing. It gets only the newest rules, so it could not open a gate that still
-    /// uses older ones while a policy is fetched. And it does not repeat a handoff that is unconfirmed.
+    /// uses older ones while a policy is fetched. And it does not repeat a handoff that is unconfirmed. An agent that is
+    /// stopping has forgotten its grants and given up its session, so it is never resumable again.
     pub fn is_resumable(&self) -> bool {
-        self.vms.list_unsettled().all(|(_, vm)| {
+        let is_vm_resumable = |(_, vm): (&Id, &HostedVm<I>)| {
             let is_lagging = vm.open_epoch.is_some() && vm.versions.get_lag().is_some();
             !is_lagging && !vm.grants.is_handing_off()
-        })
+        };
+        !self.is_stopping && self.vms.list_unsettled().all(is_vm_resumable)
     }
 
     /// One process owns a session at a time: stop the workers first, and do not use the agent once a successor may resume.
@@ -147,11 +165,16 @@ impl<I: RuleIndex> Agent<I> {
             contents: self.cache.list_contents(),
             table_records: self.table_records.clone(),
             outage: self.outage.clone(),
+            additions: Some(SavedAdditions {
+                predecessors: self.vms.iter().map(|(id, vm)| (id.clone(), vm.grants.predecessors.clone())).collect(),
+                relay_addresses: self.uplinks.list_working_addresses(self.outage.get_measurement_time()),
+            }),
         }
     }
 
     /// Takes the last witness view of an earlier process. Unlike that process's position, it proves no lost entry.
     pub fn inherit_witness_record(&mut self, witnesses: WitnessView) {
+        self.uplinks.record_store_addresses(&witnesses);
         self.abandoned_session = Some(AbandonedSession { position: Position::default(), witnesses });
     }
 
@@ -165,14 +188,21 @@ impl<I: RuleIndex> Agent<I> {
         let mut agent = Self::create(config, saved.secrets, now);
         (agent.session, agent.table_records, agent.outage) = (saved.session, saved.table_records, saved.outage);
         agent.actions.push_back(AgentAction::StoreSecrets(agent.secrets.list.clone()));
+        // A predecessor of an earlier release also passes on a session that it is ending, and whose VMs it has forgotten.
+        // The leader may end that session at any time, without waiting for its lease.
+        if saved.additions.is_none() && saved.vms.is_empty() && agent.has_session() {
+            agent.replace_session();
+        }
+        let SavedAdditions { mut predecessors, relay_addresses } = saved.additions.unwrap_or_default();
+        agent.uplinks.inherit_addresses(relay_addresses);
         let revoked_serials = agent.uplinks.adopt_directory(&agent.config, saved.directory, now);
         agent.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));
         if let Some(view) = agent.get_renewer().map(|renewer| renewer.get_view().clone()) {
             agent.uplinks.record_store_addresses(&view);
             agent.actions.push_back(AgentAction::SetWitnesses(view));
         }
-        saved.body_keys.iter().for_each(|key| agent.fetches.record_key(key));
         if let Some(key) = agent.get_session_key() {
+            saved.body_keys.iter().for_each(|key| agent.fetches.record_key(key));
             agent.cache.enter_history(key.history);
             for (id, version) in saved.announced_versions {
                 agent.cache.announce_version(&DependencyUpdate { id, version, edits: Vec::new() });
@@ -188,6 +218,7 @@ impl<I: RuleIndex> Agent<I> {
             if grants.is_staging() {
                 grants.transfer = None;
             }
+            grants.predecessors = predecessors.remove(&id).unwrap_or_default();
             agent.vms.set_view(&id, view).grants = grants;
         }
         agent.vms.graph = saved.graph;

@@ -177,9 +177,13 @@ impl<I: RuleIndex> Agent<I> {
         }
     }
 
-    /// The next request proves the session abandoned. It is sent only after the gates have closed.
     fn abandon_session(&mut self) {
         self.record_final_view();
+        self.replace_session();
+    }
+
+    /// The next request proves the session abandoned. It is sent only after the gates have closed.
+    pub(super) fn replace_session(&mut self) {
         self.discard_vms();
         self.abandoned_session = self.session.take().map(|session| AbandonedSession {
             position: session.get_position(),

@@ -59,8 +59,11 @@ pub(super) struct Uplinks {
     directory: Arc<Directory>,
     /// The relays' addresses, best first.
     ranking: Vec<String>,
-    /// The store nodes of a large fleet are not in the directory, and only a host below its floor turns to them.
+    /// The store nodes of a large fleet are not in the directory, and only a host below its floor, or without a
+    /// directory, turns to them.
     store_addresses: Vec<String>,
+    /// The relays that worked for the predecessor of a takeover. Each is tried first, once.
+    inherited_addresses: Vec<String>,
     /// The working links come first, best first.
     links: Vec<Uplink>,
     next_link: LinkId,
@@ -92,6 +95,7 @@ impl Uplinks {
             ranking: rank_relays(config, &directory),
             directory,
             store_addresses: Vec::new(),
+            inherited_addresses: Vec::new(),
             links: Vec::new(),
             next_link: 0,
             failures: BTreeMap::new(),
@@ -116,6 +120,15 @@ impl Uplinks {
 
     pub fn list_ready_links(&self) -> impl Iterator<Item = LinkId> {
         self.links.iter().filter(|link| link.is_primary.is_some()).map(|link| link.id)
+    }
+
+    pub fn list_working_addresses(&self, now: Time) -> Vec<String> {
+        let addresses = self.links.iter().filter(|link| link.is_working(now)).map(|link| &link.address);
+        addresses.chain(&self.inherited_addresses).take(LINK_COUNT).cloned().collect()
+    }
+
+    pub fn inherit_addresses(&mut self, addresses: Vec<String>) {
+        self.inherited_addresses = addresses;
     }
 
     pub fn get_next_deadline(&self) -> Time {
@@ -325,6 +338,9 @@ impl Uplinks {
     fn open_link<I>(&mut self, now: Time, actions: &mut VecDeque<AgentAction<I>>) -> Option<Time> {
         let attempt_count = self.links.iter().filter(|link| link.heard_at.is_none()).count();
         let has_working_link = self.links.first().is_some_and(|link| link.is_working(now));
+        if has_working_link {
+            self.inherited_addresses.clear();
+        }
         let planned_at = self.second_link_at.take();
         let address = self.choose_address(has_working_link, now).filter(|_| attempt_count < ATTEMPT_LIMIT)?.clone();
         let due_at = match has_working_link {
@@ -342,6 +358,7 @@ impl Uplinks {
         self.next_attempt_at =
             now + add_jitter(CONNECT_INTERVAL, self.derive_random(now)) * (1 + 4 * failure_count.min(3)) / 4;
         self.second_link_at = None;
+        self.inherited_addresses.retain(|other| *other != address);
         actions.push_back(AgentAction::Connect { link: self.next_link, address: address.clone() });
         self.links.push(Uplink {
             id: self.next_link,
@@ -370,12 +387,19 @@ impl Uplinks {
             let listed = &self.ranking[..if listed_count == 0 { self.ranking.len() } else { listed_count }];
             return listed.iter().filter(is_usable).take(LINK_COUNT).find(|address| find_link(address).is_none());
         }
+        if let Some(address) = self.inherited_addresses.iter().find(|address| find_link(address).is_none()) {
+            return Some(address);
+        }
         // A few unreachable relays must not take turns, so those that have failed least come first.
         let count_failures = |&(rank, address): &(usize, &String)| {
             let handicap = if rank < listed_count { 0 } else { UNLISTED_FAILURE_COUNT };
             self.failures.get(address).map_or(0, |&(count, _)| count).saturating_add(handicap)
         };
-        let stores = self.store_addresses.iter().filter(|_| self.is_below_floor).map(|address| (0, address));
+        let stores = self
+            .store_addresses
+            .iter()
+            .filter(|_| self.is_below_floor || listed_count == 0)
+            .map(|address| (0, address));
         let candidates = self
             .ranking
             .iter()

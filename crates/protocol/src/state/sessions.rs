@@ -6,8 +6,8 @@ use az::Az;
 use epochwall_policy::Id;
 
 use super::{Host, Restore, Session, State, Tables, Vm};
-use crate::command::{Outcome, Refusal, SessionRequest};
-use crate::lease::{LeaseCommand, LeaseTable, Member, SetKind, SetStatus, WitnessSet};
+use crate::command::{LEVEL_3, Outcome, Refusal, SessionRequest};
+use crate::lease::{Floor, LeaseCommand, LeaseTable, Member, SetKind, SetStatus, WitnessSet};
 use crate::lineage::{Continuity, Lineage};
 use crate::messages::SessionKey;
 use crate::{HistoryId, HostIndex, Revision, SessionId, compute_digest};
@@ -62,6 +62,11 @@ impl State {
             if self.get_session_id(host) == Some(session) {
                 self.store_host(host, Host { session: None, ..self.get_host(host).clone() });
                 self.fence_host(host);
+                // Nothing waits for this floor. It stops a process that still uses the session at its next renewal.
+                if self.feature_level >= LEVEL_3 {
+                    let floors = vec![(host, Floor::from_barred_session(session))];
+                    self.tables.leases.apply(self.tables.revision, &LeaseCommand::RaiseFloors(floors));
+                }
             }
         }
         self.accept()

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use az::Az;
 use epochwall_policy::{Id, RuleSet};
-use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, ReleaseError, TransferAdmission};
+use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, ReleaseError, SavedAgent, TransferAdmission};
 use epochwall_protocol::command::SessionSecret;
 use epochwall_protocol::lease::Datagram;
 use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent};
@@ -57,7 +57,10 @@ impl Cluster {
         let machine = self.get_agent_node(node);
         let (mut agent, tables) = match machine.saved.take() {
             Some((bytes, tables)) => {
-                (Agent::resume(config, postcard::from_bytes(&bytes).expect("a saved agent decodes"), now), tables)
+                let (mut saved, additions): (SavedAgent, _) =
+                    postcard::from_bytes(&bytes).expect("a saved agent decodes");
+                saved.additions = additions;
+                (Agent::resume(config, saved, now), tables)
             }
             None => (Agent::new(config, machine.secrets.clone(), now), BTreeMap::new()),
         };
@@ -71,14 +74,18 @@ impl Cluster {
     }
 
     pub(super) fn stop_agent(&mut self, node: NodeId, exit: Exit) {
-        if exit == Exit::Shutdown && !self.nodes[node].is_paused {
+        if matches!(exit, Exit::Shutdown | Exit::UpgradeWhileStopping) && !self.nodes[node].is_paused {
             self.drive_agent(node, Agent::shut_down);
         }
         let tables = self.oracle.record_exit(node);
         let machine = self.get_agent_node(node);
         let agent = machine.process.take().expect("the node is running").agent;
         match exit {
-            Exit::Upgrade => machine.saved = Some((postcard::to_stdvec(&agent.save()).expect("it encodes"), tables)),
+            Exit::Upgrade | Exit::UpgradeWhileStopping => {
+                let saved = agent.save();
+                let additions = saved.additions.as_ref().filter(|_| exit == Exit::Upgrade);
+                machine.saved = Some((postcard::to_stdvec(&(&saved, additions)).expect("it encodes"), tables));
+            }
             Exit::PowerLoss => machine.secrets.clear(),
             Exit::Crash | Exit::Shutdown => {}
         }

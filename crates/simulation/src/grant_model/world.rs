@@ -49,6 +49,8 @@ pub struct World {
     log_fingerprint: u64,
     /// Its state follows from the log, the proposals, the effects in flight and the agents' last reports.
     store: Arc<StoreNode>,
+    /// The witness never learns of the floor that ends a session, so that session's agent keeps acting.
+    leases: Arc<LeaseTable>,
     /// The effects on the way to each host's relay.
     effects: Vec<VecDeque<messages::Delivery>>,
     /// The last migration whose source the leader has proposed to recover.
@@ -92,7 +94,7 @@ impl World {
     pub(super) fn new(budget: Bounds) -> Self {
         let mut state = State::from(Tables::new(1, LEASE));
         install_witness(&mut state);
-        let mut oracle = Oracle::default();
+        let (mut oracle, leases) = (Oracle::default(), Arc::new(state.leases.clone()));
         oracle.ledger.history = state.history;
         let config = LeaderConfig { fencer: FencerConfig::default(), secret: [0; 32] };
         let mut store = StoreNode::new(config, EFFECT_LOG_LIMIT_BYTES);
@@ -105,6 +107,7 @@ impl World {
             budget,
             log_fingerprint: 0,
             store: Arc::new(store),
+            leases,
             effects: vec![VecDeque::new(); budget.host_count],
             recovered_epoch: 0,
             proposals: Vec::new(),
@@ -305,7 +308,7 @@ impl World {
         let (session, revision) = agent.get_session_key().zip(*lagging_revision).expect("the step was listed");
         let (state, deadline) = (self.get_state(), *now + LEASE);
         let host = state.find_host(id.as_str()).expect("the host has had a session");
-        let leases = add_floor(&state.leases, host, Floor { session: session.id, revision });
+        let leases = add_floor(&self.leases, host, Floor { session: session.id, revision });
         while self.hosts[index].lagging_revision.is_some() {
             if self.hosts[index].now > deadline {
                 return self.oracle.record_result(Err("liveness: a lagging gate outlasts its floor".to_owned()));
@@ -354,7 +357,7 @@ impl World {
     }
 
     fn update_host(&mut self, index: usize, update: impl FnOnce(&mut Host, &mut Oracle)) {
-        self.update_leased_host(index, &self.get_state().leases.clone(), update);
+        self.update_leased_host(index, &self.leases.clone(), update);
     }
 
     fn update_leased_host(&mut self, index: usize, leases: &LeaseTable, update: impl FnOnce(&mut Host, &mut Oracle)) {

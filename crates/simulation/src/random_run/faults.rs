@@ -47,7 +47,7 @@ pub(super) enum Kind {
     Repair,
 }
 
-const EXITS: [Exit; 4] = [Exit::Crash, Exit::PowerLoss, Exit::Shutdown, Exit::Upgrade];
+const EXITS: [Exit; 5] = [Exit::Crash, Exit::PowerLoss, Exit::Shutdown, Exit::Upgrade, Exit::UpgradeWhileStopping];
 /// Above the maximum lease of the runs that restore.
 const RAISED_LEASE: Duration = Duration::from_secs(10);
 /// The time that the tolerable profile leaves between the repair of one control-plane fault and the next fault.

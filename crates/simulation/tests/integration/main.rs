@@ -17,3 +17,4 @@ mod releases;
 mod restore_model;
 mod scenario;
 mod sessions;
+mod takeovers;
