@@ -37,6 +37,7 @@ pub struct Call {
     pub method: Method,
     pub uri: Uri,
     pub body: Bytes,
+    pub body_digest: tokio::sync::OnceCell<[u8; 32]>,
     pub has_run_job: AtomicBool,
 }
 

@@ -52,7 +52,7 @@ pub async fn dispatch_call(call: Arc<Call>, mut request: Parts, next: Next) -> R
     if let Some(term) = request.headers.get(FORWARDED_TERM_HEADER) {
         let is_addressee = term.to_str().ok().and_then(|term| term.parse().ok()) == Some(statuses.borrow().term);
         return match is_addressee && statuses.borrow().is_leader {
-            true => next.run(Request::from_parts(request, Body::empty())).await,
+            true => run_handler(&call, request, next).await.into_response(),
             false => ApiError::no_leader().into_response(),
         };
     }
@@ -66,10 +66,7 @@ pub async fn dispatch_call(call: Arc<Call>, mut request: Parts, next: Next) -> R
         };
         let attempt_start = Instant::now();
         let result = match leader_url {
-            _ if is_leader => {
-                let mut response = next.clone().run(Request::from_parts(request.clone(), Body::empty())).await;
-                response.extensions_mut().remove::<ApiError>().map_or(Ok(response), Err)
-            }
+            _ if is_leader => run_handler(&call, request.clone(), next.clone()).await,
             Some(url) => tokio::select! {
                 biased;
                 result = forward_call(&call, &request, &url, term) => result,
@@ -86,9 +83,7 @@ pub async fn dispatch_call(call: Arc<Call>, mut request: Parts, next: Next) -> R
             503 => error.with_state_of(&failure),
             // A refusal must not be the answer to a write that may already have taken effect.
             429 if may_have_effect => failure,
-            // These did not consult the log, which alone knows whether an earlier attempt took effect.
-            401 | 500 | 504 => return error.with_state_of(&failure).into_response(),
-            _ => return error.into_response(),
+            _ => return error.with_state_of(&failure).into_response(),
         };
         let now = Instant::now();
         if now - attempt_start > ELECTION_ALLOWANCE && failure.0.state.is_some() {
@@ -100,6 +95,14 @@ pub async fn dispatch_call(call: Arc<Call>, mut request: Parts, next: Next) -> R
             return describe_outage(&call, failure, now);
         }
         let _ = timeout(RETRY_DELAY, statuses.changed()).await;
+    }
+}
+
+async fn run_handler(call: &Call, request: Parts, next: Next) -> Result<Response> {
+    let mut response = next.run(Request::from_parts(request, Body::empty())).await;
+    match response.extensions_mut().remove::<ApiError>() {
+        Some(error) => Err(call.finalize_refusal(error).await),
+        None => Ok(response),
     }
 }
 

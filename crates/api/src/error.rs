@@ -88,14 +88,9 @@ impl ApiError {
         }))
     }
 
-    /// Copies what `earlier`, a failed attempt at the same write, knew about its effect.
-    pub fn with_state_of(mut self, earlier: &Self) -> Self {
-        if self.0.revision.is_none() && earlier.0.state.is_some() {
-            self.0.state = earlier.0.state;
-            self.0.revision = earlier.0.revision;
-            self.0.epoch = earlier.0.epoch;
-        }
-        self
+    /// Adds what `earlier`, a failed attempt at the same write, knew about its effect.
+    pub fn with_state_of(self, earlier: &Self) -> Self {
+        Self(Box::new(self.0.with_earlier_attempt(&earlier.0)))
     }
 }
 
@@ -133,53 +128,7 @@ impl From<StoreError> for ApiError {
 
 impl From<Refusal> for ApiError {
     fn from(refusal: Refusal) -> Self {
-        use Refusal::*;
-        const CONFLICT: StatusCode = StatusCode::CONFLICT;
-        const UNPROCESSABLE: StatusCode = StatusCode::UNPROCESSABLE_ENTITY;
-        let (status, code) = match refusal {
-            PolicyNotFound(_) | AddressSetNotFound(_) | VmNotFound(_) | TokenNotFound(_) | HostNotFound(_) => {
-                (StatusCode::NOT_FOUND, "not-found")
-            }
-            UnknownVersion { .. } => (StatusCode::NOT_FOUND, "unknown-version"),
-            ForeignPolicy { .. } | OperatorPolicy(_) | OperatorSet(_) | OperatorField(_) => {
-                (StatusCode::FORBIDDEN, "forbidden")
-            }
-            RepeatedPolicy { .. } | TooManyPolicies { .. } | RepeatedId(_) => {
-                (StatusCode::BAD_REQUEST, "invalid-request")
-            }
-            TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "body-too-large"),
-            VersionMismatch { .. } | ItemVersionMismatch { .. } => {
-                (StatusCode::PRECONDITION_FAILED, "version-mismatch")
-            }
-            UnknownHost(_) => (UNPROCESSABLE, "unknown-host"),
-            UnknownPolicy { .. } => (UNPROCESSABLE, "unknown-policy"),
-            UnknownReference { .. } => (UNPROCESSABLE, "unknown-reference"),
-            TooManyAddresses { .. } | GroupTooLarge { .. } => (UNPROCESSABLE, "set-too-large"),
-            PassInTenantPolicy(_) => (UNPROCESSABLE, "pass-in-tenant-policy"),
-            InvalidFleetPolicies(_) => (UNPROCESSABLE, "invalid-fleet-policies"),
-            InvalidRules(_) | UnknownAddress { .. } => (UNPROCESSABLE, "invalid-patch"),
-            IdempotencyKeyReused => (UNPROCESSABLE, "idempotency-key-reused"),
-            PredecessorMissing => (StatusCode::FAILED_DEPENDENCY, "predecessor-missing"),
-            PolicyAttached { .. } | FleetPolicy(_) => (CONFLICT, "policy-attached"),
-            Referenced { .. } => (CONFLICT, "referenced"),
-            VmBeingDeleted(_) | Settling(_) => (CONFLICT, "fence-pending"),
-            EpochMismatch { .. } => (CONFLICT, "epoch-mismatch"),
-            NotPlaced(_) => (CONFLICT, "not-placed"),
-            AlreadyPlaced { .. } => (CONFLICT, "already-placed"),
-            MigrationInProgress { .. } => (CONFLICT, "migration-in-progress"),
-            NotStaged { .. } => (CONFLICT, "not-staged"),
-            AlreadyDecided { .. } => (CONFLICT, "already-decided"),
-            QuotaExceeded { .. } => (CONFLICT, "quota-exceeded"),
-            HostHasSession(_) => (CONFLICT, "host-live"),
-            HostHasVms { .. } | HostInMigration { .. } => (CONFLICT, "host-in-use"),
-            HostCordoned(_) => (CONFLICT, "host-cordoned"),
-            TokenExists(_) => (CONFLICT, "token-exists"),
-            LastOperatorToken(_) => (CONFLICT, "last-operator-token"),
-            NotRestored => (CONFLICT, "not-restored"),
-            WrittenSinceRestore { .. } | SessionLive(_) | BaseMoved(_) | UploadIncomplete | Void => {
-                (CONFLICT, "conflict")
-            }
-        };
-        Self::new(status, code, refusal)
+        let code = refusal.get_code();
+        Self::new(StatusCode::from_u16(code.status).unwrap_or(StatusCode::CONFLICT), &code.name, refusal)
     }
 }

@@ -73,7 +73,18 @@ async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, bod
         .await
         .unwrap_or_else(|_| Err(describe_body_timeout()))?;
     let (method, uri) = (request.method.clone(), request.uri.clone());
-    Ok(Call { api: api.clone(), caller, admission, parameters, deadline, method, uri, body, has_run_job: false.into() })
+    Ok(Call {
+        api: api.clone(),
+        caller,
+        admission,
+        parameters,
+        deadline,
+        method,
+        uri,
+        body,
+        body_digest: Default::default(),
+        has_run_job: false.into(),
+    })
 }
 
 /// Returns the caller and its tenant's quota. The local state may be stale, so a handler checks the token again.

@@ -2,7 +2,8 @@
 //!
 //! A request passes through the modules in this order: [`server`] owns the connection; [`gateway`] authenticates the
 //! caller, applies its [`limits`] and reads the body; [`dispatch`] runs the request on the leader, again after each leader
-//! change; a handler in [`routes`] checks permissions and builds the command; [`write`] commits it and awaits the hosts.
+//! change; a handler in [`routes`] checks permissions and builds the command; [`write`] commits it and awaits the hosts;
+//! [`refusals`] makes a refusal hold for every attempt.
 //! Long computations run as [`jobs`], large policy writes become uploads in [`policy_writes`], and large [`responses`] stream.
 
 #![forbid(unsafe_code)]
@@ -22,6 +23,7 @@ mod metrics;
 mod openapi;
 mod parameters;
 mod policy_writes;
+mod refusals;
 mod responses;
 mod routes;
 mod sequencing;
@@ -52,6 +54,8 @@ struct Api {
     operator_jobs: Arc<jobs::JobQueue>,
     progress_budget: cpu_budget::CpuBudget,
     sequencer: sequencing::Sequencer,
+    /// Identifies this process's monotonic clock in the log.
+    clock_id: u64,
     metrics: metrics::Metrics,
     operations: openapi::Operations,
     openapi_json: Bytes,
@@ -67,6 +71,7 @@ pub async fn serve(listener: TcpListener, store: Store, endpoint: &Endpoint, ca_
         operator_jobs: Arc::new(jobs::JobQueue::new(jobs::count_job_threads())),
         progress_budget: cpu_budget::CpuBudget::default(),
         sequencer: sequencing::Sequencer::default(),
+        clock_id: rand::random(),
         operations: openapi::Operations::from_document(openapi::build_document()),
         openapi_json: generate_openapi_json().into(),
         metrics,

@@ -17,12 +17,12 @@ use crate::write::{Attempt, LogResult};
 impl Call {
     pub async fn commit_write<C: Uploadable>(&self, id: &Id, write: Write<C>) -> Result<Outcome> {
         let attempt = self.begin_attempt().await?;
-        if let Some(result) = attempt.find_repeated_result()? {
-            return attempt.finish(result);
-        }
-        let result = attempt.run_until_deadline(self.submit_write(&attempt, id, write)).await??;
+        let result = match attempt.find_repeated_result()? {
+            Some(result) => result,
+            None => attempt.run_until_deadline(self.submit_write(&attempt, id, write)).await??,
+        };
         match &result {
-            Err(StoreError::Refused(refusal @ (Refusal::InvalidRules(_) | Refusal::UnknownAddress { .. }))) => {
+            Err(StoreError::Refused(refusal)) if refusal.get_code().name == "invalid-patch" => {
                 self.await_last_edit(&C::qualify_id(id.clone()), refusal).await?;
             }
             // Only a change of term frees an upload that is in use.
@@ -105,10 +105,11 @@ impl Call {
     }
 
     /// A patch that is refused for a missing or duplicate rule id, or a missing prefix, tells its caller that it is already removed or
-    /// added, as after an earlier attempt without a key. That must not be said before it is true on the hosts.
+    /// added, as after an earlier attempt without a key. That must not be said before it is true on the hosts,
+    /// even with `wait=false`: a refusal has no revision for which the caller could wait afterwards.
     async fn await_last_edit(&self, id: &DependencyId, refusal: &Refusal) -> Result<()> {
         let version = self.read_local_state(|state| Ok(state.get_version(id)))?;
-        if !self.parameters.should_wait || self.wait_for(Condition::Acknowledged(version)).await?.is_some() {
+        if self.wait_for(Condition::Acknowledged(version)).await?.is_some() {
             return Ok(());
         }
         let detail = format!("version {version} of {id} is committed but not yet enforced, and in it: {refusal}");

@@ -4,13 +4,16 @@ use std::collections::BTreeSet;
 
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
+use az::SaturatingAs;
 use epochwall_client::SERVER_TIMING_HEADER;
 use epochwall_client::types::{Change, ChangeState};
 use epochwall_clock::read_authority_clock;
 use epochwall_policy::Id;
-use epochwall_protocol::command::{Author, Command, Idempotency, Outcome, Refusal, Request};
+use epochwall_protocol::command::{
+    Author, ClockReading, Command, Idempotency, LEVEL_3, Origin, Outcome, Refusal, Request,
+};
 use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::{State, Tables};
+use epochwall_protocol::state::Tables;
 use epochwall_protocol::{Revision, compute_digest};
 use epochwall_store::{Store, StoreError};
 use ring::digest::{Context, SHA256};
@@ -50,7 +53,7 @@ pub struct Attempt<'a> {
 }
 
 impl Attempt<'_> {
-    /// Returns the result of an earlier attempt that took effect.
+    /// Returns the result of an earlier attempt that took effect, or whose refusal the log has recorded.
     pub fn find_repeated_result(&self) -> Result<Option<LogResult>> {
         // The token may have been revoked while the body arrived, or while the write waited.
         let result =
@@ -96,15 +99,12 @@ impl Attempt<'_> {
     }
 
     pub fn build_request(&self, command: Command) -> Request {
-        let Call { caller, parameters, .. } = self.call;
-        let (name, is_tenant) = (caller.token.id.clone(), caller.get_tenant().is_some());
         Request {
-            author: Some(Author { name, is_tenant, unix_time_ms: read_unix_time_ms() }),
             idempotency: self.idempotency,
             predecessor: self.predecessor,
             audit: Some(Box::new(self.call.build_audit_note(&self.call.body))),
-            expected_version: parameters.expected_version.as_ref().map(|version| version.0),
-            ..command.into()
+            expected_version: self.call.parameters.expected_version.as_ref().map(|version| version.0),
+            ..self.call.build_bare_request(command)
         }
     }
 
@@ -234,17 +234,27 @@ impl Call {
         Ok(attempt)
     }
 
-    /// Commits a deletion. If its subject is already deleted, and `find_deletion` names a change that is not yet enforced,
-    /// the request repeats that change: 404 would tell the caller that no host forwards under the subject any more.
-    pub async fn write_deletion(
-        &self,
-        command: Command,
-        find_deletion: impl FnOnce(&State) -> Option<Revision>,
-    ) -> Result<Response> {
-        let outcome = match self.commit(command).await {
+    /// Commits a deletion. If its subject is already deleted, but that is not yet enforced, the request repeats that change:
+    /// 404 would tell the caller that no host forwards under the subject any more.
+    pub async fn write_deletion(&self, command: Command) -> Result<Response> {
+        let store = &self.api.store;
+        // The log learns of acknowledgements periodically. Until then it would accept a repeat of an enforced deletion.
+        let acknowledgement = store.read_leader(|leader, state, _| {
+            let is_acknowledged = |revision: &Revision| leader.is_acknowledged(state, *revision);
+            let through = state.find_pending_deletion(&command).filter(is_acknowledged)?;
+            let earlier = state.unacknowledged.range(..through).map(|(&revision, _)| revision);
+            Some(Command::Acknowledge { through, except: earlier.filter(|item| !is_acknowledged(item)).collect() })
+        });
+        if let Ok(Some(acknowledgement)) = acknowledgement {
+            // If this fails, the deletion is answered with 200 instead of 404, which is true as well.
+            let _ = timeout_at(self.deadline, store.submit(acknowledgement.into(), || ())).await;
+        }
+        let outcome = match self.commit(command.clone()).await {
+            // Below level 3, the log refuses the repeat.
             Err(error) if matches!(error.0.get_code(), "not-found" | "version-mismatch") => {
-                let revision = self.api.store.read_leader(|leader, state, _| {
-                    find_deletion(state).filter(|&revision| !leader.is_acknowledged(state, revision))
+                let revision = store.read_leader(|leader, state, _| {
+                    let revision = state.find_pending_deletion(&command).filter(|_| state.feature_level < LEVEL_3);
+                    revision.filter(|&revision| !leader.is_acknowledged(state, revision))
                 })?;
                 Outcome { revision: revision.ok_or(error)?, epoch: None }
             }
@@ -253,13 +263,29 @@ impl Call {
         self.await_completion(outcome, Completion::Acknowledged).await
     }
 
+    /// Returns a request with the caller as its author, and without a key, a condition or an audit note.
+    pub fn build_bare_request(&self, command: Command) -> Request {
+        let (name, is_tenant) = (self.caller.token.id.clone(), self.caller.get_tenant().is_some());
+        let time_ms = read_authority_clock().as_millis().saturating_as::<u64>();
+        let time = ClockReading { clock_id: self.api.clock_id, time_ms };
+        Request {
+            author: Some(Author { name, is_tenant, unix_time_ms: read_unix_time_ms() }),
+            origin: Some(Origin { token_digest: self.caller.digest, time }),
+            ..command.into()
+        }
+    }
+
+    pub fn is_level_3(&self) -> bool {
+        self.api.store.read_state(|state| state.feature_level >= LEVEL_3) == Some(true)
+    }
+
     fn hash_key(&self, key: &HeaderValue) -> u128 {
         u128::from_le_bytes(hash_parts(&[&self.caller.digest, key.as_bytes()]))
     }
 
-    async fn compute_idempotency(&self) -> Result<Option<Idempotency>> {
+    pub async fn compute_idempotency(&self) -> Result<Option<Idempotency>> {
         let Some(key) = &self.parameters.idempotency_key else { return Ok(None) };
-        let body_digest = self.process_body(compute_digest).await?;
+        let body_digest = *self.body_digest.get_or_try_init(|| self.process_body(compute_digest)).await?;
         let version = self.parameters.expected_version.as_ref().map(|version| version.0.to_le_bytes());
         let version = version.as_ref().map_or(&[][..], |bytes| bytes);
         let request = [&body_digest, self.method.as_str().as_bytes(), self.uri.path().as_bytes(), b" ", version];

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::nodes::{Node, Nodes};
 use crate::pipeline::{Pipeline, PipelinedWrite};
-use crate::types::{ChangeState, Problem};
+use crate::types::Problem;
 use crate::{
     ClientError, DEFAULT_TIMEOUT_MS, FAILOVER_HEADER, IDEMPOTENCY_KEY_HEADER, LEADER_HEADER, PREDECESSOR_HEADER,
     SERVER_TIMING_HEADER,
@@ -283,7 +283,7 @@ impl Client {
                 outage_start = None;
             }
             let outage_duration = outage_start.get_or_insert_with(Instant::now).elapsed();
-            if Instant::now() >= deadline || effect.state.is_none() && outage_duration >= self.connect_timeout {
+            if Instant::now() >= deadline || effect.0.is_none() && outage_duration >= self.connect_timeout {
                 return Err(effect.annotate_error(error));
             }
         }
@@ -353,37 +353,27 @@ async fn wait_for_success<T>(attempt: &mut Option<impl Future<Output = Option<T>
 
 /// What the failed attempts at one write may have done.
 #[derive(Default)]
-struct PossibleEffect {
+struct PossibleEffect(
     /// `None` while every attempt certainly changed nothing.
-    state: Option<ChangeState>,
-    revision: Option<u64>,
-    epoch: Option<u64>,
-}
+    Option<Problem>,
+);
 
 impl PossibleEffect {
     fn record_attempt(&mut self, error: &ClientError) {
-        if let Some(&Problem { state, revision: revision @ Some(_), epoch, .. }) = error.get_problem() {
-            *self = Self { state, revision, epoch };
+        match error.get_problem().filter(|problem| problem.revision.is_some()) {
+            Some(problem) => self.0 = Some(problem.clone()),
+            None => _ = self.0.get_or_insert_with(|| Problem::from_unknown_outcome(error)),
         }
-        self.state.get_or_insert(ChangeState::Unknown);
     }
 
-    /// Adds the effect to an error that did not consult the log, which alone knows whether an attempt took effect.
+    /// Adds the effect to `error`, the result of the last attempt.
     fn annotate_error(self, error: ClientError) -> ClientError {
-        let Self { state: state @ Some(_), revision, epoch } = self else { return error };
+        let Some(earlier) = self.0 else { return error };
         let problem = match error {
-            ClientError::Problem(problem) if problem.status >= 500 || matches!(problem.status, 401 | 429) => *problem,
-            // `fence-pending` only ends this attempt's wait. An earlier attempt that arrived late waits longer.
-            ClientError::Problem(ref problem) if problem.get_code() != "fence-pending" => return error,
-            _ => Problem {
-                kind: format!("{}timeout", Problem::KIND_PREFIX),
-                title: "Gateway Timeout".to_owned(),
-                status: StatusCode::GATEWAY_TIMEOUT.as_u16(),
-                detail: format!("{error}; the write may have taken effect"),
-                ..Problem::default()
-            },
+            ClientError::Problem(problem) => *problem,
+            error => Problem::from_unknown_outcome(&error),
         };
-        ClientError::Problem(Box::new(Problem { state, revision, epoch, ..problem }))
+        ClientError::Problem(Box::new(problem.with_earlier_attempt(&earlier)))
     }
 }
 

@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::lease::{LeaseCommand, Member};
 use crate::lineage::{Era, Proof};
+pub use crate::refusal_code::RefusalCode;
 use crate::state::{
-    AuditNote, BulkEdit, Decision, DependencyId, Dependent, NodeCertificate, Quota, Token, UploadChunk, UploadId,
-    VmEdit, VmSpec,
+    AuditNote, BulkEdit, Decision, DependencyId, Dependent, NodeCertificate, Quota, QuotaEdit, Token, UploadChunk,
+    UploadId, VmEdit, VmSpec,
 };
 use crate::{Epoch, HostIndex, Revision, SessionId, Term, released};
 
@@ -55,17 +56,43 @@ pub struct Request {
     pub predecessor: Option<u128>,
     /// Recorded if the request has an author and an idempotency key, and changes anything.
     pub audit: Option<Box<AuditNote>>,
+    /// Follows the other fields if it is set. Release 0.2 ignores those bytes, and so does a state below [`LEVEL_3`].
+    #[serde(skip)]
+    pub origin: Option<Origin>,
+}
+
+/// What the API knew when it proposed a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The key in [`Tables::tokens`](crate::state::Tables::tokens) of the author's token, whose id may be reused.
+    pub token_digest: [u8; 32],
+    pub time: ClockReading,
+}
+
+/// A reading of one process's monotonic clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// Random. Only readings with the same id are compared.
+    pub clock_id: u64,
+    pub time_ms: u64,
 }
 
 impl Request {
     pub fn encode(&self) -> Bytes {
-        postcard::to_extend(self, vec![FORMAT_TAG]).expect("a request has no unserializable field").into()
+        let bytes = match &self.origin {
+            Some(origin) => postcard::to_extend(&(self, origin), vec![FORMAT_TAG]),
+            None => postcard::to_extend(self, vec![FORMAT_TAG]),
+        };
+        bytes.expect("a request has no unserializable field").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let [FORMAT_TAG, body @ ..] = bytes else { return Ok(released::log::decode_request(bytes)?) };
         match postcard::from_bytes(body)? {
-            ..=FEATURE_LEVEL => Ok(postcard::from_bytes(body)?),
+            ..=FEATURE_LEVEL => match postcard::take_from_bytes(body)? {
+                (request, []) => Ok(request),
+                (request, rest) => Ok(Self { origin: Some(postcard::from_bytes(rest)?), ..request }),
+            },
             level => Err(DecodeError::UnsupportedLevel(level)),
         }
     }
@@ -81,6 +108,7 @@ impl From<Command> for Request {
             expected_version: None,
             predecessor: None,
             audit: None,
+            origin: None,
         }
     }
 }
@@ -289,6 +317,14 @@ pub enum Command {
     },
     /// Only carries its entry's level. Release 0.2 cannot decode this command or any below it.
     RaiseFeatureLevel,
+    /// Always refused, which records under the request's idempotency key a refusal that the API has decided.
+    Refuse(RefusalCode),
+    /// Precedes a change of the voters or of the leader, which is not an entry of this state.
+    BeginMembershipChange,
+    EditQuota {
+        tenant: Id,
+        edit: QuotaEdit,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -468,6 +504,10 @@ pub enum Refusal {
     NotRestored,
     #[error("VM {vm} was {change} after the restore")]
     WrittenSinceRestore { vm: Id, change: &'static str },
+    #[error("the token was revoked, or expired, before the write was committed")]
+    TokenInvalid,
+    #[error("an earlier attempt with this idempotency key was refused as {}; use a new key to try again", .0.name)]
+    Recorded(RefusalCode),
     #[error("the entry is stale or repeated")]
     Void,
 }

@@ -13,6 +13,7 @@ pub mod lease;
 pub mod lineage;
 pub mod messages;
 pub mod reconciliation;
+mod refusal_code;
 pub mod relay;
 pub mod released;
 pub mod state;

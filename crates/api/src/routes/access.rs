@@ -59,7 +59,8 @@ pub async fn create_token(Extension(call): CallExtension) -> Result<Response> {
         let detail = format!(
             "an earlier attempt created token {id}, and its secret is not stored; revoke it and create it again"
         );
-        return Err(ApiError::new(StatusCode::CONFLICT, "token-exists", detail));
+        let change = Change::new(revision, ChangeState::Committed);
+        return Err(ApiError::new(StatusCode::CONFLICT, "token-exists", detail).with_change(change));
     }
     Ok(encode_json(&CreatedToken { id, secret, revision }))
 }

@@ -45,7 +45,7 @@ pub async fn patch_address_set(Extension(call): CallExtension, PathId(id): PathI
     responses(ChangeResponses)
 )]
 pub async fn delete_address_set(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    delete_record::<AddressSet>(&call, &id, Command::DeleteAddressSet { id: id.clone() }).await
+    delete_record(&call, &id, Command::DeleteAddressSet { id: id.clone() }).await
 }
 
 /// Restores the addresses of an earlier version as a new version.

@@ -8,9 +8,7 @@ use epochwall_client::types::{PolicyFilter, PolicyQuery};
 use epochwall_policy::Id;
 use epochwall_protocol::Revision;
 use epochwall_protocol::command::{Author, Command, Refusal};
-use epochwall_protocol::state::{
-    Change, Collection, DependencyId, Difference, HISTORY_LIMIT, State, Tables, Versioned,
-};
+use epochwall_protocol::state::{Collection, DependencyId, Difference, HISTORY_LIMIT, State, Tables, Versioned};
 use serde::Serialize;
 
 use super::ROWS_PER_LOCK;
@@ -28,22 +26,9 @@ pub struct VersionRow {
     pub removed_count: usize,
 }
 
-pub async fn delete_record<C: Collection>(call: &Call, id: &Id, command: Command) -> Result<Response> {
+pub async fn delete_record(call: &Call, id: &Id, command: Command) -> Result<Response> {
     call.caller.require_policy_access(id)?;
-    call.write_deletion(command, |state| find_deletion::<C>(state, id)).await
-}
-
-/// Returns a change that waits for every unacknowledged detachment of the deleted record `id`, as its deletion does.
-fn find_deletion<C: Collection>(state: &State, id: &Id) -> Option<Revision> {
-    let detachments = state.list_detachments(&C::qualify_id(id.clone()));
-    let last_detachment = *detachments.iter().max().filter(|_| !C::get_table(state).contains_key(id))?;
-    if detachments.len() == 1 {
-        return Some(last_detachment);
-    }
-    let mut changes = state.unacknowledged.range(last_detachment..);
-    let covers_detachments =
-        |change: &Change| detachments.iter().all(|detachment| change.prerequisites.binary_search(detachment).is_ok());
-    changes.find(|(_, change)| change.holders.is_empty() && covers_detachments(change)).map(|(&revision, _)| revision)
+    call.write_deletion(command).await
 }
 
 /// Returns the version that the query asks for, its content, and what `describe_use` reads from the same state.

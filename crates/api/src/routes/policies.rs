@@ -45,7 +45,7 @@ pub async fn patch_policy(Extension(call): CallExtension, PathId(id): PathId) ->
     responses(ChangeResponses)
 )]
 pub async fn delete_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    delete_record::<RuleSet>(&call, &id, Command::DeletePolicy { id: id.clone() }).await
+    delete_record(&call, &id, Command::DeletePolicy { id: id.clone() }).await
 }
 
 /// Restores the rules of an earlier version as a new version.

@@ -72,8 +72,7 @@ fn check_operator_policies(call: &Call, edit: &VmEdit) -> Result<()> {
 )]
 pub async fn delete_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
-    let find_deletion = |state: &state::State| state.vms.get(&id).filter(|vm| vm.is_deleted).map(|vm| vm.spec_version);
-    call.write_deletion(Command::DeleteVm { id: id.clone() }, find_deletion).await
+    call.write_deletion(Command::DeleteVm { id }).await
 }
 
 /// Puts all address sets, then all policies, then puts and patches all VMs, or changes nothing.

@@ -53,7 +53,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
 
 fn get_problem_exit_code(problem: &Problem) -> u8 {
     match problem.status {
-        500.. | 401 | 429 if problem.state.is_some() => 6,
+        _ if problem.state.is_some() => 6,
         404 => 3,
         401 | 403 => 5,
         429 | 502 | 503 | 504 => 7,

@@ -63,6 +63,10 @@ pub struct Problem {
     /// Set if the write took effect or may yet take effect.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub state: Option<ChangeState>,
+    /// True if no attempt at this write with its `Idempotency-Key` has taken effect, or can. Any other refusal says nothing
+    /// about an earlier attempt that was not answered.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_final: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revision: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -88,5 +92,32 @@ impl Problem {
     /// Returns the stable code in `type`.
     pub fn get_code(&self) -> &str {
         self.kind.strip_prefix(Self::KIND_PREFIX).unwrap_or(&self.kind)
+    }
+
+    /// Returns the answer to a write whose last attempt got `self`, and whose earlier ones may have had the effect that
+    /// `earlier` describes. Only a final refusal rules that effect out.
+    pub fn with_earlier_attempt(self, earlier: &Self) -> Self {
+        if earlier.state.is_none() || self.revision.is_some() || self.is_final && earlier.revision.is_none() {
+            return self;
+        }
+        let Self { state, revision, epoch, .. } = *earlier;
+        let problem = match self.status {
+            // These statuses tell the caller how to repeat the write.
+            401 | 424 | 429 | 500.. => self,
+            _ if self.state.is_some() => self,
+            _ => Self::from_unknown_outcome(&self.detail),
+        };
+        Self { state, revision, epoch, ..problem }
+    }
+
+    pub(crate) fn from_unknown_outcome(cause: &dyn std::fmt::Display) -> Self {
+        Self {
+            kind: format!("{}timeout", Self::KIND_PREFIX),
+            title: "Gateway Timeout".to_owned(),
+            status: 504,
+            detail: format!("{cause}; the write may have taken effect"),
+            state: Some(ChangeState::Unknown),
+            ..Self::default()
+        }
     }
 }

@@ -32,6 +32,28 @@ impl NodeCertificate {
     }
 }
 
+/// The fields of a [`Quota`] to change. `None` keeps the current value.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct QuotaEdit {
+    pub max_policies: Option<u64>,
+    pub max_rules: Option<u64>,
+    pub changes_per_second: Option<u32>,
+    pub indexed_rules_per_second: Option<u32>,
+    pub cpu_ms_per_second: Option<u32>,
+}
+
+impl QuotaEdit {
+    pub fn apply_to(self, old: Quota) -> Quota {
+        Quota {
+            max_policies: self.max_policies.unwrap_or(old.max_policies),
+            max_rules: self.max_rules.unwrap_or(old.max_rules),
+            changes_per_second: self.changes_per_second.unwrap_or(old.changes_per_second),
+            indexed_rules_per_second: self.indexed_rules_per_second.unwrap_or(old.indexed_rules_per_second),
+            cpu_ms_per_second: self.cpu_ms_per_second.unwrap_or(old.cpu_ms_per_second),
+        }
+    }
+}
+
 impl Tables {
     /// Returns the certificate of each node in `nodes`, unless it is revoked.
     pub fn list_certificates(&self, nodes: impl RangeBounds<str>) -> impl Iterator<Item = (&String, &NodeCertificate)> {

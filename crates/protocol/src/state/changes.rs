@@ -8,7 +8,7 @@ use epochwall_policy::ipnet::IpNet;
 
 use super::indexes::Indexes;
 use super::{Change, DependencyId, Detachment, State};
-use crate::command::{Outcome, Refusal};
+use crate::command::{Command, Outcome, Refusal};
 use crate::{HostIndex, Revision};
 
 impl State {
@@ -64,6 +64,34 @@ impl State {
         }
         sort_distinct(&mut revisions);
         revisions
+    }
+
+    /// If `command` deletes what is already deleted, returns a change that the log does not record as acknowledged, and
+    /// without which a host may still use the subject.
+    pub fn find_pending_deletion(&self, command: &Command) -> Option<Revision> {
+        let id = match command {
+            Command::DeleteVm { id } if self.get_vm(id.as_str()).is_none() => {
+                // Below level 3 only the tombstone names the deletion, until the VM's own hosts have applied it.
+                let last_write = self.indexes.get_detachments(&Detachment::Vm(id.clone())).last().copied();
+                let revision = last_write.or_else(|| Some(self.vms.get(id)?.spec_version));
+                return revision.filter(|revision| self.unacknowledged.contains_key(revision));
+            }
+            Command::DeletePolicy { .. } | Command::DeleteAddressSet { .. } => command.get_dependency_id()?,
+            _ => return None,
+        };
+        if self.get_version(&id) != 0 {
+            return None;
+        }
+        let detachments = self.list_detachments(&id);
+        let last_detachment = *detachments.last()?;
+        if detachments.len() == 1 {
+            return Some(last_detachment);
+        }
+        let covers_detachments = |change: &Change| {
+            change.holders.is_empty() && detachments.iter().all(|item| change.prerequisites.binary_search(item).is_ok())
+        };
+        let mut changes = self.unacknowledged.range(last_detachment..);
+        changes.find(|(_, change)| covers_detachments(change)).map(|(&revision, _)| revision)
     }
 
     pub(super) fn acknowledge_changes(&mut self, through: Revision, except: &[Revision]) -> Result<Outcome, Refusal> {

@@ -11,11 +11,14 @@ mod groups;
 mod history;
 mod indexes;
 mod key_map;
+mod owner_index;
 mod placement;
 mod policies;
 mod preparations;
 mod records;
 mod references;
+mod refusals;
+mod request_clock;
 mod requests;
 mod restore;
 mod sessions;
@@ -36,7 +39,7 @@ use epochwall_policy::{Id, Reference, RuleSet};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
-pub use self::access::NodeCertificate;
+pub use self::access::{NodeCertificate, QuotaEdit};
 pub use self::audit::{AuditLog, AuditNote, AuditRecord, AuditScope, AuditSequence};
 pub use self::content::{Collection, Content, Delta, DependencyId, Difference, Table};
 pub use self::preparations::{Dependent, Preparation};
@@ -49,7 +52,7 @@ pub use self::uploads::{AddressSetWrite, PolicyWrite, Upload, UploadChunk, Uploa
 pub use self::validation::may_reference;
 pub use self::versions::{Edit, HISTORY_LIMIT, Policy, PolicyEdit, PolicyVersion, Version, Versioned};
 pub use self::vm_edits::{BulkEdit, VmEdit};
-use crate::command::{Command, FEATURE_LEVEL, FeatureLevel, Outcome, Refusal, Request};
+use crate::command::{Command, FEATURE_LEVEL, FeatureLevel, LEVEL_3, Outcome, Refusal, Request};
 use crate::lease::{LeaseTable, Member};
 use crate::lineage::{Continuity, Lineage};
 use crate::{HistoryId, HostIndex, Revision, Term};
@@ -100,6 +103,14 @@ pub struct Tables {
     recent_requests: Vector<requests::AcceptedRequest>,
     #[serde(skip)]
     retained_requests: requests::RetainedRequests,
+    /// This field and the next two stay empty below [`LEVEL_3`].
+    #[serde(skip)]
+    pub refused_requests: refusals::RefusedRequests,
+    #[serde(skip)]
+    request_clock: Option<request_clock::RequestClock>,
+    /// The revision of the last [`Command::BeginMembershipChange`].
+    #[serde(skip)]
+    pub last_membership_request: Option<Revision>,
 }
 
 impl Tables {
@@ -129,6 +140,9 @@ impl Tables {
             uploads: OrdMap::new(),
             recent_requests: Vector::new(),
             retained_requests: Default::default(),
+            refused_requests: OrdMap::new(),
+            request_clock: None,
+            last_membership_request: None,
         }
     }
 
@@ -239,6 +253,12 @@ impl State {
 
     /// Each command validates before it mutates, so that a refusal changes nothing.
     fn execute(&mut self, term: Term, request: Request) -> Result<Outcome, Refusal> {
+        // "Not found" would say that no host forwards under the subject any more.
+        if self.feature_level >= LEVEL_3
+            && let Some(revision) = self.find_pending_deletion(&request.command)
+        {
+            return Ok(Outcome { revision, epoch: None });
+        }
         if let Some(expected) = request.expected_version
             && let Some(actual) = self.get_subject_version(&request.command)
             && actual != expected
@@ -278,6 +298,15 @@ impl State {
             }
             Command::ExtendUpload { upload, chunk } => return self.extend_upload(upload, chunk),
             Command::RaiseFeatureLevel => return self.accept(),
+            Command::Refuse(code) => return Err(Refusal::Recorded(code)),
+            Command::BeginMembershipChange => {
+                self.tables.last_membership_request = Some(self.revision);
+                return self.accept();
+            }
+            Command::EditQuota { tenant, edit } => {
+                let quota = edit.apply_to(self.get_quota(tenant.as_str()));
+                return self.set_quota(tenant, Some(quota));
+            }
             Command::FreeUpload { upload } => return self.free_upload(upload),
             Command::OpenSession { host, request } => return self.open_session(host, request),
             Command::RemoveHost { id, silent_session } => return self.remove_host(id, silent_session),

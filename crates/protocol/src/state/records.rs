@@ -165,6 +165,8 @@ pub enum Detachment {
     Reference(Reference),
     /// From a group.
     Address(IpNet),
+    /// The VM's previous specification, which hosts other than its own may use through a group.
+    Vm(Id),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,7 +174,7 @@ pub struct Token {
     pub id: Id,
     pub role: TokenRole,
     pub created_unix_time_ms: u64,
-    /// The API compares this with its wall clock. No entry's result depends on that comparison.
+    /// The API compares this with its wall clock, and the log with the time in a request's author.
     pub expires_unix_time_ms: Option<u64>,
     /// The token reads what `role` reads, and changes nothing.
     pub is_read_only: bool,

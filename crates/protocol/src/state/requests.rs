@@ -4,38 +4,35 @@
 //! so an evicted outcome is *retained* until it is [`RETENTION_MS`] old. Only the leader reads retained outcomes, before
 //! it proposes a request, so replicas whose snapshots did not record them still apply every entry alike.
 
-use std::collections::{BTreeSet, HashMap};
-
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::key_map::KeyMap;
+use super::owner_index::{Owner, OwnerIndex};
+use super::refusals::RefusalIndex;
 use super::{State, Tables};
-use crate::command::{Author, Idempotency, Outcome, Refusal, Request};
+use crate::command::{Author, Idempotency, LEVEL_3, Origin, Outcome, Refusal, Request};
 use crate::{Term, compute_digest};
 
 /// The number of recent outcomes, 27 minutes at 300 changes per second, and also of retained ones.
 const IDEMPOTENCY_KEY_LIMIT: usize = 500_000;
-const RETENTION_MS: u64 = 30 * 60 * 1000;
+pub(super) const RETENTION_MS: u64 = 30 * 60 * 1000;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct AcceptedRequest {
     pub idempotency: Idempotency,
     pub outcome: Outcome,
-    /// A digest of the author's name. It and the time are 0 if the author is unknown.
-    pub owner: u64,
+    /// It and the time are 0 if the author is unknown.
+    pub owner: Owner,
+    /// From [`LEVEL_3`] on, the time of the [request clock](super::request_clock).
     pub unix_time_ms: u64,
 }
 
-impl AcceptedRequest {
-    pub fn new(idempotency: Idempotency, outcome: Outcome, author: Option<&Author>) -> Self {
-        let compute_owner = |author: &Author| {
-            u64::from_le_bytes(*compute_digest(author.name.as_str().as_bytes()).first_chunk().expect("32 bytes"))
-        };
-        let (owner, unix_time_ms) = author.map_or((0, 0), |author| (compute_owner(author), author.unix_time_ms));
-        Self { idempotency, outcome, owner, unix_time_ms }
-    }
+fn compute_owner(author: &Author) -> Owner {
+    u64::from_le_bytes(*compute_digest(author.name.as_str().as_bytes()).first_chunk().expect("32 bytes"))
+}
 
+impl AcceptedRequest {
     pub fn get_timed_key(&self) -> TimedKey {
         (self.unix_time_ms, self.idempotency.key)
     }
@@ -51,14 +48,13 @@ pub(super) struct RequestIndex {
     /// The fingerprint and outcome of each recent request.
     outcomes: KeyMap<(u64, Outcome)>,
     retained_times: KeyMap<u64>,
-    retained_by_owner: HashMap<u64, BTreeSet<TimedKey>>,
-    /// Each owner's number of retained keys, and the owner.
-    owners_by_count: BTreeSet<(usize, u64)>,
+    retained_owners: OwnerIndex<TimedKey>,
+    pub refusals: RefusalIndex,
 }
 
 impl RequestIndex {
     pub fn build(tables: &Tables) -> Self {
-        let mut index = Self::default();
+        let mut index = Self { refusals: RefusalIndex::build(&tables.refused_requests), ..Self::default() };
         tables.recent_requests.iter().for_each(|request| index.add_recent(request));
         tables.retained_requests.values().for_each(|request| index.add_retained(request));
         index
@@ -70,24 +66,13 @@ impl RequestIndex {
 
     fn add_retained(&mut self, request: &AcceptedRequest) {
         self.retained_times.insert(request.idempotency.key, request.unix_time_ms);
-        self.update_owner(request.owner, |keys| keys.insert(request.get_timed_key()));
+        self.retained_owners.insert(request.owner, request.get_timed_key());
     }
 
     fn remove_retained(&mut self, retained: &mut RetainedRequests, key: u128) {
         let Some(unix_time_ms) = self.retained_times.remove(key) else { return };
         let request = retained.remove(&(unix_time_ms, key)).expect("retained_times indexes only retained requests");
-        self.update_owner(request.owner, |keys| keys.remove(&(unix_time_ms, key)));
-    }
-
-    fn update_owner(&mut self, owner: u64, update: impl FnOnce(&mut BTreeSet<TimedKey>) -> bool) {
-        let keys = self.retained_by_owner.entry(owner).or_default();
-        self.owners_by_count.remove(&(keys.len(), owner));
-        update(keys);
-        if keys.is_empty() {
-            self.retained_by_owner.remove(&owner);
-        } else {
-            self.owners_by_count.insert((keys.len(), owner));
-        }
+        self.retained_owners.remove(request.owner, (unix_time_ms, key));
     }
 
     /// Adds `request` to `retained` unless it has expired. Beyond `limit`, the owner with the most keys loses its oldest.
@@ -111,8 +96,7 @@ impl RequestIndex {
             retained.insert(request.get_timed_key(), request);
         }
         if retained.len() > limit
-            && let Some((_, owner)) = self.owners_by_count.last()
-            && let Some(&(_, key)) = self.retained_by_owner[owner].first()
+            && let Some((_, key)) = self.retained_owners.find_evictable_key()
         {
             self.remove_retained(retained, key);
         }
@@ -120,9 +104,10 @@ impl RequestIndex {
 }
 
 impl State {
-    /// Returns the result of repeating an accepted request, or `None` if no request with its key is remembered.
+    /// Returns the result of repeating a request, or `None` if no request with its key is remembered.
     pub fn find_repeated_result(&self, idempotency: Idempotency) -> Option<Result<Outcome, Refusal>> {
-        self.find_outcome(idempotency.key).map(|accepted| check_fingerprint(accepted, idempotency))
+        let find_accepted = || Some(check_fingerprint(self.find_outcome(idempotency.key)?, idempotency));
+        self.find_refusal(idempotency).map(Err).or_else(find_accepted)
     }
 
     pub fn is_request_accepted(&self, key: u128) -> bool {
@@ -136,10 +121,18 @@ impl State {
     }
 
     pub(super) fn apply_once(&mut self, term: Term, mut request: Request) -> Result<Outcome, Refusal> {
+        let is_level_3 = self.feature_level >= LEVEL_3;
+        if let Some(refusal) = request.idempotency.and_then(|idempotency| self.find_refusal(idempotency)) {
+            return Err(refusal);
+        }
         if let Some(idempotency) = request.idempotency
             && let Some(&accepted) = self.indexes.requests.outcomes.get(idempotency.key)
         {
             return check_fingerprint(accepted, idempotency);
+        }
+        if let Some(origin) = request.origin.filter(|_| is_level_3) {
+            self.check_token(&origin, request.author.as_ref())?;
+            self.tables.advance_request_clock(origin.time);
         }
         if request.predecessor.is_some_and(|key| self.indexes.requests.outcomes.get(key).is_none()) {
             return Err(Refusal::PredecessorMissing);
@@ -147,11 +140,18 @@ impl State {
         let Some(idempotency) = request.idempotency else { return self.execute(term, request) };
         let author = request.author.clone();
         let note = request.audit.take();
-        let outcome = self.execute(term, request)?;
+        let owner = author.as_ref().map_or(0, compute_owner);
+        let outcome = self.execute(term, request).inspect_err(|refusal| {
+            if is_level_3 && !refusal.is_transient() {
+                self.record_refusal(idempotency, refusal, owner);
+            }
+        })?;
         if let Some((note, author)) = note.zip(author.as_ref()).filter(|_| outcome.revision == self.revision) {
             self.record_audit_note(*note, author);
         }
-        let accepted = AcceptedRequest::new(idempotency, outcome, author.as_ref());
+        let unix_time_ms =
+            if is_level_3 { self.read_request_clock() } else { author.map_or(0, |author| author.unix_time_ms) };
+        let accepted = AcceptedRequest { idempotency, outcome, owner, unix_time_ms };
         self.indexes.requests.add_recent(&accepted);
         self.tables.recent_requests.push_back(accepted);
         if self.tables.recent_requests.len() > IDEMPOTENCY_KEY_LIMIT
@@ -163,6 +163,15 @@ impl State {
         }
         Ok(outcome)
     }
+
+    /// The API checked the token earlier, but a write can be uploaded, staged or queued for many seconds after that.
+    fn check_token(&self, origin: &Origin, author: Option<&Author>) -> Result<(), Refusal> {
+        let token = self.tokens.get(&origin.token_digest).ok_or(Refusal::TokenInvalid)?;
+        match token.expires_unix_time_ms.zip(author) {
+            Some((expiry_ms, author)) if expiry_ms <= author.unix_time_ms => Err(Refusal::TokenInvalid),
+            _ => Ok(()),
+        }
+    }
 }
 
 fn check_fingerprint((fingerprint, outcome): (u64, Outcome), repeat: Idempotency) -> Result<Outcome, Refusal> {
@@ -171,6 +180,8 @@ fn check_fingerprint((fingerprint, outcome): (u64, Outcome), repeat: Idempotency
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     const LIMIT: usize = 10;
@@ -215,6 +226,6 @@ mod tests {
         (0..LIMIT as u64).for_each(|owner| fixture.retain_keys(owner, owner.into()..u128::from(owner) + 1, 1));
         fixture.retain_keys(20, 100..105, RETENTION_MS + 2);
         assert_eq!(fixture.list_keys(), [100, 101, 102, 103, 104]);
-        assert_eq!((fixture.index.retained_by_owner.len(), fixture.index.owners_by_count.len()), (1, 1));
+        assert_eq!(fixture.index.retained_owners.get_lengths(), (1, 1));
     }
 }

@@ -14,10 +14,12 @@ use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use super::groups::{Group, GroupKey};
+use super::refusals::RefusedRequest;
+use super::request_clock::RequestClock;
 use super::requests::AcceptedRequest;
 use super::{AuditSequence, Policy, Tables, Upload, UploadId, Versioned, Vm};
 use crate::command::{FEATURE_LEVEL, FeatureLevel};
-use crate::released;
+use crate::{Revision, released};
 
 const MAGIC: &[u8; 16] = b"epochwall-state\n";
 const FORMAT_VERSION: u32 = 3;
@@ -41,6 +43,9 @@ pub(crate) enum Record {
     AddressSet(Id, Arc<Versioned<AddressSet>>),
     Group(GroupKey, Group),
     Audit(AuditSequence, Bytes),
+    RefusedRequest(Revision, RefusedRequest),
+    RequestClock(RequestClock),
+    LastMembershipRequest(Revision),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -71,6 +76,9 @@ impl Tables {
             .chain(self.audit.list_encoded_records().map(|(sequence, bytes)| Record::Audit(sequence, bytes)))
             .chain(self.address_sets.iter().map(|(id, set)| Record::AddressSet(id.clone(), set.clone())))
             .chain(self.groups.iter().map(|(key, group)| Record::Group(key.clone(), group.clone())))
+            .chain(self.refused_requests.iter().map(|(&key, request)| Record::RefusedRequest(key, request.clone())))
+            .chain(self.request_clock.map(Record::RequestClock))
+            .chain(self.last_membership_request.map(Record::LastMembershipRequest))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -136,6 +144,9 @@ impl Tables {
                 Record::Audit(sequence, bytes) => self.audit.insert_encoded_record(sequence, &bytes),
                 Record::AddressSet(id, set) => drop(self.address_sets.insert(id, set)),
                 Record::Group(key, group) => drop(self.groups.insert(key, group)),
+                Record::RefusedRequest(revision, request) => drop(self.refused_requests.insert(revision, request)),
+                Record::RequestClock(clock) => self.request_clock = Some(clock),
+                Record::LastMembershipRequest(revision) => self.last_membership_request = Some(revision),
                 Record::Header(_) | Record::End => {}
             }
         }

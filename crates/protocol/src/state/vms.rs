@@ -9,7 +9,7 @@ use epochwall_policy::{Id, MAX_POLICIES_PER_VM, RuleSet};
 use super::address_sets::check_address_count;
 use super::validation::Proposal;
 use super::{Detachment, State, Vm, VmSpec, get_policy_owner};
-use crate::command::{Author, BulkVm, Outcome, Refusal};
+use crate::command::{Author, BulkVm, LEVEL_3, Outcome, Refusal};
 use crate::{Revision, released};
 
 impl State {
@@ -147,6 +147,7 @@ impl State {
         let mut hosts: BTreeSet<_> = vm.grants.iter().map(|grant| grant.host).collect();
         let old = self.tables.vms.get(&id).cloned();
         if old.as_ref().is_none_or(|old| old.spec_version != vm.spec_version) {
+            self.follow_previous_spec(&id);
             self.collect_member_changes(old.as_ref().map(|old| &old.spec), &vm);
             if let Some(old) = &old {
                 self.collect_detachments(&old.spec, &vm.spec);
@@ -170,6 +171,16 @@ impl State {
         } else {
             self.indexes.add_grants(&id, &vm);
             self.tables.vms.insert(id, Arc::new(vm));
+        }
+    }
+
+    /// A write also confirms the fields that it leaves as they are, so it waits for the previous write of the VM.
+    /// A placement does not: an unreachable host that admits one of the VM's groups must not delay a migration.
+    fn follow_previous_spec(&mut self, id: &Id) {
+        if self.feature_level >= LEVEL_3 {
+            let detachment = Detachment::Vm(id.clone());
+            self.effects.prerequisites.extend(self.indexes.get_detachments(&detachment).last());
+            self.effects.detachments.push(detachment);
         }
     }
 

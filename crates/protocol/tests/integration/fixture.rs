@@ -118,11 +118,12 @@ pub fn assert_golden(file_name: &str, actual: &[u8]) {
     }
 }
 
-/// Panics unless the tables differ in nothing but the revision.
+/// Panics unless the tables differ in nothing but the revision and the recorded refusals.
 pub fn assert_unchanged(before: &Tables, after: &Tables) {
     let mut expected = before.clone();
     expected.lineage.record_term(TERM, before.revision);
     expected.revision = after.revision;
+    expected.refused_requests = after.refused_requests.clone();
     assert!(encode_snapshot(&expected) == encode_snapshot(after), "{before:?} changed to {after:?}");
 }
 

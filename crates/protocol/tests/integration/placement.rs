@@ -80,7 +80,9 @@ fn expiry_keeps_a_lone_active_grant_and_removes_a_migrating_one() {
 #[test]
 fn deleted_vm_blocks_its_id_until_fenced_and_epochs_are_not_reused() {
     let mut fixture = Fixture::new();
-    fixture.accept(delete_vm("vm"));
+    let deletion = fixture.accept(delete_vm("vm"));
+    assert_eq!(fixture.accept(delete_vm("vm")), deletion);
+    fixture.accept(Command::Acknowledge { through: deletion.revision, except: Vec::new() });
     assert!(matches!(fixture.refuse(put_vm("vm", &[])), Refusal::VmBeingDeleted(_)));
     assert!(matches!(fixture.refuse(delete_vm("vm")), Refusal::VmNotFound(_)));
     fixture.accept(retire_grant("vm", fixture.first_epoch));

@@ -1,6 +1,7 @@
 //! Validation, conditions, idempotency, history, quotas and tokens.
 
 mod history;
+mod late_attempts;
 mod operator_fields;
 mod sets;
 mod uploads;
@@ -8,7 +9,7 @@ mod uploads;
 use std::collections::BTreeSet;
 
 use epochwall_policy::{Id, MAX_POLICIES_PER_VM, RulePatch};
-use epochwall_protocol::command::{Author, BulkVm, Command, Idempotency, Refusal, Request};
+use epochwall_protocol::command::{Author, BulkVm, ClockReading, Command, Idempotency, Origin, Refusal, Request};
 use epochwall_protocol::state::{Quota, SnapshotError, State, Tables, Token, TokenRole};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -97,7 +98,8 @@ fn request_is_refused_unless_its_predecessor_was_accepted() {
     };
     let successor = build_request(2, Some(1), put_policy("acme.web", [11]));
     assert_eq!(fixture.refuse(successor.clone()), Refusal::PredecessorMissing);
-    fixture.refuse(build_request(1, None, delete_vm("unknown")));
+    fixture
+        .refuse(Request { idempotency: Some(Idempotency { key: 1, fingerprint: 1 }), ..delete_vm("unknown").into() });
     assert_eq!(fixture.refuse(successor.clone()), Refusal::PredecessorMissing);
     fixture.accept(build_request(1, None, put_policy("acme.web", [10])));
     let outcome = fixture.accept(successor);
@@ -107,10 +109,16 @@ fn request_is_refused_unless_its_predecessor_was_accepted() {
 #[test]
 fn a_flood_of_requests_does_not_evict_the_key_of_another_author() {
     let mut fixture = Fixture::new();
-    let mut accept = |name: &Id, key, unix_time_ms| {
-        let author = Some(Author { name: name.clone(), is_tenant: true, unix_time_ms });
-        let command = Command::Acknowledge { through: 0, except: Vec::new() };
-        fixture.accept(Request { author, idempotency: Some(Idempotency { key, fingerprint: 0 }), ..command.into() })
+    fixture.accept(late_attempts::create_token("token", 1, None));
+    let mut accept = |name: &Id, key, time_ms| {
+        // The wall clock steps forward by a day before the flood.
+        let unix_time_ms = time_ms + if key > 1 { 86_400_000 } else { 0 };
+        fixture.accept(Request {
+            author: Some(Author { name: name.clone(), is_tenant: true, unix_time_ms }),
+            origin: Some(Origin { token_digest: [1; 32], time: ClockReading { clock_id: 1, time_ms } }),
+            idempotency: Some(Idempotency { key, fingerprint: 0 }),
+            ..Command::Acknowledge { through: 0, except: Vec::new() }.into()
+        })
     };
     let (quiet, flooding, minute_ms) = (parse_id("quiet"), parse_id("flooding"), 60_000);
     accept(&quiet, 0, 0);

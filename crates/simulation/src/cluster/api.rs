@@ -135,9 +135,15 @@ impl Cluster {
 
     pub(super) fn record_commit(&mut self, request: &Request, result: &Result<Outcome, Refusal>) {
         let revision = self.get_state().revision;
-        self.api.results.extend(request.idempotency.map(|idempotency| (idempotency.key, result.clone())));
+        if !matches!(result, Err(Refusal::Recorded(_))) {
+            self.api.results.extend(request.idempotency.map(|idempotency| (idempotency.key, result.clone())));
+        }
         self.continue_staged_write(request, result);
-        let &Ok(outcome) = result else { return };
+        let outcome = match result {
+            Ok(outcome) => *outcome,
+            Err(Refusal::Recorded(_)) => return self.count("late attempts at refused requests"),
+            Err(refusal) => return self.oracle.ledger.record_refusal(request, refusal),
+        };
         self.oracle.record_accepted(revision, request, outcome, self.now);
         let acknowledged = Condition::Acknowledged(outcome.revision);
         let conditions = match (request.command.clone(), outcome.epoch) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, RuleSet};
-use epochwall_protocol::command::{BulkVm, Command, Outcome, Request};
+use epochwall_protocol::command::{BulkVm, Command, Outcome, Refusal, Request};
 use epochwall_protocol::state::{
     Content, Decision, DependencyId, GrantState, Tables, UploadPlan, Uploadable, VmSpec, Write,
 };
@@ -76,6 +76,8 @@ pub struct Ledger {
     /// What the author of each upload intends, by its id, base version and digest.
     pub uploads: BTreeMap<(DependencyId, Revision, [u8; 32]), Content>,
     idempotency_keys: BTreeMap<u128, Revision>,
+    /// The keys whose callers were told that their request changes nothing.
+    refused_keys: BTreeSet<u128>,
 }
 
 impl Ledger {
@@ -95,9 +97,20 @@ impl Ledger {
         plan
     }
 
+    pub fn record_refusal(&mut self, request: &Request, refusal: &Refusal) {
+        use Refusal::*;
+        // The API repeats the request after these, and does not pass them on as final.
+        if !matches!(refusal, Settling(_) | VmBeingDeleted(_) | BaseMoved(_) | UploadIncomplete | PredecessorMissing) {
+            self.refused_keys.extend(request.idempotency.map(|idempotency| idempotency.key));
+        }
+    }
+
     /// Records a request that was accepted at `revision`. Fails if it should have been refused.
     pub(super) fn record(&mut self, revision: Revision, request: &Request, outcome: Outcome) -> Result<(), String> {
         if let Some(idempotency) = request.idempotency {
+            if self.refused_keys.contains(&idempotency.key) {
+                return Err(format!("a late attempt at the refused {:?} was accepted", request.command));
+            }
             let first = *self.idempotency_keys.entry(idempotency.key).or_insert(revision);
             if first != revision {
                 self.repeat_obligations(revision, first);
@@ -163,7 +176,11 @@ impl Ledger {
                 bulk.policies.iter().for_each(|(id, rules)| self.put_policy(revision, id, rules));
             }
             Command::DeleteVm { id } => {
+                self.repeat_obligations(revision, self.vms[id].spec_version);
                 let vm = self.get_vm(id);
+                if vm.spec.is_none() {
+                    return Ok(());
+                }
                 let old = vm.spec.take();
                 vm.spec_version = revision;
                 vm.placement = None;
@@ -252,10 +269,12 @@ impl Ledger {
     }
 
     fn put_vm(&mut self, revision: Revision, id: &Id, spec: &VmSpec) {
-        let vm = self.vms.entry(id.clone()).or_default();
+        // A write also confirms the fields that it leaves as they are.
+        let version = self.vms.entry(id.clone()).or_default().spec_version;
+        self.repeat_obligations(revision, version);
+        let vm = self.get_vm(id);
         if vm.spec.as_ref() == Some(spec) {
-            let version = vm.spec_version;
-            return self.repeat_obligations(revision, version);
+            return;
         }
         vm.creations.extend(vm.spec.is_none().then_some(revision));
         vm.spec_version = revision;
@@ -288,7 +307,10 @@ impl Ledger {
 
     fn repeat_obligations(&mut self, revision: Revision, first: Revision) {
         let obligations = self.obligations.get(&first).cloned().unwrap_or_default();
-        self.obligations.entry(revision).or_default().extend(obligations);
+        let own = self.obligations.entry(revision).or_default();
+        own.extend(obligations);
+        own.sort();
+        own.dedup();
     }
 
     pub(super) fn record_obligation(&mut self, revision: Revision, subject: Subject, floor: u64) {

@@ -17,6 +17,7 @@ fn random_runs_keep_every_promise_and_recover() {
         "expiries",
         "fleet policy lists",
         "handovers",
+        "late attempts at refused requests",
         "preparations",
         "probations",
         "refused handoffs",

@@ -4,7 +4,7 @@ use epochwall_harness::cluster::ClusterConfig;
 use serde_json::Value::Null;
 use serde_json::json;
 
-use super::fixture::{SHARED, TestCluster};
+use super::fixture::{SHARED, TestCluster, create_rule};
 
 #[test]
 fn repeat_with_a_key_returns_the_first_result_whatever_became_of_the_vm() {
@@ -47,6 +47,7 @@ fn repeat_without_a_key_waits_for_the_hosts() {
         |query| operator.send(&format!("PATCH /v1/policies/globex.web{query}"), json!({"remove": ["port-80"]}));
     remove_rule("?wait=false").expect(202);
     remove_rule("?timeout_ms=500").expect_problem(409, "not yet enforced");
+    operator.run("policy patch globex.web --remove port-80 --timeout-ms 500").expect(4, "not yet enforced");
 
     cluster.resume_node("host-0").unwrap();
     cluster.resume_node("host-1").unwrap();
@@ -63,4 +64,30 @@ fn repeat_without_a_key_waits_for_the_hosts() {
 fn certificate_revocation_is_committed_and_not_called_enforced() {
     let change = SHARED.get_operator().send("POST /v1/revoked-certificates", json!({"serial": "0badcafe"})).expect(200);
     assert_eq!(change["state"], "committed");
+}
+
+#[test]
+fn refusal_holds_for_every_later_attempt_with_its_key() {
+    SHARED.create_vm("latecomer", "host-0");
+    let operator = SHARED.get_operator();
+    // The log refuses the small patch. The API refuses the large one before it uploads anything.
+    for rule_count in [1, 300] {
+        let patch = json!({"add": Vec::from_iter((80..80 + rule_count).map(create_rule))});
+        let keyed = operator.with_header("idempotency-key", format!("latecomer-{rule_count}"));
+        let send_patch = || keyed.send("PATCH /v1/policies/latecomer.web", patch.clone());
+        operator.send("PUT /v1/policies/latecomer.web", json!({"rules": [create_rule(80)]})).expect(200);
+        let first = send_patch().expect_problem(422, "port-80");
+        operator.send("PUT /v1/policies/latecomer.web", json!({"rules": []})).expect(200);
+        let repeat = send_patch().expect_problem(422, "earlier attempt");
+        assert_eq!([&repeat["type"], &repeat["is_final"]], [&first["type"], &json!(true)]);
+        assert!(!SHARED.is_forwarded("host-0", "latecomer-vm", 80));
+    }
+}
+
+#[test]
+fn repeated_token_creation_says_that_it_is_committed() {
+    let keyed = SHARED.get_operator().with_header("idempotency-key", "create-twice");
+    let create_token = || keyed.send("POST /v1/tokens", json!({"id": "twice", "role": "orchestrator"}));
+    let (first, repeat) = (create_token().expect(200), create_token().expect(409));
+    assert_eq!([&repeat["state"], &repeat["revision"]], [&json!("committed"), &first["revision"]]);
 }

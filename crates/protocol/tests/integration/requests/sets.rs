@@ -110,14 +110,14 @@ fn group_has_a_limit_only_while_a_rule_names_it() {
     let name_group = || put_referrer("acme.web", [reference_group("acme.db")]);
     fixture.accept(name_group());
     assert!(is_too_large(fixture.refuse(load_members(limit + 1, 1))));
-    fixture.accept(load_members(limit, 1));
+    let load = fixture.accept(load_members(limit, 1)).revision;
     assert!(is_too_large(fixture.refuse(put_member("extra", limit))));
 
     let removal = fixture.accept(put_policy("acme.web", [1])).revision;
     fixture.accept(put_member("extra", limit));
     assert!(is_too_large(fixture.refuse(name_group())));
     let deletion = fixture.accept(delete_vm("member-0")).revision;
-    assert_eq!(fixture.state.unacknowledged[&deletion].prerequisites, [removal]);
+    assert_eq!(fixture.state.unacknowledged[&deletion].prerequisites, [load, removal]);
     fixture.accept(name_group());
     assert_eq!(count_members(&fixture.state), limit);
 }

@@ -86,6 +86,18 @@ fn change_waits_for_an_isolated_host_that_uses_it() {
 }
 
 #[test]
+fn repeated_vm_write_waits_for_a_host_that_admits_its_group() {
+    let departure = put_member("member", &[], ADDRESS);
+    let other_write = edit_spec(departure.clone(), |spec| spec.identity.primary_nic.serves_dhcp = true);
+    run_with_references(|scenario| assert_waits_for_isolated_host(scenario, &[&departure, &other_write, &other_write]));
+}
+
+#[test]
+fn repeated_vm_deletion_waits_for_a_host_that_admits_its_group() {
+    run_with_references(|scenario| assert_waits_for_isolated_host(scenario, &[&delete_vm("member"); 2]));
+}
+
+#[test]
 fn change_does_not_wait_for_an_isolated_host_that_has_only_a_member() {
     run_with_references(|scenario| {
         let third = scenario.third;

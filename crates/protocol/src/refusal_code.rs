@@ -1,0 +1,66 @@
+//! The part of a refusal that callers branch on, and that the state keeps for repeats.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+use crate::command::Refusal;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RefusalCode {
+    /// The HTTP status.
+    pub status: u16,
+    /// The end of the problem's `type`.
+    pub name: Cow<'static, str>,
+}
+
+impl Refusal {
+    pub fn get_code(&self) -> RefusalCode {
+        use Refusal::*;
+        let (status, name) = match self {
+            Recorded(code) => return code.clone(),
+            TokenInvalid => (401, "unauthorized"),
+            PolicyNotFound(_) | AddressSetNotFound(_) | VmNotFound(_) | TokenNotFound(_) | HostNotFound(_) => {
+                (404, "not-found")
+            }
+            UnknownVersion { .. } => (404, "unknown-version"),
+            ForeignPolicy { .. } | OperatorPolicy(_) | OperatorSet(_) | OperatorField(_) => (403, "forbidden"),
+            RepeatedPolicy { .. } | TooManyPolicies { .. } | RepeatedId(_) => (400, "invalid-request"),
+            TooLarge { .. } => (413, "body-too-large"),
+            VersionMismatch { .. } | ItemVersionMismatch { .. } => (412, "version-mismatch"),
+            UnknownHost(_) => (422, "unknown-host"),
+            UnknownPolicy { .. } => (422, "unknown-policy"),
+            UnknownReference { .. } => (422, "unknown-reference"),
+            TooManyAddresses { .. } | GroupTooLarge { .. } => (422, "set-too-large"),
+            PassInTenantPolicy(_) => (422, "pass-in-tenant-policy"),
+            InvalidFleetPolicies(_) => (422, "invalid-fleet-policies"),
+            InvalidRules(_) | UnknownAddress { .. } => (422, "invalid-patch"),
+            IdempotencyKeyReused => (422, "idempotency-key-reused"),
+            PredecessorMissing => (424, "predecessor-missing"),
+            PolicyAttached { .. } | FleetPolicy(_) => (409, "policy-attached"),
+            Referenced { .. } => (409, "referenced"),
+            VmBeingDeleted(_) | Settling(_) => (409, "fence-pending"),
+            EpochMismatch { .. } => (409, "epoch-mismatch"),
+            NotPlaced(_) => (409, "not-placed"),
+            AlreadyPlaced { .. } => (409, "already-placed"),
+            MigrationInProgress { .. } => (409, "migration-in-progress"),
+            NotStaged { .. } => (409, "not-staged"),
+            AlreadyDecided { .. } => (409, "already-decided"),
+            QuotaExceeded { .. } => (409, "quota-exceeded"),
+            HostHasSession(_) => (409, "host-live"),
+            HostHasVms { .. } | HostInMigration { .. } => (409, "host-in-use"),
+            HostCordoned(_) => (409, "host-cordoned"),
+            TokenExists(_) => (409, "token-exists"),
+            LastOperatorToken(_) => (409, "last-operator-token"),
+            NotRestored => (409, "not-restored"),
+            WrittenSinceRestore { .. } | SessionLive(_) | BaseMoved(_) | UploadIncomplete | Void => (409, "conflict"),
+        };
+        RefusalCode { status, name: name.into() }
+    }
+
+    /// Returns whether the API or its caller repeats the request under the same idempotency key, and may then succeed.
+    pub(crate) fn is_transient(&self) -> bool {
+        use Refusal::*;
+        matches!(self, Settling(_) | VmBeingDeleted(_) | BaseMoved(_) | UploadIncomplete | PredecessorMissing)
+    }
+}
