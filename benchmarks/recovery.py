@@ -95,7 +95,12 @@ class Cluster:
                 run_command(f"{issue} {role} {' '.join(nodes)}")
         voters = " ".join(f"--voter {store}={get_address(store)}:7400" for store in STORES)
         files = f"--data-directory {STORES[0]} --token-file token --from-backup {backup} --confirm-stopped"
-        run_command(f"{binary} store init --id {STORES[0]} {files} {voters}")
+        output = subprocess.check_output(f"{binary} store init --id {STORES[0]} {files} {voters}".split(), text=True)
+        self.history = int(output.removeprefix("Created history ").split()[0])
+
+    def attest_absent_hosts(self) -> None:
+        connection = f"--api https://{get_address(STORES[0])}:7443 --ca-file authority/ca.pem --token-file token"
+        run_command(f"{self.binary} cluster fence-witnesses {self.history} --confirm-stopped {connection}")
 
     def start_nodes(self, nodes: list[str]) -> float:
         """Returns the time at which the first node started."""
@@ -139,7 +144,8 @@ def limit_bandwidth(nodes: list[str], link_mbit_s: int) -> None:
 
 def measure_restarts(cluster: Cluster, options: argparse.Namespace, relays: list[str], hosts: list[str]) -> None:
     wait_for_all(STORES, is_ready, cluster.start_nodes(STORES))
-    # A restore suspends writes until the leases of the backup's hosts have ended.
+    # A restore suspends writes until the backup's absent hosts are attested, and their leases have ended.
+    cluster.attest_absent_hosts()
     wait_for_write(time.monotonic())
     with ProcessPoolExecutor(WRITER_COUNT) as pool:
         if not all(pool.map(send_patches, range(WRITER_COUNT), [options.patches // WRITER_COUNT] * WRITER_COUNT)):

@@ -10,6 +10,7 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -152,6 +153,7 @@ class Cluster:
     def initialize_store(self, *flags, **options):
         voters = [part for store in self.stores for part in ("--voter", f"{store}={get_address(store)}:{LINK_PORT}")]
         first = self.stores[0]
+        self.is_restoring = "--from-backup" in flags or "--from-data-directory" in flags
         return self.run_command(
             "store",
             "init",
@@ -165,14 +167,28 @@ class Cluster:
         )
 
     def restore_backup(self, backup_file, *flags, **options):
-        """Follows steps 1 to 4 of "Back up and restore" in docs/operations.md."""
+        """Follows steps 1 to 4 of "Back up and restore" in docs/operations.md. `wait_until_ready` attests."""
         self.stop_nodes(*self.stores, *self.relays)
         for store in self.stores:
             self.replace_disk(store)
         self.initialize_store("--from-backup", backup_file, *flags, **options)
         self.start_nodes(*self.stores, *self.relays)
 
+    def attest_restore(self):
+        """Runs each `cluster fence-witnesses` command that a restored store asks for, until it serves."""
+        deadline = time.monotonic() + 150
+        while vars(self).get("is_restoring"):
+            status = self.get_status()
+            self.is_restoring = not status.get("leader") or bool(status.get("suspension"))
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"the restored store does not serve: {status}")
+            if match := re.search(r"fence-witnesses (\d+)", status.get("suspension") or ""):
+                self.run_client("cluster", "fence-witnesses", match[1], "--confirm-stopped")
+            time.sleep(0.2)
+
     def wait_until_ready(self, timeout=40):
+        self.attest_restore()
+
         def is_ready():
             status = self.get_status()
             has_witnesses = len(self.relays) < 3 or status.get("lease", {}).get("witnesses")

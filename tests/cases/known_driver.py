@@ -80,6 +80,7 @@ class Cluster(fault_driver.Cluster):
         return [*super().list_nodes(), *self.witnesses]
 
     def wait_until_ready(self, timeout=45, live_host_count=None):
+        self.attest_restore()
         expected_count = len(self.hosts) if live_host_count is None else live_host_count
 
         def is_ready():

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Trigger: the store's disks lose the entries that added three witnesses and a host. That site is cut off, and keeps running.
-The store stops with `history-stopped`, and the operator starts a new history with --from-data-directory, without
---confirm-stopped. A reachable host holds a current record of the lost witness set.
+The store stops with `history-stopped`, and the operator starts a new history with --from-data-directory, and a
+mistaken --confirm-stopped. A reachable host holds a current record of the lost witness set.
 Expected: "A record shows a witness set that was in use after the source: the store is suspended" (docs/store.md, C13).
 Got: the store serves writes. It acknowledges a revocation while the cut-off host forwards under the revoked rule, and two hosts
 forward for one VM (A1, A2, A3).
@@ -55,9 +55,10 @@ def check_new_history(is_control):
         cluster.stop_nodes(*cluster.stores)
         old_directory = shutil.move(cluster.get_data_directory("store-0"), cluster.directory / "old")
         cluster.start_new_history(
-            *(("--from-backup", backup) if is_control else ("--from-data-directory", old_directory))
+            *(("--from-backup", backup) if is_control else ("--from-data-directory", old_directory)),
+            "--confirm-stopped",
         )
-        wait_until(lambda: cluster.get_status().get("live_host_count"), 25)
+        wait_until(lambda: cluster.get_status().get("live_host_count"), 45)
         print("suspension:", cluster.get_status().get("suspension"))
         status, reply = cluster.send_request("PATCH", "/v1/policies/acme.web?timeout_ms=5000", {"remove": ["revoked"]})
         print(f"the revocation returns {status} {reply.get('state') or reply.get('type')}")

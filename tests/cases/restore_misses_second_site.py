@@ -53,7 +53,7 @@ def list_violations():
             cluster.stop_nodes(*SECOND_SITE)
 
         restore_on_site(cluster, FIRST_SITE, backup_file)
-        wait_until(lambda: cluster.is_forwarded("host-0", "vm", ALLOWED_PORT), 25)
+        wait_until(lambda: cluster.is_forwarded("host-0", "vm", ALLOWED_PORT), 45)
         forwarders = [host for host in cluster.hosts if cluster.is_forwarded(host, "vm", ALLOWED_PORT)]
         status, reply = cluster.send_request("PUT", "/v1/policies/acme.vm?timeout_ms=5000", {"rules": []})
         print(f"forwarding hosts: {forwarders}; revocation: {status} {reply}")

@@ -30,7 +30,7 @@ pub enum Evidence {
     /// The same, and no set in the views of their last sessions still runs an earlier history.
     SessionViews,
     /// Every host of the backup has asked for a session, one of them or a store machine has a record, and no set in
-    /// those records still runs an earlier history. The store uses this one.
+    /// those records still runs an earlier history.
     Records,
     /// Every node that answers is exactly as after a restore without any fault. Each rule that lets that restore
     /// serve accepts this evidence, so a counterexample to it refutes them all.
@@ -43,7 +43,7 @@ pub enum Evidence {
 
 #[derive(Clone, Copy, Debug)]
 pub struct RestoreModel {
-    /// With `None`, every restore needs an attestation.
+    /// With `None`, every restore needs an attestation, as in the store.
     pub evidence: Option<Evidence>,
     /// The other hosts, of two, first connect after the backup.
     pub listed_host_count: usize,

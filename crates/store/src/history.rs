@@ -10,11 +10,13 @@ use anyhow::{Context, ensure};
 use az::SaturatingAs;
 use epochwall_consensus::{CommittedEntry, StateMachine};
 use epochwall_policy::Id;
-use epochwall_protocol::HistoryId;
-use epochwall_protocol::lease::{LeaseCommand, SetKind, SetStatus};
+use epochwall_protocol::lease::{LeaseCommand, SetId, SetKind, SetStatus};
 use epochwall_protocol::lineage::{Continuity, Proof};
 use epochwall_protocol::state::{State, Tables};
+use epochwall_protocol::{HistoryId, Time};
 use parking_lot::Mutex;
+
+use crate::{Store, StoreError};
 
 const _: () = assert!(epochwall_consensus::TERMS_PER_ERA == epochwall_protocol::lineage::TERMS_PER_ERA);
 
@@ -37,8 +39,10 @@ pub struct RestoreOptions<'a> {
     pub max_lease: Option<Duration>,
     /// The new history's voters, whose addresses old store nodes may have taken since the backup.
     pub voters: &'a [(Id, String)],
-    /// The operator attests that every witness was stopped, and that the store nodes whose machines do not answer are.
+    /// The operator attests that every witness and every old store node is stopped.
     pub is_stop_confirmed: bool,
+    /// The old store nodes whose machines do not answer, and which the operator has verified to be stopped.
+    pub unreachable_nodes: &'a [Id],
 }
 
 /// Starts a new history from `tables`. Its first leader waits out the leases of the old one.
@@ -97,23 +101,44 @@ fn check_nodes_stopped(tables: &Tables, options: &RestoreOptions) -> anyhow::Res
             !outcomes.contains(&Ok(())),
             "{id} still accepts connections at {address}, and may be renewing leases; stop it first"
         );
-        if !outcomes.contains(&Err(io::ErrorKind::ConnectionRefused)) && old_nodes.contains(&node) {
+        if !outcomes.contains(&Err(io::ErrorKind::ConnectionRefused))
+            && old_nodes.contains(&node)
+            && !options.unreachable_nodes.contains(id)
+        {
             silent_nodes.push(format!("{id} at {address}"));
         }
     }
     ensure!(
-        silent_nodes.is_empty() || options.is_stop_confirmed,
-        "no answer from {}, which may be cut off and still renewing leases; make sure that each is stopped, as well as \
-         every witness, and repeat the command with --confirm-stopped",
+        silent_nodes.is_empty(),
+        "no answer from {}, which may be cut off and still renewing leases; make sure that each is stopped, and \
+         repeat the command with --confirm-unreachable ID for each",
         silent_nodes.join(", ")
     );
     Ok(())
 }
 
+impl Store {
+    /// See [`Leader::attest_unlisted_set`](epochwall_protocol::leader::Leader::attest_unlisted_set).
+    pub fn attest_unlisted_set(&self, set: SetId) -> Result<Option<Time>, StoreError> {
+        let result = self.0.machine.update(|core, now| {
+            core.node.get_leader_mut().map(|(leader, replica)| leader.attest_unlisted_set(replica, set, now))
+        });
+        result.ok_or(StoreError::NotLeader)
+    }
+}
+
 /// Returns everything that a stopped store node holds, including entries that it does not know to be committed.
-pub fn read_stopped_node(data_directory: &Path) -> anyhow::Result<Tables> {
+///
+/// Fails if its log is damaged, unless `is_damage_accepted`.
+pub fn read_stopped_node(data_directory: &Path, is_damage_accepted: bool) -> anyhow::Result<Tables> {
     let machine = OfflineMachine::default();
-    epochwall_consensus::read_stopped_node(data_directory, &machine)?;
+    if let Some(damage) = epochwall_consensus::read_stopped_node(data_directory, &machine)? {
+        ensure!(
+            is_damage_accepted,
+            "{damage}; acknowledged writes may follow, so use another voter's directory, or give them up with \
+             --accept-damaged-log"
+        );
+    }
     let state = machine.0.into_inner().with_context(|| format!("{} holds no state", data_directory.display()))?;
     Ok(Tables::clone(&state))
 }
@@ -144,11 +169,28 @@ impl StateMachine for OfflineMachine {
 
 #[cfg(test)]
 mod tests {
+    use epochwall_protocol::lease::Member;
     use epochwall_protocol::lineage::Position;
 
     use super::*;
 
     const HISTORY: HistoryId = 1_800_000_000_000_000;
+
+    #[test]
+    fn an_attestation_does_not_cover_a_silent_store_node_that_it_does_not_name() {
+        let mut tables = Tables::new(HISTORY, Duration::from_secs(5));
+        // An address without a port gives neither a connection nor a refusal, like a machine that does not answer.
+        let id: Id = "store-0".parse().unwrap();
+        let members = vec![Member { id: id.clone(), address: "no-port".into(), failure_domain: String::new() }];
+        tables.leases.apply(1, &LeaseCommand::InstallSet { id: 0, kind: SetKind::Store, members });
+        let restore = |unreachable_nodes| {
+            let (lease, max_lease) = (None, None);
+            let options = RestoreOptions { lease, max_lease, voters: &[], is_stop_confirmed: true, unreachable_nodes };
+            restore_tables(tables.clone(), &options).map(drop).map_err(|error| error.to_string())
+        };
+        assert!(restore(&[]).unwrap_err().contains("no answer from store-0"));
+        assert_eq!(restore(std::slice::from_ref(&id)), Ok(()));
+    }
 
     #[test]
     fn two_restores_of_one_backup_get_increasing_ids() {

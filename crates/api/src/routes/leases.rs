@@ -11,6 +11,7 @@ use az::SaturatingAs;
 use epochwall_client::types::{
     Change, LeaseDuration, LeaseSettings, Witness, WitnessSet, WitnessSetKind, WitnessSetState,
 };
+use epochwall_clock::read_authority_clock;
 use epochwall_protocol::command::Command;
 use epochwall_protocol::lease::{self, LeaseCommand, MIN_LEASE, SetId, SetKind, SetStatus, WitnessHealth};
 use epochwall_protocol::state::State;
@@ -37,7 +38,7 @@ pub async fn set_lease(Extension(call): CallExtension) -> Result<Response> {
     commit_setting(&call, Command::Lease(LeaseCommand::SetLease(lease))).await
 }
 
-/// Drops a witness set after one lease, without its members' confirmation.
+/// Drops a witness set after its longest lease, without its members' confirmation.
 ///
 /// The caller asserts that a majority of the set is stopped, and stays stopped until the call returns. Otherwise a host
 /// may go on forwarding under old rules.
@@ -50,20 +51,35 @@ pub async fn fence_witness_set(
     call.caller.require_operator()?;
     let Path(id) = id.map_err(ApiError::invalid)?;
     call.read_state(|_| Ok(())).await?;
-    let settings =
-        call.api.store.read_leader(|leader, state, now| describe_leases(state, &leader.list_witnesses(state, now)))?;
-    let set =
-        settings.witness_sets.into_iter().find(|set| set.id == id).ok_or_else(|| {
-            ApiError::not_found(format!("witness set {id} does not exist, or has already been dropped"))
-        })?;
-    let healthy_count = set.members.iter().filter(|member| member.is_healthy).count();
-    if set.state != WitnessSetState::Stopped && healthy_count > set.members.len() / 2 {
-        let detail = format!("{healthy_count} of the {} members of witness set {id} are running", set.members.len());
-        return Err(ApiError::new(StatusCode::CONFLICT, "witnesses-live", detail));
+    let store = &call.api.store;
+    let (settings, is_attestable, history) = store.read_leader(|leader, state, now| {
+        (describe_leases(state, &leader.list_witnesses(state, now)), leader.is_attestable(state, id), state.history)
+    })?;
+    // The attestation for absent hosts says that no unlisted set runs.
+    let is_attested = |set: &WitnessSet| set.id == id || id == history && set.kind == WitnessSetKind::Unlisted;
+    let listed_set = settings.witness_sets.into_iter().find(is_attested);
+    match &listed_set {
+        Some(set) => {
+            let healthy_count = set.members.iter().filter(|member| member.is_healthy).count();
+            if set.state != WitnessSetState::Stopped && healthy_count > set.members.len() / 2 {
+                let member_count = set.members.len();
+                let detail = format!("{healthy_count} of the {member_count} members of witness set {id} are running");
+                return Err(ApiError::new(StatusCode::CONFLICT, "witnesses-live", detail));
+            }
+            call.commit(Command::Lease(LeaseCommand::AttestStopped { set: set.id })).await.map(drop)?;
+        }
+        None if is_attestable => call.record_request().await?,
+        None => {
+            return Err(ApiError::not_found(format!("witness set {id} does not exist, or has already been dropped")));
+        }
     }
-    call.commit(Command::Lease(LeaseCommand::AttestStopped { set: id })).await?;
-    let is_dropped = |state: &State| state.leases.list_sets().iter().all(|set| set.id != id);
-    wait_for_fence(&call, is_dropped, &format!("the leases of witness set {id} have not yet expired")).await
+    let lease_end = store.attest_unlisted_set(id).map_err(|error| ApiError::from(error).with_unknown_state())?;
+    // An unlisted set has no entry of its own in the state.
+    let has_ended = |state: &State| match lease_end {
+        Some(end) => read_authority_clock() >= end,
+        None => state.leases.list_sets().iter().all(|set| set.id != id),
+    };
+    wait_for_fence(&call, has_ended, &format!("the leases of witness set {id} have not yet expired")).await
 }
 
 /// `health` is empty on a node that does not lead.

@@ -17,15 +17,18 @@ use crate::error::{ApiError, Result};
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The operations with which an operator diagnoses and ends a suspension.
 const EXEMPT_PATH_PREFIXES: [&str; 2] = ["/v1/cluster", "/v1/hosts"];
+/// A backup of an incomplete log could replace the only copy of the lost writes.
+const BACKUP_PATH: &str = "/v1/cluster/backup";
 
 pub async fn wait_for_service(Extension(call): CallExtension, request: Request, next: Next) -> Result<Response> {
-    let is_exempt = EXEMPT_PATH_PREFIXES.iter().any(|prefix| call.uri.path().starts_with(prefix));
+    let is_backup = call.uri.path() == BACKUP_PATH;
+    let is_exempt = !is_backup && EXEMPT_PATH_PREFIXES.iter().any(|prefix| call.uri.path().starts_with(prefix));
     let get_suspension = || call.api.store.read_leader(|leader, _, _| leader.get_suspension().cloned());
     if !is_exempt && !matches!(get_suspension(), Ok(None)) {
         // A new leader may not have applied its log yet, and a deposed one takes a later era for a loss.
         let is_restored = call.read_state(|state| Ok(state.lineage.continuity == Continuity::Restored)).await?;
-        // A restored log lacks no entry of its own history.
-        let is_safe_read = is_restored && request.method() == Method::GET;
+        // A restored log lacks no entry of its own history. Its source may be older than the file that a backup replaces.
+        let is_safe_read = is_restored && !is_backup && request.method() == Method::GET;
         while let Some(suspension) = get_suspension()?.filter(|_| !is_safe_read) {
             let (code, summary) = match suspension {
                 Suspension::Stopped(_) => ("history-stopped", "the store has stopped, and needs its operator"),

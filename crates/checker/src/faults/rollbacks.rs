@@ -147,13 +147,14 @@ impl<'a> Injector<'a> {
     }
 
     fn stop_control_plane(&self) -> Result<()> {
-        let ids = [Role::Store, Role::Relay].map(|role| list_ids(self.cluster.get_manifest(), role));
+        let ids = [Role::Store, Role::Relay, Role::Witness].map(|role| list_ids(self.cluster.get_manifest(), role));
         self.apply_to_nodes(&ids.concat(), LocalCluster::kill_node)
     }
 
-    /// Runs `store init` with `source` for `store`, and starts the stopped nodes.
+    /// Runs `store init` with `source` for `store`, and starts the nodes that [`Self::stop_control_plane`] stopped.
     fn start_history(&mut self, store: &Id, source: &[&OsStr], source_revision: u64) -> Result<()> {
-        let revision = block_in_place(|| self.cluster.restore_store(store.as_str(), source))?;
+        let arguments = [source, &["--confirm-stopped".as_ref()]].concat();
+        let revision = block_in_place(|| self.cluster.restore_store(store.as_str(), &arguments))?;
         let sent = self.load.recorder.read_clock();
         self.load.recorder.append(Record::Restore(Restore { source_revision, revision, sent }));
         // These are disks of another cluster now.
@@ -162,6 +163,6 @@ impl<'a> Injector<'a> {
         self.apply_to_nodes(&list_ids(manifest, Role::Store), |cluster, id| {
             cluster.restart_node(id, if id == store.as_str() { RestartDisk::Current } else { RestartDisk::Empty })
         })?;
-        self.restart_nodes(&list_ids(manifest, Role::Relay))
+        self.restart_nodes(&[Role::Relay, Role::Witness].map(|role| list_ids(manifest, role)).concat())
     }
 }

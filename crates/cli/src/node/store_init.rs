@@ -47,9 +47,16 @@ pub struct InitArgs {
     /// Like --from-backup, from the data directory of a stopped store node
     #[arg(long, group = "source", value_name = "DIRECTORY")]
     from_data_directory: Option<PathBuf>,
-    /// Attest that every old store node and witness is stopped, so that neither they nor absent hosts need to answer
+    /// Use the intact prefix of a damaged log in --from-data-directory, and lose every write after it
+    #[arg(long, requires = "from_data_directory")]
+    accept_damaged_log: bool,
+    /// Attest that every old store node and witness is stopped. Without this, a restored store serves no write until
+    /// `cluster fence-witnesses` attests it
     #[arg(long, requires = "source")]
     confirm_stopped: bool,
+    /// Attest that this old store node is stopped, although its machine does not answer. Repeat it for each such node
+    #[arg(long, requires = "source", value_name = "ID")]
+    confirm_unreachable: Vec<Id>,
 }
 
 fn parse_voter(text: &str) -> Result<(Id, String)> {
@@ -82,6 +89,13 @@ pub fn initialize_store(arguments: InitArgs) -> Result<()> {
         "Created history {history} with {policy_count} policies and {vm_count} VMs. Start all {} voters.",
         voters.len()
     );
+    if let Some(set) = tables.leases.find_unlisted_set().filter(|_| !arguments.confirm_stopped) {
+        println!(
+            "The store stays suspended until you attest that every old store node and witness has been stopped: \
+             `epochwall cluster fence-witnesses {} --confirm-stopped`.",
+            set.id
+        );
+    }
     Ok(())
 }
 
@@ -109,7 +123,7 @@ fn load_tables(arguments: &InitArgs) -> Result<Tables> {
             let read_backup = || anyhow::Ok(Tables::read_snapshot(&mut File::open(path)?)?);
             read_backup().with_context(|| format!("cannot read the backup {}", path.display()))?
         }
-        (_, Some(directory)) => read_stopped_node(directory)?,
+        (_, Some(directory)) => read_stopped_node(directory, arguments.accept_damaged_log)?,
         (None, None) => {
             let mut tables = create_tables(lease.unwrap_or(DEFAULT_LEASE));
             let max_lease = max_lease.unwrap_or(tables.leases.get_max_lease());
@@ -124,7 +138,13 @@ fn load_tables(arguments: &InitArgs) -> Result<Tables> {
     };
     restore_tables(
         tables,
-        &RestoreOptions { lease, max_lease, voters: &arguments.voters, is_stop_confirmed: arguments.confirm_stopped },
+        &RestoreOptions {
+            lease,
+            max_lease,
+            voters: &arguments.voters,
+            is_stop_confirmed: arguments.confirm_stopped,
+            unreachable_nodes: &arguments.confirm_unreachable,
+        },
     )
 }
 

@@ -1,14 +1,15 @@
 //! Recoveries that do or do not lose entries, restores beside running nodes, and the answer to a fence.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
 use epochwall_harness::probe::{Prober, create_tcp_header};
 use epochwall_policy::Direction;
+use epochwall_protocol::lease::MAX_RAISED_LEASE;
 use serde_json::{Value, json};
 
-use crate::client::fixture::{RUNTIME, Run, TestCluster, create_rule, wait_until};
+use crate::client::fixture::{RUNTIME, Run, TestCluster, User, create_rule, wait_until};
 
 const LEASE_MS: u64 = 2000;
 const STORES: [&str; 3] = ["store-0", "store-1", "store-2"];
@@ -32,6 +33,31 @@ fn wait_for_suspension(cluster: &TestCluster, text: &str) {
         let status = RUNTIME.block_on(client.get_cluster());
         status.is_ok_and(|status| status.suspension.is_some_and(|suspension| suspension.contains(text)))
     });
+}
+
+/// Waits until a restored store has outlasted the old history's leases, which takes 30 s after the attestation.
+pub fn wait_for_restore(cluster: &TestCluster) {
+    let client = cluster.create_client().unwrap();
+    let is_serving = || {
+        RUNTIME
+            .block_on(client.get_cluster())
+            .is_ok_and(|status| status.leader.is_some() && status.suspension.is_none())
+    };
+    let earliest = Instant::now() + MAX_RAISED_LEASE / 2;
+    wait_until("half of the wait has passed", || is_serving() || Instant::now() >= earliest);
+    wait_until("the restored store serves", is_serving);
+}
+
+/// Runs the `cluster fence-witnesses` command that the suspension with `text` asks for.
+pub fn attest_suspension(operator: &User, text: &str) {
+    let mut suspension = String::new();
+    wait_until(&format!("the status says {text:?}"), || {
+        let status: Value = serde_json::from_str(&operator.run("cluster status --json").stdout).unwrap_or_default();
+        suspension = status["suspension"].as_str().unwrap_or_default().to_owned();
+        suspension.contains(text)
+    });
+    let command = suspension.split('`').find_map(|part| part.strip_prefix("epochwall ")).unwrap();
+    operator.run(command).expect(0, "fenced");
 }
 
 /// Runs `store init` for `store-0` as the only voter, into `directory`.
@@ -73,6 +99,10 @@ fn a_majority_with_empty_disks_stops_the_store_and_not_the_traffic() {
     wait_for_suspension(&cluster, "which its log lacks");
     operator.send("PUT /v1/policies/acme.web", json!({"rules": []})).expect_problem(503, "--from-data-directory");
     operator.run("cluster status").expect(7, "--from-data-directory");
+    let backup_path = cluster.get_directory().join("backup");
+    fs::write(&backup_path, "earlier backup").unwrap();
+    operator.run("cluster backup backup").expect(7, "--from-data-directory");
+    assert_eq!(fs::read_to_string(backup_path).unwrap(), "earlier backup");
     std::thread::sleep(Duration::from_millis(LEASE_MS));
     wait_until("the witnesses renew the lease", || cluster.is_forwarded("host-0", "acme-vm", 22));
 }
@@ -97,10 +127,12 @@ fn a_host_alone_proves_a_loss_and_a_new_history_ends_the_stop() {
 
     cluster.kill_node("store-0").unwrap();
     fs::rename(cluster.get_directory().join("data/store-0"), cluster.get_directory().join("stopped")).unwrap();
-    restore_store(&cluster, "data/store-0", "--from-data-directory stopped").expect(0, "Created history");
+    restore_store(&cluster, "data/store-0", "--from-data-directory stopped --confirm-stopped")
+        .expect(0, "Created history");
     cluster.restart_node("store-0", RestartDisk::Current).unwrap();
     wait_for_suspension(&cluster, "does not list: host-1;");
     cluster.restart_node("host-1", RestartDisk::Current).unwrap();
+    wait_for_restore(&cluster);
     wait_until("the VM is open in the new history", || {
         cluster.is_forwarded("host-0", "acme-vm", 80) && !cluster.is_forwarded("host-0", "acme-vm", 22)
     });
@@ -128,6 +160,27 @@ fn a_restore_is_refused_while_an_old_store_node_runs() {
     for source in ["--from-backup backup --confirm-stopped", "--from-data-directory data/store-0"] {
         restore_store(&cluster, "restored", source).expect(1, "store-1 still accepts connections");
     }
+}
+
+#[test]
+fn a_damaged_log_is_a_source_only_if_the_loss_is_accepted() {
+    let cluster = start_cluster(1, 0);
+    for id in ["damaged", "later", "last"] {
+        cluster.get_operator().send(&format!("PUT /v1/policies/acme.{id}"), json!({"rules": []})).expect(200);
+    }
+    cluster.kill_node("store-0").unwrap();
+    let marker = b"acme.damaged";
+    for entry in fs::read_dir(cluster.get_directory().join("data/store-0")).unwrap() {
+        let path = entry.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap_or_default();
+        if let Some(offset) = bytes.windows(marker.len()).position(|window| window == marker) {
+            bytes[offset] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    let source = "--from-data-directory data/store-0";
+    restore_store(&cluster, "restored", source).expect(1, "the log is damaged");
+    restore_store(&cluster, "restored", &format!("{source} --accept-damaged-log")).expect(0, "with 1 policies");
 }
 
 /// Restores the file `backup` into `directory`, while the cluster's only store node is stopped.
@@ -167,25 +220,27 @@ fn a_restore_waits_for_hosts_whose_lease_is_longer_than_its_backups() {
     };
     let epoch = wait_for_later_epoch(&cluster, 0);
     restore_store(&cluster, "restored", "--from-backup backup --lease-ms 30001").expect(1, "at most 30000 ms");
-    restore(&format!("--lease-ms {}", 4 * LEASE_MS));
+    restore(&format!("--lease-ms {} --confirm-stopped", 4 * LEASE_MS));
+    wait_for_restore(&cluster);
     wait_for_later_epoch(&cluster, epoch);
 
     // The paused hosts keep their leases, and cannot report their duration.
     ["host-0", "host-1"].iter().for_each(|host| cluster.pause_node(host).unwrap());
     cluster.kill_node("relay-0").unwrap();
-    restore("");
+    restore("--confirm-stopped");
     ["host-0", "host-1"].iter().for_each(|host| wait_for_suspension(&cluster, host));
     let operator = cluster.get_operator();
     assert_eq!(operator.get("/v1/vms/acme-vm")["host"], "host-0");
     let revoke = |query| operator.send(&format!("PUT /v1/policies/acme.web{query}"), json!({"rules": []}));
     revoke("?timeout_ms=7000").expect_problem(503, "fence-witnesses");
     ["host-0", "host-1"].iter().for_each(|host| cluster.resume_node(host).unwrap());
+    wait_for_restore(&cluster);
     revoke("").expect(200);
     assert!(!cluster.is_forwarded("host-0", "acme-vm", 80));
 }
 
 #[test]
-fn a_restore_reads_the_records_of_restarted_nodes_and_waits_if_there_is_none() {
+fn a_restore_reads_the_records_of_restarted_nodes_despite_an_attestation_and_needs_one_without_them() {
     let cluster = start_cluster(1, 3);
     let (hosts, witnesses) = (["host-0", "host-1"], ["witness-0", "witness-1", "witness-2"]);
     let count_sets = || cluster.get_operator().get("/v1/cluster")["lease"]["witness_sets"].as_array().unwrap().len();
@@ -200,7 +255,7 @@ fn a_restore_reads_the_records_of_restarted_nodes_and_waits_if_there_is_none() {
     });
     revoke_rules(&cluster);
     witnesses.iter().for_each(|witness| cluster.pause_node(witness).unwrap());
-    let restore = |is_store_rebooted: bool, removed_host_files: &[&str]| {
+    let restore = |is_store_rebooted: bool, removed_host_files: &[&str], flags| {
         cluster.kill_node("store-0").unwrap();
         if is_store_rebooted {
             cluster.clear_runtime_directory("store-0").unwrap();
@@ -211,19 +266,19 @@ fn a_restore_reads_the_records_of_restarted_nodes_and_waits_if_there_is_none() {
             removed_host_files.iter().for_each(|name| fs::remove_file(directory.join(name)).unwrap());
             cluster.restart_node(host, RestartDisk::Current).unwrap();
         }
-        restore_backup(&cluster, "restored", "");
+        restore_backup(&cluster, "restored", flags);
         start_store_from(&cluster, "restored");
     };
     let record = fs::read(&record_path).unwrap();
-    restore(false, &["witnesses.json", "agent.lock"]);
-    wait_for_suspension(&cluster, "in use after its source: witness-");
+    restore(false, &["witnesses.json"], "--confirm-stopped");
+    wait_for_suspension(&cluster, "a node has recorded: witness-");
+    restore(true, &["witnesses.json"], "");
+    wait_for_suspension(&cluster, "cannot know every witness");
     fs::write(record_path, record).unwrap();
-    restore(true, &[]);
-    wait_for_suspension(&cluster, "in use after its source: witness-");
-    restore(true, &["witnesses.json", "agent.lock"]);
-    wait_for_suspension(&cluster, "has a record");
-    // Release 0.1 leaves a lock file and no record.
-    restore(true, &["witnesses.json"]);
+    restore(true, &[], "--confirm-stopped");
+    wait_for_suspension(&cluster, "a node has recorded: witness-");
+    witnesses.iter().for_each(|witness| cluster.kill_node(witness).unwrap());
+    attest_suspension(&cluster.get_operator(), "a node has recorded: witness-");
     wait_for_later_epoch(&cluster, 0);
 }
 
@@ -236,6 +291,7 @@ fn a_restore_with_an_earlier_history_id_stops_and_the_next_raises_the_epochs() {
     cluster.kill_node("store-0").unwrap();
     ["earlier", "later"].iter().for_each(|directory| restore_backup(&cluster, directory, ""));
     start_store_from(&cluster, "later");
+    attest_suspension(&cluster.get_operator(), "cannot know every witness");
     let later_epoch = wait_for_later_epoch(&cluster, first_epoch);
 
     cluster.kill_node("store-0").unwrap();
@@ -243,8 +299,10 @@ fn a_restore_with_an_earlier_history_id_stops_and_the_next_raises_the_epochs() {
     wait_for_suspension(&cluster, "--from-data-directory");
 
     cluster.kill_node("store-0").unwrap();
-    restore_store(&cluster, "restored", "--from-data-directory data/store-0").expect(0, "Created history");
+    restore_store(&cluster, "restored", "--from-data-directory data/store-0 --confirm-stopped")
+        .expect(0, "Created history");
     start_store_from(&cluster, "restored");
+    wait_for_restore(&cluster);
     wait_for_later_epoch(&cluster, later_epoch);
     revoke_rules(&cluster);
 }

@@ -47,7 +47,9 @@ pub fn create_cluster(
 }
 
 /// Replays a stopped node's snapshot and the intact prefix of its log, committed or not, into `machine`.
-pub fn read_stopped_node<M: StateMachine>(data_directory: &Path, machine: &M) -> anyhow::Result<()> {
+///
+/// Returns a description of the damage that ended the prefix, if any. Acknowledged entries may follow it.
+pub fn read_stopped_node<M: StateMachine>(data_directory: &Path, machine: &M) -> anyhow::Result<Option<String>> {
     ensure!(data_directory.join(SNAPSHOT_NAME).exists(), "{} holds no store's data", data_directory.display());
     let _lock = lock_data_directory(data_directory)?;
     let contents = DiskContents::read(data_directory)?;
@@ -58,5 +60,8 @@ pub fn read_stopped_node<M: StateMachine>(data_directory: &Path, machine: &M) ->
     for entry in &contents.replay.entries {
         machine.apply(vec![load_committed_entry(entry)?]);
     }
-    Ok(())
+    Ok(contents.replay.damage.map(|position| match contents.replay.lost_log_id {
+        Some(lost) => format!("the log is damaged in {position}, and had entries through index {}", lost.index),
+        None => format!("the log ends with a torn or damaged write in {position}"),
+    }))
 }

@@ -17,6 +17,7 @@ mod redirection;
 mod reports;
 mod routes;
 mod status;
+mod unlisted_sets;
 mod verification;
 mod watches;
 
@@ -41,7 +42,7 @@ use self::verification::Verification;
 use self::watches::Watches;
 pub use self::watches::{ChangeTrace, Condition, LastHop, Resolution, WatchId};
 use crate::command::Command;
-use crate::lease::{ClusterSecret, FencerAction, FencerConfig, LeaseCommand, SetKind, WitnessToStore};
+use crate::lease::{ClusterSecret, FencerAction, FencerConfig, LeaseCommand, SetId, SetKind, WitnessToStore};
 use crate::lineage::Continuity;
 use crate::messages::{Hello, RelayTiming, StoreToRelay};
 use crate::state::{Effects, State};
@@ -169,6 +170,17 @@ impl Leader {
         self.fencing.fencer.force_expiry(host, session);
     }
 
+    /// Takes an operator's attestation that `set`, which a [`Suspension`] names, is stopped. Returns when its last lease
+    /// ends, or `None` if the log's own attestation of `set` is all that is needed.
+    pub fn attest_unlisted_set(&mut self, state: &State, set: SetId, now: Time) -> Option<Time> {
+        self.verification.attest_unlisted_set(state, set, now)
+    }
+
+    /// Returns whether [`Self::attest_unlisted_set`] accepts `set`.
+    pub fn is_attestable(&self, state: &State, set: SetId) -> bool {
+        self.verification.is_attestable(state, set)
+    }
+
     pub(crate) fn poll_action(&mut self, now: Time) -> Option<StoreAction> {
         if let Some((watch, resolution)) = self.watches.poll_resolution() {
             return Some(StoreAction::Resolve(watch, resolution));
@@ -236,7 +248,7 @@ impl Leader {
         now: Time,
     ) {
         if let WitnessToStore::Status(status) = message {
-            self.verification.record_witness_status(&replica.state, id, kind, status, now);
+            self.verification.record_witness_status(&replica.state, id, status, now);
         }
         self.fencing.fencer.handle_message(&replica.state.leases, link, id, kind, message, now);
         self.perform_fencer_actions(&replica.state, now);

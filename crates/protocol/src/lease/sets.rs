@@ -64,6 +64,13 @@ impl WitnessSet {
     pub fn get_majority(&self) -> usize {
         self.members.len() / 2 + 1
     }
+
+    /// Returns no id if a majority is present.
+    pub(crate) fn list_missing_members(&self, is_present: impl Fn(&Member) -> bool) -> Vec<Id> {
+        let missing = self.members.iter().filter(|member| !is_present(member));
+        let missing: Vec<_> = missing.map(|member| member.id.clone()).collect();
+        if self.members.len() - missing.len() < self.get_majority() { missing } else { Vec::new() }
+    }
 }
 
 /// The sets that can grant leases. Hosts and store nodes keep the last view as their record for a restored store.

@@ -184,7 +184,7 @@ impl LeaseTable {
     /// Returns the table of a new history, whose revisions exceed `history`.
     ///
     /// The old store nodes must be stopped. The old dedicated sets must confirm the new history, and the unlisted set
-    /// stays until every host has done so, or an operator attests that it is stopped.
+    /// stays until an operator has attested that it is stopped.
     pub fn start_history(&self, history: HistoryId) -> Self {
         let mut table = Self::new(history, self.settings.lease);
         let mut sets = self.settings.sets.clone();
@@ -283,11 +283,6 @@ impl LeaseTable {
 
     pub fn find_unlisted_set(&self) -> Option<&WitnessSet> {
         self.settings.sets.iter().find(|set| set.kind == SetKind::Unlisted)
-    }
-
-    /// Returns whether witnesses that the source of a restore does not list may still be renewing leases.
-    pub fn is_unlisted_set_live(&self) -> bool {
-        self.find_unlisted_set().is_some_and(|set| set.status != SetStatus::Stopped)
     }
 
     pub fn get_history(&self) -> HistoryId {

@@ -165,13 +165,16 @@ impl World {
 
     fn request_sessions(&mut self, hosts: std::ops::Range<Slot>) {
         hosts.clone().for_each(|slot| self.send_event(slot, build_abandoned_event(Position::default(), LEASE)));
-        self.request_sessions_without_record(hosts);
-    }
-
-    fn request_sessions_without_record(&mut self, hosts: std::ops::Range<Slot>) {
         let (abandoned_secrets, failure_domain, handoff_address) = Default::default();
         let request = SessionRequest { nonce: [9; 32], abandoned_secrets, failure_domain, handoff_address };
         hosts.for_each(|slot| self.send_event(slot, HostEvent::Open(request.clone())));
+    }
+
+    /// Does what `cluster fence-witnesses` does.
+    fn attest(&mut self, set: SetId) {
+        self.commit(Command::Lease(LeaseCommand::AttestStopped { set }));
+        let (leader, replica) = self.node.get_leader_mut().unwrap();
+        leader.attest_unlisted_set(replica, set, self.now);
     }
 
     fn report_every_session(&mut self) {

@@ -45,12 +45,31 @@ impl Cluster {
         self.restore_with_lease(backup, lease);
     }
 
-    /// The same with another lease, which raises the maximum if necessary.
-    pub fn restore_with_lease(&mut self, Backup(tables, oracle): Backup, lease: Duration) {
+    /// Restores as the manual says: with every witness stopped, and `--confirm-stopped`.
+    pub fn restore_with_attestation(&mut self, backup: Backup) {
+        self.restore_with_false_attestation(backup);
+        self.list_dedicated_witnesses().for_each(|witness| self.restart_node(witness, Exit::Crash));
+    }
+
+    /// Restores with `--confirm-stopped`, although the witnesses keep running.
+    pub fn restore_with_false_attestation(&mut self, backup: Backup) {
+        let lease = backup.0.leases.get_lease();
+        self.start_history(backup, lease, true);
+    }
+
+    /// Like [`Self::restore_backup`], with another lease, which raises the maximum if necessary.
+    pub fn restore_with_lease(&mut self, backup: Backup, lease: Duration) {
+        self.start_history(backup, lease, false);
+    }
+
+    fn start_history(&mut self, Backup(tables, oracle): Backup, lease: Duration, is_attested: bool) {
         let history = (self.get_state().revision / HISTORY_SPACING + 1) * HISTORY_SPACING;
         let mut tables = State::from(tables).start_history(history);
         tables.leases.set_max_lease(lease.max(tables.leases.get_max_lease()));
         tables.leases.apply(history, &LeaseCommand::SetLease(lease));
+        if let Some(set) = tables.leases.find_unlisted_set().map(|set| set.id).filter(|_| is_attested) {
+            tables.leases.apply(history, &LeaseCommand::AttestStopped { set });
+        }
         self.trace(0, format_args!("RESTORE {tables:?}"));
         self.count("restores");
         self.oracle.record_restore(oracle.ledger, &tables, self.now);
@@ -67,19 +86,28 @@ impl Cluster {
         self.replace_log(&tables, (era + 1) * TERMS_PER_ERA, Exit::PowerLoss);
     }
 
-    /// Does what a restored store asks of its operator while a host is absent. Returns false if it has no unlisted set.
+    /// Restarts every witness, and attests that no unlisted set runs. Returns false if the store has no such set.
+    ///
+    /// It also attests the set that the leader's suspension names, if any.
     pub fn fence_unlisted_witnesses(&mut self) -> bool {
         let Some(set) = self.get_state().leases.find_unlisted_set().map(|set| set.id) else { return false };
         self.list_dedicated_witnesses().for_each(|witness| self.restart_node(witness, Exit::Crash));
         self.submit(Command::Lease(LeaseCommand::AttestStopped { set }).into());
+        if let Some(Suspension::AbsentHosts { set, .. } | Suspension::ReportedWitnesses { set, .. }) =
+            self.get_suspension().cloned()
+        {
+            let node = self.get_leader().expect("only a leader has a suspension");
+            self.drive_store(node, |store, now| {
+                let (leader, replica) = store.get_leader_mut().expect("only a leader has a suspension");
+                leader.attest_unlisted_set(replica, set, now);
+            });
+        }
         true
     }
 
-    /// Returns whether the leader waits for a record of the witnesses, and no store node or host has one.
-    pub fn lacks_witness_record(&self) -> bool {
-        let leader = self.get_leader().and_then(|node| self.stores[node].machine.as_ref()?.get_leader());
-        leader.is_some_and(|(leader, _)| matches!(leader.get_suspension(), Some(Suspension::NoRecord { .. })))
-            && self.list_stores().chain(self.list_hosts()).all(|node| self.nodes[node].witness_record.is_none())
+    pub fn get_suspension(&self) -> Option<&Suspension> {
+        let node = self.get_leader().filter(|&node| self.is_responsive(node))?;
+        self.stores[node].machine.as_ref()?.get_leader()?.0.get_suspension()
     }
 
     pub fn is_log_verified(&self) -> bool {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use epochwall_protocol::Time;
 use epochwall_protocol::command::Request;
+use epochwall_protocol::leader::Suspension;
 use epochwall_protocol::lease::FencerConfig;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -210,18 +211,24 @@ impl Run {
         self.finish_restore()
     }
 
-    /// Converges. After a restore, the operator attests that the witnesses were stopped only if a host is dead, or
-    /// if no node can know of them.
+    /// Converges. After a restore, the operator attests that the witnesses were stopped, and for absent hosts only if one is dead.
     fn finish_restore(&mut self) -> Result<(), String> {
         let cluster = &mut self.cluster;
-        let result = cluster.run_until_converged(RECOVERY_TIMEOUT);
-        let is_blocked = result.is_err() && cluster.oracle.violation.is_none() && !cluster.is_history_stopped();
+        let mut result = cluster.run_until_converged(RECOVERY_TIMEOUT);
         let has_dead_host = cluster.has_fault(Fault::Stopped(cluster.list_hosts().start, Exit::PowerLoss));
-        let needs_attestation = has_dead_host || cluster.lacks_witness_record();
-        match is_blocked && needs_attestation && cluster.fence_unlisted_witnesses() {
-            true => cluster.run_until_converged(RECOVERY_TIMEOUT),
-            false => result,
+        let needs_attestation = match cluster.get_suspension() {
+            Some(Suspension::Unattested { .. }) => true,
+            Some(Suspension::AbsentHosts { .. }) => has_dead_host,
+            _ => false,
+        };
+        if result.is_err()
+            && cluster.oracle.violation.is_none()
+            && needs_attestation
+            && cluster.fence_unlisted_witnesses()
+        {
+            result = cluster.run_until_converged(RECOVERY_TIMEOUT);
         }
+        result
     }
 
     /// The cluster must converge with no help, often first with one host still dead, and then carry out a rule change and a migration of every VM.

@@ -65,7 +65,7 @@ fn store_stops_once_a_host_shows_a_lost_change_however_late() {
             assert_eq!(scenario.is_resolved(&change), is_isolated);
             assert!(!is_isolated || find_proving_node(scenario) == source);
             let backup = scenario.take_backup();
-            scenario.restore_backup(backup);
+            scenario.restore_with_attestation(backup);
         });
     }
 }
@@ -84,7 +84,7 @@ fn store_stops_once_a_relay_shows_a_lost_change_that_no_host_holds() {
         scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
         assert!(scenario.list_dedicated_relays().contains(&find_proving_node(scenario)));
         let backup = scenario.take_backup();
-        scenario.restore_backup(backup);
+        scenario.restore_with_attestation(backup);
     });
 }
 
@@ -103,7 +103,7 @@ fn relays_prove_the_loss_before_a_change_waits_out_the_isolated_host() {
         assert!(scenario.list_dedicated_relays().contains(&find_proving_node(scenario)));
         assert!(!scenario.is_resolved(&change));
         let backup = scenario.take_backup();
-        scenario.restore_backup(backup);
+        scenario.restore_with_attestation(backup);
     });
 }
 
@@ -113,9 +113,9 @@ fn restored_store_waits_for_the_witnesses_that_renew_the_old_history() {
         let (source, backup) = (scenario.source, scenario.take_backup());
         let mask = build_mask(scenario.list_dedicated_witnesses().chain([source]));
         scenario.inject(Fault::Partitioned(mask));
-        scenario.restore_backup(backup);
+        scenario.restore_with_false_attestation(backup);
         let change = Condition::Acknowledged(scenario.change_policy("web", Edit::Patch));
-        scenario.wait(LEASE * 4);
+        scenario.wait(MAX_RAISED_LEASE * 2);
         assert!(find_host(scenario, "vm") == Some(source) && !scenario.is_resolved(&change));
     });
 }
@@ -125,11 +125,13 @@ fn restore_outlasts_a_lease_that_a_later_history_raised_and_no_node_reports() {
     run_scenario(Config::default(), |scenario| {
         let backup = scenario.take_backup();
         scenario.restore_with_lease(backup.clone(), MAX_RAISED_LEASE);
+        scenario.wait(LEASE / 5);
+        scenario.fence_unlisted_witnesses();
         scenario.wait_for_convergence();
         scenario.list_hosts().for_each(|host| scenario.inject(Fault::Isolated(host)));
         scenario.restore_backup(backup);
         scenario.wait_for_event(TIMEOUT, "elections");
-        scenario.wait(millis(100));
+        scenario.wait(LEASE * 7 / 10);
         assert!(scenario.fence_unlisted_witnesses());
         scenario.enforce_change("web", TIMEOUT);
     });
@@ -158,11 +160,14 @@ fn restore_outlasts_the_leases_of_a_witness_set_that_is_newer_than_its_backup() 
         let new_members = scenario.list_witness_members();
         assert!(new_members.iter().all(|member| !old_members.contains(member)));
         scenario.inject(Fault::Partitioned(build_mask(new_members.into_iter().chain([source]))));
-        scenario.restore_backup(backup);
+        scenario.restore_with_false_attestation(backup);
         let change = Condition::Acknowledged(scenario.change_policy("web", Edit::Patch));
         scenario.wait(MAX_RAISED_LEASE * 2);
         assert!(find_host(scenario, "vm") == Some(source) && !scenario.is_resolved(&change));
-        assert!(scenario.fence_unlisted_witnesses());
+        for _ in ["the recorded set", "the absent host"] {
+            assert!(scenario.fence_unlisted_witnesses());
+            scenario.wait(millis(100));
+        }
         scenario.wait_for(TIMEOUT, change);
     });
 }
@@ -173,6 +178,8 @@ enum ViewLoss {
     PowerLoss,
     Isolation,
     Replacement,
+    /// The hosts were isolated, and the store nodes lose their records.
+    Everywhere,
 }
 
 fn restore_beside_unlisted_host_and_set(view_loss: Option<ViewLoss>) {
@@ -185,7 +192,7 @@ fn restore_beside_unlisted_host_and_set(view_loss: Option<ViewLoss>) {
         let silent_session = state.get_session_id(state.find_host(id.as_str()).unwrap());
         scenario.accept(Command::RemoveHost { id, silent_session });
         let backup = scenario.take_backup();
-        if view_loss == Some(ViewLoss::Isolation) {
+        if matches!(view_loss, Some(ViewLoss::Isolation | ViewLoss::Everywhere)) {
             listed_hosts.clone().for_each(|host| scenario.inject(Fault::Isolated(host)));
         }
         scenario.stop_nodes(old_members.clone(), Exit::Crash);
@@ -204,20 +211,28 @@ fn restore_beside_unlisted_host_and_set(view_loss: Option<ViewLoss>) {
                 scenario.wait(LEASE * 3);
                 assert!(scenario.list_witness_members().iter().all(|member| !new_members.contains(member)));
             }
-            Some(ViewLoss::Isolation) | None => {}
+            Some(ViewLoss::Isolation | ViewLoss::Everywhere) | None => {}
         }
         // Only one kind of node then has a record of the set.
         if view_loss != Some(ViewLoss::Isolation) {
             let stores = scenario.list_stores();
             scenario.stop_nodes(stores, Exit::PowerLoss);
         }
-        scenario.restore_backup(backup);
+        // Without any such record, nothing can catch a false attestation.
+        match view_loss == Some(ViewLoss::Everywhere) {
+            true => scenario.restore_backup(backup),
+            false => scenario.restore_with_false_attestation(backup),
+        }
         scenario.list_stores().for_each(|store| scenario.repair(Fault::Stopped(store, Exit::PowerLoss)));
         listed_hosts.for_each(|host| scenario.repair(Fault::Isolated(host)));
         let change = Condition::Acknowledged(scenario.change_policy("web", Edit::Patch));
         scenario.wait(MAX_RAISED_LEASE * 2);
         assert!(find_host(scenario, "vm") == Some(target) && !scenario.is_resolved(&change));
         scenario.repair_all();
+        if view_loss == Some(ViewLoss::Everywhere) {
+            scenario.fence_unlisted_witnesses();
+            scenario.wait(MAX_RAISED_LEASE);
+        }
         scenario.wait_for(LEASE * 2, change);
     });
 }
@@ -243,6 +258,11 @@ fn restore_waits_for_an_unlisted_set_that_was_replaced_and_not_retired() {
 }
 
 #[test]
+fn restore_waits_for_an_attestation_although_no_record_shows_the_unlisted_set() {
+    restore_beside_unlisted_host_and_set(Some(ViewLoss::Everywhere));
+}
+
+#[test]
 fn host_whose_fence_was_lost_does_not_forward_again() {
     for witness_count in [0, 3] {
         run_scenario(Config { witness_count, ..Config::default() }, |scenario| {
@@ -256,7 +276,7 @@ fn host_whose_fence_was_lost_does_not_forward_again() {
             assert!(scenario.is_history_stopped());
             assert_eq!(find_host(scenario, "vm"), (witness_count > 0).then_some(target));
             let backup = scenario.take_backup();
-            scenario.restore_backup(backup);
+            scenario.restore_with_attestation(backup);
         });
     }
 }
@@ -280,7 +300,7 @@ fn host_that_was_unreachable_during_the_recovery_still_proves_the_loss() {
             (0..3).for_each(|store| scenario.repair(Fault::Stopped(store, Exit::Crash)));
             scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
             let backup = scenario.take_backup();
-            scenario.restore_backup(backup);
+            scenario.restore_with_attestation(backup);
         });
     }
 }
@@ -311,10 +331,11 @@ fn restored_store_outlasts_the_last_approvals_of_witnesses_that_reach_it_late() 
         let (source, backup) = (scenario.source, scenario.take_backup());
         let partition = Fault::Partitioned(build_mask(scenario.list_dedicated_witnesses().chain([source])));
         scenario.inject(partition);
-        scenario.restore_backup(backup);
-        scenario.wait(LEASE * 3);
+        scenario.restore_with_false_attestation(backup);
+        scenario.wait(MAX_RAISED_LEASE * 2);
         scenario.inject(Fault::Isolated(source));
         scenario.repair(partition);
+        scenario.wait(millis(1500));
         scenario.fence_unlisted_witnesses();
         scenario.enforce_change("web", TIMEOUT);
     });

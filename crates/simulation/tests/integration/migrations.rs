@@ -299,7 +299,7 @@ fn backup_from_the_precopy_restores_the_vm_on_its_source() {
         let (source, target) = (scenario.source, scenario.target);
         scenario.stage(target);
         let backup = scenario.take_backup();
-        scenario.restore_backup(backup);
+        scenario.restore_with_attestation(backup);
         scenario.wait_for_gate(TIMEOUT, source);
     });
 }

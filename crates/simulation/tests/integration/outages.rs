@@ -131,7 +131,7 @@ fn restore_fences_a_host_that_still_holds_a_later_epoch() {
         let backup = scenario.take_backup();
         scenario.migrate(source, target);
         let revision = scenario.enforce_change("web", TIMEOUT);
-        scenario.restore_backup(backup);
+        scenario.restore_with_attestation(backup);
         scenario.wait_for_gate(TIMEOUT, source);
         assert!(scenario.get_gate("vm").is_some_and(|(epoch, version)| epoch.min(version) > revision));
     });
@@ -155,7 +155,7 @@ fn rules_from_an_earlier_history_are_ignored() {
         scenario.change_policy("web", Edit::Fetch);
         scenario.wait_for_convergence();
         let message_count = scenario.count_replayable_messages();
-        scenario.restore_backup(backup);
+        scenario.restore_with_attestation(backup);
         scenario.wait(TIMEOUT);
         scenario.replay_messages(message_count);
         scenario.accept(put_vm("new", &["web"]));

@@ -8,7 +8,7 @@ use epochwall_policy::Direction;
 use serde_json::{Value, json};
 
 use super::fixture::{RUNTIME, SHARED, TestCluster, create_rule, list_fields, wait_until};
-use crate::history::{restore_backup, start_store_from};
+use crate::history::{restore_backup, start_store_from, wait_for_restore};
 
 /// Returns the rule `port-<port>` with further `fields`.
 fn create_rule_with(port: u16, fields: Value) -> Value {
@@ -273,8 +273,9 @@ fn a_restored_backup_enforces_its_sets_groups_and_fleet_policies() {
     replace_members();
 
     cluster.kill_node("store-0").unwrap();
-    restore_backup(&cluster, "restored", "");
+    restore_backup(&cluster, "restored", "--confirm-stopped");
     start_store_from(&cluster, "restored");
+    wait_for_restore(&cluster);
     wait_until("the backup's members are enforced", || [1, 2].map(probe_ports) == [[true; 2], [false; 2]]);
     replace_members();
 }

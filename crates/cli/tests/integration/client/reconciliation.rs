@@ -12,8 +12,11 @@ use super::fixture::{TestCluster, User, assert_contains, create_rule, list_field
 fn restore_backup(cluster: &TestCluster, live_host_count: usize) {
     cluster.kill_node("store-0").unwrap();
     let backup = cluster.get_directory().join("backup");
-    cluster.restore_store("store-0", &[OsStr::new("--from-backup"), backup.as_os_str()]).unwrap();
+    cluster
+        .restore_store("store-0", &[OsStr::new("--from-backup"), backup.as_os_str(), OsStr::new("--confirm-stopped")])
+        .unwrap();
     cluster.restart_node("store-0", RestartDisk::Current).unwrap();
+    crate::history::wait_for_restore(cluster);
     wait_until("the hosts have new sessions", || {
         let run = cluster.get_operator().run("host list --state live --json");
         serde_json::from_str::<Value>(&run.stdout).is_ok_and(|page| page["items"][live_host_count - 1].is_object())

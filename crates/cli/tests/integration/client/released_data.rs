@@ -70,17 +70,21 @@ fn check_responses(cluster: &TestCluster, expected: &Value, ignored_vm_fields: &
 #[test]
 fn data_directory_replays_to_the_state_of_the_backup() {
     let mut expected = read_expected();
-    let cluster = start_on_data(|_, directory| {
+    let copy_files = |directory: &Path| {
         for (name, length) in expected["file_lengths"].as_object().unwrap() {
             fs::copy(get_data_path("store-0").join(name), directory.join(name)).unwrap();
             File::options().write(true).open(directory.join(name)).unwrap().set_len(length.as_u64().unwrap()).unwrap();
         }
-    });
+    };
+    let cluster = start_on_data(|_, directory| copy_files(directory));
     let mut operator = cluster.get_operator();
     operator.token = expected["operator_token"].as_str().unwrap().to_owned();
-    operator.run("cluster backup backup").expect(0, "wrote");
-    let [replayed, released] = [cluster.get_directory().join("backup"), get_data_path("backup")]
-        .map(|path| Tables::read_snapshot(&mut File::open(path).unwrap()).unwrap());
+    // The store gives no backup until it is verified, which ends the hosts' sessions.
+    let copy = cluster.get_directory().join("copy");
+    fs::create_dir(&copy).unwrap();
+    copy_files(&copy);
+    let replayed = epochwall_store::read_stopped_node(&copy, false).unwrap();
+    let released = Tables::read_snapshot(&mut File::open(get_data_path("backup")).unwrap()).unwrap();
     let describe = |tables: &Tables| {
         let Tables { history, leases, policies, vms, hosts, tokens, revoked_serials, quotas, .. } = tables;
         format!("{:?}", (history, leases.get_lease(), policies, vms, hosts, tokens, revoked_serials, quotas))
@@ -111,11 +115,16 @@ fn backup_is_restored() {
         let voter = format!("--id store-0 --voter store-0={}:{}", node.machine, node.port);
         let command =
             format!("store init --data-directory data/store-0 {voter} --from-backup backup --confirm-stopped");
+        cluster.get_operator().run(&command).expect(1, "no answer from relay-0");
+        let command = (0..3).fold(command, |command, index| format!("{command} --confirm-unreachable relay-{index}"));
         cluster.get_operator().run(&command).expect(0, "2 policies and 5 VMs");
     });
     // A restore issues new epochs and versions, and ends every session, which the open migration's source loses.
     let renewed_fields = ["epoch", "latest_epoch", "version", "last_cutover", "state", "host"];
     let expected = read_expected();
+    let mut operator = cluster.get_operator();
+    operator.token = expected["operator_token"].as_str().unwrap().to_owned();
+    crate::history::attest_suspension(&operator, "waits for hosts");
     check_responses(&cluster, &expected, &renewed_fields);
     let command = format!("vm get moved --json --token {}", expected["tenant_token"].as_str().unwrap());
     assert_eq!(cluster.get_operator().run(&command).expect_json()["host"], "host-1");

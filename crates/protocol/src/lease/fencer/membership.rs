@@ -234,9 +234,8 @@ impl Membership {
             let lease = add_drift_margin(table.get_longest_lease());
             let wait = match set.status {
                 SetStatus::Replaced { revision } if input.acknowledged_view_revision >= revision => lease,
-                SetStatus::Stopped if set.kind == SetKind::Unlisted => {
-                    add_drift_margin(table.get_max_lease_of_any_history())
-                }
+                // The leader's verification retires it.
+                SetStatus::Stopped if set.kind == SetKind::Unlisted => continue,
                 SetStatus::Stopped => lease,
                 SetStatus::OtherHistory if self.has_left_other_history(table, set, tags) => Duration::ZERO,
                 _ => continue,
@@ -263,7 +262,7 @@ fn is_set_needed(table: &LeaseTable, set: &WitnessSet) -> bool {
         // Sessions that the log does not know may use the set. The verification outlasts their leases.
         SetStatus::Replaced { .. } => table.get_settings().lineage.continuity == Continuity::Recovered,
         // The stopped store nodes show which of the sets that hosts report are fenced.
-        SetStatus::Stopped => set.kind == SetKind::Store && table.is_unlisted_set_live(),
+        SetStatus::Stopped => set.kind == SetKind::Store && table.find_unlisted_set().is_some(),
         SetStatus::Current | SetStatus::OtherHistory => false,
     }
 }

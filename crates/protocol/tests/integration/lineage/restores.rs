@@ -2,12 +2,16 @@
 
 use super::*;
 
-/// Returns a restored world, and a position of the history that it replaces.
+const HISTORY: u64 = 1000;
+const UNLISTED_SET: SetId = HISTORY - 1;
+
+/// Returns a restored and attested world, and a position of the history that it replaces.
 fn restore_world() -> (World, Position) {
     let mut world = World::start();
     let state = world.get_state().clone();
     let replaced = state.get_position();
     world.elect(state.start_history(1000).into(), RECOVERY_TERM);
+    world.attest(UNLISTED_SET);
     world.request_sessions(0..3);
     (world, replaced)
 }
@@ -17,7 +21,8 @@ fn a_restore_waits_for_an_absent_host_until_it_returns_or_every_lease_has_ended_
     for is_attested in [false, true] {
         let mut world = World::start();
         world.elect(world.get_state().clone().start_history(1000).into(), RECOVERY_TERM);
-        let set = world.get_state().leases.find_unlisted_set().unwrap().id;
+        let set = HISTORY;
+        world.attest(UNLISTED_SET);
         // A recovery in between must not end the wait.
         for term in [RECOVERY_TERM + 1, 2 * RECOVERY_TERM] {
             world.elect(world.get_state().clone(), term);
@@ -26,7 +31,7 @@ fn a_restore_waits_for_an_absent_host_until_it_returns_or_every_lease_has_ended_
             assert_eq!(world.get_suspension(), Some(&Suspension::AbsentHosts { hosts: vec![parse_id("host-2")], set }));
         }
         if is_attested {
-            world.commit(Command::Lease(LeaseCommand::AttestStopped { set }));
+            world.attest(set);
             world.run_for(MAX_RAISED_LEASE);
             assert!(!world.is_watch_resolved);
         } else {
@@ -38,15 +43,17 @@ fn a_restore_waits_for_an_absent_host_until_it_returns_or_every_lease_has_ended_
 }
 
 #[test]
-fn a_restore_without_any_record_waits_for_an_attestation() {
+fn a_faultless_restore_waits_for_an_attestation() {
     let mut world = World::start();
     world.elect(world.get_state().clone().start_history(1000).into(), RECOVERY_TERM);
     let set = world.get_state().leases.find_unlisted_set().unwrap().id;
-    world.request_sessions_without_record(0..3);
+    world.request_sessions(0..3);
     world.run_for(2 * MAX_RAISED_LEASE);
-    assert_eq!(world.get_suspension(), Some(&Suspension::NoRecord { set }));
+    assert_eq!(world.get_suspension(), Some(&Suspension::Unattested { set }));
     world.commit(Command::Lease(LeaseCommand::AttestStopped { set }));
-    world.run_for(MAX_RAISED_LEASE + LEASE / 5);
+    world.run_for(MAX_RAISED_LEASE);
+    assert!(!world.is_watch_resolved);
+    world.run_for(LEASE / 5);
     assert!(world.is_watch_resolved);
 }
 
@@ -80,8 +87,9 @@ fn a_restore_outlasts_the_approvals_of_witnesses_that_the_backup_lacks() {
     world.run_for(LEASE / 10);
     assert!(world.renew(0, world.get_state().get_session_id(0).unwrap(), world.get_state().get_position()));
     world.elect(Fixture::new().state.start_history(1000).into(), RECOVERY_TERM);
+    world.attest(UNLISTED_SET);
     world.request_sessions(0..3);
-    world.run_for(3 * LEASE);
+    world.run_for(MAX_RAISED_LEASE);
     assert!(!world.is_watch_resolved);
     world.run_for(LEASE / 5);
     assert!(world.is_watch_resolved);
@@ -89,7 +97,8 @@ fn a_restore_outlasts_the_approvals_of_witnesses_that_the_backup_lacks() {
 
 #[test]
 fn a_restore_waits_for_a_reported_set_unless_its_source_accounts_for_it() {
-    for (address, is_later, is_awaited) in [("listed", true, false), ("other", false, false), ("other", true, true)] {
+    // After a disk loss, the source has reused the revision of a later view.
+    for (address, is_later, is_awaited) in [("listed", true, false), ("other", false, true), ("other", true, true)] {
         let mut world = World::start();
         let mut state = world.get_state().clone();
         let (id, members) = (state.leases.get_revision(), build_store_set("listed").members);
@@ -97,19 +106,22 @@ fn a_restore_waits_for_a_reported_set_unless_its_source_accounts_for_it() {
         state.apply(TERM, Some(installation.into())).0.unwrap();
         let position = state.get_position();
         world.elect(state.start_history(1000).into(), RECOVERY_TERM);
+        world.attest(UNLISTED_SET);
         world.run_for(2 * LEASE);
         let session =
             build_abandoned_session(position, position.revision + u64::from(is_later), build_store_set(address));
         world.send_event(1, HostEvent::Abandoned(session));
         world.request_sessions(0..3);
-        world.run_for(LEASE);
+        world.run_for(2 * MAX_RAISED_LEASE);
         assert_eq!(
             world.get_suspension().cloned(),
-            is_awaited.then(|| Suspension::ReportedWitnesses { witnesses: vec![parse_id("store-0")], set: 999 })
+            is_awaited.then(|| Suspension::ReportedWitnesses { witnesses: vec![parse_id("store-0")], set: 0 })
         );
-        if let Some(set) = world.get_state().leases.find_unlisted_set().map(|set| set.id) {
-            world.commit(Command::Lease(LeaseCommand::AttestStopped { set }));
-            world.run_for(MAX_RAISED_LEASE + LEASE / 5);
+        if is_awaited {
+            world.attest(0);
+            world.run_for(MAX_RAISED_LEASE);
+            assert!(!world.is_watch_resolved);
+            world.run_for(LEASE / 5);
         }
         assert!(world.is_watch_resolved);
     }
@@ -159,7 +171,7 @@ fn a_relay_tells_the_leaders_of_two_histories_about_each_other() {
 #[test]
 fn a_restore_waits_while_a_relay_reaches_an_earlier_store() {
     let (mut world, _) = restore_world();
-    for _ in 0..3 {
+    for _ in 0..8 {
         world.send(RelayToStore::EarlierStore);
         world.run_for(LEASE);
         assert_eq!(world.get_suspension(), Some(&Suspension::EarlierStore(parse_id("relay-0"))));
@@ -173,7 +185,7 @@ fn a_restore_stops_if_its_revisions_were_issued_before() {
     for (history, revision) in [(2000, 2000), (900, 1000)] {
         let (mut world, _) = restore_world();
         world.send_event(1, build_abandoned_event(Position { history, era: 0, revision }, LEASE));
-        world.run_for(2 * LEASE);
+        world.run_for(2 * MAX_RAISED_LEASE);
         assert!(world.is_stopped() && !world.is_watch_resolved);
     }
 }
