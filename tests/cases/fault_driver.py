@@ -106,6 +106,8 @@ def build_probe(tag, vm, direction, vm_port, remote_port):
 
 
 class Cluster:
+    do_stores_list_pool = False
+
     def __init__(self, store_count=3, relay_count=3, host_count=2, lease_ms=5000, store_flags=(), directory=None):
         self.binary = os.path.abspath(os.environ["EPOCHWALL_BINARY"])
         self.is_temporary = directory is None
@@ -228,7 +230,9 @@ class Cluster:
                 f"{address}:{CLIENT_PORT}",
             ]
         else:
-            command += ["--stores", join_addresses(self.store_pool), "--threads", "1"]
+            # A recovery waits for every address in a store node's list, so that list has no spare address by default.
+            listed = self.stores if role == "store" and not self.do_stores_list_pool else self.store_pool
+            command += ["--stores", join_addresses(listed), "--threads", "1"]
         if role != "relay":
             command += ["--data-directory", self.get_data_directory(node)]
         if role == "store":

@@ -1,6 +1,7 @@
 """The first voter of a cluster that grew from one voter leads alone when it returns with an old disk.
 
-Trigger: a cluster of one voter grows to three as in "Changing voters", which changes `--stores` only on the new nodes.
+Trigger: a cluster of one voter grows to three with the new addresses in `--stores` only on the new nodes.
+If `add-voter` refuses that, the first voter's list is extended, as the refusal asks.
 The first voter reboots with a copy of its disk from before the growth, and cannot reach the other two for some seconds.
 Those two keep their disks and their processes.
 Expected (C3, B12, B13): the node with the old disk serves nothing until it is admitted, and no acknowledged write is lost.
@@ -11,6 +12,7 @@ With `--no-partition`, its replica diverges too, and it logs `history-stopped` o
 """
 
 import sys
+import threading
 import time
 
 from store_driver import StoreCluster, build_rules, run_case, wait_until
@@ -34,6 +36,12 @@ def check_case(is_control):
 
         image = cluster.copy_disk(FIRST)
         cluster.start_nodes(SECOND, THIRD)
+        if cluster.send_request("PUT", f"/v1/cluster/voters/{SECOND}")[0] == 409:
+            store_lists[FIRST] = [FIRST, SECOND, THIRD]
+            cluster.stop_nodes(FIRST)
+            cluster.start_nodes(FIRST)
+            cluster.connections = threading.local()
+            cluster.wait_until_ready()
         for store in (SECOND, THIRD):
             cluster.call_api("PUT", f"/v1/cluster/voters/{store}")
         cluster.stores = [FIRST, SECOND, THIRD]

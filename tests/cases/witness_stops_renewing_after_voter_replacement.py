@@ -35,6 +35,7 @@ class VoterCluster(OperatorCluster):
 def check_renewal(is_control):
     cluster = VoterCluster(relay_count=0, host_count=1)
     cluster.store_pool = [f"store-{index}" for index in range(6)]
+    cluster.do_stores_list_pool = True
     start_time = time.monotonic()
     with cluster:
         for old_store, new_store in (

@@ -32,13 +32,21 @@ pub enum MembershipError {
     NotLeader,
     #[error("store {0} has not contacted the leader; start it with the voters' addresses in --stores")]
     UnknownNode(Id),
+    #[error(
+        "the --stores of {} lack {address}, so a recovery from old disks would not wait for store {node}; add the \
+         address, restart those voters one at a time, and repeat the request",
+        voters.join(", ")
+    )]
+    UnlistedNode { node: Id, address: String, voters: Vec<String> },
+    #[error("cannot read the --stores of a majority of the voters; each must run, in release 0.3 or later")]
+    UnknownConfiguration,
     #[error("store {0} is not a voter")]
     NotVoter(Id),
     #[error("store {0} is unreachable or has not caught up with the log; repeat the request when it has")]
     Lagging(Id),
     #[error("no other voter is responsive")]
     NoSuccessor,
-    #[error("without store {0}, no majority of the remaining voters would be reachable")]
+    #[error("without store {0}, no majority of the remaining voters would be reachable and able to write to disk")]
     QuorumAtRisk(Id),
     #[error("the change did not complete within the timeout and may still take effect")]
     OutcomeUnknown,

@@ -1,6 +1,7 @@
 //! Confirming, transferring and giving up leadership.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwall_policy::Id;
 use openraft::async_runtime::WatchReceiver;
@@ -48,10 +49,10 @@ impl Node {
             || last_reply.is_some_and(|time| time.elapsed() < self.config.get_election_timeout())
     }
 
-    /// Waits up to the election timeout until `raft_id` holds everything that is committed now.
-    pub async fn wait_until_caught_up(&self, instance: &Instance, raft_id: RaftId) -> bool {
+    /// Waits until `raft_id` has synchronized everything that is committed now. A heartbeat does not show that.
+    pub async fn wait_until_caught_up(&self, instance: &Instance, raft_id: RaftId, timeout: Duration) -> bool {
         let committed = instance.raft.data_metrics().borrow_watched().local_committed;
-        let wait = instance.raft.wait(Some(self.config.get_election_timeout()));
+        let wait = instance.raft.wait(Some(timeout));
         let caught_up = wait.metrics(
             |metrics| {
                 let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(&raft_id)?);
@@ -73,7 +74,7 @@ impl Node {
             return Ok(name.clone());
         }
         // Writes stop during a transfer, so one that cannot succeed must not start.
-        if !self.wait_until_caught_up(&instance, target).await {
+        if !self.wait_until_caught_up(&instance, target, self.config.get_election_timeout()).await {
             return Err(MembershipError::Lagging(name.clone()));
         }
         tracing::info!(target = %name, "transferring leadership");

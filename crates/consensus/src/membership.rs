@@ -4,20 +4,25 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use epochwall_policy::Id;
-use openraft::ChangeMembers;
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use openraft::errors::{ClientWriteError, RaftError};
+use openraft::{ChangeMembers, EntryPayload, Precondition};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::MembershipError;
 use crate::node::{Instance, Node};
-use crate::types::{Peer, RaftId, find_voter_id, is_majority, is_voter};
+use crate::types::{Membership, Peer, RaftId, Types, find_voter_id, is_majority, is_voter, list_voters};
 
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long `add_voter` waits for a node to ask to join, and how long such a request counts.
 const APPLICANT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long `add_voter` waits for a node to receive the snapshot and the log.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
+/// A node that synchronizes an entry within this time of its commit can serve in a majority, even with a slow disk.
+const MAX_VOTER_LAG: Duration = Duration::from_millis(1500);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 type Change = ChangeMembers<RaftId, Peer>;
@@ -40,8 +45,12 @@ impl Node {
 
     /// Returns whether `raft_id` is a voter with the addresses in `peer`.
     async fn advance_join(&self, raft_id: RaftId, peer: Peer, may_add_name: bool) -> Result<bool, MembershipError> {
-        let _guard = self.membership_state.change_lock.lock().await;
         let instance = self.get_leading_instance().ok_or(MembershipError::NotLeader)?;
+        // Outside the lock, so that one lagging learner delays no other change.
+        let is_caught_up = list_learner_ids(&instance, &peer.name).contains(&raft_id)
+            && self.wait_until_caught_up(&instance, raft_id, MAX_VOTER_LAG).await;
+        let _guard = self.membership_state.change_lock.lock().await;
+        self.get_leading_instance().ok_or(MembershipError::NotLeader)?;
         finish_joint_change(&instance).await?;
         let stored = instance.get_membership();
         let membership = stored.membership();
@@ -60,19 +69,18 @@ impl Node {
             commit_change(&instance, Change::Batch(changes)).await?;
         }
         if !is_voter(membership, raft_id) {
-            if !self.wait_until_caught_up(&instance, raft_id).await {
+            if !is_caught_up {
                 return Ok(false);
             }
             tracing::info!(store = %peer.name, raft_id, replaced_raft_id = voter_id, "promoting a learner to voter");
-            let changes =
-                vec![Change::AddVoterIds([raft_id].into()), Change::RemoveVoters(voter_id.into_iter().collect())];
-            commit_change(&instance, Change::Batch(changes)).await?;
+            let voter_ids = membership.voter_ids().filter(|other_id| Some(*other_id) != voter_id).chain([raft_id]);
+            change_voters(&instance, voter_ids.collect()).await?;
         }
         Ok(true)
     }
 
     pub async fn add_voter(&self, name: &Id) -> Result<(), MembershipError> {
-        let start = Instant::now();
+        let (start, mut checked_peer) = (Instant::now(), None);
         loop {
             let instance = self.get_leading_instance().ok_or(MembershipError::NotLeader)?;
             if find_voter_id(instance.get_membership().membership(), name).is_some() {
@@ -82,6 +90,9 @@ impl Node {
             let applicant = self.membership_state.applicants.lock().get(name).cloned();
             match applicant.filter(|(_, _, time)| time.elapsed() < APPLICANT_TIMEOUT) {
                 Some((raft_id, peer, _)) => {
+                    if checked_peer.replace(peer.clone()).as_ref() != Some(&peer) {
+                        self.check_configured_addresses(&instance, &peer).await?;
+                    }
                     if self.advance_join(raft_id, peer, true).await? {
                         return Ok(());
                     } else if start.elapsed() > CATCH_UP_TIMEOUT {
@@ -93,6 +104,41 @@ impl Node {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Requires `peer` in the `--stores` of every voter that answers, and an answer from a majority. If the disks that
+    /// record the new voter are lost, those lists are the only evidence of it.
+    async fn check_configured_addresses(&self, instance: &Instance, peer: &Peer) -> Result<(), MembershipError> {
+        let stored = instance.get_membership();
+        let read_listing = async |(raft_id, voter): (RaftId, Peer)| {
+            let addresses = match raft_id == instance.raft_id {
+                true => self.peer_addresses.clone(),
+                false => self.connector.describe_peer(&voter).await.ok()??.configured_addresses,
+            };
+            Some((raft_id, (voter.name, self.is_peer_listed(peer, &addresses).await)))
+        };
+        let voters: Vec<_> = list_voters(stored.membership()).map(|(id, voter)| (id, voter.clone())).collect();
+        let listings: BTreeMap<_, _> =
+            join_all(voters.into_iter().map(read_listing)).await.into_iter().flatten().collect();
+        let voters: Vec<_> =
+            listings.values().filter(|(_, is_listed)| !is_listed).map(|(name, _)| name.to_string()).collect();
+        if !voters.is_empty() {
+            return Err(MembershipError::UnlistedNode {
+                node: peer.name.clone(),
+                address: peer.address.clone(),
+                voters,
+            });
+        }
+        let has_majority = |voter_ids| is_majority(voter_ids, |raft_id| listings.contains_key(&raft_id));
+        let is_checked = stored.membership().get_joint_config().iter().all(has_majority);
+        is_checked.then_some(()).ok_or(MembershipError::UnknownConfiguration)
+    }
+
+    /// Whether one of `addresses` leads to `peer`. It may be a host name for the address that `peer` advertises.
+    async fn is_peer_listed(&self, peer: &Peer, addresses: &[String]) -> bool {
+        let connect = |address| self.connector.connect_to_address(address, Some(peer.name.clone()));
+        addresses.contains(&peer.address)
+            || join_all(addresses.iter().map(String::as_str).map(connect)).await.iter().any(Result::is_ok)
     }
 
     /// Removes every Raft id of `name`, learners included.
@@ -112,8 +158,23 @@ impl Node {
         if !is_majority(&remaining_ids, |raft_id| self.is_responsive(&instance, raft_id)) {
             return Err(MembershipError::QuorumAtRisk(name.clone()));
         }
-        let changes = vec![Change::RemoveNodes(learner_ids), Change::RemoveVoters(voter_id.into_iter().collect())];
-        commit_change(&instance, Change::Batch(changes)).await
+        // Even without learners this commits an entry, which shows whose disks work.
+        commit_change(&instance, Change::RemoveNodes(learner_ids)).await?;
+        if voter_id.is_none() {
+            return Ok(());
+        }
+        if !self.wait_for_majority(&instance, &remaining_ids).await {
+            return Err(MembershipError::QuorumAtRisk(name.clone()));
+        }
+        change_voters(&instance, remaining_ids).await
+    }
+
+    /// Returns whether a majority of `voter_ids` synchronizes everything that is committed now.
+    async fn wait_for_majority(&self, instance: &Instance, voter_ids: &BTreeSet<RaftId>) -> bool {
+        let checks: FuturesUnordered<_> =
+            voter_ids.iter().map(|raft_id| self.wait_until_caught_up(instance, *raft_id, MAX_VOTER_LAG)).collect();
+        let mut successes = checks.filter(|is_caught_up| std::future::ready(*is_caught_up)).skip(voter_ids.len() / 2);
+        successes.next().await.is_some()
     }
 
     /// Completes a change that an earlier leader or a cancelled call left in its joint phase.
@@ -139,11 +200,34 @@ async fn finish_joint_change(instance: &Instance) -> Result<(), MembershipError>
     commit_change(instance, Change::AddVoterIds(BTreeSet::new())).await
 }
 
+/// Replaces the voters through a joint membership, also where openraft would need only one entry.
+///
+/// A recovery takes its voters from the newest log, and cannot tell whether that membership was committed. A joint
+/// entry names both sets, and the final entry exists only once a majority of each set holds every earlier entry.
+pub(crate) async fn change_voters(instance: &Instance, voter_ids: BTreeSet<RaftId>) -> Result<(), MembershipError> {
+    let stored = instance.get_membership();
+    let nodes: BTreeMap<_, _> = stored.nodes().map(|(raft_id, peer)| (*raft_id, peer.clone())).collect();
+    let joint = Membership::new(vec![stored.membership().voter_ids().collect(), voter_ids], nodes);
+    // Another leader has changed the membership since the caller read it.
+    let joint = joint.map_err(|_| MembershipError::NotLeader)?;
+    let precondition = Precondition::LastMembershipLogId { last_membership_log_id: *stored.log_id() };
+    retry_change(|| instance.raft.append_membership(joint.clone(), EntryPayload::Blank, [precondition.clone()]))
+        .await?;
+    commit_change(instance, Change::AddVoterIds(BTreeSet::new())).await
+}
+
 async fn commit_change(instance: &Instance, change: Change) -> Result<(), MembershipError> {
+    retry_change(|| instance.raft.change_membership(change.clone(), false)).await
+}
+
+async fn retry_change<T, F>(propose_change: impl Fn() -> F) -> Result<(), MembershipError>
+where
+    F: Future<Output = Result<T, RaftError<Types, ClientWriteError<Types>>>>,
+{
     let commit = async {
         loop {
-            match instance.raft.change_membership(change.clone(), false).await {
-                Ok(_) => return Ok(()),
+            match propose_change().await.map(drop) {
+                Ok(()) => return Ok(()),
                 // The previous change, or the leader's first entry, is not committed yet.
                 Err(RaftError::APIError(ClientWriteError::ChangeMembershipError(_))) => sleep(POLL_INTERVAL).await,
                 // The first of the change's two entries may be committed.

@@ -13,7 +13,7 @@ use crate::admission::Report;
 use crate::machine::Applier;
 use crate::membership::MembershipState;
 use crate::metrics::Metrics;
-use crate::network::Connector;
+use crate::network::{Connector, Description};
 use crate::storage::Storage;
 use crate::types::{LogId, Peer, Raft, RaftId, StoredMembership};
 use crate::{ConsensusConfig, Status};
@@ -102,6 +102,13 @@ impl Node {
         match self.get_instance() {
             Some(instance) => instance.required_log_id.lock().is_none().then_some(instance.raft_id),
             None => self.storage.proven_raft_id,
+        }
+    }
+
+    pub fn create_description(&self) -> Description {
+        Description {
+            configured_addresses: self.peer_addresses.clone(),
+            last_applied: *self.applier.last_applied.borrow(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Decides from the peers' reports how a node may take part in Raft. No I/O and no clock.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
@@ -63,7 +63,11 @@ pub enum WaitReason {
     SeveralClusters(BTreeSet<u64>),
     #[error("there is no leader, and recovery needs every voter; missing: {}; most advanced log: {most_advanced}", missing.join(", "))]
     MissingVoters { missing: Vec<String>, most_advanced: Id },
-    #[error("the disk lists a single voter, but may be old; waiting for the stores at {}", .0.join(", "))]
+    #[error(
+        "there is no leader, and the disks may predate an added voter; waiting for the stores at {}. If such a node \
+         has been removed from the cluster, delete its address from --stores and restart the node that lists it",
+        .0.join(", ")
+    )]
     MissingPeers(Vec<String>),
     #[error("this node is not a voter, and stays idle until an operator adds it")]
     NotVoter,
@@ -83,13 +87,13 @@ pub fn find_cluster_id(reports: &[Report]) -> Result<u64, WaitReason> {
     }
 }
 
-/// `reports` includes this node's own, and none from another cluster. `silent_addresses` are the configured peers
-/// that did not answer. `awaits_election` is false once the others have had their time to elect a leader.
+/// `reports` includes this node's own, and none from another cluster. `silent_addresses` maps the configured peers
+/// that did not answer to a node that lists them. `awaits_election` is false once the others have had their time to elect a leader.
 pub fn decide_admission(
     own_name: &Id,
     reports: &[Report],
     previous_reports: &[Report],
-    silent_addresses: &[String],
+    silent_addresses: &BTreeMap<String, Id>,
     awaits_election: bool,
 ) -> Decision {
     let get_term = |report: &&Report| report.vote.map(|vote| vote.leader_id.term);
@@ -116,9 +120,19 @@ pub fn decide_admission(
         return Decision::Wait(WaitReason::MissingVoters { missing, most_advanced: report.peer.name.clone() });
     }
     let Some((winner, membership)) = winner else { return Decision::Wait(WaitReason::NoCluster) };
-    // No other voter can tell a single voter that its disk predates the cluster's growth.
-    if voter_names.len() == 1 && !silent_addresses.is_empty() {
-        return Decision::Wait(WaitReason::MissingPeers(silent_addresses.to_vec()));
+    // Every committed entry is on a majority, so it survives if another majority has provably lost nothing.
+    let is_proven = |raft_id| reports.iter().any(|report| report.proven_raft_id == Some(raft_id));
+    let has_proven_majority = membership.get_joint_config().iter().all(|voters| is_majority(voters, is_proven));
+    // Otherwise every surviving log may predate an added voter, which only `--stores` names. A new cluster of several
+    // voters may list nodes that do not exist yet.
+    let is_new_cluster = voter_names.len() > 1 && winner.last_log_id.is_some_and(|log_id| log_id.index == 0);
+    let is_former_address = |address: &String| list_voters(membership).any(|(_, peer)| peer.address == *address);
+    let missing_peers: Vec<_> = (silent_addresses.iter())
+        .filter(|(address, _)| !is_former_address(address))
+        .map(|(address, name)| format!("{address} (listed by {name})"))
+        .collect();
+    if !has_proven_majority && !is_new_cluster && !missing_peers.is_empty() {
+        return Decision::Wait(WaitReason::MissingPeers(missing_peers));
     }
     let Some(raft_id) = find_voter_id(membership, own_name) else { return Decision::Wait(WaitReason::NotVoter) };
 
@@ -141,9 +155,7 @@ pub fn decide_admission(
     let get_next_term = |vote: Vote| vote.leader_id.term + u64::from(vote.leader_id.voted_for != NO_CANDIDATE);
     let mut term = reports.iter().filter_map(|report| report.vote).map(get_next_term).max().unwrap_or(0);
 
-    // Every committed entry is on a majority, so it survives if another majority has provably lost nothing.
-    let is_proven = |raft_id| reports.iter().any(|report| report.proven_raft_id == Some(raft_id));
-    if !membership.get_joint_config().iter().all(|voters| is_majority(voters, is_proven)) {
+    if !has_proven_majority {
         let nonces = voter_names.iter().filter_map(|name| find_report(name)).map(|report| report.process_nonce);
         term = enter_era(term, nonces.fold(0, u64::wrapping_add));
     } else if awaits_election && !is_proven(raft_id) {

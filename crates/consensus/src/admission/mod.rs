@@ -4,7 +4,8 @@
 //! 2. There is a leader: it takes a new Raft id, and the leader replaces the old one by a membership change.
 //! 3. There is no leader and every voter answers: it resumes its voter id with the highest vote, and supports only
 //!    candidates whose logs are as advanced as the most advanced one. If a majority lacks marks, it starts a new era
-//!    (see [`TERMS_PER_ERA`](crate::TERMS_PER_ERA)). Otherwise that majority first gets time to elect a leader.
+//!    (see [`TERMS_PER_ERA`](crate::TERMS_PER_ERA)), once every address in any node's `--stores` answers too. Otherwise
+//!    that majority first gets time to elect a leader.
 
 mod decision;
 mod peer_query;

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
+use epochwall_policy::Id;
 use epochwall_transport::Link;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::Instant;
 
 use super::Report;
-use crate::network::{Request, call_peer};
+use crate::network::{Request, call_peer, fetch_description};
 use crate::node::Node;
 use crate::types::Peer;
 
@@ -18,15 +19,15 @@ const FOREIGN_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Answers {
     /// One per name, ordered by name, including this node's own.
     pub reports: Vec<Report>,
-    /// The configured peers that did not answer.
-    pub silent_addresses: Vec<String>,
+    /// The addresses that did not answer, of those in the `--stores` of a reporting node, each with one such node.
+    pub silent_addresses: BTreeMap<String, Id>,
 }
 
 #[derive(Default)]
 pub struct PeerQuery {
-    /// Idle links by address.
-    links: HashMap<String, Link>,
-    /// The members that peers have listed. An old disk and the configuration may both lack some.
+    /// Idle links by address, each with the `--stores` of the process that it leads to.
+    links: HashMap<String, (Link, Vec<String>)>,
+    /// The addresses in the memberships and the `--stores` of peers. An old disk and the configuration may both lack some.
     learned_addresses: BTreeSet<String>,
     last_foreign_warning: Option<Instant>,
 }
@@ -39,8 +40,9 @@ impl PeerQuery {
         self.learn_addresses(&own_report);
         let mut addresses: BTreeSet<_> = node.peer_addresses.iter().chain(&self.learned_addresses).cloned().collect();
         addresses.remove(&node.own_peer.address);
-        let mut silent_addresses: Vec<_> =
-            node.peer_addresses.iter().filter(|address| addresses.contains(*address)).cloned().collect();
+        let mut silent_addresses: BTreeMap<_, _> =
+            node.peer_addresses.iter().map(|address| (address.clone(), node.own_peer.name.clone())).collect();
+        let mut answered_addresses = BTreeSet::from([node.own_peer.address.clone()]);
         let mut has_leader = own_report.is_leader;
         let mut reports = BTreeMap::from([(node.own_peer.name.clone(), own_report)]);
 
@@ -48,22 +50,26 @@ impl PeerQuery {
         for address in addresses {
             let (link, request) = (self.links.remove(&address), &request);
             calls.push(async move {
-                let mut link = match link {
+                let (mut link, configured_addresses) = match link {
                     Some(link) => link,
-                    None => node.connector.connect_to_address(&address, None).await?,
+                    None => open_link(node, &address).await?,
                 };
                 let report: Option<Report> = call_peer(&mut link, request).await?;
-                anyhow::Ok((address, link, report))
+                anyhow::Ok((address, link, configured_addresses, report))
             });
         }
         while !has_leader && let Some(outcome) = calls.next().await {
-            let Ok((address, link, report)) = outcome else { continue };
-            silent_addresses.retain(|silent_address| *silent_address != address);
+            let Ok((address, link, configured_addresses, report)) = outcome else { continue };
+            answered_addresses.insert(address.clone());
             match report.filter(|report| report.peer.name == link.peer.id) {
                 Some(report) => {
                     has_leader = report.is_leader;
                     node.connector.record_peer(&report.peer);
                     self.learn_addresses(&report);
+                    self.learned_addresses.extend(configured_addresses.iter().cloned());
+                    for configured_address in &configured_addresses {
+                        silent_addresses.entry(configured_address.clone()).or_insert_with(|| report.peer.name.clone());
+                    }
                     reports.entry(report.peer.name.clone()).or_insert(report);
                 }
                 None if self.last_foreign_warning.is_none_or(|time| time.elapsed() >= FOREIGN_WARNING_INTERVAL) => {
@@ -72,24 +78,33 @@ impl PeerQuery {
                 }
                 None => {}
             }
-            self.links.insert(address, link);
+            self.links.insert(address, (link, configured_addresses));
         }
+        silent_addresses.retain(|address, _| !answered_addresses.contains(address));
         Answers { reports: reports.into_values().collect(), silent_addresses }
     }
 
     /// Sends a request whose reply is `()`.
     pub async fn call_leader(&mut self, node: &Node, leader: &Peer, request: &Request) -> anyhow::Result<()> {
-        let mut link = match self.links.remove(&leader.address) {
-            Some(link) => link,
-            None => node.connector.connect_to_peer(leader).await?,
+        let Some((mut link, configured_addresses)) = self.links.remove(&leader.address) else {
+            return call_peer(&mut node.connector.connect_to_peer(leader).await?, request).await;
         };
         call_peer::<()>(&mut link, request).await?;
-        self.links.insert(leader.address.clone(), link);
+        self.links.insert(leader.address.clone(), (link, configured_addresses));
         Ok(())
     }
 
     fn learn_addresses(&mut self, report: &Report) {
         let members = report.membership.iter().flat_map(|membership| membership.nodes());
         self.learned_addresses.extend(members.map(|(_, peer)| peer.address.clone()));
+    }
+}
+
+/// Returns a link and the peer's `--stores`, which are empty for release 0.2.
+async fn open_link(node: &Node, address: &str) -> anyhow::Result<(Link, Vec<String>)> {
+    let mut link = node.connector.connect_to_address(address, None).await?;
+    match fetch_description(&mut link).await? {
+        Some(description) => Ok((link, description.configured_addresses)),
+        None => Ok((node.connector.connect_to_address(address, None).await?, Vec::new())),
     }
 }

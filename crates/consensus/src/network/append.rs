@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
 use super::REQUEST_TIMEOUT;
+use crate::node::Node;
 use crate::types::{Data, LogId, Raft, Types, Vote, get_data_length};
 
 /// Larger contents travel as messages of their own, which neither side copies on the Raft thread.
@@ -78,13 +79,38 @@ async fn receive_request(receiver: &mut Receiver) -> Result<AppendEntriesRequest
     Ok(request)
 }
 
+/// Stops the node and returns `false` if its leader's log differs from the entries that it has applied. openraft takes
+/// every committed index for a match, so the replicas would diverge.
+fn check_applied_entries(node: &Node, request: &AppendEntriesRequest<Types>) -> bool {
+    let Some(applied) = *node.applier.last_applied.borrow() else { return true };
+    // Terms never decrease within a log.
+    let is_conflicting = |log_id: &LogId| {
+        (log_id.index <= applied.index && log_id.leader_id > applied.leader_id)
+            || (log_id.index >= applied.index && log_id.leader_id < applied.leader_id)
+    };
+    let mut log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
+    let Some(conflict) = log_ids.find(is_conflicting) else { return true };
+    // Raft rejects a deposed leader, whose uncommitted entries may conflict.
+    let is_from_current_leader = Some(request.vote) >= node.storage.log.shared.get_position().0;
+    if is_from_current_leader {
+        node.failure.report(format!(
+            "the leader's entry {conflict} conflicts with entry {applied}, which this node has applied, so their \
+             histories differ; move {} aside, list every voter in --stores, and start the node again",
+            node.config.data_directory.display()
+        ));
+    }
+    !is_from_current_leader
+}
+
 /// Answers append requests in order, up to and including the first that Raft rejects.
-pub async fn serve_append_stream(raft: Raft, link: Link) -> anyhow::Result<()> {
+pub async fn serve_append_stream(node: &Arc<Node>, raft: Raft, link: Link) -> anyhow::Result<()> {
     // Shared, because Raft drops the request stream before its last result is sent, and that would close the link.
     let receiver = Arc::new(tokio::sync::Mutex::new(link.receiver));
     let requests = stream::unfold(Arc::clone(&receiver).lock_owned().await, |mut receiver| async move {
         Some((receive_request(&mut receiver).await.ok()?, receiver))
     });
+    let node = Arc::clone(node);
+    let requests = requests.take_while(move |request| std::future::ready(check_applied_entries(&node, request)));
     let mut results = std::pin::pin!(raft.stream_append(requests));
     let mut end_of_requests = std::pin::pin!(receiver.lock());
     loop {

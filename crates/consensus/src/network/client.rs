@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 
 use super::append::Pipeline;
 use super::snapshot::send_snapshot;
-use super::{RAFT_SERVICE, REQUEST_TIMEOUT, RaftRequest, Request, run_with_timeout};
+use super::{Description, RAFT_SERVICE, REQUEST_TIMEOUT, RaftRequest, Request, run_with_timeout};
 use crate::storage::SnapshotFile;
 use crate::types::{Peer, RaftId, Snapshot, Types, Vote};
 
@@ -63,12 +63,23 @@ impl Connector {
         }
         self.connect_to_address(&peer.address, Some(peer.name.clone())).await
     }
+
+    /// Returns `None` for a peer of release 0.2.
+    pub async fn describe_peer(&self, peer: &Peer) -> anyhow::Result<Option<Description>> {
+        fetch_description(&mut self.connect_to_peer(peer).await?).await
+    }
 }
 
 /// Sends a request and waits for its reply. The link must be dropped after an error or a cancellation.
 pub async fn call_peer<T: DeserializeOwned>(link: &mut Link, request: &Request) -> anyhow::Result<T> {
     link.sender.send(request);
     run_with_timeout(REQUEST_TIMEOUT, link.receiver.receive()).await
+}
+
+/// Returns `None` if the peer closes the link instead of answering, as release 0.2 does.
+pub async fn fetch_description(link: &mut Link) -> anyhow::Result<Option<Description>> {
+    link.sender.send(&Request::Describe);
+    run_with_timeout(REQUEST_TIMEOUT, async { anyhow::Ok(link.receiver.receive().await.ok()) }).await
 }
 
 #[derive(Clone)]

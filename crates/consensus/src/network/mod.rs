@@ -14,10 +14,10 @@ use epochwall_transport::{Role, Service};
 use openraft::raft::{TransferLeaderRequest, VoteRequest};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::client::{ClientFactory, Connector, call_peer};
+pub(crate) use self::client::{ClientFactory, Connector, call_peer, fetch_description};
 pub(crate) use self::server::serve_link;
 use crate::MAX_ENTRY_BYTES;
-use crate::types::{Peer, RaftId, Types, Vote};
+use crate::types::{LogId, Peer, RaftId, Types, Vote};
 
 pub(crate) const RAFT_SERVICE: Service = Service {
     name: "epochwall/raft/2",
@@ -46,6 +46,15 @@ pub(crate) enum Request {
     Idle,
     /// Answered with the `u32` [`StateMachine::FEATURE_LEVEL`](crate::StateMachine::FEATURE_LEVEL). Release 0.2 closes the link.
     FeatureLevel,
+    /// Answered with a [`Description`]. Release 0.2 closes the link.
+    Describe,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Description {
+    /// The node's `--stores`, which are constant for a process.
+    pub configured_addresses: Vec<String>,
+    pub last_applied: Option<LogId>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -19,7 +19,7 @@ pub async fn serve_link(node: Arc<Node>, link: Link) {
     }
 }
 
-async fn serve_requests(node: &Node, mut link: Link) -> anyhow::Result<()> {
+async fn serve_requests(node: &Arc<Node>, mut link: Link) -> anyhow::Result<()> {
     loop {
         match link.receiver.receive().await? {
             Request::Report { cluster_id, sender } => {
@@ -41,6 +41,9 @@ async fn serve_requests(node: &Node, mut link: Link) -> anyhow::Result<()> {
                 link.sender.send(&node.confirm_leadership().await.ok().map(|confirmation| confirmation.read_index));
             }
             Request::Idle => {}
+            Request::Describe => {
+                link.sender.send(&node.create_description());
+            }
             Request::FeatureLevel => link.sender.send(&node.feature_level),
             Request::Raft { cluster_id, target, request } => {
                 check_cluster_id(node, cluster_id)?;
@@ -68,7 +71,7 @@ async fn serve_requests(node: &Node, mut link: Link) -> anyhow::Result<()> {
                         }
                         link.sender.send(&raft.handle_transfer_leader(request).await?);
                     }
-                    RaftRequest::OpenAppendStream => return serve_append_stream(raft.clone(), link).await,
+                    RaftRequest::OpenAppendStream => return serve_append_stream(node, raft.clone(), link).await,
                     RaftRequest::Snapshot { vote, length } => {
                         let reply = receive_snapshot(raft, &node.storage, &mut link, vote, length).await;
                         link.sender

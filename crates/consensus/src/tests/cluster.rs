@@ -33,6 +33,8 @@ pub struct Store {
     pub config: ConsensusConfig,
     pub endpoint: Endpoint,
     pub proxy: Proxy,
+    /// The stores in its `--stores`, by default all.
+    pub listed_indexes: Vec<usize>,
     pub process: Option<Process>,
 }
 
@@ -68,7 +70,8 @@ impl Cluster {
                 ..ConsensusConfig::new(directory.path().join(format!("data-{index}")))
             };
             let proxy = Proxy::start(index, blocked_pairs.clone()).await;
-            stores.push(Store { id, config, endpoint: Endpoint::new(&transport).unwrap(), proxy, process: None });
+            let (endpoint, listed_indexes) = (Endpoint::new(&transport).unwrap(), (0..store_count).collect());
+            stores.push(Store { id, config, endpoint, proxy, listed_indexes, process: None });
         }
         let cluster = Self { stores, acknowledged: Vec::new(), proposal_count: 0, blocked_pairs, directory };
         cluster.initialize_store(0, 1, voter_count).unwrap();
@@ -114,6 +117,7 @@ impl Cluster {
         let mut listener = store.endpoint.listen("127.0.0.1:0".parse()?, SERVICES).await?;
         let (config, endpoint, history) = (store.config.clone(), store.endpoint.clone(), Arc::new(History::default()));
         let (address, api_url) = (addresses[index].clone(), format!("https://{}", store.id));
+        let addresses = store.listed_indexes.iter().map(|listed| addresses[*listed].clone()).collect();
         let consensus = Consensus::start(config, endpoint, address, addresses, api_url, Arc::clone(&history)).await?;
         *store.proxy.backend.lock() = Some(listener.get_local_address());
         let acceptor = consensus.clone();

@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering;
 use tokio::time::timeout;
 
 use super::cluster::{Cluster, ELECTION_TIMEOUT};
-use super::wait_until;
+use super::{TEST_TIMEOUT, wait_until};
+use crate::MembershipError;
 
 #[tokio::test]
 async fn commits_do_not_wait_for_one_followers_disk() {
@@ -92,4 +93,30 @@ async fn a_disk_too_full_for_a_snapshot_keeps_its_log_and_its_node() {
     cluster.kill_stores([0]).await;
     cluster.start_stores([0]).await;
     cluster.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn a_removal_does_not_count_a_voter_whose_disk_is_stalled() {
+    let mut cluster = Cluster::start_with_stable_leader().await;
+    cluster.get_disk_faults(2).is_stalled.store(true, Ordering::SeqCst);
+    let id = cluster.stores[1].id.clone();
+    assert_eq!(cluster.get_consensus(0).remove_voter(&id).await, Err(MembershipError::QuorumAtRisk(id)));
+    cluster.write_entries(3).await;
+}
+
+#[tokio::test]
+async fn a_rebooted_voter_whose_disk_is_slower_than_the_election_timeout_is_admitted_under_load() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.power_off_stores([2]).await;
+    cluster.block_connections(&[0, 1], &[2]);
+    cluster.start_stores([2]).await;
+    *cluster.get_disk_faults(2).latency.lock() = 2 * ELECTION_TIMEOUT;
+    cluster.heal_network();
+    let write_until_admitted = async {
+        while !cluster.get_status(2).is_admitted {
+            cluster.write_entry(0).await;
+            tokio::time::sleep(ELECTION_TIMEOUT / 30).await;
+        }
+    };
+    timeout(TEST_TIMEOUT, write_until_admitted).await.expect("store 2 was not admitted");
 }

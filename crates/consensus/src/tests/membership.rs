@@ -36,8 +36,13 @@ async fn a_cluster_grows_from_one_voter_to_five_and_shrinks_to_the_newest_three(
     assert_eq!(list_voter_names(&cluster, 2), ["store-2", "store-3", "store-4"]);
     wait_until("the removed stores know it", || (0..2).all(|index| !cluster.get_status(index).is_admitted)).await;
 
-    // Recovery needs only the current voters, and a removed store can be added again.
+    // Recovery needs only the current voters once `--stores` lists no others, and a removed store can be added again.
     cluster.power_off_stores(0..5).await;
+    cluster.stores.iter_mut().for_each(|store| store.listed_indexes = vec![2, 3, 4]);
+    cluster.start_stores(2..5).await;
+    cluster.wait_until_converged().await;
+    cluster.kill_stores(2..5).await;
+    cluster.stores.iter_mut().for_each(|store| store.listed_indexes.push(1));
     cluster.start_stores(2..5).await;
     cluster.wait_until_converged().await;
     cluster.start_stores([1]).await;

@@ -10,6 +10,7 @@ mod random_faults;
 mod replication;
 mod returning;
 mod total_loss;
+mod voter_lists;
 
 use std::fmt::Debug;
 use std::io::{self, Read};

@@ -42,6 +42,16 @@ async fn request_vote(client: &mut Client, vote: Vote, last_log_id: LogId) -> Op
     reply.ok().map(|reply| reply.vote_granted)
 }
 
+/// Sends store 0 an entry of a later term in place of `replaced`.
+pub async fn append_conflicting_entry(cluster: &Cluster, replaced: LogId) {
+    let entries = vec![Entry { log_id: create_log_id(LATE_TERM, replaced.index), payload: EntryPayload::Blank }];
+    let prev_log_id = Some(LogId { index: replaced.index - 1, ..replaced });
+    let vote = Vote::new_committed(LATE_TERM, PEER_ID);
+    let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit: None };
+    let reply = create_client(cluster, 1, None).await.append_entries(request, RPCOption::new(TEST_TIMEOUT)).await;
+    assert!(reply.is_err(), "store 0 answered {reply:?}");
+}
+
 #[tokio::test]
 async fn requests_for_another_cluster_or_raft_id_get_no_answer() {
     let (cluster, last_log_id) = start_lone_store().await;
