@@ -9,8 +9,10 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use epochwall_protocol::leader::{Condition, Resolution};
 use epochwall_protocol::state::{State, Tables};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Api;
@@ -30,8 +32,10 @@ pub type CallExtension = axum::Extension<Arc<Call>>;
 pub struct Call {
     pub api: Arc<Api>,
     pub caller: Caller,
-    /// `None` for the roles that have no limits.
+    /// `None` for the roles that have no rate limits.
     pub admission: Option<TenantPermit>,
+    /// What the request and its response hold of their token's budget, if `admission` is `None`.
+    pub token_permits: Mutex<Vec<OwnedSemaphorePermit>>,
     pub parameters: CommonParameters,
     pub deadline: Instant,
     pub method: Method,
@@ -52,6 +56,16 @@ impl Drop for Call {
 impl Call {
     pub fn get_query(&self) -> &str {
         self.uri.query().unwrap_or_default()
+    }
+
+    /// Adds `size_bytes` to the memory that the response holds.
+    pub fn reserve_response(&self, size_bytes: usize) -> Result<()> {
+        if let Some(admission) = &self.admission {
+            return admission.reserve_response(size_bytes);
+        }
+        let permit = self.api.token_budgets.reserve_bytes(&self.caller.token.id, size_bytes)?;
+        self.token_permits.lock().push(permit);
+        Ok(())
     }
 
     pub async fn parse_body<T: DeserializeOwned + Send + 'static>(&self) -> Result<T> {

@@ -20,7 +20,7 @@ use crate::access::{Caller, read_token_digest};
 use crate::call::Call;
 use crate::dispatch::{self, dispatch_call};
 use crate::error::{ApiError, Result};
-use crate::limits::TenantPermit;
+use crate::limits::MIN_REQUEST_BYTES;
 use crate::openapi::Operation;
 use crate::parameters::CommonParameters;
 use crate::responses::charge_response;
@@ -60,23 +60,38 @@ async fn accept_call(api: &Arc<Api>, operation: &Operation, request: &Parts, bod
     let deadline = Instant::now() + parameters.timeout;
     let refusal_time = Instant::now() + dispatch::get_election_allowance(&request.headers);
     let (caller, quota) = authenticate(api, digest, deadline.min(refusal_time)).await?;
-    request
-        .extensions
-        .get::<Arc<Connection>>()
-        .inspect(|connection| connection.protect_from_eviction(caller.get_tenant()));
+    // A read-only token without a tenant has a tenant's share of the connections, so that it cannot lock writers out.
+    let share = caller.get_tenant().or(caller.token.is_read_only.then_some(&caller.token.id));
+    request.extensions.get::<Arc<Connection>>().inspect(|connection| connection.protect_from_eviction(share));
     if !request.method.is_safe() {
         caller.require_write_access()?;
     }
     let admit = |tenant| api.limits.admit(tenant, quota, !request.method.is_safe());
     let mut admission = caller.get_tenant().map(admit).transpose()?;
-    let body = timeout(BODY_TIMEOUT, read_body(body, admission.as_mut()))
-        .await
-        .unwrap_or_else(|_| Err(describe_body_timeout()))?;
+    let (mut token_permits, mut reserved_bytes) = (Vec::new(), MIN_REQUEST_BYTES);
+    let reserve_body = |size_bytes: usize| {
+        if let Some(admission) = &mut admission {
+            return admission.reserve_body(size_bytes);
+        }
+        if size_bytes > reserved_bytes {
+            token_permits.push(api.token_budgets.reserve_bytes(&caller.token.id, size_bytes - reserved_bytes)?);
+            reserved_bytes = size_bytes;
+        }
+        Ok(())
+    };
+    let body = if request.method.is_safe() {
+        // No read has a body.
+        discard_body(std::mem::take(body));
+        Bytes::new()
+    } else {
+        timeout(BODY_TIMEOUT, read_body(body, reserve_body)).await.unwrap_or_else(|_| Err(describe_body_timeout()))?
+    };
     let (method, uri) = (request.method.clone(), request.uri.clone());
     Ok(Call {
         api: api.clone(),
         caller,
         admission,
+        token_permits: token_permits.into(),
         parameters,
         deadline,
         method,
@@ -115,13 +130,13 @@ fn describe_body_timeout() -> ApiError {
 }
 
 /// Reserves a declared length before reading any of it, and a chunked body as it arrives.
-async fn read_body(body: &mut Body, mut admission: Option<&mut TenantPermit>) -> Result<Bytes> {
+async fn read_body(body: &mut Body, mut reserve_body: impl FnMut(usize) -> Result<()>) -> Result<Bytes> {
     let mut reserve_bytes = |size_bytes: usize| {
         if size_bytes > MAX_BODY_BYTES {
             let detail = format!("the request body exceeds the limit of {MAX_BODY_BYTES} bytes");
             return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body-too-large", detail));
         }
-        admission.as_mut().map_or(Ok(()), |admission| admission.reserve_body(size_bytes))
+        reserve_body(size_bytes)
     };
     let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
     reserve_bytes(declared_bytes)?;

@@ -50,6 +50,7 @@ struct Api {
     peers: HttpClient,
     host_queries: host_queries::HostQueries,
     limits: limits::Limits,
+    token_budgets: limits::TokenBudgets,
     /// The jobs of operators and orchestrators.
     operator_jobs: Arc<jobs::JobQueue>,
     progress_budget: cpu_budget::CpuBudget,
@@ -68,6 +69,7 @@ pub async fn serve(listener: TcpListener, store: Store, endpoint: &Endpoint, ca_
         peers: create_http_client(load_tls_config(ca_file)?),
         host_queries: host_queries::HostQueries::new(endpoint.clone()),
         limits: limits::Limits::default(),
+        token_budgets: limits::TokenBudgets::default(),
         operator_jobs: Arc::new(jobs::JobQueue::new(jobs::count_job_threads())),
         progress_budget: cpu_budget::CpuBudget::default(),
         sequencer: sequencing::Sequencer::default(),

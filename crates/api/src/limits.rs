@@ -1,4 +1,4 @@
-//! Per-tenant limits on request rate, and on the memory of requests and responses.
+//! Per-tenant limits on request rate, and limits on the memory of every token's requests and responses.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -40,9 +40,28 @@ const UPLOAD_BURST: Duration = Duration::from_secs(64);
 /// Each upload holds up to three copies of its policy's rules on every replica. Further ones wait.
 const CONCURRENT_UPLOAD_LIMIT: usize = 4;
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The large bodies and unread large responses of one token without a tenant share this budget.
+const TOKEN_BUDGET_BYTES: usize = 8 * MAX_BODY_BYTES;
 
 #[derive(Default)]
 pub struct Limits(Mutex<HashMap<Id, Arc<TenantLimits>>>);
+
+/// The memory budget of each token without a tenant, by its id.
+#[derive(Default)]
+pub struct TokenBudgets(Mutex<HashMap<Id, Arc<Semaphore>>>);
+
+impl TokenBudgets {
+    pub fn reserve_bytes(&self, token: &Id, size_bytes: usize) -> Result<OwnedSemaphorePermit> {
+        let create_budget = || Arc::new(Semaphore::new(TOKEN_BUDGET_BYTES));
+        let budget = self.0.lock().entry(token.clone()).or_insert_with(create_budget).clone();
+        budget.try_acquire_many_owned(size_bytes.min(TOKEN_BUDGET_BYTES).az::<u32>()).map_err(|_| {
+            let detail = format!(
+                "token {token} is limited to {TOKEN_BUDGET_BYTES} bytes of outstanding requests and unread responses"
+            );
+            ApiError::too_many_requests("rate-limited", BUSY_RETRY_DELAY, detail)
+        })
+    }
+}
 
 pub struct TenantLimits {
     id: Id,

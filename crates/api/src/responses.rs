@@ -1,4 +1,4 @@
-//! Streams large responses, and charges the memory of unread ones to their tenant.
+//! Streams large responses, and charges the memory of unread ones to their tenant or token.
 
 use std::sync::Arc;
 
@@ -32,9 +32,11 @@ const STREAM_BUFFER_BYTES: usize = 1 << 20;
 #[derive(Clone, Copy)]
 pub struct Streamed;
 
-/// Makes a large response to a tenant's read hold the request's admission, and its own size, until it is sent.
+/// Makes a large response to a read hold the request's admission, and its own size, until it is sent.
 pub fn charge_response(call: Arc<Call>, mut response: Response) -> Result<Response> {
-    let Some(admission) = call.admission.as_ref().filter(|_| call.method.is_safe()) else { return Ok(response) };
+    if !call.method.is_safe() {
+        return Ok(response);
+    }
     let length = response.body().size_hint().exact();
     let mut size_bytes = length.map_or(usize::MAX, |length| length.saturating_as::<usize>());
     if length.is_none() || response.extensions().get::<Streamed>().is_some() {
@@ -43,7 +45,7 @@ pub fn charge_response(call: Arc<Call>, mut response: Response) -> Result<Respon
     if size_bytes <= MIN_REQUEST_BYTES {
         return Ok(response);
     }
-    admission.reserve_response(size_bytes)?;
+    call.reserve_response(size_bytes)?;
     if let Some(length) = length {
         response.headers_mut().insert(CONTENT_LENGTH, length.into());
     }
@@ -111,9 +113,7 @@ pub async fn encode_with_items<C: ItemList, T: Serialize>(
     if item_count <= BUFFERED_ITEM_COUNT {
         return call.run_blocking(move || Ok(encode_versioned_json(&create_body(items), version))).await;
     }
-    if let Some(admission) = &call.admission {
-        admission.reserve_response(items.get_size_bytes())?;
-    }
+    call.reserve_response(items.get_size_bytes())?;
     let (pieces, items_length) = call.run_blocking(move || Ok(split_items(&items))).await?;
     let mut prefix = serde_json::to_vec(&create_body(C::default())).expect("a response has no unserializable field");
     assert!(prefix.ends_with(b":[]}"), "the items are the last field");

@@ -8,7 +8,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::request::read_chunk;
 use crate::types::*;
 use crate::{Client, ClientError, MAX_PAGE_SIZE, WriteOptions};
 
@@ -75,6 +74,11 @@ impl Client {
 impl Client {
     pub async fn put_vm(&self, id: impl Display, spec: &VmSpec, options: &WriteOptions) -> Result<Change> {
         self.write(Method::PUT, &format_path("vms", id)?, Some(spec), options).await
+    }
+
+    /// Changes only the given fields of an existing VM.
+    pub async fn patch_vm(&self, id: impl Display, patch: &VmPatch, options: &WriteOptions) -> Result<Change> {
+        self.write(Method::PATCH, &format_path("vms", id)?, Some(patch), options).await
     }
 
     pub async fn delete_vm(&self, id: impl Display, options: &WriteOptions) -> Result<Change> {
@@ -194,9 +198,9 @@ impl Client {
     /// Streams a backup into `output`, and returns its size in bytes.
     pub async fn download_backup(&self, output: &mut (impl AsyncWrite + Unpin)) -> Result<u64> {
         let describe_error = |error| ClientError::Configuration(format!("cannot write the backup: {error}"));
-        let mut body = self.read_stream("/v1/cluster/backup", NO_QUERY).await?.into_body();
+        let mut body = self.read_stream("/v1/cluster/backup").await?;
         let mut size_bytes = 0;
-        while let Some(chunk) = read_chunk(&mut body).await? {
+        while let Some(chunk) = self.read_stream_chunk(&mut body).await? {
             output.write_all(&chunk).await.map_err(describe_error)?;
             size_bytes += chunk.len() as u64;
         }
@@ -249,6 +253,11 @@ impl Client {
 
     pub async fn set_quota(&self, tenant: impl Display, quota: &Quota) -> Result<Change> {
         self.write(Method::PUT, &format_path("quotas", tenant)?, Some(quota), &WriteOptions::default()).await
+    }
+
+    /// Changes only the given limits.
+    pub async fn patch_quota(&self, tenant: impl Display, patch: &QuotaPatch) -> Result<Change> {
+        self.write(Method::PATCH, &format_path("quotas", tenant)?, Some(patch), &WriteOptions::default()).await
     }
 
     pub async fn reset_quota(&self, tenant: impl Display) -> Result<Change> {

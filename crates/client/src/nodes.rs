@@ -1,10 +1,12 @@
 //! The store nodes that a client knows: their connections, their liveness, and which one to try first.
 
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::path::Path;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +38,9 @@ const PROBE_MARGIN: Duration = Duration::from_millis(100);
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(900);
 /// A node that seems silent more often than this is overloaded, and repeating its calls would add to the load.
 const HEDGE_INTERVAL: Duration = Duration::from_secs(10);
+/// A node is outpaced once another has answered this many probes in a row while it has answered none. Unlike a timeout,
+/// that adapts to the delay of the link that they share.
+const OUTPACING_PROBE_COUNT: usize = 8;
 /// How long a failed node is passed over, even if another node names it as the leader.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
 /// The number of requests to one node that wait in the pool for a connection. Any others wait in [`Node::wait_for_pool`].
@@ -89,6 +94,8 @@ pub(crate) struct Node {
     /// Lets them share its timeout too.
     silence: Notify,
     last_silence: Mutex<Option<Instant>>,
+    /// When the node was last outpaced. Holding the lock lets all outstanding requests share one comparison.
+    last_outpaced: tokio::sync::Mutex<Option<Instant>>,
     pool_waiters: Semaphore,
 }
 
@@ -108,6 +115,7 @@ impl Node {
             probe_lock: tokio::sync::Mutex::default(),
             silence: Notify::new(),
             last_silence: Mutex::default(),
+            last_outpaced: tokio::sync::Mutex::default(),
             pool_waiters: Semaphore::new(MAX_POOL_WAITER_COUNT),
         })
     }
@@ -147,6 +155,10 @@ impl Node {
     pub fn record_response(&self, sent_at: Instant) {
         let mut shortest_exchange = self.shortest_exchange.lock();
         *shortest_exchange = sent_at.elapsed().min(*shortest_exchange);
+        self.record_progress();
+    }
+
+    pub fn record_progress(&self) {
         *self.last_response.lock() = Some(Instant::now());
     }
 
@@ -156,7 +168,7 @@ impl Node {
 
     /// Returns once the node has been silent, or has led without a majority, for `timeout_factor` probe
     /// timeouts. A write may rightly wait for many seconds, so its own duration says nothing.
-    pub async fn wait_until_silent(&self, http: &HttpClient, timeout_factor: u32) {
+    async fn wait_until_silent(&self, http: &HttpClient, timeout_factor: u32) {
         tokio::select! {
             () = self.probe_until_timeout(http, timeout_factor) => {
                 if self.last_silence.lock().replace(Instant::now()).is_none_or(|time| time.elapsed() >= HEDGE_INTERVAL) {
@@ -167,29 +179,36 @@ impl Node {
         }
     }
 
+    /// Returns whether the node has answered, and is not a leader without a majority.
+    async fn send_probe(&self, http: &HttpClient) -> bool {
+        let sent_at = Instant::now();
+        let Ok(response) = http.get(self.health_uri.clone()).await else { return false };
+        let is_healthy = !response.headers().contains_key(ISOLATED_HEADER);
+        // Reading the body returns the connection to the pool.
+        let _ = response.into_body().collect().await;
+        if is_healthy {
+            self.record_response(sent_at);
+        }
+        is_healthy
+    }
+
+    async fn wait_until_responsive(&self, http: &HttpClient) {
+        let _guard = self.probe_lock.lock().await;
+        while self.last_response.lock().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL)
+            && !self.send_probe(http).await
+        {
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
+
     async fn probe_until_timeout(&self, http: &HttpClient, timeout_factor: u32) {
-        let probe = || async {
-            let _guard = self.probe_lock.lock().await;
-            while self.last_response.lock().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL) {
-                let sent_at = Instant::now();
-                if let Ok(response) = http.get(self.health_uri.clone()).await {
-                    let is_isolated = response.headers().contains_key(ISOLATED_HEADER);
-                    // Reading the body returns the connection to the pool.
-                    let _ = response.into_body().collect().await;
-                    if !is_isolated {
-                        return self.record_response(sent_at);
-                    }
-                }
-                sleep(PROBE_INTERVAL).await;
-            }
-        };
         loop {
             sleep(PROBE_INTERVAL).await;
             let probe_timeout = match *self.last_silence.lock() {
                 Some(time) if time.elapsed() < HEDGE_INTERVAL => MAX_PROBE_TIMEOUT,
                 _ => MAX_PROBE_TIMEOUT.min(PROBE_MARGIN + *self.shortest_exchange.lock() * PROBE_ROUND_TRIP_COUNT),
             };
-            if timeout(probe_timeout.saturating_mul(timeout_factor), probe()).await.is_err() {
+            if timeout(probe_timeout.saturating_mul(timeout_factor), self.wait_until_responsive(http)).await.is_err() {
                 return;
             }
         }
@@ -231,6 +250,60 @@ impl Nodes {
         }
     }
 
+    /// Returns once a call that is outstanding on the node at `index` should be repeated on another.
+    pub async fn wait_until_silent(&self, index: usize, timeout_factor: u32, is_bulk: impl Fn() -> bool) {
+        let node = &self.nodes[index];
+        // Probes queue behind a bulk transfer, and repeating the transfer would only halve its share of the link.
+        let wait_for_timeout = async {
+            node.wait_until_silent(&self.http, timeout_factor).await;
+            while is_bulk() && !self.is_outpaced(index).await {
+                node.wait_until_silent(&self.http, timeout_factor).await;
+            }
+        };
+        // The timeout of a node that has never answered must allow for a long round trip, and a comparison need not.
+        let compare_new_node = async {
+            sleep(PROBE_INTERVAL + PROBE_MARGIN).await;
+            let has_answered = node.last_response.lock().is_some();
+            !has_answered && self.is_outpaced(index).await
+        };
+        tokio::select! {
+            () = wait_for_timeout => {}
+            true = compare_new_node => {}
+        }
+    }
+
+    /// Returns false once the node at `index` answers, and true once another has answered [`OUTPACING_PROBE_COUNT`] times.
+    async fn is_outpaced(&self, index: usize) -> bool {
+        let (node, start) = (&self.nodes[index], Instant::now());
+        let probe_repeatedly = |other_index: usize| async move {
+            let mut answer_count = 0;
+            while answer_count < OUTPACING_PROBE_COUNT {
+                answer_count += 1;
+                if !self.nodes[other_index].send_probe(&self.http).await {
+                    answer_count = 0;
+                    sleep(PROBE_INTERVAL).await;
+                }
+            }
+            Some(())
+        };
+        let wait_for_others = async {
+            let mut last_outpaced = node.last_outpaced.lock().await;
+            if last_outpaced.is_none_or(|time| time < start) {
+                let mut probes = BTreeMap::new();
+                for other_index in (0..self.nodes.len()).filter(|&other_index| other_index != index) {
+                    probes.insert(other_index, Box::pin(probe_repeatedly(other_index)));
+                }
+                wait_for_first(&mut probes).await;
+                *last_outpaced = Some(Instant::now());
+            }
+        };
+        tokio::select! {
+            biased;
+            () = node.wait_until_responsive(&self.http) => false,
+            () = wait_for_others => true,
+        }
+    }
+
     /// Prefers the leader if it is one of the configured nodes. Its advertised URL may be unreachable otherwise.
     pub fn record_leader(&self, url: &str) {
         let url = url.trim_end_matches('/');
@@ -251,4 +324,18 @@ impl Nodes {
             self.preference_changed.notify_waiters();
         }
     }
+}
+
+/// Returns the first `Some` of any future, or `None` once none is left. Removes each future that has finished. Cancel-safe.
+pub(crate) async fn wait_for_first<T>(
+    futures: &mut BTreeMap<usize, impl Future<Output = Option<T>> + Unpin>,
+) -> Option<T> {
+    std::future::poll_fn(|context| {
+        let mut first = None;
+        futures.retain(|_, future| {
+            first.is_some() || Pin::new(future).poll(context).map(|output| first = output).is_pending()
+        });
+        if first.is_some() || futures.is_empty() { Poll::Ready(first) } else { Poll::Pending }
+    })
+    .await
 }

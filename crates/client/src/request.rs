@@ -1,7 +1,9 @@
 //! Sends one call, and repeats it on other nodes until one answers.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -16,7 +18,7 @@ use tokio::sync::SemaphorePermit;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::nodes::{Node, Nodes};
+use crate::nodes::{Node, Nodes, wait_for_first};
 use crate::pipeline::{Pipeline, PipelinedWrite};
 use crate::types::Problem;
 use crate::{
@@ -31,6 +33,8 @@ const OVERDUE_ANSWER_TIMEOUT: Duration = Duration::from_millis(750);
 /// How long each node has to answer [`Client::read_from_each_node`].
 const NODE_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Sending or receiving a larger body can fill the queues of a slow link, and delay the health probes.
+const BULK_BODY_BYTES: usize = 64 << 10;
 const QUEUE_TIMEOUT_MESSAGE: &str = "the request timed out while it waited for a connection";
 
 /// How a write is applied and awaited.
@@ -92,6 +96,37 @@ struct Call {
     headers: HeaderMap,
     body: Bytes,
     timeout: Duration,
+    /// Whether the caller reads the body of a successful response. Otherwise that is part of each attempt.
+    is_streamed: bool,
+    /// Set once an attempt has received more than [`BULK_BODY_BYTES`].
+    has_bulk_response: AtomicBool,
+}
+
+impl Call {
+    fn new(method: Method, target: String, timeout: Duration) -> Self {
+        let (headers, body) = (HeaderMap::new(), Bytes::new());
+        Self { method, target, headers, body, timeout, is_streamed: false, has_bulk_response: false.into() }
+    }
+
+    fn is_bulk(&self) -> bool {
+        self.body.len() > BULK_BODY_BYTES || self.has_bulk_response.load(Ordering::Relaxed)
+    }
+}
+
+struct Reply {
+    response: Response<Incoming>,
+    /// Empty for the success of a streamed call.
+    body: Vec<u8>,
+}
+
+impl Reply {
+    fn decode_json<T: DeserializeOwned>(&self) -> Result<T, ClientError> {
+        let status = self.response.status();
+        let describe_error = |error: &dyn Error| ClientError::InvalidResponse(format!("HTTP {status}: {error}"));
+        // Validating the whole body as UTF-8 is faster than validating each of its strings, as `from_slice` does.
+        let text = str::from_utf8(&self.body).map_err(|error| describe_error(&error))?;
+        serde_json::from_str(text).map_err(|error| describe_error(&error))
+    }
 }
 
 impl Client {
@@ -135,7 +170,9 @@ impl Client {
     }
 
     pub(crate) async fn read<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T, ClientError> {
-        decode_json(self.read_stream(path, query).await?).await
+        let query = serde_urlencoded::to_string(query).map_err(describe_configuration_error)?;
+        let target = if query.is_empty() { format!("{path}?") } else { format!("{path}?{query}&") };
+        self.send(Call::new(Method::GET, target, self.timeout)).await?.decode_json()
     }
 
     /// Starts one attempt on each node, if there are several. An attempt that fails returns `None`.
@@ -143,28 +180,27 @@ impl Client {
         let (node_count, timeout) = (self.nodes.nodes.len(), self.timeout.min(NODE_READ_TIMEOUT));
         let deadline = Instant::now() + timeout;
         let read_from_node = |index: usize| {
-            let (client, headers, body) = (self.clone(), HeaderMap::new(), Bytes::new());
-            let call = Call { method: Method::GET, target: format!("{path}?"), headers, body, timeout };
+            let (client, call) = (self.clone(), Call::new(Method::GET, format!("{path}?"), timeout));
             let attempt = async move {
                 let node = &client.nodes.nodes[index];
-                let response =
-                    client.send_attempt(node, node.wait_for_pool(deadline).await?, &call, deadline).await.ok()?;
-                decode_json(response).await.ok()
+                let reply = client.send_attempt(node, node.wait_for_pool(deadline).await?, &call, deadline).await;
+                reply.ok()?.decode_json().ok()
             };
             async move { timeout_at(deadline, attempt).await.ok()? }
         };
         (0..node_count).filter(|_| node_count > 1).map(read_from_node).collect()
     }
 
-    pub(crate) async fn read_stream(
-        &self,
-        path: &str,
-        query: &impl Serialize,
-    ) -> Result<Response<Incoming>, ClientError> {
-        let query = serde_urlencoded::to_string(query).map_err(describe_configuration_error)?;
-        let target = if query.is_empty() { format!("{path}?") } else { format!("{path}?{query}&") };
-        let (headers, body) = (HeaderMap::new(), Bytes::new());
-        self.send(Call { method: Method::GET, target, headers, body, timeout: self.timeout }).await
+    /// Returns the body for [`Self::read_stream_chunk`]. It cannot be repeated once its caller has used a part of it.
+    pub(crate) async fn read_stream(&self, path: &str) -> Result<Incoming, ClientError> {
+        let call = Call { is_streamed: true, ..Call::new(Method::GET, format!("{path}?"), self.timeout) };
+        Ok(self.send(call).await?.response.into_body())
+    }
+
+    /// The client's timeout applies to each chunk.
+    pub(crate) async fn read_stream_chunk(&self, body: &mut Incoming) -> Result<Option<Bytes>, ClientError> {
+        let chunk = tokio::time::timeout(self.timeout, read_chunk(body)).await;
+        chunk.unwrap_or_else(|_| Err(ClientError::Unreachable("the response body stalled".into())))
     }
 
     pub(crate) async fn write<T: DeserializeOwned>(
@@ -189,22 +225,17 @@ impl Client {
             headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         }
         let body = body.map(serde_json::to_vec).transpose().map_err(describe_configuration_error)?;
-        let call = Call {
-            method,
-            target: format!("{path}?{}", if options.wait { "" } else { "wait=false&" }),
-            headers,
-            body: body.unwrap_or_default().into(),
-            timeout: options.timeout.unwrap_or(self.timeout),
-        };
-        let response = self.send(call).await?;
-        let header = response.headers().get(SERVER_TIMING_HEADER).and_then(|value| value.to_str().ok());
+        let target = format!("{path}?{}", if options.wait { "" } else { "wait=false&" });
+        let call = Call::new(method, target, options.timeout.unwrap_or(self.timeout));
+        let reply = self.send(Call { headers, body: body.unwrap_or_default().into(), ..call }).await?;
+        let header = reply.response.headers().get(SERVER_TIMING_HEADER).and_then(|value| value.to_str().ok());
         if let (Some(server_timing), Some(header)) = (&options.server_timing, header) {
             server_timing.get_or_init(|| header.to_owned());
         }
-        decode_json(response).await
+        reply.decode_json()
     }
 
-    async fn send(&self, call: Call) -> Result<Response<Incoming>, ClientError> {
+    async fn send(&self, call: Call) -> Result<Reply, ClientError> {
         let find_key = |name| Some((self.authorization.clone(), call.headers.get(name)?.clone()));
         let mut write =
             find_key(IDEMPOTENCY_KEY_HEADER).map(|key| self.pipeline.register_write(key, find_key(PREDECESSOR_HEADER)));
@@ -213,25 +244,23 @@ impl Client {
         Ok(response)
     }
 
-    /// An attempt on a node that seems silent becomes *overdue*: it stays open beside the next one, and the first success
+    /// An attempt on a node that seems silent becomes *overdue*: it stays open beside the next ones, and the first success
     /// counts. So suspecting a node that is only slow costs no time, and the idempotency key makes it safe.
-    async fn send_attempts(
-        &self,
-        call: Call,
-        write: &mut Option<PipelinedWrite<'_>>,
-    ) -> Result<Response<Incoming>, ClientError> {
+    async fn send_attempts(&self, call: Call, write: &mut Option<PipelinedWrite<'_>>) -> Result<Reply, ClientError> {
         let deadline = Instant::now() + call.timeout;
         let node_count = self.nodes.nodes.len();
         // It doubles each time that all nodes have failed, so that a slow network is not mistaken for silent nodes forever.
         let mut probe_timeout_factor: u32 = 1;
         let mut effect = PossibleEffect::default();
-        let mut overdue_attempt = None;
+        // The oldest on each node, which has come furthest.
+        let mut overdue_attempts = BTreeMap::new();
+        let mut untrusted_indexes = BTreeSet::new();
         let mut outage_start = None;
         let mut attempt_count = 0;
         loop {
             let (index, permit) = tokio::select! {
                 biased;
-                response = wait_for_success(&mut overdue_attempt) => return Ok(response),
+                Some(reply) = wait_for_first(&mut overdue_attempts) => return Ok(reply),
                 turn = self.wait_for_turn(write.as_ref(), deadline) => match turn {
                     Some(turn) => turn,
                     None => return Err(effect.annotate_error(ClientError::Unreachable(QUEUE_TIMEOUT_MESSAGE.into()))),
@@ -243,10 +272,10 @@ impl Client {
                 Box::pin(timeout_at(deadline + TIMEOUT_GRACE, self.send_attempt(node, permit, &call, deadline)));
             let result = tokio::select! {
                 biased;
-                response = wait_for_success(&mut overdue_attempt) => return Ok(response),
+                Some(reply) = wait_for_first(&mut overdue_attempts) => return Ok(reply),
                 result = &mut attempt => result.unwrap_or_else(|_| Err(Failure::from_message(node, "the request timed out"))),
-                () = node.wait_until_silent(&self.nodes.http, probe_timeout_factor), if node_count > 1 => {
-                    overdue_attempt = Some(Box::pin(async move { attempt.await.ok()?.ok() }));
+                () = self.nodes.wait_until_silent(index, probe_timeout_factor, || call.is_bulk()), if node_count > 1 => {
+                    overdue_attempts.entry(index).or_insert(Box::pin(async move { attempt.await.ok()?.ok() }));
                     Err(Failure::from_message(node, "the node stopped responding"))
                 }
             };
@@ -257,12 +286,14 @@ impl Client {
             if call.method != Method::GET && was_sent && !error.is_definite_refusal() {
                 effect.record_attempt(&error);
             }
-            if !is_retryable {
+            // One node's certificate may have expired. Only if no node is trusted is the CA file at fault.
+            untrusted_indexes.extend(matches!(error, ClientError::Configuration(_)).then_some(index));
+            if !is_retryable || untrusted_indexes.len() == node_count {
                 let wait_until = deadline.min(Instant::now() + OVERDUE_ANSWER_TIMEOUT);
-                if let Some(attempt) = overdue_attempt.take()
-                    && let Ok(Some(response)) = timeout_at(wait_until, attempt).await
+                if !error.get_problem().is_some_and(|problem| problem.is_final)
+                    && let Ok(Some(reply)) = timeout_at(wait_until, wait_for_first(&mut overdue_attempts)).await
                 {
-                    return Ok(response);
+                    return Ok(reply);
                 }
                 if error.get_status() == Some(StatusCode::FAILED_DEPENDENCY.as_u16())
                     && let Some(write) = write
@@ -313,7 +344,7 @@ impl Client {
         permit: SemaphorePermit<'_>,
         call: &Call,
         deadline: Instant,
-    ) -> Result<Response<Incoming>, Failure> {
+    ) -> Result<Reply, Failure> {
         let timeout_ms = deadline.saturating_duration_since(Instant::now()).as_micros().div_ceil(1000);
         let uri = format!("{}{}timeout_ms={timeout_ms}", node.url, call.target);
         let request = http::Request::builder().method(&call.method).uri(uri).body(Full::new(call.body.clone()));
@@ -330,25 +361,22 @@ impl Client {
             self.nodes.record_leader(leader);
         }
         let status = response.status();
-        if status.is_success() {
-            return Ok(response);
+        let mut reply = Reply { response, body: Vec::new() };
+        if status.is_success() && call.is_streamed {
+            return Ok(reply);
         }
-        let error =
-            decode_json::<Problem>(response).await.map_or_else(|error| error, |p| ClientError::Problem(p.into()));
-        let is_retryable = status == StatusCode::SERVICE_UNAVAILABLE || matches!(error, ClientError::Unreachable(_));
-        Err(Failure { error, is_retryable, was_sent: true })
+        let describe_failure = |error| Failure { error, is_retryable: true, was_sent: true };
+        while let Some(chunk) = read_chunk(reply.response.body_mut()).await.map_err(describe_failure)? {
+            reply.body.extend_from_slice(&chunk);
+            node.record_progress();
+            call.has_bulk_response.fetch_or(reply.body.len() > BULK_BODY_BYTES, Ordering::Relaxed);
+        }
+        if status.is_success() {
+            return Ok(reply);
+        }
+        let error = reply.decode_json().map_or_else(|error| error, ClientError::Problem);
+        Err(Failure { error, is_retryable: status == StatusCode::SERVICE_UNAVAILABLE, was_sent: true })
     }
-}
-
-/// Never returns if there is no `attempt`, or if it fails.
-async fn wait_for_success<T>(attempt: &mut Option<impl Future<Output = Option<T>> + Unpin>) -> T {
-    if let Some(future) = attempt
-        && let Some(response) = future.await
-    {
-        return response;
-    }
-    *attempt = None;
-    std::future::pending().await
 }
 
 /// What the failed attempts at one write may have done.
@@ -404,33 +432,17 @@ impl Failure {
         let root_cause = causes.last().expect("the chain starts with the error itself");
         if let Some(rustls::Error::InvalidCertificate(_)) = root_cause.downcast_ref() {
             let message = format!("{} is not trusted by the CA file: {root_cause}", node.url);
-            return Self::from_final_error(ClientError::Configuration(message));
+            return Self { error: ClientError::Configuration(message), is_retryable: true, was_sent: false };
         }
         Self { was_sent: !error.is_connect(), ..Self::from_message(node, &root_cause.to_string()) }
     }
 }
 
-async fn decode_json<T: DeserializeOwned>(response: Response<Incoming>) -> Result<T, ClientError> {
-    let status = response.status();
-    let mut body = response.into_body();
-    let mut bytes = Vec::new();
-    while let Some(chunk) = read_chunk(&mut body).await? {
-        bytes.extend_from_slice(&chunk);
-    }
-    let describe_error = |error: &dyn Error| ClientError::InvalidResponse(format!("HTTP {status}: {error}"));
-    // Validating the whole body as UTF-8 is faster than validating each of its strings, as `from_slice` does.
-    let text = str::from_utf8(&bytes).map_err(|error| describe_error(&error))?;
-    serde_json::from_str(text).map_err(|error| describe_error(&error))
-}
-
 /// Returns the next part of a response body, or `None` at its end.
-pub(crate) async fn read_chunk(body: &mut Incoming) -> Result<Option<Bytes>, ClientError> {
-    match tokio::time::timeout(Duration::from_millis(DEFAULT_TIMEOUT_MS), body.frame()).await {
-        Ok(Some(Ok(frame))) => Ok(Some(frame.into_data().unwrap_or_default())),
-        Ok(None) => Ok(None),
-        Ok(Some(Err(error))) => Err(ClientError::Unreachable(format!("the response was cut short: {error}"))),
-        Err(_) => Err(ClientError::Unreachable("the response body stalled".into())),
-    }
+async fn read_chunk(body: &mut Incoming) -> Result<Option<Bytes>, ClientError> {
+    let frame = body.frame().await.transpose();
+    let frame = frame.map_err(|error| ClientError::Unreachable(format!("the response was cut short: {error}")))?;
+    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
 }
 
 fn encode_token(token: &str) -> Result<HeaderValue, ClientError> {
@@ -442,4 +454,23 @@ fn encode_token(token: &str) -> Result<HeaderValue, ClientError> {
 
 fn describe_configuration_error(error: impl Error) -> ClientError {
     ClientError::Configuration(error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_final_refusal_is_definite_after_an_unanswered_attempt() {
+        for status in [400, 401, 404, 408, 409, 413, 422, 424, 429] {
+            let create_refusal =
+                |is_final| ClientError::Problem(Problem { status, is_final, ..Problem::default() }.into());
+            assert!(PossibleEffect::default().annotate_error(create_refusal(false)).is_definite_refusal());
+            for is_final in [false, true] {
+                let mut effect = PossibleEffect::default();
+                effect.record_attempt(&ClientError::Unreachable("connection reset".into()));
+                assert_eq!(effect.annotate_error(create_refusal(is_final)).is_definite_refusal(), is_final, "{status}");
+            }
+        }
+    }
 }

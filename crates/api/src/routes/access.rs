@@ -6,12 +6,13 @@ use axum::Extension;
 use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::types::{
-    Change, ChangeState, CreatedToken, NewToken, Page, PageQuery, Quota, RevokedCertificate, Role, TenantQuota, Token,
+    Change, ChangeState, CreatedToken, NewToken, Page, PageQuery, Quota, QuotaPatch, RevokedCertificate, Role,
+    TenantQuota, Token,
 };
 use epochwall_policy::Id;
 use epochwall_protocol::command::Command;
 use epochwall_protocol::compute_digest;
-use epochwall_protocol::state::{self, State, TokenRole};
+use epochwall_protocol::state::{self, QuotaEdit, State, TokenRole};
 use epochwall_transport::normalize_serial;
 
 use crate::access::{check_tenant_id, generate_token, has_expired};
@@ -155,15 +156,38 @@ pub async fn set_quota(Extension(call): CallExtension, PathId(tenant): PathId) -
         indexed_rules_per_second: requested.indexed_rules_per_second.unwrap_or(default.indexed_rules_per_second),
         cpu_ms_per_second: requested.cpu_ms_per_second.unwrap_or(default.cpu_ms_per_second),
     };
+    check_rates(&quota)?;
+    commit_setting(&call, Command::SetQuota { tenant, quota: Some(quota) }).await
+}
+
+/// Changes only the given limits of a tenant.
+#[utoipa::path(patch, path = "/v1/quotas/{id}", tag = "access", params(PathId), request_body = QuotaPatch,
+    responses((status = 200, description = "The quota applies.", body = Change)))]
+pub async fn patch_quota(Extension(call): CallExtension, PathId(tenant): PathId) -> Result<Response> {
+    call.caller.require_operator()?;
+    check_tenant_id(&tenant)?;
+    let QuotaPatch { max_policies, max_rules, changes_per_second, indexed_rules_per_second, cpu_ms_per_second } =
+        call.parse_body().await?;
+    let edit = QuotaEdit { max_policies, max_rules, changes_per_second, indexed_rules_per_second, cpu_ms_per_second };
+    check_rates(&edit.apply_to(state::Quota::default()))?;
+    let current = call.read_state(|state| Ok(state.get_quota(tenant.as_str()))).await?;
+    let command = match call.is_level_3() {
+        true => Command::EditQuota { tenant, edit },
+        false => Command::SetQuota { tenant, quota: Some(edit.apply_to(current)) },
+    };
+    commit_setting(&call, command).await
+}
+
+fn check_rates(quota: &state::Quota) -> Result<()> {
     let rates = [
         ("changes_per_second", quota.changes_per_second),
         ("indexed_rules_per_second", quota.indexed_rules_per_second),
         ("cpu_ms_per_second", quota.cpu_ms_per_second),
     ];
-    if let Some((name, _)) = rates.into_iter().find(|&(_, rate)| rate == 0) {
-        return Err(ApiError::invalid(format!("{name} 0: use at least 1, or revoke the tenant's tokens")));
+    match rates.into_iter().find(|&(_, rate)| rate == 0) {
+        Some((name, _)) => Err(ApiError::invalid(format!("{name} 0: use at least 1, or revoke the tenant's tokens"))),
+        None => Ok(()),
     }
-    commit_setting(&call, Command::SetQuota { tenant, quota: Some(quota) }).await
 }
 
 /// Restores a tenant's default limits.

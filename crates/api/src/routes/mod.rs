@@ -76,7 +76,7 @@ pub fn create_api_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(access::list_revoked_certificates, access::revoke_certificate))
         .routes(routes!(certificates::list_certificates))
         .routes(routes!(access::list_quotas))
-        .routes(routes!(access::get_quota, access::set_quota, access::reset_quota))
+        .routes(routes!(access::get_quota, access::set_quota, access::patch_quota, access::reset_quota))
 }
 
 /// The operations that need no token and describe the node that answers.

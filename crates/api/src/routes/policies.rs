@@ -65,8 +65,7 @@ async fn write_policy(call: &Call, id: &Id, write: PolicyWrite) -> Result<Respon
 #[utoipa::path(get, path = "/v1/policies/{id}", tag = "policies", params(PathId, PolicyQuery),
     responses((status = 200, description = "The policy.", body = Policy)))]
 pub async fn get_policy(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    let count_users =
-        |state: &State| (state.count_policy_vms(id.as_str()), state.list_policy_hosts(id.as_str()).count());
+    let count_users = |state: &State| (count_affected_vms(state, &id), state.list_policy_hosts(id.as_str()).count());
     let (version, rules, (vm_count, host_count)) = read_version(&call, &id, count_users).await?;
     encode_with_items(call, version, rules, move |rules| Policy { id, version, vm_count, host_count, rules }).await
 }
@@ -96,5 +95,9 @@ pub async fn list_policies(Extension(call): CallExtension) -> Result<Response> {
         rule_count: policy.content.len(),
         vm_count,
     };
-    list_records(&call, |state, id| state.count_policy_vms(id.as_str()), summarize).await
+    list_records(&call, count_affected_vms, summarize).await
+}
+
+fn count_affected_vms(state: &State, policy: &Id) -> usize {
+    if state.fleet.policies.contains(policy) { state.count_vms() } else { state.count_policy_vms(policy.as_str()) }
 }

@@ -31,15 +31,20 @@ pub async fn get_vm_drops(Extension(call): CallExtension, PathId(id): PathId) ->
         let vm = call.caller.find_vm(state, &id)?;
         let grant = vm.get_placement().or(vm.find_grant(GrantState::Staged));
         let grant = grant.ok_or_else(|| Refusal::NotPlaced(id.clone()))?;
-        Ok((state.hosts[grant.host as usize].clone(), grant.epoch))
+        // The host keeps its log when the VM gets another tenant.
+        let first_version = call.caller.get_tenant().and(state.tenant_changes.get(&id)).copied().unwrap_or(0);
+        Ok((state.hosts[grant.host as usize].clone(), grant.epoch, first_version))
     };
     let mut retry_delays = RETRY_DELAYS.into_iter();
     loop {
-        let (host, epoch) = call.read_state(find_host).await?;
+        let (host, epoch, first_version) = call.read_state(find_host).await?;
         let query = HostQuery::Traffic { vm: id.clone(), epoch };
         let result = timeout_at(call.deadline, queries.query_host::<VmTraffic>(&host, &query)).await;
         let cause = match result.unwrap_or_else(|_| Err(anyhow::anyhow!("no answer within timeout_ms"))) {
             Ok(Some(mut traffic)) => {
+                // The VM may have left the caller's tenant while its host answered.
+                call.read_local_state(|state| call.caller.find_vm(state, &id).map(drop))?;
+                traffic.drops.retain(|drop| drop.version >= first_version);
                 // As in an explanation, a tenant learns which of the operator's policies decides, but not its rules.
                 let drops = traffic.drops.iter_mut();
                 drops

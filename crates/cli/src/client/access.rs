@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{ArgGroup, Subcommand};
-use epochwall_client::types::{NewToken, Quota, Role, TenantQuota, Token};
+use epochwall_client::types::{NewToken, QuotaPatch, Role, TenantQuota, Token};
 use epochwall_policy::Id;
 
 use super::Context;
@@ -122,15 +122,14 @@ impl QuotaCommand {
                 indexed_rules_per_second,
                 cpu_ms_per_second,
             } => {
-                let current = client.get_quota(&tenant).await?.quota;
-                let quota = Quota {
-                    max_policies: max_policies.unwrap_or(current.max_policies),
-                    max_rules: max_rules.unwrap_or(current.max_rules),
-                    changes_per_second: changes_per_second.unwrap_or(current.changes_per_second),
-                    indexed_rules_per_second: indexed_rules_per_second.or(current.indexed_rules_per_second),
-                    cpu_ms_per_second: cpu_ms_per_second.or(current.cpu_ms_per_second),
+                let patch = QuotaPatch {
+                    max_policies,
+                    max_rules,
+                    changes_per_second,
+                    indexed_rules_per_second,
+                    cpu_ms_per_second,
                 };
-                client.set_quota(&tenant, &quota).await?;
+                client.patch_quota(&tenant, &patch).await?;
                 tenant
             }
             Self::Reset { tenant } => {

@@ -195,4 +195,8 @@ impl Content for AddressSet {
         let patch = AddressSetPatch { add: plan.added.clone(), remove: plan.removed.clone() };
         client.patch_address_set(&plan.address_set, &patch, options).await
     }
+
+    async fn roll_back(client: &Client, id: &Id, version: u64, options: &WriteOptions) -> Result<Change, ClientError> {
+        client.roll_back_address_set(id, version, options).await
+    }
 }

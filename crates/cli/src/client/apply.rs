@@ -10,6 +10,7 @@ use epochwall_policy::Id;
 use serde::Serialize;
 
 use super::Context;
+use super::exit_code::UsageError;
 use super::output::{format_optional, format_quantity, format_table, format_time, print_line};
 use super::progress::{WaitArgs, format_change, retry_while_limited};
 
@@ -57,6 +58,8 @@ pub trait Content: Default + Send + Sized + 'static {
         exists: bool,
         options: &WriteOptions,
     ) -> Result<Change, ClientError>;
+    /// The store restores `version` itself, because it may hold rules that are no longer accepted as input.
+    async fn roll_back(client: &Client, id: &Id, version: u64, options: &WriteOptions) -> Result<Change, ClientError>;
 }
 
 #[derive(Args)]
@@ -91,18 +94,15 @@ impl ApplyArgs {
     }
 
     pub async fn roll_back<C: Content>(&self, context: &Context, id: &Id, version: Option<u64>) -> Result<()> {
-        let client = &context.client;
-        let current = C::fetch(client, id, None).await?;
+        let current = fetch_version::<C>(context, id, None).await?;
         let version = match version {
             Some(version) => version,
-            None => {
-                let mut versions = C::list_versions(client, id).await?.into_iter().map(|row| row.version);
-                let previous = versions.find(|&version| version < current.version);
-                previous.with_context(|| format!("{} {id} has no earlier version", C::NAME))?
-            }
+            None => find_previous_version(context, id, &current).await?,
         };
-        let earlier = C::fetch(client, id, Some(version)).await?;
-        self.apply_content(context, id, current, &earlier.content).await
+        let plan = fetch_version::<C>(context, id, Some(version)).await?.content.plan_change(id, &current);
+        let write =
+            async |_: &C::Plan, options: &WriteOptions| C::roll_back(&context.client, id, version, options).await;
+        self.apply_plan::<C>(context, id, plan, current.version, write).await
     }
 
     pub async fn apply_content<C: Content>(
@@ -112,8 +112,22 @@ impl ApplyArgs {
         current: Snapshot<C>,
         content: &C,
     ) -> Result<()> {
-        let version = current.version;
-        let mut report = Report { plan: content.plan_change(id, &current), previous_version: version, change: None };
+        let exists = current.version > 0;
+        let write =
+            async |plan: &C::Plan, options: &WriteOptions| content.write(&context.client, plan, exists, options).await;
+        self.apply_plan::<C>(context, id, content.plan_change(id, &current), current.version, write).await
+    }
+
+    /// `plan` leads from `version` to what `write` writes.
+    async fn apply_plan<C: Content>(
+        &self,
+        context: &Context,
+        id: &Id,
+        plan: C::Plan,
+        version: u64,
+        write: impl AsyncFn(&C::Plan, &WriteOptions) -> Result<Change, ClientError>,
+    ) -> Result<()> {
+        let mut report = Report { plan, previous_version: version, change: None };
         if !context.is_json {
             let limit = if self.full_diff { usize::MAX } else { DIFF_LINE_LIMIT };
             let (mut lines, line_count) = C::format_diff(&report.plan, limit);
@@ -127,8 +141,7 @@ impl ApplyArgs {
             print_line(&lines.join("\n"))?;
         }
         if !self.dry_run {
-            let write =
-                async |options: &WriteOptions| content.write(&context.client, &report.plan, version > 0, options).await;
+            let write = async |options: &WriteOptions| write(&report.plan, options).await;
             // The condition refuses the write if the content changed after the difference was computed.
             report.change = Some(self.wait.submit(context, Some(version), write).await?);
         }
@@ -139,8 +152,39 @@ impl ApplyArgs {
     }
 }
 
+/// Returns the version before `current`, unless `current` may be a rollback of that version. A command that is repeated
+/// after an unconfirmed result would then restore what it was meant to undo.
+async fn find_previous_version<C: Content>(context: &Context, id: &Id, current: &Snapshot<C>) -> Result<u64> {
+    let rows = retry_while_limited(context, async || C::list_versions(&context.client, id).await).await?;
+    let mut rows = rows.into_iter().filter(|row| row.version < current.version);
+    let previous = rows.next().with_context(|| format!("{} {id} has no earlier version", C::NAME))?;
+    let relation = match rows.next() {
+        Some(row) => {
+            let plan = fetch_version::<C>(context, id, Some(row.version)).await?.content.plan_change(id, current);
+            (C::format_diff(&plan, 0).1 == 0).then_some("already undoes")
+        }
+        // A version without a time is not the first: the history has dropped the one before it.
+        None => previous.unix_time_ms.is_none().then_some("may already undo"),
+    };
+    let Some(relation) = relation else { return Ok(previous.version) };
+    let (name, current, previous) = (C::NAME, current.version, previous.version);
+    Err(UsageError(format!(
+        "version {current} of {name} {id} {relation} version {previous}; `epochwall cluster wait {current}` waits until \
+         it is enforced, and `--to {previous}` restores version {previous} all the same"
+    ))
+    .into())
+}
+
+async fn fetch_version<C: Content>(
+    context: &Context,
+    id: &Id,
+    version: Option<u64>,
+) -> Result<Snapshot<C>, ClientError> {
+    retry_while_limited(context, async || C::fetch(&context.client, id, version).await).await
+}
+
 pub async fn fetch_current<C: Content>(context: &Context, id: &Id) -> Result<Snapshot<C>, ClientError> {
-    match retry_while_limited(context, async || C::fetch(&context.client, id, None).await).await {
+    match fetch_version(context, id, None).await {
         Err(error) if error.get_status() == Some(404) => Ok(Snapshot::default()),
         result => result,
     }

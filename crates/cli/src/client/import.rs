@@ -11,7 +11,8 @@ use serde::Deserialize;
 
 use super::Context;
 use super::apply::{ApplyArgs, Content, Snapshot, fetch_current};
-use super::progress::retry_while_limited;
+use super::output::format_quantity;
+use super::progress::{describe_partial_failure, retry_while_limited};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,28 +38,41 @@ pub async fn import_policies(context: &Context, file: &Path, apply: &ApplyArgs) 
     let sets = fetch_replaced(context, file, address_sets.into_iter().map(|set| (set.id, set.addresses))).await?;
     let missing_references = find_missing_references(context, &policies, &sets).await?;
 
-    for (id, (addresses, current)) in sets {
-        apply.apply_content(context, &id, current, &addresses).await?;
-    }
-    // Policies may name each other's groups, so no order of writes suffices.
-    for reference in missing_references {
-        let version = if apply.dry_run { 0 } else { create_empty(context, &reference).await? };
-        if let Reference::Group(id) = &reference
-            && let Some((_, current)) = policies.get_mut(id)
-        {
-            current.version = version;
-        } else {
-            let verb = if apply.dry_run { "would be" } else { "was" };
-            eprintln!(
-                "warning: {reference} did not exist, and {verb} created empty; rules that name it match nothing yet"
-            );
+    let mut write_count = 0;
+    let apply_all = async {
+        for (id, (addresses, current)) in sets {
+            apply.apply_content(context, &id, current, &addresses).await?;
+            write_count += 1;
         }
-    }
-    for id in order {
-        let (rules, current) = policies.remove(&id).expect("the ids are distinct");
-        apply.apply_content(context, &id, current, &rules).await?;
-    }
-    Ok(())
+        // Policies may name each other's groups, so no order of writes suffices.
+        for reference in missing_references {
+            let version = if apply.dry_run { 0 } else { create_empty(context, &reference).await? };
+            write_count += 1;
+            if let Reference::Group(id) = &reference
+                && let Some((_, current)) = policies.get_mut(id)
+            {
+                current.version = version;
+            } else {
+                let verb = if apply.dry_run { "would be" } else { "was" };
+                eprintln!(
+                    "warning: {reference} did not exist, and {verb} created empty; rules that name it match nothing yet"
+                );
+            }
+        }
+        for id in order {
+            let (rules, current) = policies.remove(&id).expect("the ids are distinct");
+            apply.apply_content(context, &id, current, &rules).await?;
+            write_count += 1;
+        }
+        Ok(())
+    };
+    apply_all.await.map_err(|error| match write_count > 0 && !apply.dry_run {
+        true => describe_partial_failure(
+            error,
+            format!("the import stopped after {}", format_quantity(write_count, "write")),
+        ),
+        false => error,
+    })
 }
 
 async fn fetch_replaced<C: Content>(

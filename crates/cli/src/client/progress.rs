@@ -72,6 +72,14 @@ impl WaitArgs {
     }
 }
 
+/// For a failure after earlier writes of the same command, which `progress` describes. The exit code of a refusal would say
+/// that nothing has changed, so such an error loses its type.
+pub fn describe_partial_failure(error: anyhow::Error, progress: String) -> anyhow::Error {
+    let is_refusal = error.downcast_ref::<ClientError>().is_some_and(ClientError::is_definite_refusal);
+    let error = if is_refusal && !error.is::<UnconfirmedChange>() { anyhow::anyhow!("{error:#}") } else { error };
+    error.context(progress)
+}
+
 /// Repeats `call` after each 429, until the timeout.
 pub async fn retry_while_limited<T>(
     context: &Context,

@@ -141,6 +141,10 @@ impl Content for RuleSet {
         let patch = PolicyPatch { add: plan.delta.added.clone(), remove: [&plan.changed[..], &plan.removed].concat() };
         client.patch_policy(&plan.policy, &patch, options).await
     }
+
+    async fn roll_back(client: &Client, id: &Id, version: u64, options: &WriteOptions) -> Result<Change, ClientError> {
+        client.roll_back_policy(id, version, options).await
+    }
 }
 
 pub async fn fetch_policy(client: &Client, id: &Id, version: Option<u64>) -> Result<Policy, ClientError> {

@@ -1,19 +1,21 @@
 //! `epochwall vm`.
 
 use std::net::IpAddr;
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use epochwall_client::WriteOptions;
 use epochwall_client::types::{
-    Explanation, MatchedMember, MigrationState, Nic, PacketQuery, Placement, Verdict, Vm, VmFilter, VmSpec,
+    Change, Explanation, MatchedMember, MigrationState, Nic, PacketQuery, Placement, Problem, Verdict, Vm, VmFilter,
+    VmPatch, VmSpec,
 };
+use epochwall_client::{ClientError, WriteOptions};
 use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Direction, Id, MacAddress, NicIdentity, parse_prefix};
 
 use super::migrate::MigrateArgs;
 use super::output::{format_fields, format_list, format_optional};
-use super::progress::{WaitArgs, format_change};
+use super::progress::{WaitArgs, describe_partial_failure, format_change, retry_while_limited};
 use super::rules::format_rule;
 use super::{Context, PageArgs};
 
@@ -116,34 +118,54 @@ pub struct SpecArgs {
 }
 
 impl SpecArgs {
-    fn apply_to(mut self, mut spec: VmSpec) -> Result<VmSpec> {
-        spec.policies = self.policies.take().unwrap_or(spec.policies);
-        // An omitted list keeps its value, and an orchestrator token may not send one.
-        spec.operator_policies = self.operator_policies.take();
+    /// `nics` are the VM's additional NICs. They are needed only with `--nic` or `--remove-nics`.
+    fn build_patch(mut self, mut nics: Option<Vec<Nic>>) -> Result<VmPatch> {
+        // An omitted list keeps its value, and an orchestrator token may not send `operator_policies`.
+        let (policies, operator_policies) = (self.policies.take(), self.operator_policies.take());
+        let patch = VmPatch { policies, operator_policies, ..VmPatch::default() };
         for id in &self.remove_nics {
-            let nics = spec.additional_nics.get_or_insert_default();
+            let nics = nics.get_or_insert_default();
             ensure!(nics.iter().any(|nic| nic.id == *id), "--remove-nics {id}: the VM has no such additional NIC");
             nics.retain(|nic| nic.id != *id);
         }
-        let Some(id) = self.nic.take() else { return Ok(self.apply_to_primary_nic(spec)) };
-        let nics = spec.additional_nics.get_or_insert_default();
+        let Some(id) = self.nic.take() else {
+            return Ok(self.apply_to_primary_nic(VmPatch { additional_nics: nics, ..patch }));
+        };
+        let mut nics = nics.unwrap_or_default();
         match nics.iter_mut().find(|nic| nic.id == id) {
             Some(nic) => *nic = self.apply_to_additional_nic(nic.clone()),
             None => nics.push(self.apply_to_additional_nic((id, NicIdentity::default()).into())),
         }
-        Ok(spec)
+        Ok(VmPatch { additional_nics: Some(nics), ..patch })
     }
 
-    fn apply_to_primary_nic(self, spec: VmSpec) -> VmSpec {
-        VmSpec {
-            mac: self.mac.or(spec.mac),
-            addresses: self.addresses.or(spec.addresses),
-            source_check: self.source_check.or(spec.source_check),
-            additional_macs: self.additional_macs.or(spec.additional_macs),
-            dhcp_servers: self.dhcp_servers.or(spec.dhcp_servers),
-            serves_dhcp: self.serves_dhcp.or(spec.serves_dhcp),
-            advertises_routers: self.advertises_routers.or(spec.advertises_routers),
-            ..spec
+    fn build_spec(self, tenant: Id) -> Result<VmSpec> {
+        let patch = self.build_patch(None)?;
+        Ok(VmSpec {
+            tenant,
+            policies: patch.policies.unwrap_or_default(),
+            operator_policies: patch.operator_policies,
+            mac: patch.mac.flatten(),
+            addresses: patch.addresses,
+            source_check: patch.source_check,
+            additional_macs: patch.additional_macs,
+            dhcp_servers: patch.dhcp_servers,
+            serves_dhcp: patch.serves_dhcp,
+            advertises_routers: patch.advertises_routers,
+            additional_nics: patch.additional_nics,
+        })
+    }
+
+    fn apply_to_primary_nic(self, patch: VmPatch) -> VmPatch {
+        VmPatch {
+            mac: self.mac.map(Some),
+            addresses: self.addresses,
+            source_check: self.source_check,
+            additional_macs: self.additional_macs,
+            dhcp_servers: self.dhcp_servers,
+            serves_dhcp: self.serves_dhcp,
+            advertises_routers: self.advertises_routers,
+            ..patch
         }
     }
 
@@ -198,10 +220,9 @@ impl VmCommand {
         match self {
             Self::Create { vm, tenant, host, fields } => {
                 if let Some(host) = &host {
-                    // A mistyped host must not leave an unplaced VM behind.
-                    client.get_host(host).await?;
+                    check_host(context, host).await?;
                 }
-                let spec = fields.apply_to(VmSpec::new(tenant, Vec::new()))?;
+                let spec = fields.build_spec(tenant)?;
                 let result = client.put_vm(&vm, &spec, &WriteOptions { if_match: Some(0), ..Default::default() }).await;
                 let change = result.map_err(|error| {
                     // The API hides from a tenant whether a VM that is not its own exists.
@@ -213,21 +234,16 @@ impl VmCommand {
                     anyhow::Error::from(error).context(hint)
                 })?;
                 match host {
-                    Some(host) => place_vm(context, &vm, Placement { host, expected_epoch: None }).await,
+                    Some(host) => {
+                        let result = place_vm(context, &vm, Placement { host, expected_epoch: None }).await;
+                        let progress = format!("VM {vm} was created; `vm place` places it, and `vm delete` removes it");
+                        result.map_err(|error| describe_partial_failure(error, progress))
+                    }
                     None => context.print(&change, |_| format!("{vm}: created")),
                 }
             }
             Self::Update { vm, fields, wait } => {
-                let change = loop {
-                    let current = client.get_vm(&vm).await?;
-                    let spec = fields.clone().apply_to(current.to_spec())?;
-                    let write = async |options: &WriteOptions| client.put_vm(&vm, &spec, options).await;
-                    match wait.submit(context, Some(current.version), write).await {
-                        // A change to an attached policy also advances the version.
-                        Err(error) if is_version_mismatch(&error) => continue,
-                        result => break result?,
-                    }
-                };
+                let change = update_vm(context, &vm, fields, &wait).await?;
                 context.print(&change, |change| format!("{vm}: {}", format_change(change)))
             }
             Self::Get { vm } => context.print(&client.get_vm(&vm).await?, format_vm),
@@ -273,8 +289,38 @@ impl VmCommand {
     }
 }
 
+/// A mistyped or cordoned host must not leave an unplaced VM behind.
+async fn check_host(context: &Context, host: &Id) -> Result<(), ClientError> {
+    if !context.client.get_host(host).await?.is_cordoned {
+        return Ok(());
+    }
+    let detail = format!("host {host} is cordoned; choose another host, or run `epochwall host uncordon {host}`");
+    Err(ClientError::Problem(Box::new(Problem { status: 409, detail, ..Problem::default() })))
+}
+
+/// Sends only the given fields, which needs no condition. Only the list of additional NICs has to be read first.
+async fn update_vm(context: &Context, vm: &Id, fields: SpecArgs, wait: &WaitArgs) -> Result<Change> {
+    let (client, deadline) = (&context.client, Instant::now() + context.timeout);
+    loop {
+        let current = match fields.nic.is_some() || !fields.remove_nics.is_empty() {
+            true => Some(retry_while_limited(context, async || client.get_vm(vm).await).await?),
+            false => None,
+        };
+        let patch = fields.clone().build_patch(current.as_ref().map(|vm| vm.additional_nics.clone()))?;
+        let write = async |options: &WriteOptions| client.patch_vm(vm, &patch, options).await;
+        match wait.submit(context, current.map(|vm| vm.version), write).await {
+            // A change to an attached policy also advances the version.
+            Err(error) if is_version_mismatch(&error) && Instant::now() < deadline => {}
+            Err(error) if is_version_mismatch(&error) => {
+                return Err(error.context(format!("VM {vm} or its policies kept changing until the timeout")));
+            }
+            result => return result,
+        }
+    }
+}
+
 fn is_version_mismatch(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<epochwall_client::ClientError>().is_some_and(|error| error.get_status() == Some(412))
+    error.downcast_ref::<ClientError>().is_some_and(|error| error.get_status() == Some(412))
 }
 
 async fn place_vm(context: &Context, vm: &Id, placement: Placement) -> Result<()> {

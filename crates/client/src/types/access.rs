@@ -81,6 +81,25 @@ pub struct Quota {
     pub cpu_ms_per_second: Option<u32>,
 }
 
+/// The limits to change. The others keep their values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct QuotaPatch {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_policies: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_rules: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1)]
+    pub changes_per_second: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1)]
+    pub indexed_rules_per_second: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1)]
+    pub cpu_ms_per_second: Option<u32>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TenantQuota {
     pub tenant: Id,

@@ -39,7 +39,7 @@ pub struct Policy {
     pub id: Id,
     /// The revision that wrote these rules. It is also the `ETag`.
     pub version: u64,
-    /// The number of VMs that the policy is attached to.
+    /// The number of VMs that the policy applies to: all of them for a fleet policy.
     pub vm_count: usize,
     pub host_count: usize,
     /// In evaluation order.

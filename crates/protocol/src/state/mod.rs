@@ -103,7 +103,7 @@ pub struct Tables {
     recent_requests: Vector<requests::AcceptedRequest>,
     #[serde(skip)]
     retained_requests: requests::RetainedRequests,
-    /// This field and the next two stay empty below [`LEVEL_3`].
+    /// This field and the next three stay empty below [`LEVEL_3`].
     #[serde(skip)]
     pub refused_requests: refusals::RefusedRequests,
     #[serde(skip)]
@@ -111,6 +111,9 @@ pub struct Tables {
     /// The revision of the last [`Command::BeginMembershipChange`].
     #[serde(skip)]
     pub last_membership_request: Option<Revision>,
+    /// The revision at which each VM that has had another tenant got its current one.
+    #[serde(skip)]
+    pub tenant_changes: OrdMap<Id, Revision>,
 }
 
 impl Tables {
@@ -143,6 +146,7 @@ impl Tables {
             refused_requests: OrdMap::new(),
             request_clock: None,
             last_membership_request: None,
+            tenant_changes: OrdMap::new(),
         }
     }
 

@@ -46,6 +46,7 @@ pub(crate) enum Record {
     RefusedRequest(Revision, RefusedRequest),
     RequestClock(RequestClock),
     LastMembershipRequest(Revision),
+    TenantChange(Id, Revision),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -79,6 +80,7 @@ impl Tables {
             .chain(self.refused_requests.iter().map(|(&key, request)| Record::RefusedRequest(key, request.clone())))
             .chain(self.request_clock.map(Record::RequestClock))
             .chain(self.last_membership_request.map(Record::LastMembershipRequest))
+            .chain(self.tenant_changes.iter().map(|(id, &revision)| Record::TenantChange(id.clone(), revision)))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -147,6 +149,7 @@ impl Tables {
                 Record::RefusedRequest(revision, request) => drop(self.refused_requests.insert(revision, request)),
                 Record::RequestClock(clock) => self.request_clock = Some(clock),
                 Record::LastMembershipRequest(revision) => self.last_membership_request = Some(revision),
+                Record::TenantChange(id, revision) => _ = self.tenant_changes.insert(id, revision),
                 Record::Header(_) | Record::End => {}
             }
         }

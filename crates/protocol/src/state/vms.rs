@@ -136,6 +136,12 @@ impl State {
         Ok(())
     }
 
+    /// Returns the number of VMs, apart from deleted ones.
+    pub fn count_vms(&self) -> usize {
+        let revoked_vms = self.get_revoked_grants().values().flatten();
+        self.vms.len() - revoked_vms.filter(|id| self.vms[*id].is_deleted).collect::<BTreeSet<_>>().len()
+    }
+
     pub(super) fn copy_vm(&self, id: &Id) -> Result<Vm, Refusal> {
         self.get_vm(id.as_str()).map(|vm| Vm::clone(vm)).ok_or_else(|| Refusal::VmNotFound(id.clone()))
     }
@@ -160,6 +166,9 @@ impl State {
             self.indexes.remove_vm(&id, &old);
             if old.spec.tenant != vm.spec.tenant {
                 self.effects.tenant_vms.push((old.spec.tenant.clone(), id.clone()));
+                if self.feature_level >= LEVEL_3 {
+                    self.tables.tenant_changes.insert(id.clone(), self.tables.revision);
+                }
             }
             hosts.extend(old.grants.iter().map(|grant| grant.host));
         }
@@ -168,6 +177,7 @@ impl State {
         self.effects.vms.extend(hosts.into_iter().map(|host| (host, id.clone())));
         if vm.is_deleted && vm.grants.is_empty() {
             self.tables.vms.remove(&id);
+            self.tables.tenant_changes.remove(&id);
         } else {
             self.indexes.add_grants(&id, &vm);
             self.tables.vms.insert(id, Arc::new(vm));

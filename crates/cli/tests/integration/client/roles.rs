@@ -43,7 +43,7 @@ const OPERATIONS: &[(&str, &str, &[&str])] = &[
     ("/policies/{id}/rollback", "post", TENANT),
     ("/quotas", "get", NOBODY),
     ("/quotas/{id}", "get", TENANT),
-    ("/quotas/{id}", "put delete", NOBODY),
+    ("/quotas/{id}", "put patch delete", NOBODY),
     ("/reconciliation", "get post", NOBODY),
     ("/revoked-certificates", "get post", NOBODY),
     ("/tokens", "get post", NOBODY),

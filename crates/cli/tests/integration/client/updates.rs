@@ -1,0 +1,120 @@
+//! Commands that read before they write, or that write several times.
+
+use std::thread;
+
+use epochwall_harness::cluster::ClusterConfig;
+use serde_json::Value::Null;
+use serde_json::json;
+
+use super::fixture::{SHARED, TestCluster, User, create_rule, list_fields, wait_until};
+
+/// Returns the method and body of the last audited write of `tenant`.
+fn read_last_write(operator: &User, tenant: &str) -> String {
+    let page = operator.get(&format!("/v1/audit?tenant={tenant}"));
+    let record = page["items"].as_array().unwrap().last().unwrap();
+    format!("{} {}", record["method"].as_str().unwrap(), record["body"].as_str().unwrap())
+}
+
+#[test]
+fn quota_set_sends_only_the_given_limits_and_loses_no_concurrent_one() {
+    let operator = SHARED.get_operator();
+    operator.run("quota set shared --max-rules 7").expect(0, "of 7");
+    assert_eq!(read_last_write(&operator, "shared"), r#"PATCH {"max_rules":7}"#);
+    for value in 1..20 {
+        thread::scope(|scope| {
+            for patch in [json!({"max_policies": value}), json!({"cpu_ms_per_second": value})] {
+                scope.spawn(|| operator.send("PATCH /v1/quotas/shared", patch).expect(200));
+            }
+        });
+        let quota = &operator.get("/v1/quotas/shared")["quota"];
+        assert_eq!([&quota["max_policies"], &quota["cpu_ms_per_second"], &quota["max_rules"]], [value, value, 7]);
+    }
+    operator.send("PATCH /v1/quotas/shared", json!({"changes_per_second": 0})).expect_problem(400, "at least 1");
+}
+
+#[test]
+fn vm_update_sends_only_the_given_fields() {
+    SHARED.create_vm("partial", "host-0");
+    let operator = SHARED.get_operator();
+    operator.run("vm update partial-vm --serves-dhcp true").expect(0, "enforced");
+    assert_eq!(read_last_write(&operator, "partial"), r#"PATCH {"serves_dhcp":true}"#);
+}
+
+#[test]
+fn repeated_rollback_does_not_restore_the_mistake() {
+    SHARED.create_vm("undo", "host-0");
+    let operator = SHARED.get_operator();
+    let mistake = operator.send("PATCH /v1/policies/undo.web", json!({"add": [create_rule(22)]})).expect(200);
+    operator.run("policy rollback undo.web").expect(0, "enforced");
+    // Only the store can restore a rule that is no longer accepted as input.
+    assert!(read_last_write(&operator, "undo").starts_with("POST"));
+    operator.run("policy rollback undo.web").expect(2, "already undoes");
+    assert!(!SHARED.is_forwarded("host-0", "undo-vm", 22));
+    operator.run(&format!("policy rollback undo.web --to {}", mistake["revision"])).expect(0, "+ port-22");
+}
+
+#[test]
+fn rollback_waits_out_the_read_limit() {
+    SHARED.create_vm("limited", "host-0");
+    let (operator, tenant) = (SHARED.get_operator(), SHARED.create_tenant("limited"));
+    operator.send("PATCH /v1/policies/limited.web", json!({"add": [create_rule(22)]})).expect(200);
+    operator.run("quota set limited --changes-per-second 1").expect(0, "limited");
+    thread::scope(|scope| {
+        let command = scope.spawn(|| tenant.run("policy rollback limited.web"));
+        // The limit is 200 reads per second, after a burst of as many.
+        for _ in 0..8 {
+            scope.spawn(|| (0..200).for_each(|_| drop(tenant.send("GET /v1/identity", Null))));
+        }
+        command.join().unwrap().expect(0, "enforced");
+    });
+}
+
+#[test]
+fn refusal_has_its_exit_code_only_if_the_command_changed_nothing() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1));
+    let (operator, tenant) = (cluster.get_operator(), cluster.create_tenant("acme"));
+    operator.run("host cordon host-0").expect(0, "host-0");
+    operator.run("vm create web --tenant acme --host host-0").expect(4, "cordoned");
+    operator.send("GET /v1/vms/web", Null).expect(404);
+
+    operator.run("quota set acme --max-policies 1").expect(0, "acme");
+    let import_policies = |ids: &[&str]| {
+        let policies: Vec<_> = ids.iter().map(|id| json!({"id": id, "rules": []})).collect();
+        tenant.run_with_input("policy import -", &json!({"policies": policies}).to_string())
+    };
+    import_policies(&["acme.a", "acme.b"]).expect(1, "after 1 write");
+    import_policies(&["acme.b"]).expect(4, "quota");
+    assert_eq!(list_fields(&tenant.get("/v1/policies")["items"], "id"), ["acme.a"]);
+}
+
+#[test]
+fn fleet_policy_affects_every_vm() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1));
+    let operator = cluster.get_operator();
+    ["acme", "globex"].into_iter().for_each(|tenant| cluster.create_vm(tenant, "host-0"));
+    operator.send("PUT /v1/policies/block-list", json!({"rules": []})).expect(200);
+    operator.run("fleet-policies set block-list").expect(0, "enforced");
+    let rules = json!([create_rule(1)]).to_string();
+    operator.run_with_input("policy apply block-list - --dry-run", &rules).expect(0, "affects 2 VMs on 1 host");
+}
+
+#[test]
+fn new_tenant_of_a_vm_reads_only_its_own_drops() {
+    SHARED.create_vm("former", "host-0");
+    let (operator, successor) = (SHARED.get_operator(), SHARED.create_tenant("successor"));
+    let list_ports = |user: &User| -> Vec<_> {
+        let drops = user.get("/v1/vms/former-vm/drops")["drops"].clone();
+        drops.as_array().unwrap().iter().map(|drop| drop["header"]["destination_port"].as_u64().unwrap()).collect()
+    };
+    // Drops are sampled.
+    let log_drop = |port: u16| {
+        wait_until("the drop is logged", || {
+            !SHARED.is_forwarded("host-0", "former-vm", port) && list_ports(&operator).contains(&port.into())
+        });
+    };
+    log_drop(22);
+    operator.send("PUT /v1/vms/former-vm", json!({"tenant": "successor", "policies": []})).expect(200);
+    log_drop(23);
+    let ports = list_ports(&successor);
+    assert!(ports.contains(&23) && !ports.contains(&22), "{ports:?}");
+}
