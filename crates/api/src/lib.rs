@@ -19,6 +19,7 @@ mod host_queries;
 mod index_work;
 mod jobs;
 mod limits;
+mod membership_requests;
 mod metrics;
 mod openapi;
 mod parameters;

@@ -24,6 +24,7 @@ pub(crate) struct Uploads {
     /// One upload of each tenant competes for the window, whose queue is first in, first out.
     tenant_locks: KeyedLocks<Option<Id>>,
     write_locks: KeyedLocks<DependencyId>,
+    attempt_locks: KeyedLocks<u128>,
 }
 
 impl Default for Uploads {
@@ -34,6 +35,7 @@ impl Default for Uploads {
             pacer: Mutex::default(),
             tenant_locks: KeyedLocks(Mutex::default()),
             write_locks: KeyedLocks(Mutex::default()),
+            attempt_locks: KeyedLocks(Mutex::default()),
         }
     }
 }
@@ -52,6 +54,11 @@ impl Store {
     /// A small write holds this lock shared, and an upload exclusively, so that small writes cannot keep moving its base.
     pub fn get_write_lock(&self, id: &DependencyId) -> Arc<RwLock<()>> {
         self.0.write_limits.uploads.write_locks.get(id)
+    }
+
+    /// Serializes the attempts with one idempotency `key` at a write that is not a single entry.
+    pub fn get_attempt_lock(&self, key: u128) -> Arc<RwLock<()>> {
+        self.0.write_limits.uploads.attempt_locks.get(&key)
     }
 
     /// Like [`Self::submit`] for the write that `plan` describes. `build_request` adds the author and the conditions to a

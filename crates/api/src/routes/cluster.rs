@@ -1,6 +1,5 @@
 //! The cluster's status, membership and backups.
 
-use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use axum::Extension;
@@ -85,8 +84,6 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         peer_address: member.address,
         is_voter: member.is_voter,
     });
-    let revoked_vms = state.get_revoked_grants().values().flatten();
-    let deleted_vms: BTreeSet<_> = revoked_vms.filter(|id| state.vms[*id].is_deleted).collect();
     Cluster {
         leader: None,
         term: status.term,
@@ -102,7 +99,7 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         live_host_count: 0,
         silent_host_count: 0,
         cordoned_host_count: state.cordoned_hosts.len(),
-        vm_count: state.vms.len() - deleted_vms.len(),
+        vm_count: state.count_vms(),
         policy_count: state.policies.len(),
         waiting_change_count: state.unacknowledged.len(),
     }
@@ -141,8 +138,13 @@ async fn change_membership(
     call: &Call,
     change: impl Future<Output = std::result::Result<(), MembershipError>>,
 ) -> Result<()> {
-    call.read_state(|_| Ok(())).await?;
-    call.record_request().await?;
+    call.change_membership_once(run_membership_change(call, change)).await
+}
+
+async fn run_membership_change(
+    call: &Call,
+    change: impl Future<Output = std::result::Result<(), MembershipError>>,
+) -> Result<()> {
     match timeout_at(call.deadline, change).await {
         Ok(Ok(())) => Ok(()),
         Ok(Err(MembershipError::NotLeader)) => Err(ApiError::no_leader()),

@@ -4,7 +4,7 @@ use epochwall_harness::cluster::ClusterConfig;
 use serde_json::Value::Null;
 use serde_json::json;
 
-use super::fixture::{SHARED, TestCluster, create_rule};
+use super::fixture::{SHARED, TestCluster, create_rule, wait_until};
 
 #[test]
 fn repeat_with_a_key_returns_the_first_result_whatever_became_of_the_vm() {
@@ -90,4 +90,26 @@ fn repeated_token_creation_says_that_it_is_committed() {
     let create_token = || keyed.send("POST /v1/tokens", json!({"id": "twice", "role": "orchestrator"}));
     let (first, repeat) = (create_token().expect(200), create_token().expect(409));
     assert_eq!([&repeat["state"], &repeat["revision"]], [&json!("committed"), &first["revision"]]);
+}
+
+#[test]
+fn repeated_membership_change_does_not_undo_a_later_one() {
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 1));
+    let operator = cluster.get_operator();
+    let transfer_leadership = |key, leader| {
+        operator
+            .with_header("idempotency-key", key)
+            .send("PUT /v1/cluster/leader", json!({"leader": leader}))
+            .expect(200);
+        operator.get("/v1/cluster")["leader"].clone()
+    };
+    assert_eq!(transfer_leadership("first", "store-1"), "store-1");
+    assert_eq!(transfer_leadership("second", "store-0"), "store-0");
+    assert_eq!(transfer_leadership("first", "store-1"), "store-0");
+
+    let keyed = operator.with_header("idempotency-key", "removal");
+    keyed.send("DELETE /v1/cluster/voters/store-2", Null).expect(200);
+    wait_until("store-2 is a voter", || operator.send("PUT /v1/cluster/voters/store-2", Null).status == 200);
+    let voters = keyed.send("DELETE /v1/cluster/voters/store-2", Null).expect(200);
+    assert_eq!(voters["voters"], json!(["store-0", "store-1", "store-2"]));
 }

@@ -1,0 +1,57 @@
+//! Makes a change of the voters or of the leader take effect once, although it is not an entry of the replicated state.
+//!
+//! One entry, under a derived idempotency key, records that the request has begun, and is audited. A second, under the
+//! request's own key, records its result. A request that has begun and has no result may or may not have taken effect. It
+//! is carried out again only while no other has begun since, because that cannot undo anything.
+
+use axum::http::StatusCode;
+use epochwall_protocol::command::{Command, Idempotency, Request};
+use tokio::time::timeout_at;
+
+use crate::call::Call;
+use crate::error::{ApiError, Result};
+
+impl Call {
+    /// `change` must do nothing if the cluster already has the requested voters or leader.
+    pub async fn change_membership_once(&self, change: impl Future<Output = Result<()>>) -> Result<()> {
+        self.read_state(|_| Ok(())).await?;
+        let attempt = self.begin_attempt().await?;
+        let Some(idempotency) = attempt.get_idempotency().filter(|_| self.is_level_3()) else {
+            drop(attempt);
+            self.record_request().await?;
+            return change.await;
+        };
+        let store = &self.api.store;
+        // A refusal must be recorded before a concurrent attempt can start the change.
+        let lock = store.get_attempt_lock(idempotency.key);
+        let _guard = attempt.run_until_deadline(lock.write()).await?;
+        if let Some(result) = attempt.find_repeated_result()? {
+            return attempt.finish(result).map(drop);
+        }
+        let start_key = Idempotency { key: !idempotency.key, ..idempotency };
+        let is_repeat = self.read_local_state(|state| Ok(state.is_request_accepted(start_key.key)))?;
+        let start = Request { idempotency: Some(start_key), ..attempt.build_request(Command::BeginMembershipChange) };
+        let revision = attempt.run_until_deadline(store.submit(start, || ())).await??.revision;
+        if self.read_local_state(|state| Ok(state.last_membership_request != Some(revision)))? && is_repeat {
+            let detail = "an attempt with this idempotency key may have taken effect, and the voters or the leader were \
+                          changed after it; read /v1/cluster, and use a new key if the change is still needed";
+            return Err(ApiError::new(StatusCode::CONFLICT, "membership-refused", detail).with_unknown_state());
+        }
+        match change.await {
+            Ok(()) => {}
+            Err(error) if is_repeat => return Err(error.with_unknown_state()),
+            Err(error) => return Err(self.finalize_refusal(error).await),
+        }
+        let no_change = Command::Acknowledge { through: 0, except: Vec::new() };
+        let completion = Request { idempotency: Some(idempotency), ..self.build_bare_request(no_change) };
+        let is_recorded = !self.has_left_cluster()
+            && matches!(timeout_at(self.deadline, store.submit(completion, || ())).await, Ok(Ok(_)));
+        // After a transfer, the new leader repeats the request and records the result. A removed node cannot reach it.
+        if is_recorded || self.has_left_cluster() { Ok(()) } else { Err(ApiError::no_leader().with_unknown_state()) }
+    }
+
+    fn has_left_cluster(&self) -> bool {
+        let status = self.api.store.get_consensus().watch_status();
+        status.borrow().members.iter().all(|member| member.id != *self.api.store.get_id())
+    }
+}
