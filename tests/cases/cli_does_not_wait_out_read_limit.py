@@ -7,13 +7,19 @@ Got: exit code 7 at once, with HTTP 429.
 --control: the command is `policy apply`, under the same load.
 """
 
+import itertools
 import threading
 import time
 
 from rules_driver import IS_CONTROL, run_case
 
+PRIORITIES = itertools.count(2)
+
 
 def run_under_read_load(cluster, command):
+    # A rollback of a rollback needs `--to`, so each command finds a new version.
+    rule = {"id": "all", "priority": next(PRIORITIES), "direction": "ingress", "action": "allow"}
+    cluster.call_api("PUT", "/v1/policies/acme.web", {"rules": [rule]})
     is_finished = threading.Event()
 
     def poll_vm():

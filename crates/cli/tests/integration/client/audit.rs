@@ -116,6 +116,7 @@ fn each_documented_write_leaves_a_record() {
     check_write("DELETE /v1/vms/{id}", "vms/web", tenant, Value::Null);
     let quota = json!({"max_policies": 5, "max_rules": 5, "changes_per_second": 5});
     check_write("PUT /v1/quotas/{id}", "quotas/acme", tenant, quota);
+    check_write("PATCH /v1/quotas/{id}", "quotas/acme", tenant, json!({"max_rules": 6}));
     check_write("DELETE /v1/quotas/{id}", "quotas/acme", tenant, Value::Null);
 
     let session = operator.get("/v1/hosts/host-2")["session"].take();
