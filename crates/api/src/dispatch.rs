@@ -143,7 +143,7 @@ async fn forward_call(call: &Call, request: &Parts, leader_url: &str, term: u64)
     }
     let forwarded = builder.body(Full::new(call.body.clone())).map_err(|_| ApiError::no_leader())?;
     let exchange = async {
-        let response = call.api.peers.request(forwarded).await.map_err(|error| {
+        let response = call.api.peers.get_client().request(forwarded).await.map_err(|error| {
             tracing::debug!(?error, leader_url, "cannot forward a request");
             if error.is_connect() { ApiError::no_leader() } else { describe_lost_attempt(call) }
         })?;

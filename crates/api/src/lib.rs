@@ -23,6 +23,7 @@ mod membership_requests;
 mod metrics;
 mod openapi;
 mod parameters;
+mod peers;
 mod policy_writes;
 mod refusals;
 mod responses;
@@ -36,7 +37,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochwall_client::{HttpClient, create_http_client, load_tls_config};
 use epochwall_store::Store;
 use epochwall_transport::Endpoint;
 use tokio::net::TcpListener;
@@ -47,8 +47,7 @@ pub use self::openapi::generate_openapi_json;
 /// What all requests share.
 struct Api {
     store: Store,
-    /// Connections to the other store nodes.
-    peers: HttpClient,
+    peers: peers::Peers,
     host_queries: host_queries::HostQueries,
     limits: limits::Limits,
     token_budgets: limits::TokenBudgets,
@@ -67,7 +66,7 @@ struct Api {
 pub async fn serve(listener: TcpListener, store: Store, endpoint: &Endpoint, ca_file: &Path) -> anyhow::Result<()> {
     let metrics = metrics::Metrics::register(&mut store.get_registry().lock());
     let api = Arc::new(Api {
-        peers: create_http_client(load_tls_config(ca_file)?),
+        peers: peers::Peers::new(ca_file)?,
         host_queries: host_queries::HostQueries::new(endpoint.clone()),
         limits: limits::Limits::default(),
         token_budgets: limits::TokenBudgets::default(),

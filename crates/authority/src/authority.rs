@@ -6,10 +6,11 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use epochwall_transport::certificates::{
     AUTHORITY_NAME, CERTIFICATE_FILE_MODE, CertificateRequest, WriteMode, convert_days, create_base_parameters,
-    create_issuer_parameters, get_certificate_path, get_key_path, parse_certificate, read_certificates, write_file,
+    create_issuer_parameters, describe_certificates, get_certificate_path, get_key_path, parse_certificate,
+    read_certificates, write_file,
 };
 use epochwall_transport::{Role, TransportConfig};
-use rcgen::{BasicConstraints, IsCa, Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256};
+use rcgen::{BasicConstraints, CertificateParams, IsCa, Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256};
 use time::OffsetDateTime;
 
 pub(crate) const DEFAULT_AUTHORITY_VALIDITY_DAYS: u16 = 3650;
@@ -77,11 +78,12 @@ impl Authority {
     /// A store's key file also gets the key and the certificate of a new [renewal](epochwall_transport::renewal) issuer.
     pub fn issue_files(&self, request: &CertificateRequest, output_directory: &Path) -> Result<TransportConfig> {
         ensure!(self.not_after > OffsetDateTime::now_utc(), "the authority expired at {}", self.not_after);
+        let config = TransportConfig::from_directory(output_directory, request.id.as_str());
         let mut parameters = request.create_parameters()?;
+        order_after_replaced(&mut parameters, &config.certificate_file)?;
         parameters.not_after = parameters.not_after.min(self.not_after);
         let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
         let certificate = parameters.signed_by(&key, &self.issuer)?;
-        let config = TransportConfig::from_directory(output_directory, request.id.as_str());
         if !config.ca_file.exists() {
             create_directory(output_directory)?;
             write_file(&config.ca_file, &self.bundle, CERTIFICATE_FILE_MODE, WriteMode::Replace)?;
@@ -97,6 +99,22 @@ impl Authority {
         write_file(&config.certificate_file, certificate.pem().as_bytes(), CERTIFICATE_FILE_MODE, WriteMode::Replace)?;
         Ok(config)
     }
+}
+
+/// The store takes a node's latest certificate for its current one, so a replacement must start after the certificate in
+/// `path`, even if the clock has stepped back since.
+fn order_after_replaced(parameters: &mut CertificateParams, path: &Path) -> Result<()> {
+    let Ok(replaced) = describe_certificates(path) else { return Ok(()) };
+    let not_before = parameters.not_before.max(replaced[0].not_before + time::Duration::SECOND);
+    ensure!(
+        not_before <= OffsetDateTime::now_utc(),
+        "{} is valid only from {}; correct this machine's clock, or remove that file and use `certificate issue`",
+        path.display(),
+        replaced[0].not_before
+    );
+    parameters.not_after += not_before - parameters.not_before;
+    parameters.not_before = not_before;
+    Ok(())
 }
 
 fn create_directory(directory: &Path) -> Result<()> {

@@ -15,7 +15,7 @@ mod request;
 pub mod types;
 
 pub use self::error::ClientError;
-pub use self::nodes::{HttpClient, create_http_client, load_tls_config};
+pub use self::nodes::{HttpClient, create_http_client, load_tls_config, parse_health_uri};
 pub use self::request::{Client, WriteOptions};
 
 /// The response header that holds the API URL of the current leader.

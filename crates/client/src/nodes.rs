@@ -69,6 +69,13 @@ pub fn load_tls_config(ca_file: &Path) -> Result<rustls::ClientConfig, ClientErr
     load().map_err(|error| ClientError::Configuration(format!("cannot load CA file {}: {error}", ca_file.display())))
 }
 
+/// Returns the address of `/healthz` at the API URL `url`, which must use HTTPS.
+pub fn parse_health_uri(url: &str) -> Result<Uri, ClientError> {
+    let health_uri = format!("{url}/healthz").parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("https"));
+    health_uri
+        .ok_or_else(|| ClientError::Configuration(format!("API URL {url:?} is not of the form https://HOST:PORT")))
+}
+
 pub fn create_http_client(tls_config: rustls::ClientConfig) -> HttpClient {
     let mut tcp = HttpConnector::new();
     tcp.enforce_http(false);
@@ -102,10 +109,7 @@ pub(crate) struct Node {
 impl Node {
     fn new(url: &str) -> Result<Self, ClientError> {
         let url = url.trim_end_matches('/');
-        let health_uri = format!("{url}/healthz").parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("https"));
-        let health_uri = health_uri.ok_or_else(|| {
-            ClientError::Configuration(format!("API URL {url:?} is not of the form https://HOST:PORT"))
-        })?;
+        let health_uri = parse_health_uri(url)?;
         Ok(Self {
             url: url.to_owned(),
             health_uri,

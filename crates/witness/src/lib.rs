@@ -9,6 +9,7 @@ mod lease_socket;
 mod record_file;
 mod store_links;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -59,6 +60,12 @@ struct Shared {
 }
 
 impl Shared {
+    fn list_store_addresses(&self) -> BTreeSet<String> {
+        let mut addresses = BTreeSet::from_iter(self.store_addresses.lock().clone());
+        addresses.extend(self.witness.lock().list_store_addresses().map(str::to_owned));
+        addresses
+    }
+
     fn is_stopping(&self) -> bool {
         self.is_stopping.load(Ordering::Relaxed)
     }
@@ -100,6 +107,11 @@ impl WitnessNode {
             runtime.shutdown_background();
         })?);
         Ok(node)
+    }
+
+    /// Returns the configured store nodes, and those of the lease table.
+    pub fn list_store_addresses(&self) -> BTreeSet<String> {
+        self.shared.list_store_addresses()
     }
 
     /// Replaces [`WitnessConfig::store_addresses`].

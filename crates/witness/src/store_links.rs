@@ -1,6 +1,6 @@
 //! Keeps a link to every store node. Nothing that happens on a link stops the witness from approving.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,8 +23,7 @@ pub(crate) async fn maintain_links(shared: Arc<Shared>, endpoint: Endpoint) {
     }
     let mut tasks: BTreeMap<String, JoinHandle<()>> = BTreeMap::new();
     while !shared.is_stopping() {
-        let mut addresses = BTreeSet::from_iter(shared.store_addresses.lock().clone());
-        addresses.extend(shared.witness.lock().list_store_addresses().map(str::to_owned));
+        let addresses = shared.list_store_addresses();
         tasks.extract_if(.., |address, _| !addresses.contains(address)).for_each(|(_, task)| task.abort());
         for address in addresses {
             let start_task =

@@ -39,7 +39,7 @@ pub struct StoreArgs {
     #[arg(long, env = "EPOCHWALL_API_LISTEN", value_name = "IP:PORT")]
     api_listen: SocketAddr,
     /// URL at which clients and other store nodes reach the API [default: from the API's listen address]
-    #[arg(long, env = "EPOCHWALL_API_ADVERTISE", value_name = "URL")]
+    #[arg(long, env = "EPOCHWALL_API_ADVERTISE", value_name = "URL", value_parser = parse_api_url)]
     api_advertise: Option<String>,
     /// Largest number of dedicated witnesses in use. With 0, only store nodes renew leases, and their outage stops all traffic
     #[arg(long, env = "EPOCHWALL_WITNESSES", default_value = "5")]
@@ -98,6 +98,12 @@ impl StoreCommand {
     }
 }
 
+fn parse_api_url(text: &str) -> Result<String> {
+    let url = text.trim_end_matches('/');
+    epochwall_client::parse_health_uri(url)?;
+    Ok(url.to_owned())
+}
+
 async fn run_store(arguments: StoreArgs) -> Result<()> {
     let StoreArgs { api_listen, api_advertise, witnesses, max_hosts, server, consensus, common } = arguments;
     let stop_signal = watch_stop_signals()?;
@@ -115,7 +121,7 @@ async fn run_store(arguments: StoreArgs) -> Result<()> {
         listen_address: listener.get_local_address(),
         location,
         api_url,
-        store_addresses: server.stores,
+        store_addresses: server.stores.clone(),
     };
     let store = Store::start(config, endpoint.clone()).await?;
     if !store.can_renew_certificates() {
@@ -124,7 +130,10 @@ async fn run_store(arguments: StoreArgs) -> Result<()> {
         );
     }
     let statuses = store.get_consensus().watch_status();
-    let list_members = move || statuses.borrow().members.iter().map(|member| member.address.clone()).collect();
+    // A node that waits to be added knows no members.
+    let list_members = move || {
+        statuses.borrow().members.iter().map(|member| member.address.clone()).chain(server.stores.clone()).collect()
+    };
     tokio::spawn(run_renewals(endpoint.clone(), list_members));
     let (measured, rendered, checked, accepting) = (store.clone(), store.clone(), store.clone(), store.clone());
     register_metrics(&mut store.get_registry().lock(), endpoint.clone(), move |writer| {

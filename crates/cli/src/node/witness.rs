@@ -34,11 +34,12 @@ pub fn run_witness(WitnessArgs { stores, common }: WitnessArgs) -> Result<()> {
             listen_address: common.listen,
             advertised_address: location.address,
             failure_domain: location.failure_domain,
-            store_addresses: stores.clone(),
+            store_addresses: stores,
             record_path: None,
         };
         let node = Arc::new(WitnessNode::start(config, endpoint.clone())?);
-        tokio::spawn(run_renewals(endpoint.clone(), move || stores.clone()));
+        let renewing = node.clone();
+        tokio::spawn(run_renewals(endpoint.clone(), move || Vec::from_iter(renewing.list_store_addresses())));
         let measured = node.clone();
         let render = create_renderer(endpoint, move |writer| write_witness_metrics(&measured, writer));
         let checked = node.clone();

@@ -98,7 +98,10 @@ impl State {
         self.apply_lease_command(&LeaseCommand::SetProbation { host, lease: None })?;
         self.indexes.remove_host(&id);
         self.tables.cordoned_hosts.remove(&host);
-        self.tables.certificates.remove(&format!("agent/{id}"));
+        // The record names the serial to revoke, and keeps the certificates that it replaced from being renewed.
+        if self.feature_level < LEVEL_3 {
+            self.tables.certificates.remove(&format!("agent/{id}"));
+        }
         Arc::make_mut(&mut self.tables.hosts[host as usize]).is_removed = true;
         self.accept()
     }

@@ -286,3 +286,23 @@ fn create_level_1_fixture() -> Fixture {
 fn restore_state(state: &State) -> State {
     Tables::read_snapshot(&mut &encode_snapshot(state)[..]).unwrap().into()
 }
+
+#[test]
+fn removed_host_keeps_the_record_of_its_certificate() {
+    let mut fixture = Fixture::new();
+    let record_certificate = |issued_unix_time_ms| Command::RecordCertificate {
+        node: "agent/host-2".to_owned(),
+        certificate: epochwall_protocol::state::NodeCertificate {
+            serial: format!("{issued_unix_time_ms}"),
+            issued_unix_time_ms,
+            expires_unix_time_ms: 9,
+            overdue_unix_time_ms: 8,
+            authority_expires_unix_time_ms: 9,
+        },
+    };
+    fixture.accept(record_certificate(2));
+    fixture.expire_session(2);
+    fixture.accept(Command::RemoveHost { id: parse_id("host-2"), silent_session: None });
+    assert_eq!(fixture.state.list_certificates(..).count(), 1);
+    assert_eq!(fixture.refuse(record_certificate(1)), Refusal::Void);
+}

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use clap::Parser;
-use epochwall_authority::CertificateCommand;
+use epochwall_authority::{Authority, CertificateCommand};
 use epochwall_transport::certificates::{CertificateRequest, describe_certificates};
 use epochwall_transport::{Endpoint, Role, TransportConfig, normalize_serial};
 use rustls::pki_types::CertificateDer;
@@ -151,4 +151,25 @@ async fn the_key_exchange_is_x25519_whichever_group_the_client_lists_first() {
         let group = connection.negotiated_key_exchange_group().map(|group| group.name());
         assert_eq!((group, connection.handshake_kind()), (Some(X25519.name()), Some(expected_kind)));
     }
+}
+
+#[test]
+fn replacement_is_issued_later_than_a_certificate_from_a_fast_clock() {
+    let directory = tempfile::tempdir().unwrap();
+    let authority = Authority::create(directory.path()).unwrap();
+    let request = CertificateRequest::new(Role::Agent, "host-0".parse().unwrap());
+    let path = directory.path().join("host-0.pem");
+    let replace_certificate = |clock_offset| {
+        let mut parameters = request.create_parameters().unwrap();
+        parameters.not_before += clock_offset;
+        std::fs::write(&path, parameters.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().pem()).unwrap();
+        let old = describe_certificates(&path).unwrap().remove(0);
+        authority
+            .issue_files(&request, directory.path())
+            .map(|_| (old, describe_certificates(&path).unwrap().remove(0)))
+    };
+    let (old, new) = replace_certificate(Duration::hours(1)).unwrap();
+    assert!(new.not_before > old.not_before);
+    assert_eq!((new.not_after - new.not_before).whole_days(), 365 + 30);
+    assert!(replace_certificate(Duration::days(40)).unwrap_err().to_string().contains("clock"));
 }

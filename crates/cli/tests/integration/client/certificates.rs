@@ -1,15 +1,16 @@
 //! Automatic renewal of certificates, and the reports of their expiry.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
-use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
+use epochwall_harness::cluster::{ClusterConfig, LocalCluster, Node, RestartDisk};
 use epochwall_transport::renewal::{RenewalReply, read_unix_time};
 use epochwall_transport::{Endpoint, TransportConfig, services};
 use serde_json::Value::Null;
 use serde_json::json;
 
-use super::fixture::{RUNTIME, TestCluster, assert_contains, create_rule, list_fields, wait_until};
+use super::fixture::{RUNTIME, TestCluster, assert_contains, create_rule, list_fields, run_command, wait_until};
 
 const VALIDITY_SECONDS: u32 = 15;
 
@@ -112,4 +113,56 @@ fn certificate_that_a_rotation_has_replaced_is_not_renewed() {
         assert!(matches!(&reply, RenewalReply::Refused(reason) if reason.contains("which replaces")), "{reply:?}");
         true
     });
+}
+
+#[test]
+fn follower_forwards_after_the_authority_is_replaced() {
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 0));
+    let (operator, directory) = (cluster.get_operator(), cluster.get_directory());
+    let (leader, _) = cluster.find_leader_and_follower();
+    operator.run("certificate create-authority --authority-directory next").expect_json();
+    let bundle = ["certificates/ca.pem", "next/ca.pem"].map(|name| fs::read_to_string(directory.join(name)).unwrap());
+    fs::write(directory.join("certificates/ca.pem"), bundle.concat()).unwrap();
+    let rotate =
+        "certificate rotate --authority-directory next --output-directory certificates store-0 store-1 store-2";
+    operator.run(rotate).expect(0, "store-2");
+    // A restart closes the connections that were verified under the old authority.
+    cluster.kill_node(&leader).unwrap();
+    cluster.restart_node(&leader, RestartDisk::Current).unwrap();
+    for url in &cluster.get_manifest().api {
+        let arguments = format!("vm list --json --api {url}");
+        wait_until("every node answers", || operator.run(&arguments).stdout.contains("items"));
+    }
+}
+
+#[test]
+fn witness_reports_its_certificate_to_a_leader_that_it_learned_of() {
+    let directory = tempfile::tempdir().unwrap();
+    let keep_first_store = |node: &mut Node| {
+        if let Some(index) =
+            node.command.iter().position(|word| word == "--stores").filter(|_| node.id.as_str() == "witness-0")
+        {
+            node.command[index + 1] = node.command[index + 1].split(',').next().unwrap().to_owned();
+        }
+    };
+    let (binary, config) = (env!("CARGO_BIN_EXE_epochwall"), ClusterConfig::new(3, 0, 0));
+    let cluster = LocalCluster::start_with_node_edits(binary, directory.path(), &config, keep_first_store).unwrap();
+    cluster.kill_node("store-0").unwrap();
+    let run = |arguments: &str| {
+        let mut command = Command::new(binary);
+        command.current_dir(directory.path()).env("EPOCHWALL_DIR", directory.path());
+        run_command(command, arguments, "")
+    };
+    let rotated = run("certificate rotate --authority-directory certificates witness-0").expect_json();
+    wait_until("witness-0 has reported its new certificate", || {
+        run("cluster certificates --json").stdout.contains(rotated["serial"].as_str().unwrap())
+    });
+}
+
+#[test]
+fn store_refuses_an_advertised_api_address_that_is_no_https_url() {
+    for address in ["store-0.invalid:7443", "http://store-0.invalid:7443"] {
+        let command = Command::new(env!("CARGO_BIN_EXE_epochwall"));
+        run_command(command, &format!("store --api-advertise {address}"), "").expect(2, "https://HOST:PORT");
+    }
 }
