@@ -49,7 +49,7 @@ def generate_rules(rule_count, seed, kind="blocklist", id_prefix="r"):
         return f"{socket.inet_ntop(socket.AF_INET6, value.to_bytes(16, 'big'))}/{length}"
 
     def format_port_range():
-        return "%d-%d" % tuple(sorted((1024 + bits(15), 1024 + bits(15))))
+        return "-".join(map(str, sorted((1024 + bits(15), 1024 + bits(15)))))
 
     rules = []
     for index in range(rule_count):
