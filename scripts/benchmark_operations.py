@@ -175,7 +175,7 @@ class Benchmark:
         except OSError:
             return False
         hosts = json.loads(content)["items"] if status == 200 else []
-        return sum(host["applied_revision"] > 0 and not host["closed_gate_count"] for host in hosts) == self.host_count
+        return sum(bool(host["applied_revision"]) and not host["closed_gate_count"] for host in hosts) == self.host_count
 
     def measure_reconciliation(self, count: int) -> None:
         backup = self.cluster.directory / "backup"

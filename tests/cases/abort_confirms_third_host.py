@@ -19,7 +19,12 @@ def check_promise(is_control):
         cluster.create_vm("web", "host-0", [build_rule("https", 443)])
         epoch = cluster.call_api("POST", "/v1/vms/web/migration", {"target": "host-1"})["epoch"]
         if not is_control:
-            cluster.call_api("POST", "/v1/vms/web/place", {"host": "host-2", "expected_epoch": epoch})
+            # The store may refuse the placement. The abort's answer must be true either way.
+            status, reply = cluster.send_request(
+                "POST", "/v1/vms/web/place", {"host": "host-2", "expected_epoch": epoch}
+            )
+            if status not in (200, 409):
+                raise RuntimeError(f"the placement returned {status}: {reply}")
         command = build_client_command(cluster, "vm", "migrate", "web", "--abort", "--epoch", epoch)
         result = subprocess.run(command, capture_output=True, text=True)
         forwarders = [host for host in cluster.hosts if cluster.is_forwarded(host, "web", 443)]

@@ -550,6 +550,8 @@ class Load(asyncio.DatagramProtocol):
             return
         elif view.get("migration"):
             await finish_migration(view["migration"]["epoch"], view["migration"]["source"], view["migration"]["target"])
+        elif view.get("recovered_migration_epoch") and (migration := view.get("current_migration")):
+            await finish_migration(migration["epoch"], migration["source"], migration["target"])
         elif not view.get("host") or draw < 0.12:
             self.vm_hosts[vm].append(host)
             await self.write_path(

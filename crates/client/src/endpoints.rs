@@ -108,8 +108,17 @@ impl Client {
 
     /// Returns when `target` is staged. The result's `epoch` identifies the migration.
     pub async fn prepare_migration(&self, id: impl Display, target: &Id, options: &WriteOptions) -> Result<Change> {
-        let body = MigrationTarget { target: target.clone() };
-        self.write(Method::POST, &(format_path("vms", id)? + "/migration"), Some(&body), options).await
+        self.stage_migration(id, &MigrationTarget { target: target.clone(), expected_epoch: None }, options).await
+    }
+
+    /// Like [`Self::prepare_migration`], and can require the VM's latest epoch.
+    pub async fn stage_migration(
+        &self,
+        id: impl Display,
+        body: &MigrationTarget,
+        options: &WriteOptions,
+    ) -> Result<Change> {
+        self.write(Method::POST, &(format_path("vms", id)? + "/migration"), Some(body), options).await
     }
 
     /// Returns when the VM's gate is open on the target.
@@ -122,6 +131,17 @@ impl Client {
     pub async fn abort_migration(&self, id: impl Display, epoch: u64, options: &WriteOptions) -> Result<Change> {
         let path = format_path("vms", id)? + "/migration/abort";
         self.write(Method::POST, &path, Some(&StagedEpoch { epoch }), options).await
+    }
+
+    /// Like [`Self::abort_migration`], and refused unless the source answers that it has not released the VM.
+    pub async fn abort_unreleased_migration(
+        &self,
+        id: impl Display,
+        epoch: u64,
+        options: &WriteOptions,
+    ) -> Result<Change> {
+        let path = format_path("vms", id)? + "/migration/abort";
+        self.write(Method::POST, &path, Some(&MigrationAbort { epoch, unless_released: true }), options).await
     }
 }
 

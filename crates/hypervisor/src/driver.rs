@@ -1,26 +1,37 @@
-//! The order of a live migration's steps. The driver keeps no state of its own: a new run reads both QEMU processes
-//! and the VM's placement, and continues from there.
+//! The order of a live migration's steps. The driver keeps no state of its own: a new run reads both QEMU processes,
+//! their tags and the VM's placement, and continues from there.
 //!
-//! Both copies share the VM's disks, so once one has run, the other is stale. Three rules keep a stale copy paused:
+//! Both copies share the VM's disks, so once one has run, the other is stale. Four rules keep a stale copy paused:
 //!
 //! 1. The target confirms `stop` before the source sends anything, so only this driver resumes it.
 //! 2. The target is resumed only after the source was seen to have sent everything, which ends QEMU's own ability to
 //!    resume it, and after the source has confirmed `quit` or the store has recorded the cutover.
 //! 3. A source that has sent everything is resumed only after the store has recorded the abort.
+//! 4. Both are tagged with the VM and the staged epoch before the copy, and each epoch has at most one copy. A QEMU is
+//!    resumed or quit only if its tag names the migration that accounts for the VM's present placement.
 //!
 //! The store records only one of the cutover and the abort. An unreachable QEMU is never taken to be gone.
 
+use std::fmt;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::pin::pin;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use az::SaturatingAs;
+use epochwall_policy::Id;
 use serde::Serialize;
+use tokio::time::timeout;
 
-use crate::firewall::{Firewall, Placement};
+use crate::firewall::Firewall;
+use crate::firewall::Placement::{self, Aborted, OnSource, OnTarget, Staged};
 use crate::qemu::CopyState::{self, Copying, Deferred, Finishing, Listening, Loaded, Running, Sent, Unreachable};
 use crate::qemu::Qemu;
+use crate::tag::{Role, Tag};
 
+/// How long the paused VM waits for the direct handoff before the store is asked to cut over.
+const HANDOFF_TIMEOUT: Duration = Duration::from_millis(500);
+const UNTAGGED: &str = "is not tagged with the VM's current migration";
 const UNREACHABLE_SOURCE: &str = "the source QEMU is unreachable and may still run the VM; if it died after the copy \
     without resuming the VM, run `epochwall vm migrate VM --cutover` and repeat this command; if both copies are \
     gone, run `epochwall vm migrate VM --abort`";
@@ -35,50 +46,56 @@ pub struct MigrationReport {
 
 pub struct Driver<F> {
     firewall: F,
+    vm: Id,
     source: Qemu,
     target: Qemu,
 }
 
 impl<F: Firewall> Driver<F> {
-    pub fn new(firewall: F, source_qmp_socket: PathBuf, target_qmp_socket: PathBuf) -> Self {
-        Self { firewall, source: Qemu::new(source_qmp_socket), target: Qemu::new(target_qmp_socket) }
+    pub fn new(firewall: F, vm: Id, source_qmp_socket: PathBuf, target_qmp_socket: PathBuf) -> Self {
+        Self { firewall, vm, source: Qemu::new(source_qmp_socket), target: Qemu::new(target_qmp_socket) }
     }
 
     /// Migrates the VM over the QEMU migration URI `uri`, or continues an interrupted migration. A failure, or
     /// `cancellation` before the end of the copy, leaves the VM on its source.
     pub async fn migrate_vm(mut self, uri: &str, cancellation: impl Future<Output = ()>) -> Result<MigrationReport> {
-        let (source, target) = (self.source.read_state().await?, self.target.read_state().await?);
-        let placement = self.firewall.read_placement().await?;
-        let preparation = match (&source, &target, placement) {
-            (Sent | Unreachable, Running, Placement::Staged(epoch) | Placement::OnTarget(epoch)) => {
+        let pair = self.read_pair().await?;
+        let Pair { source, target, placement, is_source_tagged, is_target_tagged } = &pair;
+        let is_tagged = (*is_source_tagged || *source == Unreachable) && (*is_target_tagged || *target == Unreachable);
+        let preparation = match (source, target, *placement) {
+            (Running, Deferred | Listening, OnSource | Aborted(_) | Staged(_)) => {
+                self.firewall.check_hosts().await.context("nothing was changed")?;
+                self.copy_vm(uri, &pair, cancellation).await
+            }
+            // An earlier run ended before it tagged the source, and its target is gone.
+            (Running, Unreachable, Staged(_)) => Err(anyhow!("{pair}")),
+            _ if !is_tagged => bail!("nothing was changed, because {pair}"),
+            (Sent | Unreachable, Running, Staged(epoch) | OnTarget(epoch)) => {
                 return self.finish_migration(epoch, None).await;
             }
-            (_, Running | Sent | CopyState::Other(_), _)
-            | (Unreachable, _, Placement::OnSource)
-            | (CopyState::Other(_) | Deferred | Listening | Loaded, ..)
-            | (Running, Unreachable, Placement::OnSource) => {
-                bail!("nothing was changed, because {}", describe_states(&source, &target, placement))
-            }
-            (Sent, _, Placement::OnSource) => bail!(
-                "nothing was changed: the source QEMU is paused after a migration that is no longer open; if no other \
-                 copy has run the VM since, repeat this with --roll-back"
+            (Sent | Unreachable, Running, Aborted(_)) => bail!(
+                "nothing was changed: the VM runs on its target, but its migration was aborted; move its gate there \
+                 with `epochwall vm place`"
             ),
-            (Running, Deferred | Listening, Placement::OnSource | Placement::Staged(_)) => {
-                self.firewall.check_hosts().await.context("nothing was changed")?;
-                self.copy_vm(uri, target == Deferred, cancellation).await
-            }
-            (Unreachable, Loaded, Placement::Staged(epoch)) => {
+            (_, Running | Sent, _)
+            | (_, _, OnSource)
+            | (Unreachable, _, Aborted(_))
+            | (CopyState::Other(_) | Deferred | Listening | Loaded, ..)
+            | (Running, Unreachable, Aborted(_)) => bail!("nothing was changed, because {pair}"),
+            (Sent, _, Aborted(_)) => bail!(
+                "nothing was changed: the source QEMU is paused after a migration that was aborted; if no other copy \
+                 has run the VM since, repeat this with --roll-back"
+            ),
+            (Unreachable, Loaded, Staged(epoch)) => {
                 // A handoff proves that an earlier run saw the source complete the copy.
                 ensure!(self.firewall.is_handed_off(epoch).await?, "nothing was changed: {UNREACHABLE_SOURCE}");
                 Ok(epoch)
             }
-            (Unreachable, Loaded, Placement::OnTarget(epoch)) => Ok(epoch),
-            (
-                Copying | Finishing | Sent,
-                Listening | Copying | Finishing | Loaded,
-                Placement::Staged(epoch) | Placement::OnTarget(epoch),
-            ) => self.wait_for_copy(cancellation).await.map(|()| epoch),
-            _ => Err(anyhow!(describe_states(&source, &target, placement))),
+            (Unreachable, Loaded, OnTarget(epoch)) => Ok(epoch),
+            (Copying | Finishing | Sent, Listening | Copying | Finishing | Loaded, Staged(epoch) | OnTarget(epoch)) => {
+                self.wait_for_copy(cancellation).await.map(|()| epoch)
+            }
+            _ => Err(anyhow!("{pair}")),
         };
         let started_at = Instant::now();
         let epoch = match async { self.open_target(preparation?).await }.await {
@@ -97,14 +114,47 @@ impl<F: Firewall> Driver<F> {
         self.roll_back_migration().await
     }
 
+    /// Refuses a QEMU that is tagged with another VM.
+    async fn read_pair(&mut self) -> Result<Pair> {
+        let (source, source_tag) = self.source.read_state_and_tag().await?;
+        let (target, target_tag) = self.target.read_state_and_tag().await?;
+        for (side, tag) in [("source", &source_tag), ("target", &target_tag)] {
+            if let Some(Tag { vm, .. }) = tag.as_ref().filter(|tag| tag.vm != self.vm) {
+                bail!("nothing was changed, because the {side} QEMU is that of VM {vm}, not of {}", self.vm);
+            }
+        }
+        let placement = self.firewall.read_placement().await?;
+        let get_role =
+            |tag: Option<Tag>| tag.filter(|tag| Some(tag.epoch) == placement.get_epoch()).map(|tag| tag.role);
+        let is_source_tagged = get_role(source_tag) == Some(Role::Source);
+        let (target, is_target_tagged) = match (target, get_role(target_tag)) {
+            (Loaded | CopyState::Other(_), Some(Role::Resumed)) => (Running, true),
+            (state, Some(Role::Target | Role::Resumed)) => (state, true),
+            // This process has taken the socket of the migration's target, and is left alone.
+            (Deferred | Listening, _) if is_source_tagged && source != Running => (Unreachable, false),
+            (state, _) => (state, false),
+        };
+        Ok(Pair { source, target, placement, is_source_tagged, is_target_tagged })
+    }
+
+    fn create_tag(&self, epoch: u64, role: Role) -> Tag {
+        Tag { vm: self.vm.clone(), epoch, role }
+    }
+
     /// Stages the target and copies the VM. Returns the staged epoch.
-    async fn copy_vm(&mut self, uri: &str, is_deferred: bool, cancellation: impl Future<Output = ()>) -> Result<u64> {
+    async fn copy_vm(&mut self, uri: &str, pair: &Pair, cancellation: impl Future<Output = ()>) -> Result<u64> {
+        // Another target may hold an earlier copy with this epoch, which the epoch's cutover must not let run.
+        if let (Staged(epoch), true) = (pair.placement, pair.is_source_tagged) {
+            self.firewall.abort_migration(epoch).await?;
+        }
         // Staging is not cancelled, because an abandoned request could commit after the rollback.
         let epoch = self.firewall.stage_target().await?;
+        self.target.write_tag(&self.create_tag(epoch, Role::Target)).await?;
         self.target.disable_autostart().await?;
-        if is_deferred {
+        if pair.target == Deferred {
             self.target.start_receiving(uri).await?;
         }
+        self.source.write_tag(&self.create_tag(epoch, Role::Source)).await?;
         self.source.start_sending(uri).await?;
         self.wait_for_copy(cancellation).await?;
         Ok(epoch)
@@ -127,24 +177,38 @@ impl<F: Firewall> Driver<F> {
         }
     }
 
-    /// Moves the gate while both copies are paused. The store takes part only if the direct handoff fails.
+    /// Moves the gate while both copies are paused. The store takes part only if the direct handoff fails or is slow.
     async fn open_target(&mut self, epoch: u64) -> Result<u64> {
         self.target.activate_disks().await?;
-        if let Err(error) = self.firewall.hand_off(epoch).await {
-            self.firewall.cut_over(epoch).await.with_context(|| format!("the handoff failed ({error:#})"))?;
+        let mut handoff = pin!(self.firewall.hand_off(epoch));
+        // A cutover rules out the rollback, so a target that could not open its gate gets none.
+        let cutover = async {
+            self.firewall.check_target_agent().await?;
+            self.firewall.cut_over(epoch).await.map(drop)
+        };
+        match timeout(HANDOFF_TIMEOUT, &mut handoff).await {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => cutover.await.with_context(|| format!("the handoff failed ({error:#})"))?,
+            // The store may be down, so the handoff can still come first.
+            Err(_) => tokio::select! {
+                Ok(()) = handoff => {}
+                result = cutover => result.with_context(|| format!("the handoff took over {HANDOFF_TIMEOUT:?}"))?,
+            },
         }
         Ok(epoch)
     }
 
     async fn finish_migration(&mut self, epoch: u64, switchover_us: Option<u64>) -> Result<MigrationReport> {
         let announcement = self.target.announce_addresses().await;
+        let tagging = self.target.write_tag(&self.create_tag(epoch, Role::Resumed)).await;
         let cutover = self.firewall.cut_over(epoch).await;
-        cutover.context("the VM runs on its target, but the store has not recorded that; repeat this command")?;
-        announcement?;
-        if self.source.read_state().await? == Sent {
+        let open_epoch =
+            cutover.context("the VM runs on its target, but the store has not recorded that; repeat this command")?;
+        announcement.and(tagging)?;
+        if self.source.read_state_and_tag().await? == (Sent, Some(self.create_tag(epoch, Role::Source))) {
             self.source.quit_process().await?;
         }
-        Ok(MigrationReport { epoch, switchover_us })
+        Ok(MigrationReport { epoch: open_epoch, switchover_us })
     }
 
     async fn roll_back_after_error(&mut self, error: anyhow::Error) -> anyhow::Error {
@@ -158,23 +222,38 @@ impl<F: Firewall> Driver<F> {
 
     async fn roll_back_migration(&mut self) -> Result<()> {
         // A target that does not answer is covered by the abort below.
-        if let Ok(target @ (Running | Sent | CopyState::Other(_))) = self.target.read_state().await {
-            ensure!(target != Running, "the VM already runs on its target");
-            bail!("the target QEMU is {target:?}, so it may have run the VM");
-        }
-        ensure!(self.source.read_state().await? != Unreachable, UNREACHABLE_SOURCE);
+        let (target, target_tag) = self.target.read_state_and_tag().await.unwrap_or((Unreachable, None));
+        let (source, source_tag) = self.source.read_state_and_tag().await?;
+        let target_tag = target_tag.filter(|tag| tag.vm == self.vm);
+        ensure!(target != Running || target_tag.is_none(), "the VM already runs on its target");
+        ensure!(source != Unreachable, UNREACHABLE_SOURCE);
+        let placement = self.firewall.read_placement().await;
+        // Without the store, a copy is still cancelled.
+        let source_epoch = source_tag.filter(|tag| tag.vm == self.vm && tag.role == Role::Source).map(|tag| tag.epoch);
+        let epoch = placement.as_ref().map_or(source_epoch, |placement| placement.get_epoch());
+        let target_role = target_tag.filter(|tag| Some(tag.epoch) == epoch).map(|tag| tag.role);
+        // A run state such as `io-error` migrates with the VM, so it does not show that this migration's target has run.
+        let may_have_run = match target {
+            Running | Sent => true,
+            CopyState::Other(_) => target_role != Some(Role::Target),
+            _ => target_role == Some(Role::Resumed),
+        };
+        ensure!(!may_have_run, "the target QEMU is {target:?}, so it may have run the VM");
+        let Some(epoch) = source_epoch.filter(|_| source_epoch == epoch) else {
+            return self.roll_back_staging(&source, placement?).await;
+        };
         self.source.cancel_migration().await?;
         match self.source.wait_for_copy_end().await? {
             Unreachable => bail!(UNREACHABLE_SOURCE),
             // Only a running source proves that the target has never run, even after a cutover.
             Running => {
-                self.discard_target().await;
-                self.firewall.return_to_source().await?;
+                self.discard_target(epoch).await;
+                self.firewall.return_to_source(epoch).await?;
             }
             source => {
-                let abort = self.firewall.abort_migration().await;
+                let abort = self.firewall.abort_migration(epoch).await;
                 abort.context("the source QEMU stays paused, because the target may have run the VM")?;
-                self.discard_target().await;
+                self.discard_target(epoch).await;
                 if source == Sent {
                     self.source.resume_vm().await?;
                 }
@@ -183,17 +262,49 @@ impl<F: Firewall> Driver<F> {
         Ok(self.source.announce_addresses().await?)
     }
 
+    /// Undoes a migration that `source` is not tagged with. Such a QEMU proves nothing, so no gate moves for it.
+    async fn roll_back_staging(&mut self, source: &CopyState, placement: Placement) -> Result<()> {
+        ensure!(*source == Running, "the source QEMU is {source:?}, and {UNTAGGED}");
+        self.firewall.check_source_agent().await?;
+        if let Some(epoch) = placement.get_epoch() {
+            self.firewall.abort_migration(epoch).await?;
+            self.discard_target(epoch).await;
+        }
+        Ok(())
+    }
+
     /// Waits for the exit, which releases the disks' locks. An unreachable target stays paused.
-    async fn discard_target(&mut self) {
-        if self.target.quit_process().await.is_ok() {
+    async fn discard_target(&mut self, epoch: u64) {
+        let expected_tag = Some(self.create_tag(epoch, Role::Target));
+        if self.target.read_state_and_tag().await.is_ok_and(|(_, tag)| tag == expected_tag)
+            && self.target.quit_process().await.is_ok()
+        {
             self.target.wait_for_exit().await;
         }
     }
 }
 
-fn describe_states(source: &CopyState, target: &CopyState, placement: Placement) -> String {
-    format!(
-        "the source QEMU is {source:?}, the target QEMU is {target:?} and the gate is {placement:?}; a migration \
-         needs a running source and a target started with `-incoming`"
-    )
+/// Both QEMU processes and the gate, at the start of a run.
+struct Pair {
+    source: CopyState,
+    target: CopyState,
+    placement: Placement,
+    /// Whether each process is tagged with its role in the migration of `placement`.
+    is_source_tagged: bool,
+    is_target_tagged: bool,
+}
+
+impl fmt::Display for Pair {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let sides = [("source", &self.source, self.is_source_tagged), ("target", &self.target, self.is_target_tagged)];
+        for (side, state, is_tagged) in sides {
+            let suffix = if is_tagged || *state == Unreachable { String::new() } else { format!(" and {UNTAGGED}") };
+            write!(formatter, "the {side} QEMU is {state:?}{suffix}, ")?;
+        }
+        let placement = self.placement;
+        write!(
+            formatter,
+            "and the gate is {placement:?}; a migration needs a running source and a target started with `-incoming`"
+        )
+    }
 }

@@ -3,41 +3,60 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
-use epochwall_client::local::{AgentClient, GrantState};
-use epochwall_client::types::{self, Vm};
+use epochwall_client::local::{AgentClient, GateStatus, GrantState};
+use epochwall_client::types::{self, HostState, MigrationDecision, MigrationRecord, MigrationTarget, Vm};
 use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_policy::Id;
 
 /// How long a possibly paused VM waits for the store before the target agent's view is used.
 const STORE_READ_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long the paused VM waits for the direct handoff before the store is asked to cut over.
-const HANDOFF_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long the target's gate may take to open after the source's release.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The state of the VM's current migration to the target. Each variant has its staged epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Placement {
+    /// No migration to the target is undecided, or accounts for the VM's placement.
     OnSource,
-    /// The migration with this epoch is open. The source may already have handed off.
+    /// The migration is undecided. The source may already have handed off, or may have been recovered.
     Staged(u64),
+    /// The VM is placed by the migration's cutover.
     OnTarget(u64),
+    /// The VM is placed by the migration's abort.
+    Aborted(u64),
+}
+
+impl Placement {
+    pub fn get_epoch(self) -> Option<u64> {
+        match self {
+            Self::OnSource => None,
+            Self::Staged(epoch) | Self::OnTarget(epoch) | Self::Aborted(epoch) => Some(epoch),
+        }
+    }
 }
 
 /// Every operation is idempotent.
 pub trait Firewall {
     /// Refuses agents of the wrong hosts, and a target on which the VM would have no network.
     fn check_hosts(&self) -> impl Future<Output = Result<()>>;
+    /// Fails unless the source's gate is open.
+    fn check_source_agent(&self) -> impl Future<Output = Result<()>>;
+    /// Fails unless the target's agent is known to run.
+    fn check_target_agent(&self) -> impl Future<Output = Result<()>>;
     fn read_placement(&self) -> impl Future<Output = Result<Placement>>;
-    /// Returns the staged epoch.
+    /// Returns the staged epoch, once the target has the rules and the connection table.
     fn stage_target(&self) -> impl Future<Output = Result<u64>>;
     /// Closes the source's gate and waits until the target's is open, without the store.
     fn hand_off(&self, epoch: u64) -> impl Future<Output = Result<()>>;
     /// Whether the target's gate is open at `epoch`.
     fn is_handed_off(&self, epoch: u64) -> impl Future<Output = Result<bool>>;
-    /// Records the cutover, and waits until the target's gate is open. Fails after an abort.
-    fn cut_over(&self, epoch: u64) -> impl Future<Output = Result<()>>;
-    /// Aborts the open migration, if any. Succeeds only if the store then places the VM on its source.
-    fn abort_migration(&self) -> impl Future<Output = Result<()>>;
-    /// Opens the gate on the source, even after a cutover.
-    fn return_to_source(&self) -> impl Future<Output = Result<()>>;
+    /// Records the cutover, and waits until the target's gate is open. Fails after an abort. Returns the open epoch, which
+    /// is later than `epoch` after a recovery of the source.
+    fn cut_over(&self, epoch: u64) -> impl Future<Output = Result<u64>>;
+    /// Records the abort, and waits until the source's gate is open. Fails after a cutover or a later placement.
+    fn abort_migration(&self, epoch: u64) -> impl Future<Output = Result<()>>;
+    /// Opens the gate on the source of the migration at `epoch`, even after its cutover.
+    fn return_to_source(&self, epoch: u64) -> impl Future<Output = Result<()>>;
 }
 
 pub struct ClusterFirewall {
@@ -50,55 +69,115 @@ pub struct ClusterFirewall {
 
 impl ClusterFirewall {
     fn get_placement(&self, vm: &Vm) -> Result<Placement> {
-        match &vm.migration {
-            Some(migration) if migration.target == self.target => Ok(Placement::Staged(migration.epoch)),
-            Some(migration) => bail!("VM {} is migrating to {}, not to {}", self.vm, migration.target, self.target),
-            None if vm.host.as_ref() == Some(&self.target) => Ok(Placement::OnTarget(vm.epoch)),
-            None => Ok(Placement::OnSource),
+        let Some(MigrationRecord { target, epoch, decision, .. }) = &vm.current_migration else {
+            return Ok(Placement::OnSource);
+        };
+        Ok(match decision {
+            None if *target != self.target => bail!("VM {} is migrating to {target}, not to {}", self.vm, self.target),
+            _ if *target != self.target => Placement::OnSource,
+            None => Placement::Staged(*epoch),
+            Some(MigrationDecision::Cutover) => Placement::OnTarget(*epoch),
+            Some(MigrationDecision::Abort) => Placement::Aborted(*epoch),
+        })
+    }
+
+    /// Returns the target agent's grant in place of the store's answer, which was `error`.
+    async fn read_target_gate(&self, error: ClientError) -> Result<GateStatus> {
+        if !is_unavailable(&error) {
+            return Err(error.into());
         }
+        let gate = self.target_agent.get_gate(&self.vm).await.ok();
+        gate.filter(|gate| gate.grant != GrantState::Revoked).ok_or(error.into())
     }
 }
 
 impl Firewall for ClusterFirewall {
     async fn check_hosts(&self) -> Result<()> {
         let (vm, expected_host) = (&self.vm, &self.target);
-        self.source_agent.get_gate(vm).await.context("the source agent does not confirm the VM")?;
+        let gate = self.source_agent.get_gate(vm).await.context("the source agent does not confirm the VM")?;
+        ensure!(
+            matches!(gate.grant, GrantState::Active | GrantState::Pending),
+            "VM {vm} is not placed on the host of the source agent"
+        );
         let host = self.target_agent.get_status().await?.host;
         ensure!(host == *expected_host, "the target agent is that of {host}, not of {expected_host}");
         let target_ports = self.target_agent.list_ports().await?;
         for port in self.source_agent.list_ports().await?.iter().filter(|port| port.vm == *vm) {
             let option = port.nic.as_ref().map(|nic| format!(" --nic {nic}")).unwrap_or_default();
+            let remedy = format!("run `epochwall port attach {vm}{option}` there first");
+            let target_port = target_ports.iter().find(|other| other.vm == *vm && other.nic == port.nic);
+            let target_port = target_port.with_context(|| format!("VM {vm} has no port on {host}; {remedy}"))?;
+            let reasons = target_port.disconnections.join("; ");
             ensure!(
-                target_ports.iter().any(|other| other.vm == *vm && other.nic == port.nic),
-                "VM {vm} has no port on {host}; run `epochwall port attach {vm}{option}` there first"
+                reasons.is_empty(),
+                "the port of VM {vm} on {host} is disconnected ({reasons}); connect it, or {remedy}"
             );
         }
+        Ok(())
+    }
+
+    async fn check_source_agent(&self) -> Result<()> {
+        let gate = self.source_agent.get_gate(&self.vm).await.context("the source agent does not confirm the VM")?;
+        ensure!(
+            gate.is_open && gate.grant == GrantState::Active,
+            "the gate of VM {} is not open on the host of the source agent",
+            self.vm
+        );
+        Ok(())
+    }
+
+    async fn check_target_agent(&self) -> Result<()> {
+        let target = &self.target;
+        if self.target_agent.get_status().await.is_ok_and(|status| status.lease_remaining_ms > 0) {
+            return Ok(());
+        }
+        // Only the forwarder of its socket may have failed.
+        let state = self.client.get_host(target).await?.state;
+        ensure!(state == HostState::Live, "the agent of {target} does not confirm a lease, and its state is {state:?}");
         Ok(())
     }
 
     async fn read_placement(&self) -> Result<Placement> {
         match self.client.with_timeout(STORE_READ_TIMEOUT).get_vm(&self.vm).await {
             Ok(vm) => self.get_placement(&vm),
-            Err(error) if is_unavailable(&error) => match self.target_agent.get_gate(&self.vm).await {
-                Ok(gate) if gate.grant == GrantState::Staged => Ok(Placement::Staged(gate.epoch)),
-                Ok(gate) if gate.grant != GrantState::Revoked => Ok(Placement::OnTarget(gate.epoch)),
-                _ => Err(error.into()),
-            },
-            Err(error) => Err(error.into()),
+            // A placement never keeps a staged epoch, so a tag matches a later grant only after its cutover.
+            Err(error) => self.read_target_gate(error).await.map(|gate| match gate.grant {
+                GrantState::Staged => Placement::Staged(gate.epoch),
+                _ => Placement::OnTarget(gate.epoch),
+            }),
         }
     }
 
     async fn stage_target(&self) -> Result<u64> {
-        if let Placement::Staged(epoch) = self.read_placement().await? {
-            return Ok(epoch);
+        let options = &WriteOptions::default();
+        let vm = match self.client.with_timeout(STORE_READ_TIMEOUT).get_vm(&self.vm).await {
+            Ok(vm) => vm,
+            Err(error) => {
+                let gate = self.read_target_gate(error).await?;
+                ensure!(
+                    gate.grant == GrantState::Staged && gate.is_ready,
+                    "the store is unavailable, and the target is not staged"
+                );
+                return Ok(gate.epoch);
+            }
+        };
+        let mut expected_epoch = Some(vm.latest_epoch);
+        if let Placement::Staged(epoch) = self.get_placement(&vm)? {
+            if vm.migration.is_some() {
+                // A staged epoch is the revision of its preparation, which may still await the connection table.
+                self.client.get_change(epoch, options).await?;
+                return Ok(epoch);
+            }
+            // The recovery of the source has revoked the staged epoch.
+            expected_epoch = self.client.abort_migration(&self.vm, epoch, options).await?.epoch;
         }
-        let change = self.client.prepare_migration(&self.vm, &self.target, &WriteOptions::default()).await?;
-        change.epoch.context("the prepare response has no epoch")
+        let body = MigrationTarget { target: self.target.clone(), expected_epoch };
+        self.client.stage_migration(&self.vm, &body, options).await?.epoch.context("the prepare response has no epoch")
     }
 
     async fn hand_off(&self, epoch: u64) -> Result<()> {
         self.source_agent.release_vm(&self.vm, epoch).await?;
-        self.target_agent.wait_until_open(&self.vm, epoch, HANDOFF_TIMEOUT).await?;
+        self.target_agent.wait_until_open(&self.vm, epoch, OPEN_TIMEOUT).await?;
         Ok(())
     }
 
@@ -107,33 +186,24 @@ impl Firewall for ClusterFirewall {
         Ok(gate.epoch == epoch && gate.is_open)
     }
 
-    async fn cut_over(&self, epoch: u64) -> Result<()> {
-        self.client.cut_over_migration(&self.vm, epoch, &WriteOptions::default()).await?;
+    async fn cut_over(&self, epoch: u64) -> Result<u64> {
+        let change = self.client.cut_over_migration(&self.vm, epoch, &WriteOptions::default()).await?;
+        change.epoch.context("the cutover response has no epoch")
+    }
+
+    async fn abort_migration(&self, epoch: u64) -> Result<()> {
+        // A repeat is answered only while the abort's epoch is open.
+        self.client.abort_migration(&self.vm, epoch, &WriteOptions::default()).await?;
         Ok(())
     }
 
-    async fn abort_migration(&self) -> Result<()> {
+    async fn return_to_source(&self, epoch: u64) -> Result<()> {
         let vm = self.client.get_vm(&self.vm).await?;
-        match self.get_placement(&vm)? {
-            Placement::OnSource => {
-                let host = self.source_agent.get_status().await?.host;
-                ensure!(vm.host.as_ref() == Some(&host), "VM {} is no longer placed on {host}", self.vm);
-            }
-            Placement::Staged(epoch) => {
-                self.client.abort_migration(&self.vm, epoch, &WriteOptions::default()).await?;
-            }
-            Placement::OnTarget(epoch) => bail!("VM {} was cut over to {} at epoch {epoch}", self.vm, self.target),
-        }
-        Ok(())
-    }
-
-    async fn return_to_source(&self) -> Result<()> {
-        let vm = self.client.get_vm(&self.vm).await?;
-        if !matches!(self.get_placement(&vm)?, Placement::OnTarget(_)) {
-            return self.abort_migration().await;
-        }
-        let host = self.source_agent.get_status().await?.host;
-        let placement = types::Placement { host, expected_epoch: Some(vm.latest_epoch) };
+        let is_cut_over = self.get_placement(&vm)? == Placement::OnTarget(epoch);
+        let Some(migration) = vm.current_migration.filter(|_| is_cut_over) else {
+            return self.abort_migration(epoch).await;
+        };
+        let placement = types::Placement { host: migration.source, expected_epoch: Some(vm.latest_epoch) };
         self.client.place_vm(&self.vm, &placement, &WriteOptions::default()).await?;
         Ok(())
     }

@@ -6,6 +6,7 @@ mod driver;
 mod firewall;
 mod qemu;
 mod qmp;
+mod tag;
 
 pub use self::driver::{Driver, MigrationReport};
 pub use self::firewall::{ClusterFirewall, Firewall, Placement};

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 
 use crate::qmp::{Monitor, QmpError};
+use crate::tag::Tag;
 
 type Result<T> = std::result::Result<T, QmpError>;
 
@@ -13,6 +14,8 @@ type Result<T> = std::result::Result<T, QmpError>;
 const COPY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The run state follows the migration status without an event.
 const TRANSITION_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The id of the object that holds the [`Tag`]. An `authz-simple` object that nothing refers to is only a string.
+const TAG_OBJECT_ID: &str = "epochwall-migration";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CopyState {
@@ -46,14 +49,45 @@ impl Qemu {
     }
 
     pub async fn read_state(&mut self) -> Result<CopyState> {
+        Ok(self.query_if_reachable(Self::query_state).await?.unwrap_or(CopyState::Unreachable))
+    }
+
+    /// Both results come from one connection, and so from one process.
+    pub async fn read_state_and_tag(&mut self) -> Result<(CopyState, Option<Tag>)> {
+        let query = async |qemu: &mut Self| Ok((qemu.query_state().await?, qemu.query_tag().await?));
+        Ok(self.query_if_reachable(query).await?.unwrap_or((CopyState::Unreachable, None)))
+    }
+
+    async fn query_if_reachable<T>(&mut self, query: impl AsyncFn(&mut Self) -> Result<T>) -> Result<Option<T>> {
         // The second attempt uses a new connection.
         for _ in 0..2 {
-            match self.query_state().await {
+            match query(self).await {
                 Err(QmpError::Unreachable { .. }) => {}
-                result => return result,
+                result => return result.map(Some),
             }
         }
-        Ok(CopyState::Unreachable)
+        Ok(None)
+    }
+
+    async fn query_tag(&mut self) -> Result<Option<Tag>> {
+        let arguments = json!({"path": format!("/objects/{TAG_OBJECT_ID}"), "property": "identity"});
+        match self.monitor.execute_command("qom-get", arguments).await {
+            Ok(identity) => Ok(serde_json::from_str(identity.as_str().unwrap_or_default()).ok()),
+            Err(QmpError::Refused { class, .. }) if class == "DeviceNotFound" => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub async fn write_tag(&mut self, tag: &Tag) -> Result<()> {
+        let identity = json!(tag).to_string();
+        let arguments = json!({"path": format!("/objects/{TAG_OBJECT_ID}"), "property": "identity", "value": identity});
+        match self.run_command("qom-set", arguments).await {
+            Err(QmpError::Refused { class, .. }) if class == "DeviceNotFound" => {
+                let object = json!({"qom-type": "authz-simple", "id": TAG_OBJECT_ID, "identity": identity});
+                self.run_command("object-add", object).await
+            }
+            result => result,
+        }
     }
 
     async fn query_state(&mut self) -> Result<CopyState> {

@@ -325,6 +325,12 @@ pub enum Command {
         tenant: Id,
         edit: QuotaEdit,
     },
+    /// Like `PrepareMigration`, and refused unless `expected_epoch` is the VM's latest.
+    PrepareMigrationAtEpoch {
+        id: Id,
+        target: Id,
+        expected_epoch: Epoch,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -41,6 +41,12 @@ struct Address {
     scope: String,
 }
 
+/// Returns whether the kernel says that no interface has `index`.
+pub(super) fn is_deleted(index: u32) -> bool {
+    let socket = std::os::unix::net::UnixDatagram::unbound();
+    socket.is_ok_and(|socket| rustix::net::netdevice::index_to_name(socket, index) == Err(rustix::io::Errno::NODEV))
+}
+
 impl Interface {
     /// Returns the host's interfaces. The list can be incomplete while interfaces are created or deleted.
     pub async fn list_interfaces() -> Result<Vec<Self>> {
@@ -119,4 +125,15 @@ async fn run_program(program: &str, arguments: &[&str]) -> Result<Vec<u8>> {
     let output = output.with_context(|| format!("cannot run `{program}`, which is part of iproute2"))?;
     ensure!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr).trim());
     Ok(output.stdout)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_index_without_an_interface_is_deleted() {
+        const LOOPBACK_INDEX: u32 = 1;
+        assert_eq!([LOOPBACK_INDEX, i32::MAX.cast_unsigned()].map(is_deleted), [false, true]);
+    }
 }

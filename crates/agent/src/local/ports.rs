@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use super::NodeState;
-use super::interfaces::Interface;
+use super::interfaces::{Interface, is_deleted};
 use super::port_sides::PortSides;
 use super::problem::{LocalError, Result};
 use crate::AgentNode;
@@ -45,6 +45,13 @@ impl PortRecord {
     fn shares_side_with(&self, other: &Self) -> bool {
         self.interface_indexes.iter().any(|index| index.is_some() && other.interface_indexes.contains(index))
             || self.iter_sockets().any(|path| other.iter_sockets().any(|other_path| other_path == path))
+    }
+
+    /// Describes each interface that was deleted, or replaced by another of its name, since the attachment.
+    fn list_lost_interfaces(&self) -> Vec<String> {
+        let sides = [&self.spec.tap, &self.spec.uplink].into_iter().zip(self.interface_indexes);
+        let lost = sides.filter_map(|(name, index)| name.as_ref().zip(index)).filter(|&(_, index)| is_deleted(index));
+        lost.map(|(name, _)| format!("{name}: the interface was deleted after the port was attached")).collect()
     }
 
     fn format_sides(&self) -> String {
@@ -212,7 +219,12 @@ fn describe_refusal(error: anyhow::Error) -> LocalError {
 
 pub(super) async fn list_ports(State(node): NodeState) -> Json<Vec<Port>> {
     let file = node.ports.file.lock().await;
-    Json(file.ports.iter().map(|(id, record)| describe_port(&node.datapath, id, record.spec.clone())).collect())
+    let describe_record = |(id, record): (&PortId, &PortRecord)| {
+        let mut port = describe_port(&node.datapath, id, record.spec.clone());
+        port.disconnections.extend(record.list_lost_interfaces());
+        port
+    };
+    Json(file.ports.iter().map(describe_record).collect())
 }
 
 pub(super) async fn attach_port(

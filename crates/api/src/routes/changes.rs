@@ -8,17 +8,20 @@ use axum::response::Response;
 use epochwall_client::types::{Change, ChangeState, Page, PageQuery};
 use epochwall_policy::{AddressSet, Id, RuleSet};
 use epochwall_protocol::Revision;
+use epochwall_protocol::command::Outcome;
 use epochwall_protocol::leader::Condition;
-use epochwall_protocol::state::{State, Tables};
+use epochwall_protocol::state::{PlacementWrite, State, Tables};
 
 use super::collections::has_version;
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
 use crate::openapi::ChangeResponses;
 use crate::parameters::{Paging, WaitQuery};
-use crate::write::{describe_timeout, encode_change, find_progress, find_progress_within_budget, get_first_revision};
+use crate::write::{
+    Completion, describe_timeout, encode_change, find_progress, find_progress_within_budget, get_first_revision,
+};
 
-/// Waits until a change is enforced. With `wait=false`, reports its progress at once.
+/// Waits for what the write of a change waits for. With `wait=false`, reports its progress at once.
 #[utoipa::path(get, path = "/v1/changes/{revision}", tag = "changes", params(("revision" = u64, Path), WaitQuery),
     responses(ChangeResponses))]
 pub async fn get_change(
@@ -41,6 +44,11 @@ pub async fn get_change(
     if call.read_local_state(check_revision).is_err() {
         call.read_state(check_revision).await?;
     }
+    // A tenant cannot place a VM.
+    let placement = call.read_local_state(|state| Ok(state.find_placement_write(revision)))?;
+    if let Some(write) = placement.filter(|_| call.caller.get_tenant().is_none()) {
+        return get_placement_change(&call, revision, write).await;
+    }
     let enforced = Change::new(revision, ChangeState::Enforced);
     if call.parameters.should_wait && call.wait_for(Condition::Acknowledged(revision)).await? == Some(true) {
         return Ok(encode_change(&enforced));
@@ -57,6 +65,22 @@ pub async fn get_change(
         change = Change::new(revision, ChangeState::Committed);
     }
     if call.parameters.should_wait { Err(describe_timeout(change)) } else { Ok(encode_change(&change)) }
+}
+
+/// Answers as the write itself does: a staging waits for its target, and the others also for the gate.
+async fn get_placement_change(call: &Call, revision: Revision, write: PlacementWrite) -> Result<Response> {
+    let PlacementWrite { vm, epoch, is_staging } = write;
+    let (condition, completion) = match is_staging {
+        true => (Condition::Staged { vm: vm.clone(), epoch }, Completion::Staged(vm)),
+        false => (Condition::Open { vm: vm.clone(), epoch }, Completion::Open(vm)),
+    };
+    if call.parameters.should_wait {
+        return call.await_completion(Outcome { revision, epoch: Some(epoch) }, completion).await;
+    }
+    let is_met = call.api.store.read_leader(|leader, state, _| leader.evaluate_vm_condition(state, &condition))?;
+    let state = if is_met == Some(true) { ChangeState::Enforced } else { ChangeState::Committed };
+    let change = find_progress(&call.api.store, revision)?.unwrap_or(Change::new(revision, state));
+    Ok(encode_change(&Change { epoch: Some(epoch), ..change }))
 }
 
 /// Returns whether the change is known to have written one of the tenant's VMs, policies or address sets.

@@ -55,6 +55,7 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
         scan_hosts(&store, Paging::parse("")?, |_, _, state| {
             cluster.live_host_count += usize::from(state == HostState::Live);
             cluster.silent_host_count += usize::from(state == HostState::Silent);
+            cluster.unknown_host_count += usize::from(state == HostState::Unknown);
             true
         })?;
         Ok(encode_json(&cluster))
@@ -98,6 +99,7 @@ fn describe_cluster(status: Status, state: &State) -> Cluster {
         host_count: state.get_hosts_by_id().len(),
         live_host_count: 0,
         silent_host_count: 0,
+        unknown_host_count: 0,
         cordoned_host_count: state.cordoned_hosts.len(),
         vm_count: state.count_vms(),
         policy_count: state.policies.len(),

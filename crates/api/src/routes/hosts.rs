@@ -9,13 +9,13 @@ use az::{Az, SaturatingAs};
 use epochwall_client::types::{Change, ChangeState, Fence, Host, HostFilter, HostState, Page, PageQuery};
 use epochwall_policy::Id;
 use epochwall_protocol::command::Command;
-use epochwall_protocol::leader::Leader;
+use epochwall_protocol::leader::{Leader, Liveness};
 use epochwall_protocol::messages::DropCause;
 use epochwall_protocol::state::State;
 use epochwall_protocol::store::Replica;
-use epochwall_protocol::{HostIndex, Time};
+use epochwall_protocol::{HostIndex, SessionId, Time};
 use epochwall_store::Store;
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 use super::ROWS_PER_LOCK;
 use super::access::commit_setting;
@@ -36,17 +36,34 @@ pub async fn get_host(Extension(call): CallExtension, PathId(id): PathId) -> Res
     Ok(encode_json(&call.api.store.read_leader(|leader, state, now| describe_host(leader, state, host, now))?))
 }
 
-/// Removes a host that is not live and holds no VM. It exists again once its agent connects.
+/// Removes a host that is silent or down, and holds no VM. It exists again once its agent connects.
 #[utoipa::path(delete, path = "/v1/hosts/{id}", tag = "hosts", params(PathId),
     responses((status = 200, description = "The host is removed.", body = Change)))]
 pub async fn remove_host(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator()?;
-    call.read_state(|_| Ok(())).await?;
-    let silent_session = call.api.store.read_leader(|leader, state, now| {
-        let host = state.find_host(id.as_str())?;
-        state.get_session_id(host).filter(|_| get_host_state(leader, state, host, now) == HostState::Silent)
-    })?;
+    let silent_session = match call.read_state(|state| Ok(state.find_host(id.as_str()))).await? {
+        Some(host) => match wait_for_known_state(&call, host).await? {
+            (session, HostState::Silent) => session,
+            _ => None,
+        },
+        None => None,
+    };
     commit_setting(&call, Command::RemoveHost { id, silent_session }).await
+}
+
+/// Returns the host's session and state. The state is unknown only if it stays so for two leases, or for half of the
+/// request's remaining time.
+async fn wait_for_known_state(call: &Call, host: HostIndex) -> Result<(Option<SessionId>, HostState)> {
+    let lease = call.read_local_state(|state| Ok(state.leases.get_lease()))?;
+    let deadline = Instant::now() + (call.deadline.saturating_duration_since(Instant::now()) / 2).min(2 * lease);
+    loop {
+        let (session, host_state) = (call.api.store)
+            .read_leader(|leader, state, now| (state.get_session_id(host), get_host_state(leader, state, host, now)))?;
+        if host_state != HostState::Unknown || Instant::now() >= deadline {
+            return Ok((session, host_state));
+        }
+        tokio::time::sleep(FENCE_POLL_INTERVAL).await;
+    }
 }
 
 /// Stops placements and migrations onto a host. Its VMs stay, and a migration that is already staged can finish.
@@ -125,14 +142,18 @@ pub async fn fence_host(Extension(call): CallExtension, PathId(id): PathId) -> R
     let Fence { session } = call.parse_body().await?;
     let store = &call.api.store;
     let host = call.read_state(|state| find_host(state, &id)).await?;
-    let current = store.read_leader(|leader, state, now| describe_host(leader, state, host, now))?;
-    match current.session {
+    let (current_session, host_state) = wait_for_known_state(&call, host).await?;
+    match current_session {
         Some(other) if other != session => {
             let detail = format!("host {id} has session {other}, not {session}");
             return Err(ApiError::new(StatusCode::CONFLICT, "session-mismatch", detail));
         }
-        Some(_) if current.state == HostState::Live => {
+        Some(_) if host_state == HostState::Live => {
             let detail = format!("host {id} is still renewing its lease, so it is not stopped");
+            return Err(ApiError::new(StatusCode::CONFLICT, "host-live", detail));
+        }
+        Some(_) if host_state == HostState::Unknown => {
+            let detail = format!("host {id} has not been silent for a lease, so it may still be running");
             return Err(ApiError::new(StatusCode::CONFLICT, "host-live", detail));
         }
         Some(_) => call.record_request().await.and_then(|()| Ok(store.force_expiry(host, session)?))?,
@@ -165,12 +186,11 @@ fn find_host(state: &State, id: &Id) -> Result<HostIndex> {
 }
 
 fn get_host_state(leader: &Leader, state: &State, index: HostIndex, now: Time) -> HostState {
-    match leader.get_silence(state, index, now) {
-        None => HostState::Down,
-        Some(silence) if silence < state.leases.get_lease() && leader.is_session_active(state, index) => {
-            HostState::Live
-        }
-        Some(_) => HostState::Silent,
+    match leader.get_liveness(state, index, now) {
+        Liveness::Live => HostState::Live,
+        Liveness::Silent => HostState::Silent,
+        Liveness::Down => HostState::Down,
+        Liveness::Unknown => HostState::Unknown,
     }
 }
 
@@ -184,7 +204,7 @@ fn describe_host(leader: &Leader, state: &Replica, index: HostIndex, now: Time) 
         state: get_host_state(leader, state, index, now),
         session: state.get_session_id(index),
         relay: status.relay,
-        applied_revision: status.applied_revision.unwrap_or(0),
+        applied_revision: if host.session.is_some() { status.applied_revision } else { Some(0) },
         vm_count: state.get_host_vms(index).len(),
         closed_gate_count: status.closed_gate_count.az::<u32>(),
         dropped_vm_seconds: status.dropped_vm_ms.get_total() as f64 / 1000.0,

@@ -1,12 +1,17 @@
 //! Placement and live migration.
 
+use std::time::Duration;
+
 use axum::Extension;
 use axum::http::StatusCode;
 use axum::response::Response;
-use epochwall_client::types::{MigrationTarget, Placement, StagedEpoch};
+use epochwall_client::types::{MigrationAbort, MigrationTarget, Placement, StagedEpoch, VmTraffic};
 use epochwall_policy::Id;
-use epochwall_protocol::command::Command;
-use epochwall_protocol::state::Decision;
+use epochwall_protocol::Epoch;
+use epochwall_protocol::command::{Command, LEVEL_3, Refusal};
+use epochwall_protocol::messages::HostQuery;
+use epochwall_protocol::state::{Decision, GrantState, State};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::call::{Call, CallExtension};
 use crate::error::{ApiError, Result};
@@ -14,7 +19,10 @@ use crate::openapi::ChangeResponses;
 use crate::parameters::{ExpectedVersion, PathId, WaitQuery};
 use crate::write::Completion;
 
+const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
 /// Places a VM for the first time, moves it cold, or recovers it from a dead host. Returns when its gate is open.
+/// Refused while the VM has an undecided migration.
 #[utoipa::path(post, path = "/v1/vms/{id}/place", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
     request_body = Placement, responses(ChangeResponses))]
 pub async fn place_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
@@ -29,10 +37,25 @@ pub async fn place_vm(Extension(call): CallExtension, PathId(id): PathId) -> Res
     request_body = MigrationTarget, responses(ChangeResponses))]
 pub async fn prepare_migration(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     call.caller.require_operator_or_orchestrator()?;
-    let MigrationTarget { target } = call.parse_body().await?;
-    let command = Command::PrepareMigration { id: id.clone(), target: target.clone() };
+    let MigrationTarget { target, expected_epoch } = call.parse_body().await?;
+    let command = call.read_local_state(|state| build_preparation(state, &id, &target, expected_epoch))?;
     let result = call.write(command, Completion::Staged(id.clone())).await;
     result.map_err(|error| explain_staging_timeout(&call, &id, &target, error))
+}
+
+/// Below level 3 the log has no command that compares `expected_epoch`, so this node compares it.
+fn build_preparation(state: &State, id: &Id, target: &Id, expected_epoch: Option<Epoch>) -> Result<Command> {
+    let (id, target) = (id.clone(), target.clone());
+    let Some(expected) = expected_epoch else { return Ok(Command::PrepareMigration { id, target }) };
+    if state.feature_level >= LEVEL_3 {
+        return Ok(Command::PrepareMigrationAtEpoch { id, target, expected_epoch: expected });
+    }
+    // The log answers for a VM that is migrating, because this request may be a repeat.
+    let vm = state.get_vm(id.as_str()).filter(|vm| vm.get_open_migration().is_none());
+    match vm.map(|vm| vm.latest_epoch) {
+        Some(actual) if actual != expected => Err(Refusal::EpochMismatch { vm: id, expected, actual }.into()),
+        _ => Ok(Command::PrepareMigration { id, target }),
+    }
 }
 
 /// Names the link between the two hosts, if that is what a timed-out staging waits for.
@@ -58,18 +81,70 @@ fn explain_staging_timeout(call: &Call, id: &Id, target: &Id, mut error: ApiErro
 #[utoipa::path(post, path = "/v1/vms/{id}/migration/cutover", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
     request_body = StagedEpoch, responses(ChangeResponses))]
 pub async fn cut_over_migration(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    finish_migration(&call, id, Decision::Cutover).await
+    call.caller.require_operator_or_orchestrator()?;
+    let StagedEpoch { epoch } = call.parse_body().await?;
+    wait_for_target_rules(&call, &id, epoch).await?;
+    finish_migration(&call, id, epoch, Decision::Cutover).await
+}
+
+/// Leaves the gate on a forwarding source until the target has the VM's present rules. The source hands off at once
+/// when it learns of the cutover, and a target with older rules could not open its gate during a store outage.
+async fn wait_for_target_rules(call: &Call, id: &Id, epoch: Epoch) -> Result<()> {
+    let version = call.read_local_state(|state| Ok(state.get_vm(id.as_str()).map(|vm| state.get_vm_version(vm))))?;
+    let Some(version) = version else { return Ok(()) };
+    while let Some(target) = call.api.store.read_leader(|leader, replica, now| {
+        let target = leader.find_lagging_target(replica, id, (epoch, version), now)?;
+        Some(replica.state.get_host(target).id.clone())
+    })? {
+        if Instant::now() + TARGET_POLL_INTERVAL >= call.deadline {
+            let detail = format!(
+                "{target} has not confirmed version {version} of the rules of VM {id}, so this request left the gate \
+                 on the source; repeat the cutover, or abort"
+            );
+            // Another attempt at this cutover may be on its way to the log.
+            return Err(ApiError::timeout(detail).with_unknown_state());
+        }
+        sleep(TARGET_POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Cancels a migration. Returns when the VM's gate is open on the source, at a new epoch.
 #[utoipa::path(post, path = "/v1/vms/{id}/migration/abort", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
-    request_body = StagedEpoch, responses(ChangeResponses))]
+    request_body = MigrationAbort, responses(ChangeResponses))]
 pub async fn abort_migration(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    finish_migration(&call, id, Decision::Abort).await
+    call.caller.require_operator_or_orchestrator()?;
+    let MigrationAbort { epoch, unless_released } = call.parse_body().await?;
+    if unless_released {
+        check_source_forwards(&call, &id, epoch).await?;
+    }
+    finish_migration(&call, id, epoch, Decision::Abort).await
 }
 
-async fn finish_migration(call: &Call, id: Id, decision: Decision) -> Result<Response> {
-    call.caller.require_operator_or_orchestrator()?;
-    let StagedEpoch { epoch } = call.parse_body().await?;
+/// Asks the source itself, because its last report may be older than its release.
+async fn check_source_forwards(call: &Call, id: &Id, epoch: Epoch) -> Result<()> {
+    let find_source = |state: &State| {
+        let vm = state.get_vm(id.as_str())?;
+        let migration = vm.get_undecided_migration().filter(|migration| migration.epoch == epoch)?;
+        // A source that has lost its session, or was recovered, may have released an earlier epoch.
+        let grant = vm.get_open_migration().and(vm.find_grant(GrantState::Active));
+        Some((state.hosts[migration.source as usize].clone(), grant.map(|grant| grant.epoch)))
+    };
+    let Some((source, source_epoch)) = call.read_state(|state| Ok(find_source(state))).await? else { return Ok(()) };
+    let cause = match source_epoch.map(|epoch| HostQuery::Traffic { vm: id.clone(), epoch }) {
+        None => "has lost its session since the staging",
+        Some(query) => {
+            match timeout_at(call.deadline, call.api.host_queries.query_host::<VmTraffic>(&source, &query)).await {
+                Ok(Ok(Some(traffic))) if traffic.is_forwarding => return Ok(()),
+                Ok(Ok(_)) => "has closed its gate",
+                _ => "does not answer",
+            }
+        }
+    };
+    let detail = format!("VM {id} may run on its target, because its source {} {cause}", source.id);
+    Err(ApiError::new(StatusCode::CONFLICT, "source-released", detail))
+}
+
+async fn finish_migration(call: &Call, id: Id, epoch: Epoch, decision: Decision) -> Result<Response> {
     call.write(Command::FinishMigration { id: id.clone(), epoch, decision }, Completion::Open(id)).await
 }

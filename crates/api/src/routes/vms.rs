@@ -4,7 +4,8 @@ use axum::Extension;
 use axum::response::Response;
 use epochwall_client::MAX_BULK_VM_COUNT;
 use epochwall_client::types::{
-    BulkLoad, Cutover, ItemVersion, Migration, MigrationState, Nic, Page, PageQuery, Vm, VmFilter, VmPatch, VmSpec,
+    BulkLoad, Cutover, ItemVersion, Migration, MigrationDecision, MigrationRecord, MigrationState, Nic, Page,
+    PageQuery, Vm, VmFilter, VmPatch, VmSpec,
 };
 use epochwall_policy::{Id, NicIdentity};
 use epochwall_protocol::command::{Command, Refusal};
@@ -164,9 +165,12 @@ fn select_candidates(state: &state::State, filter: &VmFilter) -> Option<OrdSet<I
 
 fn matches_filter(tables: &Tables, vm: &state::Vm, filter: &VmFilter) -> bool {
     let is_placed_on = |host: &Id| vm.get_placement().is_some_and(|grant| tables.get_host(grant.host).id == *host);
+    let is_migrated_from =
+        |host: &Id| vm.get_current_migration().is_some_and(|migration| tables.get_host(migration.source).id == *host);
     !vm.is_deleted
         && filter.tenant.as_ref().is_none_or(|tenant| vm.spec.tenant == *tenant)
-        && filter.migrating.is_none_or(|migrating| migrating == vm.get_open_migration().is_some())
+        && filter.migrating.is_none_or(|migrating| migrating == vm.get_undecided_migration().is_some())
+        && filter.migration_source.as_ref().is_none_or(is_migrated_from)
         && filter.host.as_ref().is_none_or(is_placed_on)
         && filter.policy.as_ref().is_none_or(|policy| vm.spec.list_policies().any(|attached| attached == policy))
 }
@@ -204,6 +208,15 @@ fn describe_vm(tables: &Tables, id: &Id, vm: &state::Vm) -> Vm {
         recovered_migration_epoch: (vm.migration.as_deref())
             .filter(|migration| migration.result.is_none() && vm.get_open_migration().is_none())
             .map(|migration| migration.epoch),
+        current_migration: vm.get_current_migration().map(|migration| MigrationRecord {
+            source: get_host_id(migration.source),
+            target: get_host_id(migration.target),
+            epoch: migration.epoch,
+            decision: migration.result.map(|(decision, _)| match decision {
+                Decision::Cutover => MigrationDecision::Cutover,
+                Decision::Abort => MigrationDecision::Abort,
+            }),
+        }),
         last_cutover: cutover.map(|migration| Cutover {
             epoch: migration.epoch,
             gap_us: migration.handoff.and_then(|handoff| handoff.gap_us),

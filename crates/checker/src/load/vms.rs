@@ -81,7 +81,7 @@ impl Driver<'_> {
             return None;
         };
         self.update_view(&vm);
-        match (&vm.migration, &vm.host) {
+        match (vm.get_undecided_migration(), &vm.host) {
             (Some(migration), _) => drop(self.move_gate(Operation::Abort { epoch: migration.epoch }).await),
             (None, None) => self.place_vm(&[], (vm.latest_epoch != 0).then_some(vm.latest_epoch)).await,
             (None, Some(_)) => return Some(vm),
@@ -206,7 +206,11 @@ impl Driver<'_> {
         let (step, operation, opposite) = match self.random.random_range(0..100) {
             0..70 => (MigrationStep::Cutover, Operation::Cutover { epoch }, Operation::Abort { epoch }),
             70..93 => (MigrationStep::Abort, Operation::Abort { epoch }, Operation::Cutover { epoch }),
-            _ => return self.place_vm(&[source, &target], Some(epoch)).await,
+            _ => {
+                // The placement is refused while the migration is undecided.
+                self.place_vm(&[source, &target], Some(epoch)).await;
+                (MigrationStep::Abort, Operation::Abort { epoch }, Operation::Cutover { epoch })
+            }
         };
         announce_step(step).await;
         if self.move_gate(operation).await.commit.is_some() && self.random.random_bool(0.1) {

@@ -4,20 +4,28 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
-use epochwall_client::types::{Host, HostFilter, HostState, Placement, VmFilter};
+use epochwall_client::types::{
+    Host, HostFilter, HostState, MigrationDecision, MigrationRecord, MigrationTarget, Placement, VmFilter,
+};
 use epochwall_client::{Client, WriteOptions};
 use epochwall_policy::Id;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 
 use super::Context;
+use super::exit_code::PendingError;
 use super::host::{HostSelection, format_host_state, set_cordons};
-use super::migrate::migrate_vm;
+use super::migrate_hook::{
+    DEFAULT_HOOK_TIMEOUT, Hook, catch_interruption, describe_undecided_migration, migrate_vm, resume_migration,
+};
 use super::output::{format_count, format_optional, format_quantity, format_table, print_diagnostic};
 use super::progress::Progress;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
 pub struct EvacuateArgs {
@@ -32,9 +40,12 @@ pub struct EvacuateArgs {
     /// Place the VMs without a handoff, as a dead host requires; their connections are lost
     #[arg(long)]
     cold: bool,
-    /// The program that migrates one VM, run between prepare and cutover with the arguments VM TARGET EPOCH; its failure aborts that migration
+    /// The program that migrates one VM, run between prepare and cutover with the arguments VM TARGET EPOCH; its failure aborts that migration, unless the VM may have moved
     #[arg(long, value_name = "PROGRAM", conflicts_with = "cold")]
     hook: Option<PathBuf>,
+    /// End a hook that runs for longer, and leave its migration undecided
+    #[arg(long, value_name = "DURATION", default_value = DEFAULT_HOOK_TIMEOUT, value_parser = humantime::parse_duration)]
+    hook_timeout: Duration,
     /// Move only the firewall state off live hosts; a VM that still runs on one loses its network
     #[arg(long, conflicts_with = "hook")]
     firewall_only: bool,
@@ -43,13 +54,21 @@ pub struct EvacuateArgs {
     dry_run: bool,
 }
 
+#[derive(Clone, Copy)]
+enum Step {
+    /// The move is refused if the VM was placed or migrated after `latest_epoch`.
+    Start { latest_epoch: u64 },
+    /// An earlier command has left the migration at `epoch` undecided.
+    Resume { epoch: u64, is_open: bool },
+}
+
 #[derive(Serialize)]
 struct Move {
     vm: Id,
     source: Id,
     target: Id,
     #[serde(skip)]
-    latest_epoch: u64,
+    step: Step,
     /// The epoch that is open on the target.
     epoch: Option<u64>,
     error: Option<String>,
@@ -63,20 +82,13 @@ struct Report {
 
 impl EvacuateArgs {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let sources = self.sources.fetch_hosts(&context.client).await?;
+        let sources = self.fetch_sources(context).await?;
         let mut moves = self.plan_moves(&context.client, &sources).await?;
         if !self.dry_run {
             set_cordons(&context.client, &sources, true).await?;
             let hosts = format_quantity(sources.len(), "host");
             print_diagnostic(&format!("cordoned {hosts}; `epochwall host uncordon` reverses that"));
-            let total_count = moves.len();
-            let mut progress = Progress::new();
-            let executions = moves.iter_mut().map(|planned| self.execute_move(&context.client, planned));
-            let mut completions = stream::iter(executions).buffer_unordered(self.concurrency.get()).enumerate();
-            while let Some((index, ())) = completions.next().await {
-                let message = format!("finished {} of {}", format_count(index + 1), format_quantity(total_count, "VM"));
-                progress.update(index + 1, total_count, message);
-            }
+            self.execute_moves(&context.client, &mut moves).await?;
         }
         let report = Report { failed_count: moves.iter().filter(|moved| moved.error.is_some()).count(), moves };
         context.print(&report, |report| {
@@ -89,10 +101,34 @@ impl EvacuateArgs {
         let Report { moves, failed_count } = report;
         ensure!(
             failed_count == 0,
-            "{failed_count} of {} VMs did not move; run the command again to retry",
+            "{failed_count} of {} VMs did not move, or their move is not confirmed; run the command again to retry",
             moves.len()
         );
-        if self.dry_run { Ok(()) } else { check_sources_empty(&context.client, &sources).await }
+        if self.dry_run { Ok(()) } else { confirm_evacuation(context, &sources).await }
+    }
+
+    /// After a signal, no further move starts. Those in progress finish, because their hooks may move their VMs.
+    async fn execute_moves(&self, client: &Client, moves: &mut [Move]) -> Result<()> {
+        let (total_count, mut progress) = (moves.len(), Progress::new());
+        let interruption = catch_interruption()?;
+        let interruption = async {
+            interruption.await;
+            print_diagnostic("interrupted; waiting for the migrations in progress");
+        };
+        let pending = stream::iter(moves.iter_mut().filter(|planned| planned.error.is_none())).take_until(interruption);
+        let executions = pending.map(|planned| self.execute_move(client, planned));
+        let completions = executions.buffer_unordered(self.concurrency.get()).enumerate();
+        completions
+            .for_each(|(index, ())| {
+                let message = format!("finished {} of {}", format_count(index + 1), format_quantity(total_count, "VM"));
+                progress.update(index + 1, total_count, message);
+                std::future::ready(())
+            })
+            .await;
+        for planned in moves.iter_mut().filter(|planned| planned.epoch.is_none()) {
+            planned.error.get_or_insert_with(|| "not started, because the command was interrupted".to_owned());
+        }
+        Ok(())
     }
 
     async fn plan_moves(&self, client: &Client, sources: &[Host]) -> Result<Vec<Move>> {
@@ -114,6 +150,12 @@ impl EvacuateArgs {
         for source in sources {
             let vms = client.list_all_vms(&VmFilter { host: Some(source.id.clone()), ..VmFilter::default() }).await?;
             ensure!(
+                source.state != HostState::Unknown || (self.cold && self.firewall_only) || vms.is_empty(),
+                "nothing was changed: host {} is neither live nor silent, so its VMs may be running; repair its link to \
+                 the relays or stop it, or use --cold with --firewall-only if none of them runs",
+                source.id
+            );
+            ensure!(
                 self.cold || source.state == HostState::Live || vms.is_empty(),
                 "host {} is {}, so it cannot hand its VMs off; use --cold to recover them",
                 source.id,
@@ -127,13 +169,22 @@ impl EvacuateArgs {
                 source.id
             );
             for (rank, vm) in vms.into_iter().enumerate() {
-                let mut least_loaded = targets.peek_mut().context(
-                    "nothing was changed: every live host outside the sources is cordoned, or there is none",
-                )?;
-                let Reverse((vm_count, target)) = &mut *least_loaded;
-                *vm_count += 1;
-                let (source, target, latest_epoch) = (source.id.clone(), (*target).clone(), vm.latest_epoch);
-                ranked_moves.push((rank, Move { vm: vm.id, source, target, latest_epoch, epoch: None, error: None }));
+                let (target, step, error) = match vm.get_undecided_migration() {
+                    Some(migration) => {
+                        let step = Step::Resume { epoch: migration.epoch, is_open: vm.migration.is_some() };
+                        (migration.target.clone(), step, self.find_obstacle(&vm.id, migration, sources))
+                    }
+                    None => {
+                        let mut least_loaded = targets.peek_mut().context(
+                            "nothing was changed: every live host outside the sources is cordoned, or there is none",
+                        )?;
+                        let Reverse((vm_count, target)) = &mut *least_loaded;
+                        *vm_count += 1;
+                        ((*target).clone(), Step::Start { latest_epoch: vm.latest_epoch }, None)
+                    }
+                };
+                ranked_moves
+                    .push((rank, Move { vm: vm.id, source: source.id.clone(), target, step, epoch: None, error }));
             }
         }
         // Interleaving the sources spreads the concurrent migrations over their network links.
@@ -141,26 +192,64 @@ impl EvacuateArgs {
         Ok(ranked_moves.into_iter().map(|(_, planned)| planned).collect())
     }
 
+    /// Returns why the undecided `migration` of `vm` is not continued.
+    fn find_obstacle(&self, vm: &Id, migration: &MigrationRecord, sources: &[Host]) -> Option<String> {
+        let MigrationRecord { target, epoch, .. } = migration;
+        let is_permitted =
+            (self.to.is_empty() || self.to.contains(target)) && sources.iter().all(|host| host.id != *target);
+        // A dead source may have handed the VM off.
+        (self.cold || !is_permitted).then(|| describe_undecided_migration(vm, target, *epoch))
+    }
+
     async fn execute_move(&self, client: &Client, planned: &mut Move) {
-        let result = if self.cold {
-            let placement = Placement { host: planned.target.clone(), expected_epoch: Some(planned.latest_epoch) };
-            client.place_vm(&planned.vm, &placement, &WriteOptions::default()).await.map_err(anyhow::Error::from)
-        } else {
-            migrate_vm(client, &planned.vm, &planned.target, self.hook.as_deref()).await
+        let Move { vm, target, .. } = &*planned;
+        let hook = self.hook.as_deref().map(|program| Hook { program, timeout: self.hook_timeout });
+        let options = &WriteOptions::default();
+        let result = match planned.step {
+            Step::Start { latest_epoch } if self.cold => {
+                let placement = Placement { host: target.clone(), expected_epoch: Some(latest_epoch) };
+                client.place_vm(vm, &placement, options).await.map_err(anyhow::Error::from)
+            }
+            Step::Start { latest_epoch } => {
+                let body = MigrationTarget { target: target.clone(), expected_epoch: Some(latest_epoch) };
+                migrate_vm(client, vm, &body, hook).await
+            }
+            Step::Resume { epoch, is_open } => resume_migration(client, vm, (target, epoch), is_open, hook).await,
         };
         match result {
             Ok(change) => planned.epoch = change.epoch,
             Err(error) => planned.error = Some(format!("{error:#}")),
         }
     }
+
+    /// Waits while a source's state is unknown, as it is just after an election.
+    async fn fetch_sources(&self, context: &Context) -> Result<Vec<Host>> {
+        let deadline = Instant::now() + context.timeout;
+        loop {
+            let sources = self.sources.fetch_hosts(&context.client).await?;
+            let is_unknown = |host: &Host| host.state == HostState::Unknown && host.vm_count > 0;
+            if !sources.iter().any(is_unknown) || Instant::now() >= deadline || (self.cold && self.firewall_only) {
+                return Ok(sources);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
 }
 
-/// A VM can have arrived before the cordon, and a migration that was staged before it can still arrive.
-async fn check_sources_empty(client: &Client, sources: &[Host]) -> Result<()> {
+/// Succeeds once no source can forward or receive a VM, and the gate of every VM that has migrated from one has opened.
+async fn confirm_evacuation(context: &Context, sources: &[Host]) -> Result<()> {
+    let client = &context.client;
+    let is_source = |id: &Id| sources.iter().any(|host| host.id == *id);
+    // A migration that was staged before the cordon can still arrive, and an abort returns a VM that has lost its source.
     for vm in client.list_all_vms(&VmFilter { migrating: Some(true), ..VmFilter::default() }).await? {
-        if let Some(migration) = vm.migration.filter(|migration| sources.iter().any(|host| host.id == migration.target))
-        {
-            bail!("VM {} is migrating to {}; finish or abort that, and run the command again", vm.id, migration.target);
+        match vm.get_undecided_migration() {
+            Some(MigrationRecord { target, .. }) if is_source(target) => {
+                bail!("VM {} is migrating to {target}; finish or abort that, and run the command again", vm.id)
+            }
+            Some(MigrationRecord { source, target, epoch, .. }) if is_source(source) => {
+                bail!(describe_undecided_migration(&vm.id, target, *epoch))
+            }
+            _ => {}
         }
     }
     for host in sources {
@@ -168,6 +257,35 @@ async fn check_sources_empty(client: &Client, sources: &[Host]) -> Result<()> {
         if let Some(vm) = client.list_all_vms(&filter).await?.first() {
             bail!("VM {} was placed on {} meanwhile; run the command again to move it", vm.id, host.id);
         }
+        confirm_cutovers(client, &host.id).await?;
+        wait_until_fenced(context, &host.id).await?;
+    }
+    Ok(())
+}
+
+/// Waits for the gates of the VMs that were cut over from `source` without a confirmed handoff.
+async fn confirm_cutovers(client: &Client, source: &Id) -> Result<()> {
+    for vm in client.list_all_vms(&VmFilter { migration_source: Some(source.clone()), ..VmFilter::default() }).await? {
+        if let Some(MigrationRecord { target, epoch, decision: Some(MigrationDecision::Cutover), .. }) =
+            vm.current_migration
+            && vm.last_cutover.is_none_or(|cutover| cutover.gap_us.is_none())
+        {
+            let repeat = client.cut_over_migration(&vm.id, epoch, &WriteOptions::default()).await;
+            repeat.with_context(|| format!("VM {} has left {source}, but its gate is not open on {target}", vm.id))?;
+        }
+    }
+    Ok(())
+}
+
+/// A host's `vm_count` includes the revoked grants under which it may still forward.
+async fn wait_until_fenced(context: &Context, host: &Id) -> Result<()> {
+    let deadline = Instant::now() + context.timeout;
+    while let count @ 1.. = context.client.get_host(host).await?.vm_count {
+        if Instant::now() >= deadline {
+            let vms = format_quantity(count, "VM");
+            bail!(PendingError(format!("{host} may still forward for {vms}; run the command again to keep waiting")));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
     Ok(())
 }

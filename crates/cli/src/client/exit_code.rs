@@ -30,6 +30,11 @@ pub struct UnconfirmedChange {
     pub revision: u64,
 }
 
+/// A committed change that has not taken effect within the timeout.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct PendingError(pub String);
+
 #[derive(Debug, thiserror::Error)]
 #[error("the node that answered has no leader, so this status may be stale; a majority of the voters must run")]
 pub struct NoLeaderError;
@@ -42,7 +47,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     let lines: Vec<_> = format!("{error:#}").lines().map(escape_control_characters).collect();
     print_diagnostic(&format!("error: {}", lines.join("\n")));
     ExitCode::from(match error.downcast_ref::<ClientError>() {
-        _ if error.is::<UnconfirmedChange>() => 6,
+        _ if error.is::<UnconfirmedChange>() || error.is::<PendingError>() => 6,
         Some(ClientError::Problem(problem)) => get_problem_exit_code(problem),
         Some(ClientError::Unreachable(_) | ClientError::AgentUnreachable { .. }) => 7,
         None if error.is::<NoLeaderError>() || error.is::<SuspensionError>() => 7,

@@ -12,8 +12,12 @@ use super::evacuate::EvacuateArgs;
 use super::output::{format_fields, format_list, format_optional, format_time};
 use super::{Context, PageArgs};
 
-const HOST_STATES: [(&str, HostState); 3] =
-    [("live", HostState::Live), ("silent", HostState::Silent), ("down", HostState::Down)];
+const HOST_STATES: [(&str, HostState); 4] = [
+    ("live", HostState::Live),
+    ("silent", HostState::Silent),
+    ("down", HostState::Down),
+    ("unknown", HostState::Unknown),
+];
 
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 
@@ -24,7 +28,7 @@ pub enum HostCommand {
         /// Only the hosts in this failure domain
         #[arg(long)]
         rack: Option<String>,
-        /// Only the hosts that are live, silent or down
+        /// Only the hosts that are live, silent, down or unknown
         #[arg(long, value_parser = parse_host_state)]
         state: Option<HostState>,
         /// Only the cordoned hosts
@@ -92,7 +96,11 @@ pub async fn set_cordons(client: &Client, hosts: &[Host], is_cordoned: bool) -> 
 }
 
 fn parse_host_state(text: &str) -> Result<HostState, &'static str> {
-    HOST_STATES.iter().find(|(name, _)| *name == text).map(|&(_, state)| state).ok_or("use live, silent or down")
+    HOST_STATES
+        .iter()
+        .find(|(name, _)| *name == text)
+        .map(|&(_, state)| state)
+        .ok_or("use live, silent, down or unknown")
 }
 
 pub fn format_host_state(state: HostState) -> String {
@@ -118,7 +126,7 @@ impl HostCommand {
                         host.failure_domain.clone(),
                         describe_state(host),
                         format_optional(host.relay.as_ref()),
-                        host.applied_revision.to_string(),
+                        format_optional(host.applied_revision),
                         host.vm_count.to_string(),
                         host.closed_gate_count.to_string(),
                     ]
@@ -151,7 +159,7 @@ fn format_host(host: &Host) -> String {
         ("Session", format_optional(host.session)),
         ("Certificate expires", format_optional(host.certificate_expires_unix_time_ms.map(format_time))),
         ("Relay", format_optional(host.relay.as_ref())),
-        ("Applied revision", host.applied_revision.to_string()),
+        ("Applied revision", format_optional(host.applied_revision)),
         ("VMs", host.vm_count.to_string()),
         ("Closed gates", host.closed_gate_count.to_string()),
         ("Dropped VM-seconds", format!("{:.3}{}", host.dropped_vm_seconds, causes.collect::<String>())),

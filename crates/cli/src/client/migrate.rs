@@ -1,15 +1,16 @@
 //! `epochwall vm migrate`.
 
-use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
 use clap::{ArgGroup, Args};
-use epochwall_client::types::Change;
+use epochwall_client::types::{Change, MigrationDecision, MigrationRecord, MigrationTarget};
 use epochwall_client::{Client, WriteOptions};
 use epochwall_policy::Id;
 
 use super::Context;
+use super::migrate_hook::{DEFAULT_HOOK_TIMEOUT, Hook, catch_interruption, migrate_vm, resume_migration};
 use super::migrate_qemu::QemuArgs;
 use super::output::format_optional;
 
@@ -37,9 +38,12 @@ pub struct MigrateArgs {
     /// The staged epoch to cut over or abort; defaults to that of the undecided migration
     #[arg(long, conflicts_with = "to")]
     epoch: Option<u64>,
-    /// A program to run between prepare and cutover, with the arguments VM TARGET EPOCH; its failure aborts the migration
+    /// A program to run between prepare and cutover, with the arguments VM TARGET EPOCH; its failure aborts the migration, unless the VM may have moved
     #[arg(long, value_name = "PROGRAM", conflicts_with_all = ["cutover", "abort"])]
     hook: Option<PathBuf>,
+    /// End a hook that runs for longer, and leave its migration undecided
+    #[arg(long, value_name = "DURATION", default_value = DEFAULT_HOOK_TIMEOUT, value_parser = humantime::parse_duration)]
+    hook_timeout: Duration,
     #[command(flatten)]
     qemu: Option<QemuArgs>,
 }
@@ -54,7 +58,10 @@ impl MigrateArgs {
             Some(target) if self.prepare => {
                 (client.prepare_migration(vm, target, options).await?, format!("staged on {target}"))
             }
-            Some(target) => (migrate_vm(client, vm, target, self.hook.as_deref()).await?, format!("open on {target}")),
+            Some(target) => {
+                let hook = self.hook.as_deref().map(|program| Hook { program, timeout: self.hook_timeout });
+                (migrate_or_resume(client, vm, target, hook).await?, format!("open on {target}"))
+            }
             None => {
                 let epoch = match self.epoch {
                     Some(epoch) => epoch,
@@ -75,35 +82,18 @@ impl MigrateArgs {
     }
 }
 
-/// Prepares, runs `hook`, and cuts over. A failure before the cutover aborts the migration.
-pub async fn migrate_vm(client: &Client, vm: &Id, target: &Id, hook: Option<&Path>) -> Result<Change> {
-    let options = &WriteOptions::default();
-    let (epoch, preparation) = match client.prepare_migration(vm, target, options).await {
-        Ok(change) => {
-            let epoch = change.epoch.context("the prepare response has no epoch")?;
-            (epoch, run_hook(hook, vm, target, epoch).await)
+/// Migrates `vm` to `target`, or continues its undecided migration there.
+async fn migrate_or_resume(client: &Client, vm: &Id, target: &Id, hook: Option<Hook<'_>>) -> Result<Change> {
+    let record = client.get_vm(vm).await?;
+    // A signal must not end this process between the hook's move of the VM and the cutover.
+    let _interruption = hook.map(|_| catch_interruption()).transpose()?;
+    match record.current_migration.filter(|migration| migration.target == *target) {
+        Some(MigrationRecord { epoch, decision: None, .. }) => {
+            resume_migration(client, vm, (target, epoch), record.migration.is_some(), hook).await
         }
-        Err(error) => match error.get_problem().and_then(|problem| problem.epoch) {
-            Some(epoch) => (epoch, Err(error.into())),
-            None => return Err(error.into()),
-        },
-    };
-    if let Err(error) = preparation {
-        // The abort keeps the source's gate open, so there is nothing to wait for.
-        return Err(match client.abort_migration(vm, epoch, &WriteOptions::without_waiting()).await {
-            Ok(_) => error.context(format!("the migration of {vm} to {target} was aborted")),
-            Err(abort_error) => error.context(format!("the migration of {vm} could not be aborted ({abort_error})")),
-        });
+        Some(MigrationRecord { epoch, decision: Some(MigrationDecision::Cutover), .. }) => {
+            Ok(client.cut_over_migration(vm, epoch, &WriteOptions::default()).await?)
+        }
+        _ => migrate_vm(client, vm, &MigrationTarget { target: target.clone(), expected_epoch: None }, hook).await,
     }
-    Ok(client.cut_over_migration(vm, epoch, options).await?)
-}
-
-/// Runs `hook VM TARGET EPOCH`, with its output on standard error so that `--json` output stays parsable.
-pub async fn run_hook(hook: Option<&Path>, vm: &Id, target: &Id, epoch: u64) -> Result<()> {
-    let Some(hook) = hook else { return Ok(()) };
-    let mut command = tokio::process::Command::new(hook);
-    command.args([vm.as_str(), target.as_str(), &epoch.to_string()]).stdin(Stdio::null()).stdout(std::io::stderr());
-    let status = command.status().await.with_context(|| format!("cannot run hook {}", hook.display()))?;
-    ensure!(status.success(), "hook {} failed with {status}", hook.display());
-    Ok(())
 }

@@ -7,15 +7,15 @@ use clap::Args;
 use epochwall_client::local::AgentClient;
 use epochwall_hypervisor::{ClusterFirewall, Driver};
 use epochwall_policy::Id;
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::Context;
+use super::migrate_hook::catch_interruption;
 
 /// Either all of these are given, or none.
 #[derive(Args)]
 #[command(next_help_heading = "QEMU")]
 #[group(requires_all = ["to", "source_qmp", "target_qmp", "source_agent", "target_agent", "migration_uri"],
-    conflicts_with_all = ["prepare", "cutover", "abort", "hook"])]
+    conflicts_with_all = ["prepare", "cutover", "abort", "hook", "hook_timeout"])]
 pub struct QemuArgs {
     /// The QMP socket of the QEMU that runs the VM
     #[arg(long, required = false, value_name = "SOCKET")]
@@ -46,21 +46,12 @@ impl QemuArgs {
             source_agent: AgentClient::new(self.source_agent),
             target_agent: AgentClient::new(self.target_agent),
         };
-        let driver = Driver::new(firewall, self.source_qmp, self.target_qmp);
+        let driver = Driver::new(firewall, vm.clone(), self.source_qmp, self.target_qmp);
         if self.roll_back {
             driver.abort_migration().await?;
             return context.print(&context.client.get_vm(vm).await?, |_| format!("{vm}: running on its source"));
         }
-        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        let mut hangup = signal(SignalKind::hangup())?;
-        let cancellation = async {
-            tokio::select! {
-                _ = interrupt.recv() => {}
-                _ = terminate.recv() => {}
-                _ = hangup.recv() => {}
-            }
-        };
-        let report = driver.migrate_vm(&self.migration_uri, cancellation).await?;
+        let report = driver.migrate_vm(&self.migration_uri, catch_interruption()?).await?;
         context.print(&report, |report| format!("{vm}: running on {target} at epoch {}", report.epoch))
     }
 }

@@ -13,6 +13,7 @@ mod host;
 mod import;
 mod local;
 mod migrate;
+mod migrate_hook;
 mod migrate_qemu;
 mod output;
 mod policy;

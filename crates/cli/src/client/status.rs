@@ -30,6 +30,7 @@ struct Status {
     cluster: Cluster,
     silent_hosts: Page<Host>,
     down_hosts: Page<Host>,
+    unknown_hosts: Page<Host>,
     migrating_vms: Page<Vm>,
     waiting_changes: Page<Change>,
 }
@@ -37,20 +38,21 @@ struct Status {
 async fn fetch_status(client: &Client) -> Result<Status, ClientError> {
     let cluster = client.get_cluster().await?;
     if cluster.leader.is_none() || cluster.suspension.is_some() {
-        let (silent_hosts, down_hosts, migrating_vms, waiting_changes) = Default::default();
-        return Ok(Status { cluster, silent_hosts, down_hosts, migrating_vms, waiting_changes });
+        let (silent_hosts, down_hosts, unknown_hosts, migrating_vms, waiting_changes) = Default::default();
+        return Ok(Status { cluster, silent_hosts, down_hosts, unknown_hosts, migrating_vms, waiting_changes });
     }
     let page = PageQuery { after: None, limit: Some(SECTION_ROW_LIMIT) };
-    let [silent, down] =
-        [HostState::Silent, HostState::Down].map(|state| HostFilter { state: Some(state), ..HostFilter::default() });
+    let [silent, down, unknown] = [HostState::Silent, HostState::Down, HostState::Unknown]
+        .map(|state| HostFilter { state: Some(state), ..HostFilter::default() });
     let migrating = VmFilter { migrating: Some(true), ..VmFilter::default() };
-    let (silent_hosts, down_hosts, migrating_vms, waiting_changes) = tokio::try_join!(
+    let (silent_hosts, down_hosts, unknown_hosts, migrating_vms, waiting_changes) = tokio::try_join!(
         client.list_hosts(&silent, &page),
         client.list_hosts(&down, &page),
+        client.list_hosts(&unknown, &page),
         client.list_vms(&migrating, &page),
         client.list_changes(&page)
     )?;
-    Ok(Status { cluster, silent_hosts, down_hosts, migrating_vms, waiting_changes })
+    Ok(Status { cluster, silent_hosts, down_hosts, unknown_hosts, migrating_vms, waiting_changes })
 }
 
 pub async fn print_status(context: &Context) -> Result<()> {
@@ -91,13 +93,19 @@ pub async fn run_top(context: &Context, interval: Duration, count: Option<u64>) 
 fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
     let cluster = &status.cluster;
     let rate = revisions_per_second.map_or_else(String::new, |rate| format!(" ({rate:.0}/s)"));
-    let [live, silent, down] = [
+    let [live, silent, unknown, down] = [
         cluster.live_host_count,
         cluster.silent_host_count,
-        cluster.host_count.saturating_sub(cluster.live_host_count + cluster.silent_host_count),
+        cluster.unknown_host_count,
+        cluster
+            .host_count
+            .saturating_sub(cluster.live_host_count + cluster.silent_host_count + cluster.unknown_host_count),
     ]
     .map(format_count);
     let hosts = match cluster.leader {
+        Some(_) if cluster.unknown_host_count > 0 => {
+            format!("{live} live, {silent} silent, {down} down, {unknown} unknown")
+        }
         Some(_) => format!("{live} live, {silent} silent, {down} down"),
         None => format_count(cluster.host_count),
     };
@@ -143,6 +151,7 @@ fn format_status(status: &Status, revisions_per_second: Option<f64>) -> String {
         Some(format_witness_sets(cluster)),
         format_section(&status.silent_hosts, ["SILENT HOST", "RACK", "VMS"], format_host),
         format_section(&status.down_hosts, ["DOWN HOST", "RACK", "VMS"], format_host),
+        format_section(&status.unknown_hosts, ["UNKNOWN HOST", "RACK", "VMS"], format_host),
         format_section(&status.migrating_vms, ["MIGRATING VM", "MIGRATION"], |vm| {
             [vm.id.to_string(), format_migration(vm)]
         }),

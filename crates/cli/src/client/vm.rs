@@ -50,7 +50,7 @@ pub enum VmCommand {
         /// Only the VMs that this policy is attached to
         #[arg(long)]
         policy: Option<Id>,
-        /// Only the VMs with an open migration
+        /// Only the VMs with an undecided migration
         #[arg(long)]
         migrating: bool,
         #[command(flatten)]
@@ -248,7 +248,8 @@ impl VmCommand {
             }
             Self::Get { vm } => context.print(&client.get_vm(&vm).await?, format_vm),
             Self::List { tenant, host, policy, migrating, page } => {
-                let filter = VmFilter { tenant, host, policy, migrating: migrating.then_some(true) };
+                let filter =
+                    VmFilter { tenant, host, policy, migrating: migrating.then_some(true), migration_source: None };
                 let page = page.fetch(async |query| client.list_vms(&filter, query).await).await?;
                 context.print_page(&page, ["ID", "TENANT", "HOST", "EPOCH", "VERSION", "MIGRATION", "POLICIES"], |vm| {
                     [
@@ -330,8 +331,12 @@ async fn place_vm(context: &Context, vm: &Id, placement: Placement) -> Result<()
 }
 
 pub fn format_migration(vm: &Vm) -> String {
-    format_optional(vm.migration.as_ref().map(|migration| {
-        let suffix = if migration.state == MigrationState::SourceLost { " (source lost)" } else { "" };
+    format_optional(vm.get_undecided_migration().map(|migration| {
+        let suffix = match vm.migration.as_ref().map(|open| open.state) {
+            Some(MigrationState::Staged) => "",
+            Some(MigrationState::SourceLost) => " (source lost)",
+            None => " (source recovered)",
+        };
         format!("{} to {} at epoch {}{suffix}", migration.source, migration.target, migration.epoch)
     }))
 }

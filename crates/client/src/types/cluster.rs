@@ -11,10 +11,14 @@ use utoipa::{IntoParams, ToSchema};
 pub enum HostState {
     /// The host has a session and renews its lease.
     Live,
-    /// The host has a session, but no witness has renewed it for a lease, or it reaches no relay.
+    /// The host has a session, but no witness has renewed it for a lease. If the leader does not reach the witnesses:
+    /// the host has been unreachable, or has left a change unanswered, for a lease.
     Silent,
     /// The host has no session, so it forwards nothing.
     Down,
+    /// The host has a session, and is known to be neither live nor silent, as just after an election or while it reaches
+    /// no relay. It may be forwarding.
+    Unknown,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -25,7 +29,8 @@ pub struct Host {
     /// The revision that opened the live session.
     pub session: Option<u64>,
     pub relay: Option<Id>,
-    pub applied_revision: u64,
+    /// The host enforces every change through this revision. 0 without a session, and null if the leader does not know.
+    pub applied_revision: Option<u64>,
     /// The number of VMs that are placed or staged on the host.
     pub vm_count: usize,
     pub closed_gate_count: u32,
@@ -84,6 +89,8 @@ pub struct Cluster {
     pub host_count: usize,
     pub live_host_count: usize,
     pub silent_host_count: usize,
+    #[serde(default)]
+    pub unknown_host_count: usize,
     #[serde(default)]
     pub cordoned_host_count: usize,
     pub vm_count: usize,

@@ -189,9 +189,17 @@ pub struct Vm {
     /// The staged epoch of a migration that is undecided, but no longer open, because the VM returned to its restarted
     /// source. A cutover or an abort of it still works.
     pub recovered_migration_epoch: Option<u64>,
+    /// The migration that is undecided, or whose decision gave the VM its present `host` and `epoch`.
+    #[serde(default)]
+    pub current_migration: Option<MigrationRecord>,
 }
 
 impl Vm {
+    /// Returns the migration that a cutover or an abort can still decide, whether or not it is open.
+    pub fn get_undecided_migration(&self) -> Option<&MigrationRecord> {
+        self.current_migration.as_ref().filter(|migration| migration.decision.is_none())
+    }
+
     pub fn to_spec(&self) -> VmSpec {
         VmSpec {
             tenant: self.tenant.clone(),
@@ -225,6 +233,23 @@ pub enum MigrationState {
     SourceLost,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct MigrationRecord {
+    pub source: Id,
+    pub target: Id,
+    /// The epoch that was staged.
+    pub epoch: u64,
+    /// Null while the migration is undecided.
+    pub decision: Option<MigrationDecision>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MigrationDecision {
+    Cutover,
+    Abort,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Cutover {
     pub epoch: u64,
@@ -240,8 +265,10 @@ pub struct VmFilter {
     pub host: Option<Id>,
     /// Only the VMs that this policy is attached to.
     pub policy: Option<Id>,
-    /// Only the VMs with (true) or without (false) an open migration.
+    /// Only the VMs with (true) or without (false) an undecided migration.
     pub migrating: Option<bool>,
+    /// Only the VMs whose `current_migration` has this source.
+    pub migration_source: Option<Id>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -257,6 +284,19 @@ pub struct Placement {
 #[serde(deny_unknown_fields)]
 pub struct MigrationTarget {
     pub target: Id,
+    /// If set, the request is refused unless this is the VM's `latest_epoch`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expected_epoch: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MigrationAbort {
+    /// The epoch that preparing the migration returned.
+    pub epoch: u64,
+    /// If true, the request is refused unless the source answers that it has not released the VM.
+    #[serde(default)]
+    pub unless_released: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -71,7 +71,7 @@ async fn check_readiness(manifest: &Manifest, clients: &[Client]) -> Result<()> 
         clients[0].list_all_hosts(&HostFilter { state: Some(HostState::Live), ..HostFilter::default() }).await?;
     let live_ids: HashSet<_> = hosts
         .iter()
-        .filter(|host| host.last_renewal_ms.is_some() && Some(host.applied_revision) > newest_set)
+        .filter(|host| host.last_renewal_ms.is_some() && host.applied_revision > newest_set)
         .map(|host| &host.id)
         .collect();
     let missing: Vec<_> = manifest.iter_nodes(Role::Agent).filter(|node| !live_ids.contains(&node.id)).collect();

@@ -19,7 +19,7 @@ const FAULTS: [Fault; 10] = [
     Fault::StopStore,
 ];
 
-fn run_test<T>(test: impl Future<Output = T>) -> T {
+pub fn run_test<T>(test: impl Future<Output = T>) -> T {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(test)
 }
 
@@ -55,7 +55,8 @@ async fn recover_migration(testbed: &Testbed) {
     if message.contains("repeat this with --roll-back") {
         testbed.create_driver().abort_migration().await.unwrap();
     } else if message.contains("--cutover") && has_source_died_after_copy {
-        testbed.cut_over(EPOCH).await.unwrap();
+        let epoch = testbed.world.lock().placement.get_epoch().unwrap();
+        testbed.cut_over(epoch).await.unwrap();
         testbed.run_driver().await.unwrap().unwrap();
     }
 }
@@ -71,25 +72,26 @@ fn migrate_with_faults(faults: &[(usize, Fault)]) -> Option<usize> {
         }
         let world = testbed.world.lock();
         assert_eq!(world.violations, [""; 0], "{faults:?}");
+        let is_on_source = matches!(world.placement, Placement::OnSource | Placement::Aborted(_));
+        let is_on_target = matches!(world.placement, Placement::OnTarget(_));
         let running_sides: Vec<_> = (0..2).filter(|&side| world.copies[side].run_state == "running").collect();
         let &[side] = &running_sides[..] else {
             // The VM is lost only with the process that held its newest state.
             let was_killed = |side: usize| world.copies[side].was_killed;
             // Only these faults justify a cutover while the source exists. After it, a dead target may have run.
-            let is_cutover_forced = world.placement == Placement::OnTarget(EPOCH)
+            let is_cutover_forced = is_on_target
                 && faults.iter().any(|(_, fault)| matches!(fault, Fault::LoseHandoff | Fault::Disconnect(SOURCE)));
             let is_source_unusable = world.copies[SOURCE].run_state == "exited" || is_cutover_forced;
             let is_lost =
                 (was_killed(SOURCE) && !world.copies[TARGET].has_run) || (was_killed(TARGET) && is_source_unusable);
             assert!(running_sides.is_empty() && is_lost, "{faults:?}: {world:?}");
             // A loaded target may stay paused only if it is stale: the VM returned to its source, which then died.
-            let is_target_stale =
-                was_killed(SOURCE) && (world.placement == Placement::OnSource || world.is_target_stale);
+            let is_target_stale = was_killed(SOURCE) && (is_on_source || world.is_target_stale);
             assert!(world.copies[TARGET].run_state != "paused" || is_target_stale, "{faults:?}: {world:?}");
             return None;
         };
-        let expected_placement = if side == SOURCE { Placement::OnSource } else { Placement::OnTarget(EPOCH) };
-        assert_eq!((world.open_gate, world.placement), (Some(side), expected_placement), "{faults:?}: {world:?}");
+        let is_placed = if side == SOURCE { is_on_source } else { is_on_target };
+        assert_eq!((world.open_gate, is_placed), (Some(side), true), "{faults:?}: {world:?}");
         assert!(side == SOURCE || world.copies[TARGET].has_announced, "{faults:?}: {world:?}");
         Some(side)
     })

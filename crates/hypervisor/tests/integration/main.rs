@@ -1,2 +1,3 @@
 mod faults;
 mod mock;
+mod tags;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use epochwall_hypervisor::{Driver, Firewall, Placement};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -41,12 +41,18 @@ pub struct MockQemu {
     pub was_killed: bool,
     pub has_run: bool,
     pub has_announced: bool,
+    /// The `identity` of the driver's object.
+    pub tag: Option<Value>,
 }
 
 #[derive(Debug)]
 pub struct World {
     pub copies: [MockQemu; 2],
     pub placement: Placement,
+    /// The epoch that the next preparation stages.
+    next_epoch: u64,
+    pub is_target_agent_down: bool,
+    pub is_release_stalled: bool,
     pub open_gate: Option<usize>,
     pub is_store_down: bool,
     pub is_handoff_lost: bool,
@@ -137,14 +143,18 @@ impl World {
         self.copies[side].has_run = true;
     }
 
-    fn execute_command(&mut self, side: usize, command: &str) -> Option<Value> {
+    /// Returns the reply's value, or its error class.
+    fn execute_command(&mut self, side: usize, command: &str, arguments: &Value) -> Result<Value, &'static str> {
         let copy = &mut self.copies[side];
         match (command, copy.run_state, copy.migration_status) {
-            ("query-status", status, _) => return Some(json!({"status": status})),
+            ("query-status", status, _) => return Ok(json!({"status": status})),
+            ("qom-get", ..) => return copy.tag.clone().ok_or("DeviceNotFound"),
+            ("qom-set", ..) => *copy.tag.as_mut().ok_or("DeviceNotFound")? = arguments["value"].clone(),
+            ("object-add", ..) if copy.tag.is_none() => copy.tag = Some(arguments["identity"].clone()),
             ("query-migrate", ..) => {
                 self.advance_copy();
                 let status = self.copies[side].migration_status;
-                return Some(if status == "none" { json!({}) } else { json!({"status": status}) });
+                return Ok(if status == "none" { json!({}) } else { json!({"status": status}) });
             }
             ("stop", "inmigrate", _) => copy.starts_when_loaded = false,
             ("migrate-set-capabilities", _, status) if status != "active" && status != "setup" => {}
@@ -162,9 +172,9 @@ impl World {
                 }
                 self.end_process(side);
             }
-            _ => return None,
+            _ => return Err("GenericError"),
         }
-        Some(json!({}))
+        Ok(json!({}))
     }
 
     fn is_reachable(&self, side: usize) -> bool {
@@ -189,11 +199,15 @@ impl Testbed {
             was_killed: false,
             has_run: false,
             has_announced: false,
+            tag: None,
         };
         let world = World {
             // The source still reports the migration that brought the VM there.
             copies: [create_copy("running", "completed"), create_copy("inmigrate", "none")],
             placement: Placement::OnSource,
+            next_epoch: EPOCH,
+            is_target_agent_down: false,
+            is_release_stalled: false,
             open_gate: Some(SOURCE),
             is_store_down: false,
             is_handoff_lost: false,
@@ -232,7 +246,7 @@ impl Testbed {
     }
 
     pub fn create_driver(&self) -> Driver<Self> {
-        Driver::new(self.clone(), self.get_socket(SOURCE), self.get_socket(TARGET))
+        Driver::new(self.clone(), "vm".parse().unwrap(), self.get_socket(SOURCE), self.get_socket(TARGET))
     }
 
     /// Returns `None` if the driver crashed.
@@ -256,9 +270,9 @@ impl Testbed {
         lines.get_mut().write_all(b"{\"QMP\": {\"capabilities\": []}}\r\n").await?;
         while let Some(line) = lines.next_line().await? {
             let request: Value = serde_json::from_str(&line)?;
-            let reply = match self.answer_command(side, request["execute"].as_str().unwrap())? {
-                Some(result) => json!({"return": result, "id": request["id"]}),
-                None => json!({"error": {"class": "GenericError", "desc": "invalid state"}, "id": request["id"]}),
+            let reply = match self.answer_command(side, request["execute"].as_str().unwrap(), &request["arguments"])? {
+                Ok(result) => json!({"return": result, "id": request["id"]}),
+                Err(class) => json!({"error": {"class": class, "desc": "invalid state"}, "id": request["id"]}),
             };
             lines.get_mut().write_all(format!("{}\r\n{reply}\r\n", json!({"event": "MIGRATION"})).as_bytes()).await?;
             ensure!(request["execute"] != "quit");
@@ -266,15 +280,15 @@ impl Testbed {
         Ok(())
     }
 
-    fn answer_command(&self, side: usize, command: &str) -> Result<Option<Value>> {
+    fn answer_command(&self, side: usize, command: &str, arguments: &Value) -> Result<Result<Value, &'static str>> {
         let mut world = self.world.lock();
         ensure!(world.is_reachable(side));
         if command == "qmp_capabilities" {
-            return Ok(Some(json!({})));
+            return Ok(Ok(json!({})));
         }
         world.advance_step();
         ensure!(world.is_reachable(side));
-        let result = world.execute_command(side, command);
+        let result = world.execute_command(side, command, arguments);
         world.advance_step();
         ensure!(world.is_reachable(side) || (command == "quit" && !world.copies[side].is_disconnected));
         Ok(result)
@@ -298,24 +312,43 @@ impl Firewall for Testbed {
         self.call_firewall(false, |_| Ok(())).await
     }
 
+    async fn check_source_agent(&self) -> Result<()> {
+        self.call_firewall(false, |world| (world.open_gate == Some(SOURCE)).then_some(()).context("the gate is closed"))
+            .await
+    }
+
+    async fn check_target_agent(&self) -> Result<()> {
+        self.call_firewall(false, |world| (!world.is_target_agent_down).then_some(()).context("the agent is down"))
+            .await
+    }
+
     async fn read_placement(&self) -> Result<Placement> {
         // Without the store, only the target agent's grant is known.
-        let needs_store = self.world.lock().placement == Placement::OnSource;
+        let needs_store = matches!(self.world.lock().placement, Placement::OnSource | Placement::Aborted(_));
         self.call_firewall(needs_store, |world| Ok(world.placement)).await
     }
 
     async fn stage_target(&self) -> Result<u64> {
-        let needs_store = self.world.lock().placement == Placement::OnSource;
+        let needs_store = !matches!(self.world.lock().placement, Placement::Staged(_));
         self.call_firewall(needs_store, |world| {
-            world.placement = Placement::Staged(EPOCH);
-            Ok(EPOCH)
+            if needs_store {
+                world.placement = Placement::Staged(world.next_epoch);
+                world.next_epoch += 1;
+            }
+            Ok(world.placement.get_epoch().unwrap())
         })
         .await
     }
 
     async fn hand_off(&self, epoch: u64) -> Result<()> {
+        if self.world.lock().is_release_stalled {
+            std::future::pending::<()>().await;
+        }
         self.call_firewall(false, |world| {
-            ensure!(world.placement == Placement::Staged(epoch), "the release is refused");
+            ensure!(
+                world.placement == Placement::Staged(epoch) && !world.is_target_agent_down,
+                "the release is refused"
+            );
             world.open_gate = if world.is_handoff_lost { None } else { Some(TARGET) };
             ensure!(!world.is_handoff_lost, "the target's gate did not open");
             Ok(())
@@ -327,23 +360,28 @@ impl Firewall for Testbed {
         self.call_firewall(false, |world| Ok(world.open_gate == Some(TARGET))).await
     }
 
-    async fn cut_over(&self, epoch: u64) -> Result<()> {
+    async fn cut_over(&self, epoch: u64) -> Result<u64> {
         self.call_firewall(true, |world| {
-            ensure!(world.placement != Placement::OnSource, "the migration was aborted");
-            (world.placement, world.open_gate) = (Placement::OnTarget(epoch), Some(TARGET));
-            Ok(())
+            let is_accepted = [Placement::Staged(epoch), Placement::OnTarget(epoch)].contains(&world.placement);
+            ensure!(is_accepted, "the migration was aborted");
+            (world.placement, world.open_gate) =
+                (Placement::OnTarget(epoch), (!world.is_target_agent_down).then_some(TARGET));
+            world.open_gate.map(|_| epoch).context("the target's gate did not open")
         })
         .await
     }
 
-    async fn abort_migration(&self) -> Result<()> {
-        ensure!(self.world.lock().placement != Placement::OnTarget(EPOCH), "the migration was cut over");
-        self.return_to_source().await
+    async fn abort_migration(&self, epoch: u64) -> Result<()> {
+        ensure!(self.world.lock().placement != Placement::OnTarget(epoch), "the migration was cut over");
+        self.return_to_source(epoch).await
     }
 
-    async fn return_to_source(&self) -> Result<()> {
+    async fn return_to_source(&self, epoch: u64) -> Result<()> {
         self.call_firewall(true, |world| {
-            (world.placement, world.open_gate) = (Placement::OnSource, Some(SOURCE));
+            ensure!(world.placement.get_epoch() == Some(epoch), "epoch {epoch} is not staged");
+            let is_cut_over = world.placement == Placement::OnTarget(epoch);
+            world.placement = if is_cut_over { Placement::OnSource } else { Placement::Aborted(epoch) };
+            world.open_gate = Some(SOURCE);
             Ok(())
         })
         .await

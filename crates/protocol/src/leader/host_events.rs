@@ -43,7 +43,8 @@ impl Leader {
         let state = &replica.state;
         match (event, self.routes.find_host(route)) {
             (HostEvent::Attached { host, is_primary }, _) => self.routes.attach_host(state, route, host, is_primary),
-            (HostEvent::Detached, _) => {
+            (HostEvent::Detached, host) => {
+                host.into_iter().for_each(|host| self.observations.record_route_loss(host, now));
                 if let Some(host) = self.routes.detach_host(route) {
                     self.deliveries.resume_host(replica, &mut self.routes, host, now);
                 }

@@ -9,6 +9,7 @@ mod directory;
 mod fencing;
 mod hedging;
 mod host_events;
+mod liveness;
 mod overload;
 mod preparations;
 mod proposals;
@@ -29,6 +30,8 @@ use self::acknowledgements::Acknowledgements;
 use self::delivery::Deliveries;
 use self::directory::DirectoryPublisher;
 use self::fencing::{Fencing, Progress};
+pub use self::liveness::Liveness;
+use self::liveness::Observations;
 use self::overload::BacklogLimit;
 use self::preparations::Preparations;
 use self::proposals::{ProposalTimer, ProposalTimers};
@@ -70,6 +73,7 @@ pub struct Leader {
     routes: Routes,
     deliveries: Deliveries,
     reports: Reports,
+    observations: Observations,
     redirections: Redirections,
     acknowledgements: Acknowledgements,
     preparations: Preparations,
@@ -100,6 +104,7 @@ impl Leader {
             routes: Routes::default(),
             deliveries: Deliveries::default(),
             reports: Reports::default(),
+            observations: Observations::new(now),
             redirections: Redirections::default(),
             acknowledgements: Acknowledgements::default(),
             preparations: Preparations::default(),
@@ -267,6 +272,7 @@ impl Leader {
             self.deliveries.queue_state(host);
             self.fencing.handle_session_change(host);
             self.reports.handle_session_change(host);
+            self.observations.record_session_change(host, now);
             self.acknowledgements.confirm_changes(host, Revision::MAX, &[]);
             self.preparations.confirm_host(host, Revision::MAX, &[]);
             self.resolve_watches(state, Some(LastHop::SessionEnd(host)), &[], now);
@@ -302,6 +308,7 @@ impl Leader {
     fn remove_relay(&mut self, replica: &Replica, link: LinkId, now: Time) {
         let Some(relay) = self.routes.find_relay(link) else { return };
         self.deliveries.remove_relay(relay);
+        self.observations.record_relay_loss(now);
         for host in self.routes.remove_relay(relay, now) {
             self.deliveries.resume_host(replica, &mut self.routes, host, now);
         }

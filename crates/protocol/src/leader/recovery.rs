@@ -44,10 +44,8 @@ impl Recoveries {
                 timer: ProposalTimer::default(),
             });
             // A target that has not renewed for a lease forwards nothing, so its report is not waited for.
-            if fencer
-                .get_silence(migration.target, now)
-                .is_some_and(|silence| silence >= state.leases.get_longest_lease())
-            {
+            let silence = fencer.get_complete_ages_time(now).and(fencer.get_silence(migration.target, now));
+            if silence.is_some_and(|silence| silence >= state.leases.get_longest_lease()) {
                 recovery.deadline = now;
             }
             if recovery.is_due(state, reports, &id, migration, now) && recovery.timer.claim_proposal(now) {

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use epochwall_policy::Id;
 
-use super::Leader;
+use super::{Condition, Leader, Liveness};
 use crate::lease::WitnessHealth;
 use crate::messages::{DropTimes, Report};
-use crate::state::State;
+use crate::state::{GrantState, State};
 use crate::store::Replica;
 use crate::timing::RELAY_DISCONNECT_TIMEOUT;
 use crate::{HostIndex, Revision, Time};
@@ -16,7 +16,7 @@ use crate::{HostIndex, Revision, Time};
 pub struct HostStatus {
     /// The relay that the host's effects go through.
     pub relay: Option<Id>,
-    /// The host enforces every change through this revision.
+    /// The host enforces every change through this revision. `None` if this leader does not know how far it is.
     pub applied_revision: Option<Revision>,
     /// The number of VMs that are placed on the host and whose gate is not reported open.
     pub closed_gate_count: usize,
@@ -67,8 +67,6 @@ impl Leader {
         let report = self.reports.find_live_report(state, host);
         let route = self.routes.get_selected_route(host).or_else(|| self.routes.list_routes(host).next());
         let link = report.and(route).map(|route| self.routes.get_link(route.relay));
-        let enforced = self.get_progress().get_enforced_revision(state, host);
-        let is_current = enforced >= replica.effects.get_last_revision(host);
         HostStatus {
             relay: self
                 .directory
@@ -76,11 +74,51 @@ impl Leader {
                 .iter()
                 .find(|(_, relay)| Some(relay.link) == link)
                 .map(|(id, _)| id.clone()),
-            applied_revision: report.map(|_| if is_current { state.revision } else { enforced }),
+            applied_revision: report.and_then(|report| self.get_applied_revision(replica, host, report)),
             closed_gate_count: count_closed_gates(state, host, report),
             dropped_vm_ms: self.reports.find_report(host).map(|report| report.dropped_vm_ms).unwrap_or_default(),
             silence: self.fencing.fencer.get_silence(host, now),
         }
+    }
+
+    /// Returns the revision before the host's first effect that it does not yet enforce.
+    fn get_applied_revision(&self, replica: &Replica, host: HostIndex, report: &Report) -> Option<Revision> {
+        let enforced = self.get_progress().get_enforced_revision(&replica.state, host);
+        if !report.lagging.is_empty() {
+            return Some(enforced);
+        }
+        let missing_effects = replica.effects.list_effects_after(host, enforced)?;
+        Some(missing_effects.first().map_or(replica.state.revision, |next| next.effect.revision - 1))
+    }
+
+    /// Returns whether a condition on a VM is met, or `None` while it is undecided.
+    pub fn evaluate_vm_condition(&self, state: &State, condition: &Condition) -> Option<bool> {
+        super::watches::evaluate_vm_condition(state, &self.reports, condition)
+    }
+
+    /// Returns the target of the migration at `epoch` if its source may be forwarding, and the target has not reported
+    /// `version` of the VM's rules. After a cutover, that target would need the store to open its gate.
+    pub fn find_lagging_target(
+        &self,
+        replica: &Replica,
+        id: &Id,
+        (epoch, version): (crate::Epoch, Revision),
+        now: Time,
+    ) -> Option<HostIndex> {
+        let state = &replica.state;
+        let vm = state.vms.get(id)?;
+        let source = vm.find_grant(GrantState::Active)?;
+        let target = vm.find_grant(GrantState::Staged).filter(|grant| grant.epoch == epoch)?.host;
+        state.get_session_id(target)?;
+        let source_report = self.reports.find_live_report(state, source.host);
+        let may_source_forward = source_report.is_none_or(|report| report.shows_open_gate(id, source.epoch))
+            && !matches!(self.get_liveness(state, source.host, now), Liveness::Silent | Liveness::Down);
+        let has_version = self.reports.find_live_report(state, target).is_some_and(|report| {
+            report.find_status(id).is_some_and(|status| status.epoch == epoch && status.is_ready)
+                && self.deliveries.get_received(target) >= version.min(replica.effects.get_last_revision(target))
+                && !report.lagging.iter().any(|range| range.contains(&version))
+        });
+        (may_source_forward && !has_version).then_some(target)
     }
 
     /// Returns the time since any witness last renewed the host, to about a second. `None` without a session.

@@ -135,7 +135,7 @@ impl Watches {
 }
 
 /// Returns `None` while the condition is undecided.
-fn evaluate_vm_condition(state: &State, reports: &Reports, condition: &Condition) -> Option<bool> {
+pub(super) fn evaluate_vm_condition(state: &State, reports: &Reports, condition: &Condition) -> Option<bool> {
     let (id, epoch) = match condition {
         Condition::Acknowledged(_) | Condition::Prepared(_) => return None,
         Condition::Settled { vm } => return state.vms.get(vm).is_none_or(|vm| vm.is_settled()).then_some(true),
@@ -164,9 +164,10 @@ pub(super) fn find_unconnected_source(state: &State, reports: &Reports, id: &Id,
     (status.epoch == epoch && status.is_ready).then_some(source.host)
 }
 
-/// Returns true unless `source` is an active grant whose live session has yet to copy its table to the holder of `epoch`.
+/// Returns true unless `source` is an active grant whose host has yet to copy its table to the holder of `epoch`. A host
+/// without a session has not: its stopped agent may have saved the table.
 fn has_contacted(state: &State, reports: &Reports, id: &Id, source: &Grant, epoch: Epoch) -> bool {
-    if source.state != GrantState::Active || source.epoch == epoch || state.get_session_id(source.host).is_none() {
+    if source.state != GrantState::Active || source.epoch == epoch {
         return true;
     }
     let status = reports.find_live_report(state, source.host).and_then(|report| report.find_status(id));

@@ -31,6 +31,8 @@ pub(super) struct Indexes {
     /// This set and the next are persistent, so that a list can copy one in constant time.
     pub tenant_vms: HashMap<Id, OrdSet<Id>>,
     pub migrating_vms: OrdSet<Id>,
+    /// Each of [`Vm::list_placement_revisions`] with its VM. `None` is only the lower bound of a search.
+    placed_vms_by_revision: BTreeSet<(Revision, Option<Id>)>,
     pub attachments: HashMap<Id, Attachments>,
     pub tenant_hosts: HashMap<Id, GrantCounts>,
     /// Each tenant's VMs that have an address and no grant.
@@ -71,8 +73,9 @@ impl Indexes {
             || run_both(is_parallel, || build_attachments(tables), || RequestIndex::build(tables)),
             || run_both(is_parallel, || Self::build_vm_lists(tables), || Self::build_host_indexes(tables)),
         );
-        let Self { tenant_vms, migrating_vms, tenant_hosts, .. } = lists;
-        let mut indexes = Self { attachments, requests, tenant_vms, migrating_vms, tenant_hosts, ..rest };
+        let Self { tenant_vms, migrating_vms, placed_vms_by_revision, tenant_hosts, .. } = lists;
+        let mut indexes =
+            Self { attachments, requests, tenant_vms, migrating_vms, placed_vms_by_revision, tenant_hosts, ..rest };
         indexes.add_usage(&tables.policies);
         indexes.add_usage(&tables.address_sets);
         for (id, policy) in &tables.policies {
@@ -210,7 +213,13 @@ impl Indexes {
                 self.tenant_vms.entry(tenant.clone()).or_default().insert(id.clone());
             }
         }
-        match [old, Some(new)].map(|vm| vm.and_then(Vm::get_open_migration).is_some()) {
+        for revision in old.into_iter().flat_map(Vm::list_placement_revisions) {
+            self.placed_vms_by_revision.remove(&(revision, Some(id.clone())));
+        }
+        for revision in new.list_placement_revisions() {
+            self.placed_vms_by_revision.insert((revision, Some(id.clone())));
+        }
+        match [old, Some(new)].map(|vm| vm.and_then(Vm::get_undecided_migration).is_some()) {
             [false, true] => drop(self.migrating_vms.insert(id.clone())),
             [true, false] => drop(self.migrating_vms.remove(id)),
             _ => {}
@@ -256,7 +265,14 @@ impl State {
         self.indexes.tenant_vms.get(tenant).cloned().unwrap_or_default()
     }
 
-    /// Returns the VMs with an open migration, in constant time.
+    /// Returns the VM whose record shows a placement or migration write at `revision`, unless there are several.
+    pub(super) fn find_vm_placed_at(&self, revision: Revision) -> Option<&Id> {
+        let entries = self.indexes.placed_vms_by_revision.range((revision, None)..);
+        let mut vms = entries.map_while(|(other, vm)| vm.as_ref().filter(|_| *other == revision));
+        vms.next().filter(|_| vms.next().is_none())
+    }
+
+    /// Returns the VMs with an undecided migration, in constant time.
     pub fn get_migrating_vms(&self) -> OrdSet<Id> {
         self.indexes.migrating_vms.clone()
     }

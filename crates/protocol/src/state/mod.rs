@@ -42,6 +42,7 @@ use serde::{Deserialize, Serialize};
 pub use self::access::{NodeCertificate, QuotaEdit};
 pub use self::audit::{AuditLog, AuditNote, AuditRecord, AuditScope, AuditSequence};
 pub use self::content::{Collection, Content, Delta, DependencyId, Difference, Table};
+pub use self::placement::PlacementWrite;
 pub use self::preparations::{Dependent, Preparation};
 pub use self::records::*;
 pub(crate) use self::requests::AcceptedRequest;
@@ -285,9 +286,12 @@ impl State {
             Command::PutVm { id, spec } => self.put_vm(id, spec),
             Command::SetVmPolicies { id, tenant, policies } => self.set_vm_policies(id, tenant, policies),
             Command::DeleteVm { id } => self.delete_vm(id),
-            Command::PlaceVm { id, host, expected_epoch } => self.place_vm(id, &host, expected_epoch),
+            Command::PlaceVm { id, host, expected_epoch } => self.place_vm_unless_migrating(id, &host, expected_epoch),
             Command::ReconcileVm { id, write } => self.reconcile_vm(id, write),
             Command::PrepareMigration { id, target } => self.prepare_migration(id, &target),
+            Command::PrepareMigrationAtEpoch { id, target, expected_epoch } => {
+                self.prepare_migration_at_epoch(id, &target, expected_epoch)
+            }
             Command::FinishMigration { id, epoch, decision } => self.finish_migration(id, epoch, decision),
             Command::RecoverSource { id, epoch } => self.recover_source(id, epoch),
             Command::BulkLoad { policies, vms } => self.load_bulk(Vec::new(), policies, vms, author),
@@ -350,6 +354,7 @@ impl State {
             | Command::DeleteVm { id }
             | Command::PlaceVm { id, .. }
             | Command::PrepareMigration { id, .. }
+            | Command::PrepareMigrationAtEpoch { id, .. }
             | Command::FinishMigration { id, .. } => {
                 Some(self.get_vm(id.as_str()).map_or(0, |vm| self.get_vm_version(vm)))
             }

@@ -4,7 +4,7 @@ use epochwall_policy::Id;
 
 use super::GrantState::{Active, Pending, Revoked, Staged};
 use super::{Decision, Grant, Migration, State, Vm};
-use crate::command::{HandoffResult, Outcome, Refusal};
+use crate::command::{HandoffResult, LEVEL_3, Outcome, Refusal};
 use crate::{Epoch, HostIndex, Revision};
 
 impl Grant {
@@ -16,7 +16,86 @@ impl Grant {
     }
 }
 
+impl Vm {
+    /// Returns the migration that a cutover or an abort can still decide. After a recovery of its source it is not open.
+    pub fn get_undecided_migration(&self) -> Option<&Migration> {
+        self.migration.as_deref().filter(|migration| migration.result.is_none() && !self.is_deleted)
+    }
+
+    /// Returns the latest migration, unless the VM was placed after its decision.
+    pub fn get_current_migration(&self) -> Option<&Migration> {
+        self.migration.as_deref().filter(|migration| {
+            let Some((decision, revision)) = migration.result else { return true };
+            let is_granted_by_decision = |grant: &Grant| {
+                grant.host == migration.get_host(decision) && [migration.epoch, revision].contains(&grant.epoch)
+            };
+            self.get_placement().is_some_and(is_granted_by_decision)
+        })
+    }
+
+    /// Lists the revisions of the placement and migration writes that this record still shows. It may repeat one.
+    pub(super) fn list_placement_revisions(&self) -> impl Iterator<Item = Revision> {
+        // A bulk load that also writes the specification does not wait for the gate.
+        let epochs = self.grants.iter().map(|grant| grant.epoch).filter(|&epoch| epoch != self.spec_version);
+        let migration = self.migration.as_deref();
+        let decision = migration.and_then(|migration| migration.result).map(|(_, revision)| revision);
+        epochs.chain(migration.map(|migration| migration.epoch)).chain(decision).filter(|_| !self.is_deleted)
+    }
+}
+
+impl Migration {
+    /// Returns the host that `decision` places the VM on.
+    fn get_host(&self, decision: Decision) -> HostIndex {
+        match decision {
+            Decision::Cutover => self.target,
+            Decision::Abort => self.source,
+        }
+    }
+}
+
+/// A write that granted `epoch` of `vm`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PlacementWrite {
+    pub vm: Id,
+    pub epoch: Epoch,
+    /// True for the preparation of a migration, and false for a placement, a cutover or an abort.
+    pub is_staging: bool,
+}
+
 impl State {
+    /// Returns the placement or migration write at `revision`, until later ones have replaced it in the VM's record.
+    pub fn find_placement_write(&self, revision: Revision) -> Option<PlacementWrite> {
+        let id = self.find_vm_placed_at(revision).filter(|_| revision != self.history)?;
+        let vm = &self.vms[id];
+        let migration = vm.migration.as_deref();
+        let is_staging = migration.is_some_and(|migration| migration.epoch == revision);
+        let keeps_staged_epoch = |migration: &&Migration| {
+            migration.result == Some((Decision::Cutover, revision))
+                && vm.grants.iter().all(|grant| grant.epoch != revision)
+        };
+        let epoch = migration.filter(keeps_staged_epoch).map_or(revision, |migration| migration.epoch);
+        Some(PlacementWrite { vm: id.clone(), epoch, is_staging })
+    }
+
+    /// Returns the migration of `vm` that refuses other moves of it, and the removal of its hosts.
+    pub(super) fn get_blocking_migration<'a>(&self, vm: &'a Vm) -> Option<&'a Migration> {
+        if self.feature_level >= LEVEL_3 { vm.get_undecided_migration() } else { vm.get_open_migration() }
+    }
+
+    /// Refuses a VM with an undecided migration: only its caller knows whether the VM already runs on the target.
+    pub(super) fn place_vm_unless_migrating(
+        &mut self,
+        id: Id,
+        host: &Id,
+        expected_epoch: Epoch,
+    ) -> Result<Outcome, Refusal> {
+        let vm = self.get_vm(id.as_str()).filter(|vm| vm.latest_epoch == expected_epoch);
+        match vm.and_then(|vm| vm.get_undecided_migration()).filter(|_| self.feature_level >= LEVEL_3) {
+            Some(migration) => Err(Refusal::MigrationInProgress { vm: id, epoch: migration.epoch }),
+            None => self.place_vm(id, host, expected_epoch),
+        }
+    }
+
     pub(super) fn place_vm(&mut self, id: Id, host: &Id, expected_epoch: Epoch) -> Result<Outcome, Refusal> {
         let vm = self.copy_vm(&id)?;
         let host = self.require_host(host)?;
@@ -27,11 +106,23 @@ impl State {
         Ok(self.move_vm(id, vm, host))
     }
 
+    pub(super) fn prepare_migration_at_epoch(
+        &mut self,
+        id: Id,
+        target: &Id,
+        expected: Epoch,
+    ) -> Result<Outcome, Refusal> {
+        match self.get_vm(id.as_str()).map(|vm| vm.latest_epoch) {
+            Some(actual) if actual != expected => Err(Refusal::EpochMismatch { vm: id, expected, actual }),
+            _ => self.prepare_migration(id, target),
+        }
+    }
+
     pub(super) fn prepare_migration(&mut self, id: Id, target: &Id) -> Result<Outcome, Refusal> {
         let mut vm = self.copy_vm(&id)?;
         let host = self.require_host(target)?;
-        if let Some(staged) = vm.find_grant(Staged) {
-            return Err(Refusal::MigrationInProgress { vm: id, epoch: staged.epoch });
+        if let Some(migration) = self.get_blocking_migration(&vm) {
+            return Err(Refusal::MigrationInProgress { vm: id, epoch: migration.epoch });
         }
         let source = match vm.grants[..] {
             [] => return Err(Refusal::NotPlaced(id)),
@@ -55,10 +146,10 @@ impl State {
         let Some(migration) = vm.migration.as_deref().filter(|migration| migration.epoch == epoch) else {
             return Err(Refusal::NotStaged { vm: id, epoch });
         };
-        let host = match decision {
-            Decision::Cutover => migration.target,
-            Decision::Abort => migration.source,
-        };
+        let host = migration.get_host(decision);
+        if self.feature_level >= LEVEL_3 {
+            self.check_decision(&id, &vm, migration, decision)?;
+        }
         match migration.result {
             None => Ok(self.move_vm(id, vm, host)),
             Some((first, revision)) if first == decision => {
@@ -67,6 +158,18 @@ impl State {
                 Ok(Outcome { revision, epoch: Some(if has_new_epoch { revision } else { epoch }) })
             }
             Some((decision, _)) => Err(Refusal::AlreadyDecided { vm: id, epoch, decision }),
+        }
+    }
+
+    /// Below level 3, a host of an undecided migration could be removed, and a placement on a third host was its abort.
+    fn check_decision(&self, id: &Id, vm: &Vm, migration: &Migration, decision: Decision) -> Result<(), Refusal> {
+        let host = migration.get_host(decision);
+        match (migration.result, vm.get_placement()) {
+            (None, _) if self.get_host(host).is_removed => Err(Refusal::UnknownHost(self.get_host(host).id.clone())),
+            (Some(result), Some(grant)) if result == (decision, grant.epoch) && grant.host != host => {
+                Err(Refusal::AlreadyPlaced { vm: id.clone(), host: self.get_host(grant.host).id.clone() })
+            }
+            _ => Ok(()),
         }
     }
 

@@ -82,8 +82,7 @@ impl State {
         }
         // Either decision gives a grant to a host that may have lost its own.
         let names_host = |vm: &&Id| {
-            self.vms[*vm]
-                .get_open_migration()
+            self.get_blocking_migration(&self.vms[*vm])
                 .is_some_and(|migration| [migration.source, migration.target].contains(&host))
         };
         if let Some(vm) = self.indexes.migrating_vms.iter().find(names_host) {

@@ -31,8 +31,13 @@ impl Run {
     }
 
     pub(super) fn list_cutovers(&self) -> Vec<Command> {
-        let staged =
-            self.cluster.oracle.ledger.vms.iter().filter_map(|(id, vm)| Some((id.clone(), vm.staged.as_ref()?.0)));
+        let staged = self
+            .cluster
+            .oracle
+            .ledger
+            .vms
+            .iter()
+            .filter_map(|(id, vm)| Some((id.clone(), vm.get_undecided_migration()?.0)));
         staged.map(|(id, epoch)| Command::FinishMigration { id, epoch, decision: Decision::Cutover }).collect()
     }
 
@@ -119,13 +124,13 @@ impl Run {
         let (id, hosts) = (parse_id(vm), cluster.list_hosts());
         let host = cluster.random.random_range(hosts.clone());
         let host = cluster.get_identity(host).clone();
-        match (&record.placement, &record.staged, cluster.random.random_range(0..10)) {
+        match (&record.placement, record.get_undecided_migration(), cluster.random.random_range(0..10)) {
             (_, Some((epoch, _)), 0..4) => {
                 (hosts.start..cluster.list_nodes().end).for_each(|node| _ = cluster.release_vm(node, &id, *epoch));
                 None
             }
-            (_, &Some((epoch, _)), 4..7) => Some(Command::FinishMigration { id, epoch, decision: Decision::Cutover }),
-            (_, &Some((epoch, _)), 7..9) => Some(Command::FinishMigration { id, epoch, decision: Decision::Abort }),
+            (_, Some(&(epoch, _)), 4..7) => Some(Command::FinishMigration { id, epoch, decision: Decision::Cutover }),
+            (_, Some(&(epoch, _)), 7..9) => Some(Command::FinishMigration { id, epoch, decision: Decision::Abort }),
             (Some(_), None, 0..8) => Some(Command::PrepareMigration { id, target: host }),
             _ => Some(Command::PlaceVm { id, host, expected_epoch: record.get_latest_epoch() }),
         }

@@ -18,3 +18,4 @@ mod restore_model;
 mod scenario;
 mod sessions;
 mod takeovers;
+mod undecided_migrations;

@@ -342,6 +342,7 @@ fn target_admits_a_revoked_source_only_for_its_own_newest_epoch() {
         let (source, target, third) = (scenario.source, scenario.target, scenario.third);
         let revoked_epoch = scenario.stage(target);
         scenario.inject(Fault::Isolated(source));
+        scenario.finish(revoked_epoch, Abort);
         scenario.place("vm", third);
         let newest_epoch = scenario.place("vm", target).epoch.unwrap();
         scenario.wait(millis(100));

@@ -69,6 +69,7 @@ fn blocking_witnesses_are_named_and_fencing_unblocks_the_change() {
         get_problem()["detail"].as_str().unwrap(),
         "host-0; their leases cannot be expired without the witnesses witness-",
     );
+    wait_until("host-0 is silent", || operator.get("/v1/hosts/host-0")["state"] == "silent");
     operator.run("cluster status").expect(0, "SILENT HOST").expect(0, "BLOCKING WITNESSES");
     operator.run("host fence host-0").expect(2, "--confirm-stopped");
     operator.run("host fence host-0 --confirm-stopped").expect(0, "fenced");

@@ -8,6 +8,7 @@ mod closed_output;
 mod commands;
 mod cordons;
 mod drops;
+mod evacuations;
 mod failover;
 mod faults;
 pub mod fixture;

@@ -272,6 +272,21 @@ impl Fencer {
         reports.filter_map(|(_, ages)| ages.get(host as usize)?.checked_sub(1)).min().map(|age| AGE_UNIT * age)
     }
 
+    /// Returns when the oldest current report of approval ages arrived, or `None` while some set has a majority without
+    /// one. That majority may be renewing a host whatever [`Self::get_silence`] says.
+    pub fn get_complete_ages_time(&self, now: Time) -> Option<Time> {
+        let mut times = Vec::new();
+        for tags in &self.sets.1 {
+            let reports = tags.iter().filter_map(|tag| self.approval_ages.get(tag));
+            let earlier_count = times.len();
+            times.extend(reports.map(|(received_at, _)| *received_at).filter(|&time| now < time + AGE_LIFETIME));
+            if 2 * (times.len() - earlier_count) < tags.len() {
+                return None;
+            }
+        }
+        times.into_iter().min()
+    }
+
     /// Returns `None` unless the host is late or fenced.
     pub fn get_host_status(&self, table: &LeaseTable, host: HostIndex, now: Time) -> Option<FenceStatus> {
         self.floors.get_status(table, &compute_tags(table), host, now)

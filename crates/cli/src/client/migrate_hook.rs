@@ -1,0 +1,148 @@
+//! A migration whose VM is moved by the operator's program, and the signals that interrupt a command that runs it.
+
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, anyhow};
+use epochwall_client::types::{Change, MigrationDecision, MigrationTarget};
+use epochwall_client::{Client, WriteOptions};
+use epochwall_policy::Id;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
+
+pub const DEFAULT_HOOK_TIMEOUT: &str = "2h";
+/// How long a hook that has timed out may take to exit after SIGTERM, before it gets SIGKILL.
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy)]
+pub struct Hook<'a> {
+    pub program: &'a Path,
+    pub timeout: Duration,
+}
+
+enum HookError {
+    /// The hook did not start, or has said with its exit code that the VM did not move.
+    Failed(anyhow::Error),
+    /// The hook was ended, and may have moved the VM.
+    Interrupted(anyhow::Error),
+}
+
+impl Hook<'_> {
+    /// Runs `program VM TARGET EPOCH`, with its output on standard error so that `--json` output stays parsable.
+    async fn run_program(self, vm: &Id, target: &Id, epoch: u64) -> Result<(), HookError> {
+        let name = self.program.display();
+        let mut command = tokio::process::Command::new(self.program);
+        command.args([vm.as_str(), target.as_str(), &epoch.to_string()]).stdin(Stdio::null()).stdout(std::io::stderr());
+        let child = command.kill_on_drop(true).spawn();
+        let mut child = child.with_context(|| format!("cannot run hook {name}")).map_err(HookError::Failed)?;
+        let Ok(status) = timeout(self.timeout, child.wait()).await else {
+            if let Some(process_id) = child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
+                let _ = kill_process(process_id, Signal::TERM);
+            }
+            let _ = timeout(TERMINATION_TIMEOUT, child.wait()).await;
+            let duration = humantime::format_duration(self.timeout);
+            return Err(HookError::Interrupted(anyhow!("hook {name} ran for over --hook-timeout {duration}")));
+        };
+        let status = status.with_context(|| format!("cannot wait for hook {name}")).map_err(HookError::Interrupted)?;
+        match status.code() {
+            Some(0) => Ok(()),
+            // A shell reports a command that a signal has ended as 128 plus the signal's number, and ssh a lost link as 255.
+            Some(..=128) => Err(HookError::Failed(anyhow!("hook {name} failed with {status}"))),
+            _ => Err(HookError::Interrupted(anyhow!("hook {name} was interrupted with {status}"))),
+        }
+    }
+}
+
+/// Returns a future that completes at the next SIGINT, SIGTERM or SIGHUP. These no longer end the process.
+pub fn catch_interruption() -> Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut hangup = signal(SignalKind::hangup())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+            _ = hangup.recv() => {}
+        }
+    })
+}
+
+pub fn describe_undecided_migration(vm: &Id, target: &Id, epoch: u64) -> String {
+    format!(
+        "the migration of {vm} to {target} at epoch {epoch} is undecided; run `epochwall vm migrate {vm} --cutover` if \
+         the VM runs on {target}, and otherwise `epochwall vm migrate {vm} --abort`"
+    )
+}
+
+/// Prepares, runs `hook`, and cuts over. A failure aborts the migration only if the VM is known not to have moved.
+pub async fn migrate_vm(client: &Client, vm: &Id, body: &MigrationTarget, hook: Option<Hook<'_>>) -> Result<Change> {
+    // An abort keeps the gate of a source that has not released the VM open, so there is nothing to wait for.
+    let (target, abort_options) = (&body.target, &WriteOptions::without_waiting());
+    let (epoch, error, abort) = match client.stage_migration(vm, body, &WriteOptions::default()).await {
+        Ok(change) => {
+            let epoch = change.epoch.context("the prepare response has no epoch")?;
+            match run_hook(hook, vm, target, epoch).await {
+                Ok(()) => return cut_over_migration(client, vm, target, epoch).await,
+                Err(HookError::Failed(error)) => {
+                    (epoch, error, client.abort_unreleased_migration(vm, epoch, abort_options).await)
+                }
+                Err(HookError::Interrupted(error)) => {
+                    return Err(error.context(describe_undecided_migration(vm, target, epoch)));
+                }
+            }
+        }
+        Err(error) => match error.get_problem().and_then(|problem| problem.epoch) {
+            Some(epoch) => (epoch, error.into(), client.abort_migration(vm, epoch, abort_options).await),
+            None => return Err(error.into()),
+        },
+    };
+    Err(match abort {
+        Ok(_) => error.context(format!("the migration of {vm} to {target} was aborted")),
+        Err(refusal) => error.context(format!(
+            "the migration of {vm} to {target} at epoch {epoch} was not aborted ({refusal}); repeat this command, or \
+             decide it with `epochwall vm migrate {vm}` and --cutover or --abort"
+        )),
+    })
+}
+
+/// Continues a migration that an earlier command has left undecided. That command's hook may have moved the VM, so a
+/// failure aborts nothing. `is_open` is false after a recovery of the source, which leaves no staging to wait for.
+pub async fn resume_migration(
+    client: &Client,
+    vm: &Id,
+    (target, epoch): (&Id, u64),
+    is_open: bool,
+    hook: Option<Hook<'_>>,
+) -> Result<Change> {
+    let describe_migration = || describe_undecided_migration(vm, target, epoch);
+    if is_open {
+        // A staged epoch is the revision of its preparation.
+        client.get_change(epoch, &WriteOptions::default()).await.with_context(describe_migration)?;
+    }
+    match run_hook(hook, vm, target, epoch).await {
+        Ok(()) => cut_over_migration(client, vm, target, epoch).await,
+        Err(HookError::Failed(error) | HookError::Interrupted(error)) => Err(error.context(describe_migration())),
+    }
+}
+
+async fn run_hook(hook: Option<Hook<'_>>, vm: &Id, target: &Id, epoch: u64) -> Result<(), HookError> {
+    match hook {
+        Some(hook) => hook.run_program(vm, target, epoch).await,
+        None => Ok(()),
+    }
+}
+
+/// A hook that is the QEMU driver may have aborted `epoch`, and cut over at a later one.
+async fn cut_over_migration(client: &Client, vm: &Id, target: &Id, epoch: u64) -> Result<Change> {
+    let options = &WriteOptions::default();
+    let error = match client.cut_over_migration(vm, epoch, options).await {
+        Err(error) if error.get_problem().is_some_and(|problem| problem.get_code() == "not-staged") => error,
+        result => return Ok(result?),
+    };
+    let later = client.get_vm(vm).await?.current_migration;
+    match later.filter(|later| later.target == *target && later.decision == Some(MigrationDecision::Cutover)) {
+        Some(later) => Ok(client.cut_over_migration(vm, later.epoch, options).await?),
+        None => Err(error.into()),
+    }
+}

@@ -1,0 +1,21 @@
+//! The tag that ties a QEMU process to one migration. It is stored in that process, and does not migrate with the VM.
+
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tag {
+    pub vm: Id,
+    /// The migration's staged epoch.
+    pub epoch: u64,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Source,
+    Target,
+    /// A target that was seen running. If it is paused now, that is its owner's doing.
+    Resumed,
+}

@@ -1,0 +1,144 @@
+//! QEMU processes that belong to another migration, and targets that cannot take the VM.
+
+use epochwall_hypervisor::Placement;
+use serde_json::{Value, json};
+
+use crate::faults::run_test;
+use crate::mock::{EPOCH, SOURCE, TARGET, Testbed};
+
+fn create_tag(vm: &str, epoch: u64, role: &str) -> Option<Value> {
+    Some(json!({"vm": vm, "epoch": epoch, "role": role}).to_string().into())
+}
+
+fn get_run_states(testbed: &Testbed) -> [&'static str; 2] {
+    testbed.world.lock().copies.each_ref().map(|copy| copy.run_state)
+}
+
+/// Both copies are paused at the end of the copy of `EPOCH`.
+fn start_after_copy() -> Testbed {
+    let testbed = Testbed::start(&[]);
+    {
+        let mut world = testbed.world.lock();
+        world.placement = Placement::Staged(EPOCH);
+        for (side, run_state, role) in [(SOURCE, "postmigrate", "source"), (TARGET, "paused", "target")] {
+            let copy = &mut world.copies[side];
+            (copy.run_state, copy.migration_status, copy.tag) = (run_state, "completed", create_tag("vm", EPOCH, role));
+        }
+    }
+    testbed
+}
+
+#[test]
+fn target_of_an_earlier_migration_is_not_resumed() {
+    for placement in [Placement::OnTarget(EPOCH + 1), Placement::Staged(EPOCH + 1)] {
+        run_test(async {
+            let testbed = start_after_copy();
+            {
+                let mut world = testbed.world.lock();
+                (world.copies[SOURCE].run_state, world.placement, world.open_gate) =
+                    ("exited", placement, Some(TARGET));
+            }
+            let result = testbed.run_driver().await.unwrap();
+            assert_eq!(get_run_states(&testbed), ["exited", "paused"]);
+            assert!(result.unwrap_err().to_string().starts_with("nothing was changed"));
+        });
+    }
+}
+
+#[test]
+fn source_of_an_earlier_migration_is_not_resumed() {
+    for placement in [Placement::Aborted(EPOCH + 1), Placement::OnSource] {
+        run_test(async {
+            let testbed = start_after_copy();
+            testbed.world.lock().placement = placement;
+            testbed.create_driver().abort_migration().await.unwrap_err();
+            assert_eq!(get_run_states(&testbed), ["postmigrate", "paused"]);
+        });
+    }
+}
+
+#[test]
+fn second_copy_gets_a_new_epoch() {
+    run_test(async {
+        // The source has resumed by itself after a copy to another target process.
+        let testbed = Testbed::start(&[]);
+        {
+            let mut world = testbed.world.lock();
+            world.placement = Placement::Staged(EPOCH - 1);
+            world.copies[SOURCE].tag = create_tag("vm", EPOCH - 1, "source");
+        }
+        assert_eq!(testbed.run_driver().await.unwrap().unwrap(), EPOCH);
+    });
+}
+
+#[test]
+fn qemu_of_another_vm_is_not_quit() {
+    for tag in [None, create_tag("other", EPOCH, "target")] {
+        for placement in [Placement::OnSource, Placement::Staged(EPOCH)] {
+            run_test(async {
+                let testbed = start_after_copy();
+                {
+                    let mut world = testbed.world.lock();
+                    (world.copies[SOURCE].run_state, world.copies[TARGET].tag) = ("running", tag.clone());
+                    world.placement = placement;
+                }
+                testbed.run_driver().await.unwrap().unwrap_err();
+                assert_eq!(testbed.world.lock().placement, placement);
+                let _ = testbed.create_driver().abort_migration().await;
+                assert_eq!(get_run_states(&testbed), ["running", "paused"]);
+            });
+        }
+    }
+}
+
+#[test]
+fn untagged_source_does_not_get_the_gate_back() {
+    run_test(async {
+        let testbed = Testbed::start(&[]);
+        {
+            let mut world = testbed.world.lock();
+            (world.placement, world.open_gate) = (Placement::OnTarget(EPOCH), Some(TARGET));
+            world.copies[SOURCE].tag = create_tag("vm", EPOCH, "resumed");
+        }
+        testbed.run_driver().await.unwrap().unwrap_err();
+        testbed.create_driver().abort_migration().await.unwrap_err();
+        assert_eq!(testbed.world.lock().open_gate, Some(TARGET));
+        assert_eq!(get_run_states(&testbed), ["running", "inmigrate"]);
+    });
+}
+
+#[test]
+fn repeat_does_not_resume_a_vm_that_its_owner_has_paused() {
+    run_test(async {
+        let testbed = Testbed::start(&[]);
+        testbed.run_driver().await.unwrap().unwrap();
+        testbed.world.lock().copies[TARGET].run_state = "paused";
+        testbed.run_driver().await.unwrap().unwrap();
+        assert_eq!(get_run_states(&testbed), ["exited", "paused"]);
+    });
+}
+
+#[test]
+fn vm_returns_to_its_source_if_the_target_has_a_disk_error_or_no_agent() {
+    for (run_state, is_target_agent_down) in [("io-error", false), ("paused", true)] {
+        run_test(async {
+            let testbed = start_after_copy();
+            testbed.world.lock().copies[TARGET].run_state = run_state;
+            testbed.world.lock().is_target_agent_down = is_target_agent_down;
+            let error = testbed.run_driver().await.unwrap().unwrap_err();
+            assert_eq!(error.to_string(), "the VM runs on its source");
+            assert_eq!(get_run_states(&testbed), ["running", "exited"]);
+            assert_eq!(testbed.world.lock().placement, Placement::Aborted(EPOCH));
+        });
+    }
+}
+
+#[test]
+fn store_cuts_over_while_the_release_is_stalled() {
+    run_test(async {
+        let testbed = start_after_copy();
+        testbed.world.lock().is_release_stalled = true;
+        assert_eq!(testbed.run_driver().await.unwrap().unwrap(), EPOCH);
+        assert_eq!(get_run_states(&testbed), ["exited", "running"]);
+    });
+}

@@ -1,0 +1,29 @@
+//! Nothing but a migration's own decision takes the gate from a target that holds its handoff.
+
+use epochwall_simulation::cluster::{Config, Exit, Fault};
+
+use crate::scenario::*;
+
+#[test]
+fn recovery_waits_for_a_target_whose_witnesses_the_leader_does_not_reach() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        let leader = scenario.get_leader().unwrap();
+        for witness in scenario.list_dedicated_witnesses() {
+            scenario.inject(Fault::Blocked(leader, witness));
+            scenario.inject(Fault::Blocked(witness, leader));
+        }
+        scenario.wait(LEASE * 2);
+        scenario.release(source, epoch);
+        scenario.wait_for_gate(millis(10), target);
+        scenario.inject(Fault::Stopped(source, Exit::Crash));
+        scenario.inject(Fault::Paused(target));
+        scenario.repair(Fault::Stopped(source, Exit::Crash));
+        scenario.wait(millis(300));
+        assert!(scenario.get_state().vms["vm"].get_placement().is_none(), "the source has its grant");
+        scenario.repair(Fault::Paused(target));
+        scenario.wait(LEASE);
+        assert_eq!(scenario.get_gate("vm").map(|(epoch, _)| epoch), Some(epoch));
+    });
+}
