@@ -172,6 +172,40 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
     )
 
 
+def check_restore(cluster: UpgradingCluster, released_binary: Path, binary: Path) -> None:
+    """The new release restores a backup of the old one, whose relays and agents keep running."""
+    for vm, host in VM_HOSTS.items():
+        create_vm(cluster, vm, host)
+    backup = cluster.testbed.directory / "backup"
+    cluster.namespace.run_command(released_binary, "cluster", "backup", backup, "--dir", cluster.dev.directory)
+    policies, stores = read_data(cluster)[1], cluster.list_ids("store")
+    stopped_nodes = [*stores, *cluster.list_ids("witness")]
+    for node in stopped_nodes:
+        cluster.stop_node(node)
+    for store in stores:
+        shutil.rmtree(cluster.nodes[store]["data_directory"])
+    cluster.install_binary(binary)
+    cluster.namespace.run_command(
+        *(binary, "store", "init", "--data-directory", cluster.nodes[stores[0]]["data_directory"], "--id", stores[0]),
+        *(f"--voter={store}={cluster.nodes[store]['machine']}:{cluster.nodes[store]['port']}" for store in stores),
+        *("--from-backup", backup, "--confirm-stopped"),
+    )
+    for node in stopped_nodes:
+        cluster.start_node(node)
+    client = ProbeClient(cluster.dev.probe_addresses)
+
+    def is_forwarding() -> bool:
+        replies = [client.send_datagram(host, vm, INGRESS, 1024, SERVICE_PORT) for vm, host in VM_HOSTS.items()]
+        return all(reply.verdict == FORWARDED for reply in replies)
+
+    wait_until(lambda: not is_forwarding(), "the old leases have ended")
+    wait_until(is_forwarding, "every host forwards again", 90)
+    check_condition(read_data(cluster)[1] == policies, f"the restored policies differ from {policies}")
+    check_condition(read_feature_level(cluster) == 3, "the restored store is below feature level 3")
+    check_main_job(cluster, "restored")
+    print("a backup of release 0.2 was restored")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_binary_option(parser)
@@ -181,8 +215,12 @@ def main() -> None:
     if released_binary is None:
         print(f"Skipped: this repository lacks commit {RELEASED_COMMIT}. Fetch it, or pass --released-binary.")
         return
-    with open_testbed() as testbed, start_released_cluster(testbed, released_binary, 2, SNAPSHOT_ARGUMENT) as cluster:
-        check_upgrade(cluster, released_binary, arguments.binary)
+    for check in (check_upgrade, check_restore):
+        with (
+            open_testbed() as testbed,
+            start_released_cluster(testbed, released_binary, 2, SNAPSHOT_ARGUMENT) as cluster,
+        ):
+            check(cluster, released_binary, arguments.binary)
 
 
 if __name__ == "__main__":
