@@ -11,12 +11,13 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use epochwall_client::{LEADER_HEADER, MAX_BODY_BYTES};
+use epochwall_policy::Id;
 use epochwall_protocol::state::Quota;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Api;
-use crate::access::{Caller, read_token_digest};
+use crate::access::{Caller, has_expired, read_token_digest};
 use crate::call::Call;
 use crate::dispatch::{self, dispatch_call};
 use crate::error::{ApiError, Result};
@@ -112,8 +113,10 @@ async fn authenticate(api: &Api, digest: [u8; 32], deadline: Instant) -> Result<
         });
         result.unwrap_or_else(|| Err(ApiError::no_leader()))
     };
-    if let Ok(found) = find_caller() {
-        return Ok(found);
+    if let Some(caller) = find_local_caller(api, digest) {
+        let get_quota = |tenant: &Id| api.store.read_state(|state| state.get_quota(tenant.as_str()));
+        let quota = caller.get_tenant().and_then(get_quota).unwrap_or_default();
+        return Ok((caller, quota));
     }
     // This node may not have applied the token's creation yet.
     let catch_up = async {
@@ -123,6 +126,11 @@ async fn authenticate(api: &Api, digest: [u8; 32], deadline: Instant) -> Result<
     };
     timeout_at(deadline, catch_up).await.map_err(|_| ApiError::no_leader())?;
     find_caller()
+}
+
+/// Returns the caller if this node knows its token as valid, without asking the leader.
+pub fn find_local_caller(api: &Api, digest: [u8; 32]) -> Option<Caller> {
+    api.store.find_token(&digest).filter(|token| !has_expired(token)).map(|token| Caller { digest, token })
 }
 
 fn describe_body_timeout() -> ApiError {

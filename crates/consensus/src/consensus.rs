@@ -2,26 +2,24 @@
 
 use std::marker::PhantomData;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use epochwall_policy::Id;
 use epochwall_transport::{Endpoint, Link};
-use openraft::LogIdOptionExt;
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use crate::machine::Applier;
 use crate::metrics::Metrics;
 use crate::network::{Connector, RAFT_SERVICE, Request, call_peer, serve_link};
 use crate::node::{Failure, Node};
-use crate::read_barrier::{ReadIndexReply, run_read_index_requests};
+use crate::read_barrier::{ReadIndexReply, run_first_read_barrier, run_read_index_requests, wait_for_read_barrier};
 use crate::storage::Storage;
 use crate::types::{Data, Peer};
 use crate::{
@@ -30,8 +28,6 @@ use crate::{
 };
 
 const QUEUE_CAPACITY: usize = 1 << 16;
-const READ_BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
-const READ_BARRIER_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// A running node. It stops when [`Self::shut_down`] is called or the last clone is dropped.
 pub struct Consensus<M> {
@@ -74,10 +70,14 @@ impl<M: StateMachine> Consensus<M> {
         let open_node = move || {
             let failure = Failure::default();
             let storage = Storage::open(&config, &own_peer.name, failure.clone())?;
-            let applier = Applier::new(machine, caller_runtime, storage.log.clone(), Arc::clone(&storage.snapshots));
+            let applier =
+                Applier::new(machine.clone(), caller_runtime, storage.log.clone(), Arc::clone(&storage.snapshots));
             if let Some(snapshot) = storage.snapshots.get_current() {
                 let restored = applier.restore_snapshot(&snapshot);
                 restored.with_context(|| format!("cannot restore {}", snapshot.file.path.display()))?;
+            }
+            for (position, content) in storage.log.list_contents(M::MAX_PREVIEWED_BYTES) {
+                machine.preview_entry(position, &content.load().context("cannot read the log")?);
             }
             let connector = Connector::new(endpoint);
             connector.record_peer(&own_peer);
@@ -93,6 +93,8 @@ impl<M: StateMachine> Consensus<M> {
                 instance: watch::Sender::new(None),
                 status: watch::Sender::default(),
                 membership_state: Default::default(),
+                has_caught_up: false.into(),
+                recovery_obstacle: None.into(),
                 metrics: Metrics::new(),
                 failure,
             })
@@ -103,13 +105,13 @@ impl<M: StateMachine> Consensus<M> {
         let (read_index_requests, read_index_receiver) = mpsc::channel(QUEUE_CAPACITY);
         let (should_stop, mut stop_receiver) = watch::channel(false);
         let (runtime_sender, runtime_receiver) = oneshot::channel();
-        let thread_node = Arc::clone(&node);
+        let (thread_node, read_index_channel) = (Arc::clone(&node), (read_index_requests.clone(), read_index_receiver));
         let run_thread = move || {
             let node = thread_node;
             match tokio::runtime::Builder::new_current_thread().enable_all().thread_name("raft-io").build() {
                 Ok(runtime) => {
                     let _ = runtime_sender.send(Ok(runtime.handle().clone()));
-                    runtime.block_on(run_tasks(&node, proposal_receiver, read_index_receiver, &mut stop_receiver));
+                    runtime.block_on(run_tasks(&node, proposal_receiver, read_index_channel, &mut stop_receiver));
                 }
                 Err(error) => drop(runtime_sender.send(Err(error))),
             }
@@ -185,22 +187,12 @@ impl<M: StateMachine> Consensus<M> {
 
     /// Waits, on any node and for at most 3 s, until every entry committed before the call is applied here.
     pub async fn wait_for_read_barrier(&self) -> Result<(), QuorumError> {
-        let deadline = Instant::now() + READ_BARRIER_TIMEOUT;
-        let fetch_read_index = async {
-            loop {
-                let (reply, reply_receiver) = oneshot::channel();
-                self.read_index_requests.send(reply).await.ok()?;
-                match reply_receiver.await {
-                    Ok(read_index) => return Some(read_index),
-                    Err(_) => sleep(READ_BARRIER_RETRY_DELAY).await,
-                }
-            }
-        };
-        let read_index = timeout_at(deadline, fetch_read_index).await.ok().flatten().ok_or(QuorumError::NoQuorum)?;
-        let mut last_applied = self.node.applier.last_applied.subscribe();
-        let is_applied =
-            timeout_at(deadline, last_applied.wait_for(|log_id| log_id.index() >= Some(read_index))).await.is_ok();
-        if is_applied { Ok(()) } else { Err(QuorumError::Lagging(read_index)) }
+        wait_for_read_barrier(&self.node, &self.read_index_requests).await
+    }
+
+    /// Returns why this node's recovery waits for other nodes, if it does.
+    pub fn get_recovery_obstacle(&self) -> Option<String> {
+        self.node.recovery_obstacle.lock().clone().filter(|_| !self.node.status.borrow().is_admitted)
     }
 
     pub fn watch_status(&self) -> watch::Receiver<Status> {
@@ -218,7 +210,8 @@ impl<M: StateMachine> Consensus<M> {
     }
 
     /// On the leader, hands over to the voter `id`, or with `None` to the responsive voter with the longest log. Returns
-    /// the successor once it leads. Writes pause for one election, and no transfer starts toward a voter that lags.
+    /// the successor once it leads. Writes pause for one election, and no transfer starts toward a voter that lags
+    /// in its log or in its state.
     pub async fn transfer_leadership(&self, id: Option<&Id>) -> Result<Id, MembershipError> {
         self.node.transfer_leadership(id).await
     }
@@ -248,11 +241,10 @@ impl<M: StateMachine> Consensus<M> {
 
     /// Transfers leadership if this node leads, stops the node and releases its data directory.
     pub async fn shut_down(&self) {
-        if let Some(successor) =
-            self.node.get_leading_instance().and_then(|instance| self.node.find_successor(&instance))
-            && let Err(error) = self.node.transfer_leadership(Some(&successor)).await
+        if self.node.get_leading_instance().is_some_and(|instance| self.node.is_replaceable(&instance))
+            && let Err(error) = self.node.transfer_leadership(None).await
         {
-            tracing::warn!(%successor, %error, "stopping without a transfer of leadership");
+            tracing::warn!(%error, "stopping without a transfer of leadership");
         }
         self.stop().await;
     }
@@ -276,7 +268,7 @@ impl<M: StateMachine> Consensus<M> {
 async fn run_tasks(
     node: &Arc<Node>,
     detached_proposals: mpsc::Receiver<Bytes>,
-    read_index_requests: mpsc::Receiver<ReadIndexReply>,
+    (read_index_sender, read_index_requests): (mpsc::Sender<ReadIndexReply>, mpsc::Receiver<ReadIndexReply>),
     should_stop: &mut watch::Receiver<bool>,
 ) {
     let mut tasks = JoinSet::new();
@@ -287,6 +279,7 @@ async fn run_tasks(
     tasks.spawn(elections::run_campaign_delays(Arc::clone(node)));
     tasks.spawn(maintenance::run_leader_checks(Arc::clone(node)));
     tasks.spawn(run_read_index_requests(Arc::clone(node), read_index_requests));
+    tasks.spawn(run_first_read_barrier(Arc::clone(node), read_index_sender));
     tasks.spawn(run_detached_proposals(Arc::clone(node), detached_proposals));
     tokio::select! {
         biased;

@@ -128,7 +128,9 @@ async fn campaign(node: &Node, instance: &Instance, activity: Activity) {
     let membership = instance.get_membership();
     let rank =
         membership.membership().voter_ids().filter(|id| *id < instance.raft_id && Some(*id) != leader_id).count();
-    let mut campaign_at = Instant::now() + step * rank.az::<u32>();
+    // A leader serves nothing until it has applied its log, so a voter that has done so goes first.
+    let replay_delay = if node.is_replaying(instance) { election_timeout } else { Duration::ZERO };
+    let mut campaign_at = Instant::now() + step * rank.az::<u32>() + replay_delay;
     while read_activity(node, instance) == activity && !node.status.borrow().is_leader {
         if Instant::now() >= campaign_at && instance.may_campaign() {
             // An error means that Raft has stopped, which the status task reports.
@@ -151,6 +153,7 @@ pub(crate) async fn admit_pre_vote(node: &Node, instance: &Instance, request: &V
     let Some(since) = suspected_since.ok().and_then(|since| *since.ok()?) else { return false };
     // Two voters that supported each other would split the vote. Later rounds are spread at random instead.
     let has_priority = instance.may_campaign()
+        && !node.is_replaying(instance)
         && is_voter(instance.get_membership().membership(), instance.raft_id)
         && request.last_log_id == last_log_id
         && instance.raft_id < request.vote.leader_id.voted_for;

@@ -1,5 +1,6 @@
 //! Confirming, transferring and giving up leadership.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,11 +9,16 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{LinearizableReadError, RaftError};
 use openraft::raft::VoteRequest;
 use openraft::{Instant, LogIdOptionExt, ReadPolicy};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use crate::network::fetch_description;
 use crate::node::{Instance, Node};
-use crate::types::{NO_CANDIDATE, RaftId, Vote, find_voter_id, is_majority, is_voter};
+use crate::types::{NO_CANDIDATE, Peer, RaftId, Vote, find_voter_id, is_majority, is_voter};
 use crate::{MembershipError, QuorumError};
+
+/// A successor must apply what the leader has applied within this time.
+const MAX_APPLY_LAG: Duration = Duration::from_secs(1);
+const APPLY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(crate) struct Confirmation {
     pub term: u64,
@@ -67,16 +73,26 @@ impl Node {
         // A leader that has removed itself is about to step down, and would never learn who succeeds it.
         let is_member = |instance: &Arc<Instance>| is_voter(instance.get_membership().membership(), instance.raft_id);
         let instance = self.get_leading_instance().filter(is_member).ok_or(MembershipError::NotLeader)?;
-        let name = &name.cloned().or_else(|| self.find_best_follower(&instance)).ok_or(MembershipError::NoSuccessor)?;
-        let target = find_voter_id(instance.get_membership().membership(), name);
-        let target = target.ok_or_else(|| MembershipError::NotVoter(name.clone()))?;
-        if target == instance.raft_id {
-            return Ok(name.clone());
+        let stored = instance.get_membership();
+        let candidates = match name {
+            Some(name) if *name == self.own_peer.name => return Ok(name.clone()),
+            Some(name) => {
+                vec![find_voter_id(stored.membership(), name).ok_or_else(|| MembershipError::NotVoter(name.clone()))?]
+            }
+            None => self.list_best_followers(&instance),
+        };
+        let mut successor = Err(MembershipError::NoSuccessor);
+        for (raft_id, peer) in candidates.into_iter().filter_map(|id| Some((id, stored.get_node(&id)?))) {
+            // Writes stop during a transfer, so one that cannot succeed must not start.
+            if self.wait_until_caught_up(&instance, raft_id, self.config.get_election_timeout()).await
+                && self.wait_until_applied(peer).await
+            {
+                successor = Ok((raft_id, &peer.name));
+                break;
+            }
+            successor = Err(MembershipError::Lagging(peer.name.clone()));
         }
-        // Writes stop during a transfer, so one that cannot succeed must not start.
-        if !self.wait_until_caught_up(&instance, target, self.config.get_election_timeout()).await {
-            return Err(MembershipError::Lagging(name.clone()));
-        }
+        let (target, name) = successor?;
         tracing::info!(target = %name, "transferring leadership");
         let mut status = self.status.subscribe();
         let transfer = async {
@@ -90,24 +106,33 @@ impl Node {
             .ok_or(MembershipError::OutcomeUnknown)
     }
 
-    /// The best follower, provided that the responsive voters can elect it without this node.
-    pub fn find_successor(&self, instance: &Instance) -> Option<Id> {
-        let stored = instance.get_membership();
-        let membership = stored.membership();
-        let is_available = |raft_id| raft_id != instance.raft_id && self.is_responsive(instance, raft_id);
-        let is_electable = membership.get_joint_config().iter().all(|voters| is_majority(voters, is_available));
-        self.find_best_follower(instance).filter(|_| is_electable)
+    /// Waits until `peer` has applied what this node has now. A peer of release 0.2 cannot be asked, and passes.
+    async fn wait_until_applied(&self, peer: &Peer) -> bool {
+        let last_applied = *self.applier.last_applied.borrow();
+        let poll = async {
+            let mut link = self.connector.connect_to_peer(peer).await?;
+            while fetch_description(&mut link).await?.is_some_and(|description| description.last_applied < last_applied)
+            {
+                sleep(APPLY_POLL_INTERVAL).await;
+            }
+            anyhow::Ok(())
+        };
+        matches!(timeout(MAX_APPLY_LAG.max(self.config.get_election_timeout()), poll).await, Ok(Ok(())))
     }
 
-    /// The responsive voter with the longest log.
-    fn find_best_follower(&self, instance: &Instance) -> Option<Id> {
-        let stored = instance.get_membership();
-        let membership = stored.membership();
+    /// Whether the responsive voters can elect a leader without this node.
+    pub fn is_replaceable(&self, instance: &Instance) -> bool {
         let is_available = |raft_id| raft_id != instance.raft_id && self.is_responsive(instance, raft_id);
-        let matched = instance.raft.data_metrics().borrow_watched().replication.clone()?;
-        let candidates = membership.voter_ids().filter(|raft_id| is_available(*raft_id));
-        let successor = candidates.max_by_key(|raft_id| matched.get(raft_id).map(LogIdOptionExt::next_index))?;
-        Some(membership.get_node(&successor)?.name.clone())
+        instance.get_membership().membership().get_joint_config().iter().all(|voters| is_majority(voters, is_available))
+    }
+
+    /// The other responsive voters, the longest log first.
+    fn list_best_followers(&self, instance: &Instance) -> Vec<RaftId> {
+        let is_available = |raft_id: &RaftId| *raft_id != instance.raft_id && self.is_responsive(instance, *raft_id);
+        let matched = instance.raft.data_metrics().borrow_watched().replication.clone().unwrap_or_default();
+        let mut followers: Vec<_> = instance.get_membership().membership().voter_ids().filter(is_available).collect();
+        followers.sort_by_key(|raft_id| Reverse(matched.get(raft_id).map(LogIdOptionExt::next_index)));
+        followers
     }
 
     /// Ends the leadership of `term`. openraft has no such call, so the node votes for no candidate in the next term.

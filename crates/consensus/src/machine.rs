@@ -36,6 +36,13 @@ pub trait StateMachine: Send + Sync + 'static {
     /// The highest level of entries that this build can apply, as [`Consensus::list_members_below`](crate::Consensus::list_members_below) reads it.
     const FEATURE_LEVEL: u32 = 0;
 
+    /// The size of the largest entry that [`Self::preview_entry`] receives.
+    const MAX_PREVIEWED_BYTES: usize = 0;
+
+    /// Shows an entry of the local log, committed or not, before the node opens a link. `position` counts from the restored
+    /// snapshot, and includes Raft's own entries. No entry is applied until there is a leader.
+    fn preview_entry(&self, _position: usize, _data: &[u8]) {}
+
     /// Receives every entry once and in order, Raft's own included, and returns one output per entry.
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Self::Output>;
 

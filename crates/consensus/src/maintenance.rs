@@ -61,12 +61,10 @@ pub(crate) async fn run_leader_checks(node: Arc<Node>) -> anyhow::Result<()> {
             let term = node.status.borrow().term;
             tracing::warn!(term, "stepping down: no majority of the voters answers");
             node.step_down(&instance, term).await;
-        } else if disk_lag > MAX_DISK_LAG
-            && let Some(successor) = node.find_successor(&instance)
-        {
-            tracing::warn!(?disk_lag, %successor, "handing over leadership: the disk is slower than the followers'");
+        } else if disk_lag > MAX_DISK_LAG && node.is_replaceable(&instance) {
+            tracing::warn!(?disk_lag, "handing over leadership: the disk is slower than the followers'");
             // It times out if this node cannot save the successor's vote.
-            let _ = node.transfer_leadership(Some(&successor)).await;
+            let _ = node.transfer_leadership(None).await;
         } else if instance.get_membership().membership().get_joint_config().len() > 1 {
             let node = Arc::clone(&node);
             tokio::spawn(async move { node.finish_abandoned_change(&instance).await });

@@ -6,6 +6,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::Status;
 use crate::node::Node;
 
 type GaugeDefinition = (&'static str, &'static str, fn(&Node) -> u64);
@@ -14,7 +15,9 @@ const GAUGES: [GaugeDefinition; 7] = [
     ("raft_term", "The current term", |node| node.status.borrow().term),
     ("raft_is_leader", "1 if this node leads", |node| node.status.borrow().is_leader.into()),
     ("raft_has_leader", "1 if this node hears from a leader", |node| node.status.borrow().leader.is_some().into()),
-    ("raft_is_admitted", "1 if this node is an admitted voter", |node| node.status.borrow().is_admitted.into()),
+    ("raft_is_admitted", "1 if this node is an admitted voter that has replayed its log", |node| {
+        matches!(*node.status.borrow(), Status { is_admitted: true, has_caught_up: true, .. }).into()
+    }),
     ("raft_last_index", "The last entry in the log", |node| {
         node.storage.log.shared.get_position().1.index().unwrap_or(0)
     }),

@@ -84,6 +84,10 @@ pub(crate) struct Node {
     pub instance: watch::Sender<Option<Arc<Instance>>>,
     pub status: watch::Sender<Status>,
     pub membership_state: MembershipState,
+    /// Set by the first read barrier of this process.
+    pub has_caught_up: AtomicBool,
+    /// Why the last round of admission waited for other nodes, if it did.
+    pub recovery_obstacle: Mutex<Option<String>>,
     pub metrics: Metrics,
     pub failure: Failure,
 }
@@ -96,6 +100,12 @@ impl Node {
     pub fn get_leading_instance(&self) -> Option<Arc<Instance>> {
         let is_leader = self.status.borrow().is_leader;
         self.get_instance().filter(|_| is_leader)
+    }
+
+    /// Whether the node knows of committed entries that it has not applied since its start.
+    pub fn is_replaying(&self, instance: &Instance) -> bool {
+        !self.has_caught_up.load(Ordering::Relaxed)
+            && instance.raft.data_metrics().borrow_watched().local_committed > *self.applier.last_applied.borrow()
     }
 
     fn get_proven_raft_id(&self) -> Option<RaftId> {

@@ -20,6 +20,8 @@ pub struct Status {
     pub is_leader: bool,
     /// Whether this node is a voter whose disk covers everything that it has promised.
     pub is_admitted: bool,
+    /// Whether this process has applied everything that was committed at some time after its start. It stays `true`.
+    pub has_caught_up: bool,
     /// Ordered by id.
     pub members: Vec<Member>,
 }
@@ -114,6 +116,7 @@ fn compute_status(node: &Node, instance: Option<&Instance>) -> Status {
         leader: leader.map(|peer| peer.name.clone()),
         is_leader,
         is_admitted: is_full_voter && instance.required_log_id.lock().is_none(),
+        has_caught_up: node.has_caught_up.load(Ordering::Relaxed),
         members: list_members(node, membership),
     }
 }

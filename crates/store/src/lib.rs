@@ -6,6 +6,7 @@ mod chunk_pacer;
 mod feature_level;
 mod history;
 mod links;
+mod logged_access;
 mod machine;
 mod monitoring;
 mod renewals;
@@ -23,6 +24,7 @@ use epochwall_protocol::Location;
 use epochwall_protocol::leader::LeaderConfig;
 use epochwall_protocol::lease::FencerConfig;
 use epochwall_protocol::lineage::Continuity;
+use epochwall_protocol::state::Token;
 use epochwall_relay::RelayNode;
 use epochwall_transport::{Endpoint, Link, Service, services};
 use epochwall_witness::{WitnessConfig, WitnessNode};
@@ -79,7 +81,8 @@ impl Store {
             record_path: Some(config.consensus.get_runtime_directory().join(record_name)),
         };
         let witness = WitnessNode::start(witness_config, endpoint.clone())?;
-        let machine = Arc::new(Machine::new(LeaderConfig { fencer: config.fencer, secret: rand::random() })?);
+        let machine =
+            Arc::new(Machine::new(LeaderConfig { fencer: config.fencer, secret: rand::random() }, endpoint.clone())?);
         let (address, peers, api_url) = (config.location.address, config.store_addresses, config.api_url);
         let consensus =
             Consensus::start(config.consensus, endpoint.clone(), address, peers, api_url, machine.clone()).await?;
@@ -119,11 +122,20 @@ impl Store {
         &self.0.id
     }
 
-    /// Returns whether this node is admitted, knows a leader, and has a state that is not stopped.
+    /// Returns whether this node is admitted, has replayed its log, knows a leader, and has a state that is not stopped.
     pub fn is_ready(&self) -> bool {
         let status = self.0.consensus.watch_status().borrow().clone();
         let is_stopped = self.read_state(|state| matches!(state.lineage.continuity, Continuity::Stopped(_)));
-        status.is_admitted && status.leader.is_some() && is_stopped == Some(false) && !self.has_undecodable_entry()
+        status.is_admitted
+            && status.has_caught_up
+            && status.leader.is_some()
+            && is_stopped == Some(false)
+            && !self.has_undecodable_entry()
+    }
+
+    /// Returns the token with `digest` as far as this node knows, which includes the log that it has yet to replay.
+    pub fn find_token(&self, digest: &[u8; 32]) -> Option<Token> {
+        self.read_state(|state| self.0.machine.logged_access.lock().find_token(state, digest).cloned()).flatten()
     }
 
     /// Returns the error after which the process should exit. An undecodable entry is none: every store node may meet it

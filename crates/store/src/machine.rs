@@ -16,11 +16,13 @@ use epochwall_protocol::messages::StoreToRelay;
 use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::store::{BodyJob, EFFECT_LOG_LIMIT_BYTES, StoreAction, StoreNode};
 use epochwall_protocol::{LinkId, Time};
-use epochwall_transport::{Outbox, Sender, Timer};
+use epochwall_transport::{Endpoint, Outbox, Sender, Timer};
 use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
+
+use crate::logged_access::{LoggedAccess, MAX_ACCESS_ENTRY_BYTES};
 
 /// The number of threads that encode and encrypt rule bodies.
 const BODY_THREAD_LIMIT: usize = 4;
@@ -32,6 +34,9 @@ pub struct Machine {
     consensus: OnceLock<Consensus<Self>>,
     /// Set at the first entry that this release cannot decode. Skipping it would make the replicas diverge.
     pub(crate) has_undecodable_entry: AtomicBool,
+    /// Empty once the node has caught up. It is locked after `core`.
+    pub(crate) logged_access: Mutex<LoggedAccess>,
+    endpoint: Endpoint,
     timer: Timer,
     body_permits: Arc<Semaphore>,
     runtime: Handle,
@@ -69,7 +74,7 @@ impl StoreCore {
 }
 
 impl Machine {
-    pub(crate) fn new(config: LeaderConfig) -> io::Result<Self> {
+    pub(crate) fn new(config: LeaderConfig, endpoint: Endpoint) -> io::Result<Self> {
         let core = StoreCore {
             node: StoreNode::new(config, EFFECT_LOG_LIMIT_BYTES),
             senders: HashMap::new(),
@@ -82,6 +87,8 @@ impl Machine {
             core: Mutex::new(core),
             consensus: OnceLock::new(),
             has_undecodable_entry: AtomicBool::new(false),
+            logged_access: Mutex::default(),
+            endpoint,
             timer: Timer::new()?,
             body_permits: Arc::new(Semaphore::new(BODY_THREAD_LIMIT)),
             runtime: Handle::current(),
@@ -175,6 +182,20 @@ impl StateMachine for Machine {
 
     const FEATURE_LEVEL: u32 = FEATURE_LEVEL;
 
+    const MAX_PREVIEWED_BYTES: usize = MAX_ACCESS_ENTRY_BYTES;
+
+    fn preview_entry(&self, position: usize, data: &[u8]) {
+        // `apply` reports an undecodable entry, if it is committed.
+        if let (Some(snapshot), Ok(request)) = (self.core.lock().node.get_state(), Request::decode(data)) {
+            let mut access = self.logged_access.lock();
+            let serial_count = access.revoked_serials.len();
+            access.record_command(snapshot, position, request.command);
+            if access.revoked_serials.len() != serial_count {
+                self.endpoint.set_provisional_serials(access.revoked_serials.clone());
+            }
+        }
+    }
+
     fn apply(&self, entries: Vec<CommittedEntry>) -> Vec<Self::Output> {
         let _context = self.runtime.enter();
         let decode_entry = |entry: &CommittedEntry| {
@@ -222,6 +243,7 @@ impl StateMachine for Machine {
     fn restore_snapshot(&self, reader: &mut dyn Read) -> io::Result<()> {
         let _context = self.runtime.enter();
         let state = State::from(Tables::read_snapshot(reader).map_err(io::Error::other)?);
+        self.endpoint.set_revoked_serials(state.revoked_serials.iter().cloned().collect());
         drop(self.update(|core, _| core.node.restore_state(state)));
         Ok(())
     }

@@ -41,6 +41,7 @@ impl Store {
     pub(crate) async fn watch_state(self, endpoint: Endpoint) {
         let mut interval = tokio::time::interval(CHECK_INTERVAL);
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (statuses, mut has_logged_access) = (self.0.consensus.watch_status(), true);
         let mut revoked_count = 0;
         let mut healthy_relays = BTreeSet::new();
         let mut probation_hosts = BTreeSet::new();
@@ -50,11 +51,17 @@ impl Store {
             self.log_suspension(&mut suspension);
             self.log_relay_health(&mut healthy_relays);
             self.log_probation(&mut probation_hosts);
+            let has_caught_up = statuses.borrow().has_caught_up;
             // A node must refuse revoked certificates even while no leader publishes them.
             if let Some(serials) = self.read_state(|state| state.revoked_serials.clone())
                 && std::mem::replace(&mut revoked_count, serials.len()) != serials.len()
             {
                 endpoint.set_revoked_serials(serials.into_iter().collect());
+            }
+            // The state that was just read holds each of these revocations that is committed.
+            if has_caught_up && std::mem::take(&mut has_logged_access) {
+                *self.0.machine.logged_access.lock() = Default::default();
+                endpoint.set_provisional_serials(Default::default());
             }
         }
     }

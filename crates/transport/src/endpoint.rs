@@ -30,7 +30,7 @@ pub struct TransportConfig {
     /// PEM file with this node's private key
     #[arg(long, env = "EPOCHWALL_KEY_FILE", value_name = "FILE")]
     pub key_file: PathBuf,
-    /// Directory in which the renewed certificate is kept [default: an agent's data directory, or that of --certificate-file]
+    /// Directory in which the renewed certificate and the revoked serial numbers are kept [default: an agent's data directory, or that of --certificate-file]
     #[arg(long, env = "EPOCHWALL_RENEWAL_DIRECTORY", value_name = "DIRECTORY")]
     pub renewal_directory: Option<PathBuf>,
     /// Local IP address of outbound connections [default: chosen by the kernel]
@@ -87,7 +87,7 @@ impl Endpoint {
     pub fn new(config: &TransportConfig) -> Result<Self, TransportError> {
         Ok(Self {
             credentials: Arc::new(CredentialStore::load(config)?),
-            registry: LinkRegistry::default(),
+            registry: LinkRegistry::load(config.get_renewal_file().with_extension("revoked"))?,
             service_runtimes: Arc::default(),
             source_address: config.source_address,
         })
@@ -128,11 +128,17 @@ impl Endpoint {
         self.service_runtimes.lock().insert(service.name, runtimes);
     }
 
-    /// Replaces the set of revoked hexadecimal serial numbers, closes their links and refuses their handshakes.
+    /// Closes the links of revoked hexadecimal serial numbers, and refuses their handshakes. Those of earlier calls stay
+    /// revoked, also after a restart: the set is saved beside the renewed certificate.
     ///
     /// An entry that [`normalize_serial`](crate::normalize_serial) rejects matches no certificate.
     pub fn set_revoked_serials(&self, serials: HashSet<String>) {
         self.registry.set_revoked_serials(serials);
+    }
+
+    /// Replaces the serial numbers that are refused because their revocation may be committed. They are not saved.
+    pub fn set_provisional_serials(&self, serials: HashSet<String>) {
+        self.registry.set_provisional_serials(serials);
     }
 
     /// A configuration that presents this node's current certificate, requests none, and has no ALPN names.

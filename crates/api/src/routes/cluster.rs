@@ -19,6 +19,7 @@ use super::hosts::scan_hosts;
 use super::leases::describe_leases;
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
+use crate::gateway::find_local_caller;
 use crate::parameters::{Paging, PathId};
 
 const CLUSTER_PATH: &str = "/v1/cluster";
@@ -65,12 +66,18 @@ pub async fn get_cluster(Extension(call): CallExtension) -> Result<Response> {
 
 /// Answers a request for the cluster's status from the local state, because an outage is when it is needed most.
 pub fn answer_without_leader(call: &Call) -> Option<Response> {
-    let status = get_status(call);
-    if call.uri.path() != CLUSTER_PATH || call.caller.get_tenant().is_some() || !status.is_admitted {
+    let (store, status) = (&call.api.store, get_status(call));
+    if call.uri.path() != CLUSTER_PATH || find_local_caller(&call.api, call.caller.digest)?.get_tenant().is_some() {
         return None;
     }
-    let cluster = call.read_local_state(|state| Ok(describe_cluster(status, state))).ok()?;
-    Some(encode_json(&Cluster { certificates: summarize_certificates(&call.api.store), ..cluster }))
+    // A node that is rejoining or removed has no leader although the cluster may have one.
+    let is_voter = status.members.iter().any(|member| member.is_voter && member.id == *store.get_id());
+    let suspension = store.get_consensus().get_recovery_obstacle().filter(|_| is_voter);
+    if !status.is_admitted && suspension.is_none() {
+        return None;
+    }
+    let cluster = store.read_state(|state| describe_cluster(status, state))?;
+    Some(encode_json(&Cluster { suspension, certificates: summarize_certificates(store), ..cluster }))
 }
 
 fn get_status(call: &Call) -> Status {

@@ -17,7 +17,7 @@ pub async fn get_health(State(api): State<Arc<Api>>) -> impl IntoResponse {
     (api.store.get_consensus().is_isolated_leader().then_some([(ISOLATED_HEADER, "true")]), "ok\n")
 }
 
-/// Succeeds while this node is an admitted voter and knows a leader.
+/// Succeeds while this node is an admitted voter, has replayed its log, and knows a leader.
 #[utoipa::path(get, path = "/readyz", tag = "node", responses(
     (status = 200, description = "Ready.", body = String),
     (status = 503, description = "Not ready.", body = Problem, content_type = "application/problem+json")))]

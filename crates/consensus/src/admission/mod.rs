@@ -51,6 +51,7 @@ pub(crate) async fn run_admission(node: Arc<Node>) -> anyhow::Result<()> {
             admission.peer_query = PeerQuery::default();
             admission.previous_reports.clear();
             admission.election_deadline = None;
+            *admission.node.recovery_obstacle.lock() = None;
             next_warning = Instant::now() + FIRST_WARNING_DELAY;
         } else if let Some(reason) = admission.run_round().await? {
             if Instant::now() >= next_warning {
@@ -107,6 +108,12 @@ impl AdmissionTask {
         if decision == Decision::Wait(WaitReason::Election) {
             self.election_deadline.get_or_insert(Instant::now() + ELECTION_WAIT);
         }
+        *node.recovery_obstacle.lock() = match &decision {
+            Decision::Wait(reason @ (WaitReason::MissingVoters { .. } | WaitReason::MissingPeers(_))) => {
+                Some(reason.to_string())
+            }
+            _ => None,
+        };
         self.previous_reports = reports;
         match decision {
             Decision::Join { leader, membership } => {

@@ -175,6 +175,15 @@ impl Log {
         index.entries.get(position).map(|entry| entry.log_id.index).filter(|index| *index <= log_id.index)
     }
 
+    /// The proposed contents of at most `max_bytes`, each with its position in the log.
+    pub fn list_contents(&self, max_bytes: usize) -> Vec<(usize, Data)> {
+        let get_content = |(position, entry): (usize, &Entry)| match &entry.payload {
+            EntryPayload::Normal(data) if data.get_length() <= max_bytes => Some((position, data.clone())),
+            _ => None,
+        };
+        self.shared.index.lock().entries.iter().enumerate().filter_map(get_content).collect()
+    }
+
     /// The newest membership in the log that satisfies `predicate`.
     pub fn find_membership(&self, predicate: impl Fn(&Membership) -> bool) -> Option<Membership> {
         let index = self.shared.index.lock();

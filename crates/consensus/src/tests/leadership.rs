@@ -138,3 +138,20 @@ async fn a_follower_that_alone_suspects_the_leader_deposes_nobody() {
     assert_eq!(cluster.get_consensus(0).confirm_leadership().await, Ok(term));
     cluster.write_entry(0).await;
 }
+
+#[tokio::test]
+async fn a_voter_that_replays_its_log_has_not_caught_up_and_is_no_successor() {
+    let mut cluster = Cluster::start_with_stable_leader().await;
+    cluster.kill_stores([1]).await;
+    cluster.isolate_store(1);
+    cluster.start_stores([1]).await;
+    cluster.get_process(1).history.is_stalled.store(true, Ordering::SeqCst);
+    cluster.heal_network();
+    wait_until("store 1 follows", || cluster.get_status(1).is_admitted && cluster.get_status(1).leader.is_some()).await;
+    let (leader, id) = (cluster.get_consensus(0), cluster.stores[1].id.clone());
+    assert_eq!(leader.transfer_leadership(Some(&id)).await, Err(crate::MembershipError::Lagging(id)));
+    assert_eq!(leader.transfer_leadership(None).await, Ok(cluster.stores[2].id.clone()));
+    assert!(!cluster.get_status(1).has_caught_up);
+    cluster.get_process(1).history.is_stalled.store(false, Ordering::SeqCst);
+    wait_until("store 1 has caught up", || cluster.get_status(1).has_caught_up).await;
+}

@@ -96,7 +96,7 @@ async fn revocation_closes_live_links_and_refuses_new_ones() {
     assert_link_delivers(&other_client, &mut other_server).await;
 
     store.set_revoked_serials(HashSet::new());
-    connect_to_store(&revoked, &listener).await.unwrap();
+    assert!(matches!(connect_to_store(&revoked, &listener).await, Err(TransportError::CertificateRevoked)));
     other.set_revoked_serials([store.get_identity().serial].into());
     assert!(other_client.sender.is_closed());
     assert!(matches!(connect_to_store(&other, &listener).await, Err(TransportError::PeerRevoked(_))));

@@ -6,3 +6,4 @@ mod fixture;
 mod listener;
 mod messages;
 mod renewal;
+mod revocations;

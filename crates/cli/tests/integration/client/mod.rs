@@ -20,6 +20,7 @@ mod released_data;
 mod repeats;
 mod requests;
 mod restrictions;
+mod revocations;
 mod roles;
 mod tokens;
 mod updates;

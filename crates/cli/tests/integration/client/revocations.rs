@@ -1,0 +1,75 @@
+//! Revocations on store nodes that have restarted, and have not replayed their logs.
+
+use std::fs;
+
+use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
+use epochwall_transport::{Endpoint, ExpectedPeer, Role, TransportConfig, TransportError, services};
+use serde_json::Value::Null;
+use serde_json::json;
+
+use super::fixture::{RUNTIME, TestCluster, assert_contains, list_fields, wait_until};
+
+const STORES: [&str; 3] = ["store-0", "store-1", "store-2"];
+
+fn read_serial(cluster: &TestCluster, node: &str) -> String {
+    let certificate = cluster.get_operator().run(&format!("certificate show certificates/{node}.pem")).expect_json();
+    certificate["serial"].as_str().unwrap().to_owned()
+}
+
+/// Returns the leader, which holds every committed entry.
+fn kill_stores(cluster: &TestCluster) -> String {
+    let (leader, _) = cluster.find_leader_and_follower();
+    STORES.iter().for_each(|store| cluster.kill_node(store).unwrap());
+    leader
+}
+
+#[test]
+fn node_without_a_leader_honours_the_tokens_in_its_log_and_names_the_awaited_voter() {
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 0));
+    // The first operator token is in the snapshot, and the others are only in the log.
+    let [valid, revoked] = ["valid", "revoked"].map(|id| cluster.create_user(json!({"id": id, "role": "operator"})));
+    let (leader, follower) = cluster.find_leader_and_follower();
+    for id in ["revoked", "operator"] {
+        valid.send(&format!("DELETE /v1/tokens/{id}"), Null).expect(200);
+    }
+    STORES.iter().for_each(|store| cluster.kill_node(store).unwrap());
+
+    for is_power_loss in [false, true] {
+        if is_power_loss {
+            cluster.kill_node(&leader).unwrap();
+            cluster.clear_runtime_directory(&leader).unwrap();
+        }
+        cluster.restart_node(&leader, RestartDisk::Current).unwrap();
+        let user = valid.with_store(&leader);
+        wait_until("the node reports its status", || user.run("cluster status").stdout.contains(&follower));
+        let status = user.get("/v1/cluster");
+        assert_eq!(list_fields(&status["members"], "id"), STORES);
+        if is_power_loss {
+            assert_contains(status["suspension"].as_str().unwrap(), &follower);
+        }
+        for user in [&revoked, &cluster.get_operator()] {
+            user.with_store(&leader).send("GET /v1/cluster?timeout_ms=200", Null).expect(503);
+        }
+    }
+}
+
+#[test]
+fn node_without_a_leader_refuses_a_certificate_that_only_its_log_revokes() {
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 1));
+    let serial = read_serial(&cluster, "host-0");
+    cluster.get_operator().run(&format!("cluster revoke-certificate {serial}")).expect(0, "revoked");
+    let leader = kill_stores(&cluster);
+    // As after an upgrade from release 0.2, which saved no revocations.
+    let certificates = cluster.get_directory().join("certificates");
+    let _ = fs::remove_file(certificates.join(format!("{leader}.pem.revoked")));
+    cluster.restart_node(&leader, RestartDisk::Current).unwrap();
+
+    let user = cluster.get_operator().with_store(&leader);
+    wait_until("the node reports its status", || user.run("cluster status").stdout.contains(&leader));
+    let members = user.get("/v1/cluster")["members"].clone();
+    let member = members.as_array().unwrap().iter().find(|member| member["id"] == leader).unwrap();
+    let host = Endpoint::new(&TransportConfig::from_directory(&certificates, "host-0")).unwrap();
+    let address = member["peer_address"].as_str().unwrap();
+    let link = RUNTIME.block_on(host.connect(address, services::AGENT, ExpectedPeer::with_roles(&[Role::Store])));
+    assert!(matches!(link, Err(TransportError::CertificateRevoked)), "{:?}", link.map(drop));
+}
