@@ -57,24 +57,18 @@ impl AgentNode {
             }
             AgentAction::ApplyEdits(job) => drop(tokio::spawn(self.clone().apply_edits(job))),
             AgentAction::CreateTable(vm) => {
-                let table = core.create_table(&self.datapath, &vm);
-                if let Some(status) = core.agent.list_vm_statuses(Time::ZERO).find(|status| status.vm == vm) {
-                    let abandoned_table = core.open_abandoned_table(&vm, status.epoch);
-                    core.saved_tables.start_restore(&vm, status.epoch, &table, abandoned_table);
-                }
+                core.create_table(&self.datapath, &vm);
                 core.traffic.start_history(vm);
             }
             AgentAction::DropTable(vm) => {
                 core.traffic.remove_history(&vm);
                 core.drop_table(&vm);
             }
+            AgentAction::LabelTable { vm, label } => core.label_table(vm, label),
             AgentAction::SetGates { lease_deadline, gates } => {
-                let epochs: Vec<_> =
-                    gates.iter().filter_map(|(vm, gate)| Some((vm.clone(), gate.as_ref()?.epoch))).collect();
                 let convert_change =
                     |(vm, gate): (Id, Option<_>)| (vm.clone(), gate.map(|gate| core.convert_gate(vm, gate)));
                 self.datapath.update_gates(lease_deadline, gates.into_iter().map(convert_change));
-                epochs.iter().for_each(|(vm, epoch)| core.name_table_file(vm, *epoch));
             }
             AgentAction::ReplaceIndexes(replacements) => {
                 self.datapath.replace_indexes(replacements.into_iter().map(convert_replacement).collect());
@@ -94,7 +88,6 @@ impl AgentNode {
                 }
             }
             AgentAction::SendHandoff { peer, handoff } => {
-                core.saved_tables.wait_for_restore(&handoff.vm);
                 let destination = Destination::from(&handoff);
                 let transfer = match core.transfers.remove(&handoff.vm) {
                     Some(transfer) if transfer.leads_to(&peer, &destination) => transfer,
@@ -106,7 +99,7 @@ impl AgentNode {
                     }
                 };
                 let vm = handoff.vm.clone();
-                transfer.finish(self, handoff);
+                transfer.finish(handoff);
                 transfer.set_traffic(self.sample_traffic(core, &vm, false));
                 core.traffic.mark_handed_off(vm.clone());
                 core.transfers.insert(vm, transfer);
@@ -133,7 +126,6 @@ impl AgentCore {
     fn convert_gate(&self, vm: Id, gate: Gate<Index>) -> epochwall_datapath::Gate {
         let Gate { epoch, version, identity, policies, tiers, sets } = gate;
         let policies = policies.into_iter().map(|(id, index)| (id, index.0)).collect();
-        self.saved_tables.wait_for_restore(&vm);
         epochwall_datapath::Gate {
             connections: self.tables[&vm].clone(),
             vm,

@@ -42,7 +42,6 @@ use tokio::sync::{Notify, OnceCell};
 
 pub use self::indexing::Index;
 pub use self::lock::DirectoryLock;
-use self::saved_tables::{SavedTables, TableWriter};
 use self::table_files::TableFiles;
 pub use self::takeover::{TAKE_OVER_VARIABLE, Takeover};
 
@@ -121,9 +120,8 @@ struct AgentCore {
     relay_links: BTreeMap<LinkId, relay_links::RelayLink>,
     /// The links from the sources of migrations.
     source_links: BTreeMap<LinkId, Sender>,
-    /// The migrations that are staged on other hosts, or were recently handed off.
+    /// The migrations that are staged on other hosts, or whose handoff is unconfirmed.
     transfers: BTreeMap<Id, transfer_source::Transfer>,
-    saved_tables: SavedTables,
     table_files: TableFiles,
     traffic: traffic::TrafficHistories,
     /// The deadline that the timer is armed with.
@@ -150,9 +148,8 @@ impl AgentNode {
         };
         let datapath = Datapath::start(&config.datapath).context("cannot start the datapath")?;
         let node = Self::assemble_agent(config, endpoint, agent, datapath, resources)?;
-        node.core.lock().saved_tables = SavedTables::take(&node.data_directory, node.resources.lock.get_boot_id());
-        node.core.lock().own_table_files(&node.datapath);
         node.update(|_, _| ());
+        node.restore_tables();
         descriptor_store::discard_inherited_sockets();
         node.reattach_ports().await;
         node.spawn_tasks();
@@ -167,7 +164,9 @@ impl AgentNode {
         datapath: Datapath,
         resources: Resources,
     ) -> anyhow::Result<Arc<Self>> {
-        let (tables, relay_links, source_links, transfers, saved_tables) = Default::default();
+        let (tables, relay_links, source_links, transfers) = Default::default();
+        let (runtime_directory, boot_id) = (config.runtime_directory.as_deref(), resources.lock.get_boot_id());
+        let table_files = TableFiles::open(runtime_directory, &config.data_directory, boot_id);
         let record_file = open_record_file(&config.data_directory, &resources.lock);
         if let Some(view) = record_file.get_view() {
             agent.inherit_witness_record(view);
@@ -189,8 +188,7 @@ impl AgentNode {
                 relay_links,
                 source_links,
                 transfers,
-                saved_tables,
-                table_files: TableFiles::open(config.runtime_directory.as_deref(), &config.data_directory),
+                table_files,
                 traffic: Default::default(),
                 deadline: None,
             }),
@@ -233,18 +231,11 @@ impl AgentNode {
     }
 
     async fn run_shutdown(self: &Arc<Self>) {
-        let gates: Vec<_> =
-            self.core.lock().tables.keys().filter_map(|vm| self.datapath.get_gate(vm.as_str())).collect();
-        let writer = TableWriter::start(&self.data_directory, self.resources.lock.get_boot_id(), &gates);
-        let knows_its_vms = self.core.lock().knows_its_vms();
-        self.update(Agent::shut_down);
         local::close_ports(&self.datapath);
-        if let Err(error) = writer.and_then(TableWriter::finish) {
-            tracing::warn!(%error, "cannot save the connection tables");
-        }
-        if knows_its_vms {
-            self.core.lock().remove_table_directory();
-        }
+        // A target refuses the table once this session has ended.
+        self.flush_transfers().await;
+        self.update(Agent::shut_down);
+        self.core.lock().save_tables();
         let wait_for_end = self.wait_until(|agent, _| (!agent.has_session()).then_some(()));
         if tokio::time::timeout(SHUTDOWN_TIMEOUT, wait_for_end).await.is_err() {
             tracing::warn!("the session did not end within {SHUTDOWN_TIMEOUT:?}; it will expire with its lease");

@@ -1,29 +1,29 @@
-//! Keeps connection tables on disk between a clean stop and the next start, and restores them then or after a crash.
-//!
-//! The file is a series of records. The first has whole tables, and is written while the gates are open. The second has
-//! the changes until they closed.
+//! Imports the connection tables that earlier processes left. The state machine then decides which VM gets each.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Read};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::io;
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use epochwall_clock::read_boot_clock;
-use epochwall_datapath::{ConnectionTable, Gate};
+use epochwall_datapath::ConnectionTable;
 use epochwall_policy::Id;
+use epochwall_protocol::agent::TableLabel;
 use epochwall_protocol::{Epoch, Time};
+use parking_lot::Mutex;
 use serde::Deserialize;
 
-const FILE_NAME: &str = "connections";
-const FORMAT_VERSION: u32 = 1;
-/// Idle timeouts do not run while a table is on disk, so this is the most by which a restart extends them.
+use crate::AgentNode;
+
+/// Where releases 0.1 and 0.2 saved their tables at a stop, as a series of [`Record`]s.
+const RELEASED_FILE_NAME: &str = "connections";
+const RELEASED_FORMAT_VERSION: u32 = 1;
+/// Idle timeouts do not run in that file, so this is the most by which it extends them.
 const MAX_AGE: Duration = Duration::from_secs(60);
 
-/// An epoch is never reused, and a VM that has been elsewhere returns with a new one.
 type Tables<'a> = BTreeMap<(Id, Epoch), Vec<&'a [u8]>>;
 
 #[derive(Deserialize)]
@@ -35,134 +35,104 @@ struct Record<'a> {
     tables: Tables<'a>,
 }
 
-/// The file is not synced, because it is of no use after a reboot.
-pub(crate) struct TableWriter<'a> {
-    file: File,
-    boot_id: &'a str,
-    gates: &'a [Gate],
+/// A copy of a table.
+enum Source<'a> {
+    Chunks(Vec<&'a [u8]>),
+    File(PathBuf),
 }
 
-impl<'a> TableWriter<'a> {
-    /// Writes the tables of `gates`, which may be open. This consumes the changes that a staged migration needs.
-    pub fn start(data_directory: &Path, boot_id: &'a str, gates: &'a [Gate]) -> anyhow::Result<Self> {
-        let path = data_directory.join(FILE_NAME);
-        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-        let writer = Self { file, boot_id, gates };
-        writer.append_record(ConnectionTable::export_all).map(|()| writer)
-    }
-
-    /// The gates must be closed.
-    pub fn finish(self) -> anyhow::Result<()> {
-        self.append_record(ConnectionTable::export_changes)
-    }
-
-    fn append_record(&self, export: fn(&ConnectionTable) -> Vec<Bytes>) -> anyhow::Result<()> {
-        let saved_at = read_boot_clock();
-        let tables: BTreeMap<_, _> =
-            self.gates.iter().map(|gate| ((&gate.vm, gate.epoch), export(&gate.connections))).collect();
-        // The fields of `Record`. `Bytes` is serialized in one piece, and a slice byte by byte.
-        let record = (FORMAT_VERSION, self.boot_id, saved_at, tables);
-        postcard::to_io(&record, BufWriter::new(&self.file))?.into_inner().map_err(|error| error.into_error())?;
-        Ok(())
+impl Source<'_> {
+    fn import_into(&self, table: &ConnectionTable) -> io::Result<()> {
+        match self {
+            Self::Chunks(chunks) => {
+                chunks.iter().map(|chunk| table.import(chunk)).fold(Ok(()), Result::and).map_err(io::Error::other)
+            }
+            Self::File(path) => table.import_file(File::open(path)?),
+        }
     }
 }
 
-struct RestoreRequest {
-    vm: Id,
-    epoch: Epoch,
-    table: Arc<ConnectionTable>,
-    /// Dropped when the request is complete.
-    _completion: mpsc::Sender<()>,
-}
-
-/// Restores tables on a thread of its own, while the agent fetches and indexes the rules.
-#[derive(Default)]
-pub(crate) struct SavedTables {
-    requests: Option<mpsc::Sender<RestoreRequest>>,
-    completions: BTreeMap<Id, mpsc::Receiver<()>>,
-}
-
-impl SavedTables {
-    /// Removes the file, so that no later start returns to these tables.
-    pub fn take(data_directory: &Path, boot_id: &str) -> Self {
-        let (path, boot_id) = (data_directory.join(FILE_NAME), boot_id.to_owned());
-        let (sender, requests) = mpsc::channel();
-        let result = File::open(&path).and_then(|file| {
-            fs::remove_file(&path)?;
-            let thread = std::thread::Builder::new().name("table-loader".into());
-            thread.spawn(move || serve_requests(file, &boot_id, requests).unwrap_or_else(log_read_error))
+impl AgentNode {
+    /// Restores the newest table of each VM that has none. Its old files are removed only once it has a file of its own.
+    pub(crate) fn restore_tables(self: &Arc<Self>) {
+        let released_path = self.data_directory.join(RELEASED_FILE_NAME);
+        let bytes = fs::read(&released_path).unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                tracing::warn!(%error, "cannot read the saved connection tables");
+            }
+            Vec::new()
         });
-        Self { requests: result.map(|_| sender).map_err(log_read_error).ok(), completions: BTreeMap::new() }
-    }
-
-    /// Starts to import into the new `table` of `vm` what was saved for `epoch`, and the file of a crashed process.
-    pub fn start_restore(
-        &mut self,
-        vm: &Id,
-        epoch: Epoch,
-        table: &Arc<ConnectionTable>,
-        abandoned_table: Option<File>,
-    ) {
-        let (sender, completion) = mpsc::channel();
-        let create_request =
-            || RestoreRequest { vm: vm.clone(), epoch, table: table.clone(), _completion: sender.clone() };
-        self.requests.iter().for_each(|requests| drop(requests.send(create_request())));
-        if let Some(file) = abandoned_table {
-            let (request, thread) = (create_request(), std::thread::Builder::new().name("table-loader".into()));
-            thread.spawn(move || import_abandoned_table(request, file)).map(drop).unwrap_or_else(log_read_error);
+        let released_tables = decode_tables(&bytes, self.resources.lock.get_boot_id(), read_boot_clock()).into_iter();
+        let released_copies =
+            released_tables.map(|((vm, epoch), chunks)| (vm, TableLabel::new(0, epoch), Source::Chunks(chunks)));
+        let mut core = self.core.lock();
+        let file_copies =
+            core.table_files.list_table_files().into_iter().map(|(vm, label, path)| (vm, label, Source::File(path)));
+        let newest_copies =
+            select_newest_copies(released_copies.chain(file_copies).filter(|(vm, ..)| !core.tables.contains_key(vm)));
+        let imports: Vec<_> = newest_copies
+            .iter()
+            .map(|(vm, (_, sources))| (vm, core.create_table(&self.datapath, vm), &sources[..]))
+            .collect();
+        drop(core);
+        run_imports(imports);
+        for (vm, (label, _)) in newest_copies {
+            self.update(|agent, now| agent.inherit_table(vm, label, now));
         }
-        self.completions.insert(vm.clone(), completion);
-    }
-
-    /// Blocks until the table of `vm` is complete. Call this before its gate opens or it is passed on.
-    pub fn wait_for_restore(&self, vm: &Id) {
-        if let Some(completion) = self.completions.get(vm) {
-            let _ = completion.recv();
-        }
+        let core = self.core.lock();
+        core.table_files.remove_saved_directories();
+        core.remove_unused_table_files();
+        let _ = fs::remove_file(released_path);
     }
 }
 
-fn log_read_error(error: io::Error) {
-    if error.kind() != io::ErrorKind::NotFound {
-        tracing::warn!(%error, "cannot read the saved connection tables");
-    }
-}
-
-fn import_abandoned_table(request: RestoreRequest, file: File) {
-    if let Err(error) = request.table.import_file(file) {
-        tracing::warn!(vm = %request.vm, %error, "cannot restore every connection");
-    }
-}
-
-/// Returns once every table is restored or too old.
-fn serve_requests(mut file: File, boot_id: &str, requests: mpsc::Receiver<RestoreRequest>) -> io::Result<()> {
-    let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes)?;
-    let (mut tables, deadline) = decode_tables(&bytes, boot_id);
-    while !tables.is_empty()
-        && let Ok(request) = requests.recv_timeout(deadline.saturating_sub(read_boot_clock()))
-        && read_boot_clock() < deadline
-    {
-        let chunks = tables.remove(&(request.vm.clone(), request.epoch)).unwrap_or_default();
-        let errors: Vec<_> = chunks.iter().filter_map(|chunk| request.table.import(chunk).err()).collect();
-        if let Some(error) = errors.first() {
-            tracing::warn!(vm = %request.vm, %error, "cannot restore every connection");
+/// Returns each VM's copies of its highest epoch, in order, with the label of the last.
+fn select_newest_copies<S>(copies: impl Iterator<Item = (Id, TableLabel, S)>) -> BTreeMap<Id, (TableLabel, Vec<S>)> {
+    let mut newest_copies = BTreeMap::<Id, (TableLabel, Vec<S>)>::new();
+    for (vm, label, source) in copies {
+        let (newest_label, sources) = newest_copies.entry(vm).or_default();
+        if label.epoch >= newest_label.epoch {
+            if (label.history, label.epoch) != (newest_label.history, newest_label.epoch) {
+                sources.clear();
+            }
+            sources.push(source);
+            *newest_label = label;
         }
     }
-    Ok(())
+    newest_copies
 }
 
-/// Returns the chunks of the complete records, in order, and the time at which they become too old.
-fn decode_tables<'a>(mut bytes: &'a [u8], boot_id: &str) -> (Tables<'a>, Time) {
-    let (mut tables, mut deadline) = (Tables::new(), Time::MAX);
+/// No gate opens meanwhile, so this uses every core.
+fn run_imports(imports: Vec<(&Id, Arc<ConnectionTable>, &[Source])>) {
+    let thread_count = std::thread::available_parallelism().map_or(1, NonZero::get).min(imports.len());
+    let imports = Mutex::new(imports);
+    let import_tables = || {
+        for (vm, table, sources) in std::iter::from_fn(|| imports.lock().pop()) {
+            if let Err(error) = sources.iter().map(|source| source.import_into(&table)).fold(Ok(()), Result::and) {
+                tracing::warn!(%vm, %error, "cannot restore every connection");
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        // This thread does the work of any that cannot start.
+        (1..thread_count).for_each(|_| {
+            drop(std::thread::Builder::new().name("table-loader".into()).spawn_scoped(scope, import_tables))
+        });
+        import_tables();
+    });
+}
+
+/// Returns the chunks of the complete records, in order, unless they are too old.
+fn decode_tables<'a>(mut bytes: &'a [u8], boot_id: &str, now: Time) -> Tables<'a> {
+    let mut tables = Tables::new();
     while let Ok((record, remainder)) = postcard::take_from_bytes::<Record>(bytes)
-        && (record.format_version, record.boot_id) == (FORMAT_VERSION, boot_id)
+        && (record.format_version, record.boot_id) == (RELEASED_FORMAT_VERSION, boot_id)
+        && now < record.saved_at.saturating_add(MAX_AGE)
     {
         bytes = remainder;
-        deadline = deadline.min(record.saved_at.saturating_add(MAX_AGE));
         record.tables.into_iter().for_each(|(key, chunks)| tables.entry(key).or_default().extend(chunks));
     }
-    (tables, deadline)
+    tables
 }
 
 #[cfg(test)]
@@ -176,55 +146,34 @@ mod tests {
         [&[1, port, 0, 53, 0, 17, 0, 1, 0, 0, 0, 0, 0x10, 0x27, 0, 0], &b"\x05\0\0\x0a\x09\x71\0\xcb"[..]].concat()
     }
 
-    fn create_table() -> Arc<ConnectionTable> {
-        Datapath::start(&DatapathConfig::default()).unwrap().create_connection_table()
-    }
-
-    fn count_restored_connections(directory: &Path, boot_id: &str, epoch: Epoch) -> u64 {
-        let (mut saved_tables, vm, table) =
-            (SavedTables::take(directory, boot_id), "vm".parse().unwrap(), create_table());
-        saved_tables.start_restore(&vm, epoch, &table, None);
-        saved_tables.wait_for_restore(&vm);
-        table.get_counters().connections
-    }
-
     #[test]
-    fn connection_that_opens_while_the_tables_are_written_is_restored_once_for_its_epoch_and_boot() {
-        let directory = tempfile::tempdir().unwrap();
-        for (boot_id, epoch, expected_count) in [("boot", 7, 2), ("boot", 8, 0), ("other", 7, 0)] {
-            let (vm, identity, connections) = ("vm".parse().unwrap(), Arc::default(), create_table());
-            let gates = [Gate {
-                vm,
-                epoch: 7,
-                version: 1,
-                identity,
-                policies: Default::default(),
-                tiers: Default::default(),
-                sets: Default::default(),
-                connections,
-            }];
-            gates[0].connections.import(&create_chunk(1)).unwrap();
-            let writer = TableWriter::start(directory.path(), "boot", &gates).unwrap();
-            gates[0].connections.import(&create_chunk(2)).unwrap();
-            writer.finish().unwrap();
-            assert_eq!(count_restored_connections(directory.path(), boot_id, epoch), expected_count);
-            assert_eq!(count_restored_connections(directory.path(), "boot", 7), 0);
-        }
-    }
-
-    #[test]
-    fn record_of_format_version_1_is_restored_unless_it_is_too_old_or_truncated() {
-        let directory = tempfile::tempdir().unwrap();
-        let encode_record = |saved_at: Time| {
+    fn record_of_format_version_1_is_restored_unless_it_is_too_old_truncated_or_of_another_boot() {
+        let saved_at = Time::from_secs(100);
+        let encode_record = |port| {
             let saved_at = postcard::to_stdvec(&saved_at).unwrap();
-            [&b"\x01\x04boot"[..], &saved_at, b"\x01\x02vm\x07\x01\x18", &create_chunk(1)].concat()
+            [&b"\x01\x04boot"[..], &saved_at, b"\x01\x02vm\x07\x01\x18", &create_chunk(port)].concat()
         };
-        let record = encode_record(read_boot_clock());
-        let mut cases = vec![(record.clone(), 1), (record[..30].to_vec(), 0), ([&record, &record[..30]].concat(), 1)];
-        cases.extend(read_boot_clock().checked_sub(MAX_AGE).map(|saved_at| (encode_record(saved_at), 0)));
-        for (bytes, expected_count) in cases {
-            fs::write(directory.path().join(FILE_NAME), bytes).unwrap();
-            assert_eq!(count_restored_connections(directory.path(), "boot", 7), expected_count);
+        let (record, datapath) = (encode_record(1), Datapath::start(&DatapathConfig::default()).unwrap());
+        for (bytes, boot_id, now, expected_count) in [
+            (record.clone(), "boot", saved_at, 1),
+            ([record.clone(), encode_record(2)].concat(), "boot", saved_at, 2),
+            (record[..30].to_vec(), "boot", saved_at, 0),
+            ([&record, &record[..30]].concat(), "boot", saved_at, 1),
+            (record.clone(), "boot", saved_at + MAX_AGE, 0),
+            (record.clone(), "other", saved_at, 0),
+        ] {
+            let chunks = decode_tables(&bytes, boot_id, now).remove(&("vm".parse().unwrap(), 7)).unwrap_or_default();
+            let table = datapath.create_connection_table();
+            Source::Chunks(chunks).import_into(&table).unwrap();
+            assert_eq!(table.get_counters().connections, expected_count);
         }
+    }
+
+    #[test]
+    fn copies_of_different_epochs_or_histories_are_never_merged() {
+        let vm: Id = "vm".parse().unwrap();
+        let copies = [(1, 5, 'a'), (2, 7, 'b'), (1, 7, 'c'), (1, 6, 'd'), (1, 7, 'e')];
+        let copies = copies.map(|(history, epoch, source)| (vm.clone(), TableLabel::new(history, epoch), source));
+        assert_eq!(select_newest_copies(copies.into_iter())[&vm], (TableLabel::new(1, 7), vec!['c', 'e']));
     }
 }

@@ -1,11 +1,13 @@
-//! Names the files that hold the connection tables, so that the next process finds them after a crash.
+//! Keeps each connection table in a file, so that the next process finds it after a crash or a stop.
 //!
-//! A table gets the name of an epoch only once this host has opened the VM's gate at that epoch. Until then its name is
-//! one that no process restores: a staged copy is incomplete, and a successor's takeover can still fail.
+//! While an agent runs, its tables are mapped from the runtime directory. A stop copies them to the data directory, which
+//! also outlives a container. A file is removed only once another has its connections, or the state machine drops it.
+//! A table without a label has a name that no process restores: it is empty, or its import or takeover can still fail.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,50 +16,100 @@ use anyhow::{Result, ensure};
 use az::WrappingAs;
 use epochwall_datapath::{ConnectionTable, Datapath, TABLE_FILE_VERSION};
 use epochwall_policy::Id;
-use epochwall_protocol::Epoch;
+use epochwall_protocol::agent::TableLabel;
 
 use crate::{AgentCore, AgentNode};
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
-/// How often the files of earlier processes and of failed successors are removed.
+/// How often the files of failed successors are removed.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
+/// Followed by the boot id, because the times in a table are valid for one boot.
+const SAVED_DIRECTORY_PREFIX: &str = "tables-";
+/// Change it with the encoding of [`TableLabel`].
+const LABEL_EXTENSION: &str = "label1";
 
-#[derive(Default)]
 pub(crate) struct TableFiles {
-    /// Absent if it is unusable.
-    directory: Option<PathBuf>,
-    /// The history and the epoch in the name of each table that has them.
-    names: BTreeMap<Id, (u64, Epoch)>,
-    /// False in a successor before the commit point.
-    is_owner: bool,
+    /// Absent if it is unusable, and after a stop.
+    runtime_directory: Option<PathBuf>,
+    saved_directory: PathBuf,
+    labels: BTreeMap<Id, TableLabel>,
 }
 
 impl TableFiles {
-    /// The agent works without the directory, so an error is only logged.
-    pub fn open(runtime_directory: Option<&Path>, data_directory: &Path) -> Self {
+    /// The agent works without the runtime directory, so an error is only logged.
+    pub fn open(runtime_directory: Option<&Path>, data_directory: &Path, boot_id: &str) -> Self {
         let directory = prepare_directory(runtime_directory, data_directory).inspect_err(|error| {
             tracing::warn!("cannot use --runtime-directory, so a crash will lose the tracked connections: {error:#}")
         });
-        Self { directory: directory.ok(), ..Self::default() }
+        let saved_directory = data_directory.join(format!("{SAVED_DIRECTORY_PREFIX}{boot_id}"));
+        Self { runtime_directory: directory.ok(), saved_directory, labels: BTreeMap::new() }
     }
 
-    fn get_epoch_path(&self, vm: &Id, (history, epoch): (u64, Epoch)) -> Option<PathBuf> {
-        Some(self.directory.as_ref()?.join(format!("{vm}@{history}-{epoch}.v{TABLE_FILE_VERSION}")))
+    /// Returns the files that earlier processes left, the older copy of a table first.
+    pub fn list_table_files(&self) -> Vec<(Id, TableLabel, PathBuf)> {
+        let paths =
+            [&self.saved_directory].into_iter().chain(&self.runtime_directory).flat_map(|path| list_paths(path));
+        paths.filter_map(|path| read_label(&path).map(|(vm, label)| (vm, label, path))).collect()
+    }
+
+    /// Call this once the tables of [`Self::list_table_files`] have their labels, and so their own files.
+    pub fn remove_saved_directories(&self) {
+        let is_saved_directory = |path: &PathBuf| get_file_name(path).starts_with(SAVED_DIRECTORY_PREFIX);
+        let paths = self.saved_directory.parent().into_iter().flat_map(list_paths);
+        paths.filter(is_saved_directory).for_each(|path| drop(fs::remove_dir_all(path)));
+    }
+
+    fn get_labeled_path(&self, vm: &Id) -> Option<PathBuf> {
+        Some(self.runtime_directory.as_ref()?.join(format_file_name(vm, self.labels.get(vm)?)))
     }
 
     fn get_temporary_path(&self, vm: &Id) -> Option<PathBuf> {
-        Some(self.directory.as_ref()?.join(format!("{vm}@process-{}", std::process::id())))
+        Some(self.runtime_directory.as_ref()?.join(format!("{vm}@process-{}", std::process::id())))
     }
 
-    fn get_current_path(&self, vm: &Id) -> Option<PathBuf> {
-        self.names.get(vm).map_or_else(|| self.get_temporary_path(vm), |&name| self.get_epoch_path(vm, name))
+    /// The files are not synced, because they are of no use after a reboot.
+    fn save_table(&self, vm: &Id, label: &TableLabel, table: &ConnectionTable) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.saved_directory)?;
+        let path = self.saved_directory.join(format_file_name(vm, label));
+        write_label(&path, label)?;
+        table.write_file(create_private_file(&path)?)
     }
+}
 
-    fn remove_other_files<'a>(&self, vms: impl Iterator<Item = &'a Id>) {
-        let used_paths: BTreeSet<_> = vms.filter_map(|vm| self.get_current_path(vm)).collect();
-        let paths = self.directory.iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
-        paths.filter(|path| !used_paths.contains(path)).for_each(|path| drop(fs::remove_file(path)));
-    }
+fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+fn get_file_name(path: &Path) -> &str {
+    path.file_name().and_then(|name| name.to_str()).unwrap_or_default()
+}
+
+fn format_file_name(vm: &Id, TableLabel { history, epoch, .. }: &TableLabel) -> String {
+    format!("{vm}@{history}-{epoch}.v{TABLE_FILE_VERSION}")
+}
+
+/// Returns `None` unless `path` is a table with a label's name. Release 0.2 wrote no label file.
+fn read_label(path: &Path) -> Option<(Id, TableLabel)> {
+    let (vm, rest) = get_file_name(path).strip_suffix(&format!(".v{TABLE_FILE_VERSION}"))?.rsplit_once('@')?;
+    let (history, epoch) = rest.split_once('-')?;
+    let (history, epoch) = (history.parse().ok()?, epoch.parse().ok()?);
+    let label = fs::read(path.with_extension(LABEL_EXTENSION)).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
+    let label = label.filter(|label: &TableLabel| (label.history, label.epoch) == (history, epoch));
+    Some((vm.parse().ok()?, label.unwrap_or_else(|| TableLabel::new(history, epoch))))
+}
+
+/// Overwrites the old label in one call, so that a crash leaves either. Decoding ignores the rest of a longer one.
+fn write_label(table_path: &Path, label: &TableLabel) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(label).expect("a label has no unserializable field");
+    create_private_file(&table_path.with_extension(LABEL_EXTENSION))?.write_all(&bytes)
+}
+
+fn create_private_file(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+fn remove_label(table_path: PathBuf) {
+    let _ = fs::remove_file(table_path.with_extension(LABEL_EXTENSION));
 }
 
 /// Returns a subdirectory for `data_directory` alone, whose lock then covers it too.
@@ -82,10 +134,6 @@ fn prepare_directory(runtime_directory: Option<&Path>, data_directory: &Path) ->
 }
 
 impl AgentCore {
-    fn get_history(&self) -> u64 {
-        self.agent.get_session_key().map_or(0, |session| session.history)
-    }
-
     /// Gives `vm` an empty table, in place of any that it has.
     pub(crate) fn create_table(&mut self, datapath: &Datapath, vm: &Id) -> Arc<ConnectionTable> {
         self.drop_table(vm);
@@ -96,38 +144,50 @@ impl AgentCore {
     }
 
     pub(crate) fn drop_table(&mut self, vm: &Id) {
-        self.table_files.names.remove(vm);
         self.tables.remove(vm).into_iter().for_each(|table| table.set_file_path(None));
+        self.table_files.get_labeled_path(vm).into_iter().for_each(remove_label);
+        self.table_files.labels.remove(vm);
     }
 
-    /// Returns the table that an earlier process had for `vm` at `epoch` when it crashed.
-    pub(crate) fn open_abandoned_table(&self, vm: &Id, epoch: Epoch) -> Option<File> {
-        File::open(self.table_files.get_epoch_path(vm, (self.get_history(), epoch))?).ok()
-    }
-
-    /// Call this once the gate of `vm` is open at `epoch`. The table replaces the file that it was restored from.
-    pub(crate) fn name_table_file(&mut self, vm: &Id, epoch: Epoch) {
-        let (name, files) = ((self.get_history(), epoch), &mut self.table_files);
-        if files.is_owner && files.names.insert(vm.clone(), name) != Some(name) {
-            self.tables[vm].set_file_path(files.get_epoch_path(vm, name));
+    /// The table replaces any file that it was restored from.
+    pub(crate) fn label_table(&mut self, vm: Id, label: TableLabel) {
+        let (Some(table), files) = (self.tables.get(&vm), &mut self.table_files) else { return };
+        let old_path = files.get_labeled_path(&vm);
+        files.labels.insert(vm.clone(), label);
+        let Some(path) = files.get_labeled_path(&vm) else { return };
+        if let Err(error) = write_label(&path, &files.labels[&vm]) {
+            tracing::warn!(%vm, %error, "cannot label the connection table; a crash during a migration will lose it");
+        }
+        if old_path.as_ref() != Some(&path) {
+            table.set_file_path(Some(path));
+            old_path.into_iter().for_each(remove_label);
         }
     }
 
-    /// Call this at the start, or after the commit point of a takeover.
-    pub(crate) fn own_table_files(&mut self, datapath: &Datapath) {
-        self.table_files.is_owner = true;
-        let gates: Vec<_> = self.tables.keys().filter_map(|vm| datapath.get_gate(vm.as_str())).collect();
-        gates.iter().for_each(|gate| self.name_table_file(&gate.vm, gate.epoch));
+    /// For an agent that stops, and whose ports are closed. A table that cannot be saved stays in the runtime directory.
+    pub(crate) fn save_tables(&mut self) {
+        let files = &mut self.table_files;
+        for (vm, label) in &files.labels {
+            let table = &self.tables[vm];
+            match files.save_table(vm, label, table) {
+                Ok(()) => {
+                    table.set_file_path(None);
+                    files.get_labeled_path(vm).into_iter().for_each(remove_label);
+                }
+                Err(error) => tracing::warn!(%vm, %error, "cannot save the connection table in --data-directory"),
+            }
+        }
+        // This fails unless the directory is empty.
+        files.runtime_directory.take().into_iter().for_each(|directory| drop(fs::remove_dir(directory)));
     }
 
-    /// Until then, an abandoned table is kept, however long the store is unreachable.
-    pub(crate) fn knows_its_vms(&self) -> bool {
-        self.agent.get_applied_revision() > 0
-    }
-
-    /// For an agent that stops, and has saved its tables elsewhere.
-    pub(crate) fn remove_table_directory(&mut self) {
-        self.table_files.directory.take().into_iter().for_each(|directory| drop(fs::remove_dir_all(directory)));
+    pub(crate) fn remove_unused_table_files(&self) {
+        let files = &self.table_files;
+        let paths =
+            self.tables.keys().filter_map(|vm| files.get_labeled_path(vm).or_else(|| files.get_temporary_path(vm)));
+        let used_paths: BTreeSet<_> = paths.flat_map(|path| [path.with_extension(LABEL_EXTENSION), path]).collect();
+        let paths = files.runtime_directory.iter().flat_map(|directory| list_paths(directory));
+        paths.filter(|path| !used_paths.contains(path)).for_each(|path| drop(fs::remove_file(path)));
     }
 }
 
@@ -135,10 +195,7 @@ impl AgentNode {
     pub(crate) async fn clean_table_files(self: Arc<Self>) {
         loop {
             tokio::time::sleep(CLEANUP_INTERVAL).await;
-            let core = self.core.lock();
-            if core.knows_its_vms() {
-                core.table_files.remove_other_files(core.tables.keys());
-            }
+            self.core.lock().remove_unused_table_files();
         }
     }
 }

@@ -1,21 +1,22 @@
 //! The source's side of a migration: it copies the connection table while the VM is staged, so that only the latest
 //! changes travel with the handoff.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use bytes::Bytes;
 use epochwall_client::types::VmTraffic;
 use epochwall_datapath::ConnectionTable;
 use epochwall_policy::Id;
-use epochwall_protocol::agent::TABLE_DELIVERY_TIMEOUT;
 use epochwall_protocol::messages::{Handoff, Peer};
 use epochwall_protocol::{Epoch, HistoryId, Revision};
 use epochwall_transport::{Backoff, ExpectedPeer, Link, Role, Sender, services};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
@@ -28,6 +29,12 @@ const MAX_COPY_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_COPY_INTERVAL: Duration = Duration::from_millis(1);
 /// A target that restarts refuses connections for a few milliseconds, and staging waits for the next attempt.
 const RECONNECT_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(500));
+/// Further messages wait until the link has sent these bytes. A link closes if its queue overflows.
+const QUEUE_LIMIT_BYTES: usize = 4 << 20;
+/// After this time, a released table is exported only for a target that admits it. Until then a round trip is saved.
+const EAGER_DELIVERY_PERIOD: Duration = Duration::from_secs(10);
+/// How long a stopping source waits for its targets to merge the last changes.
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The grant that a table is sent to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +68,7 @@ pub(crate) enum SourceMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum TargetMessage {
     Merged,
-    /// Some connections of the copy are missing. The target's log says why.
+    /// Some connections of the copy, or of a later change, are missing. The target's log says why.
     MergeFailed,
     /// The version at which a handoff would open the gate. It is sent whenever it changes.
     Version(Option<Revision>),
@@ -78,16 +85,58 @@ struct Channel {
     peer: Peer,
     destination: Destination,
     table: Arc<ConnectionTable>,
-    /// The open link, and the handoff once the VM is released.
-    state: Mutex<(Option<Sender>, Option<Handoff>)>,
+    state: Mutex<ChannelState>,
+    backlog_added: Notify,
     /// The VM's statistics at its release.
     traffic: Mutex<Option<TrafficSample>>,
 }
 
+#[derive(Default)]
+struct ChannelState {
+    link: Option<LinkState>,
+    /// Set once the VM is released, with the time of that.
+    handoff: Option<(Handoff, Instant)>,
+}
+
+struct LinkState {
+    sender: Sender,
+    /// The messages that do not fit in the link's queue yet.
+    backlog: VecDeque<SourceMessage>,
+    /// The number of [`SourceMessage::CopyComplete`] that the target has not answered.
+    unanswered_count: usize,
+}
+
+impl LinkState {
+    /// Returns whether any message is left.
+    fn send_backlog(&mut self) -> bool {
+        while self.sender.get_queued_bytes() < QUEUE_LIMIT_BYTES
+            && let Some(message) = self.backlog.pop_front()
+        {
+            self.sender.send(&message);
+        }
+        !self.backlog.is_empty()
+    }
+}
+
+impl AgentNode {
+    /// Brings the targets of staged migrations up to date. The ports must be closed.
+    pub(crate) async fn flush_transfers(&self) {
+        let channels: Vec<_> = self.core.lock().transfers.values().map(|transfer| transfer.channel.clone()).collect();
+        for channel in channels.iter().filter(|channel| !channel.is_released()) {
+            channel.send_table(ConnectionTable::export_changes);
+            channel.request_confirmation();
+        }
+        let is_unanswered =
+            |channel: &Arc<Channel>| channel.state.lock().link.as_ref().is_some_and(|link| link.unanswered_count > 0);
+        let _ =
+            timeout(FLUSH_TIMEOUT, self.wait_until(|_, _| (!channels.iter().any(is_unanswered)).then_some(()))).await;
+    }
+}
+
 impl Transfer {
     pub fn start(node: &Arc<AgentNode>, peer: Peer, destination: Destination, table: Arc<ConnectionTable>) -> Self {
-        let channel =
-            Arc::new(Channel { peer, destination, table, state: Mutex::default(), traffic: Mutex::default() });
+        let (state, backlog_added, traffic) = Default::default();
+        let channel = Arc::new(Channel { peer, destination, table, state, backlog_added, traffic });
         Self { task: tokio::spawn(channel.clone().run(node.clone())).abort_handle(), channel }
     }
 
@@ -111,15 +160,9 @@ impl Transfer {
     ///
     /// The caller keeps the transfer in `AgentCore::transfers`, so that the VM's next one cancels it. After an abort they would
     /// share the table, and each attempt to deliver this handoff would consume changes that the next one needs.
-    pub fn finish(&self, node: &Arc<AgentNode>, handoff: Handoff) {
-        self.channel.state.lock().1 = Some(handoff);
+    pub fn finish(&self, handoff: Handoff) {
+        self.channel.state.lock().handoff = Some((handoff, Instant::now()));
         self.channel.send_table(ConnectionTable::export_changes);
-        let (node, channel) = (node.clone(), self.channel.clone());
-        tokio::spawn(async move {
-            sleep(TABLE_DELIVERY_TIMEOUT).await;
-            let is_expired = |_: &Id, transfer: &mut Self| Arc::ptr_eq(&transfer.channel, &channel);
-            node.core.lock().transfers.extract_if(.., is_expired).for_each(|(_, transfer)| transfer.cancel());
-        });
     }
 }
 
@@ -135,10 +178,11 @@ impl Channel {
                 tracing::warn!(%vm, %target, address, error, "cannot copy the connection table; retrying");
                 logged_error = error;
             }
-            self.state.lock().0 = None;
+            self.state.lock().link = None;
             node.update(|agent, now| agent.handle_peer_lost(vm, *epoch, now));
             backoff.wait().await;
         }
+        node.core.lock().transfers.retain(|_, transfer| !Arc::ptr_eq(&transfer.channel, &self));
     }
 
     /// Returns once the target has confirmed the handoff.
@@ -148,16 +192,27 @@ impl Channel {
         let Link { sender, mut receiver, .. } =
             node.endpoint.connect(&self.peer.handoff_address, services::HANDOFF, expected).await?;
         sender.send(&self.destination);
-        self.state.lock().0 = Some(sender.clone());
+        if self.state.lock().handoff.as_ref().is_some_and(|(_, time)| time.elapsed() >= EAGER_DELIVERY_PERIOD) {
+            while !matches!(receiver.receive().await?, TargetMessage::Version(Some(_))) {}
+        }
+        self.state.lock().link =
+            Some(LinkState { sender: sender.clone(), backlog: VecDeque::new(), unanswered_count: 0 });
         self.send_table(ConnectionTable::export_all);
         // Staging waits for the answer, so a cutover finds the connections there and does not queue behind them.
-        if self.state.lock().1.is_none() {
-            sender.send(&SourceMessage::CopyComplete);
+        if !self.is_released() {
+            self.request_confirmation();
         }
         let wait_for_confirmation = async {
             loop {
                 match receiver.receive().await? {
-                    TargetMessage::Merged => node.update(|agent, now| agent.handle_peer_contacted(vm, *epoch, now)),
+                    TargetMessage::Merged => {
+                        if let Some(link) = &mut self.state.lock().link {
+                            link.unanswered_count = link.unanswered_count.saturating_sub(1);
+                        }
+                        node.update(|agent, now| agent.handle_peer_contacted(vm, *epoch, now));
+                    }
+                    // The VM is paused, so a new copy must not hold up the handoff.
+                    TargetMessage::MergeFailed if self.is_released() => {}
                     TargetMessage::MergeFailed => bail!("the target cannot merge every connection; its log says why"),
                     TargetMessage::Version(version) => {
                         node.update(|agent, _| agent.handle_peer_version(vm, *epoch, version));
@@ -169,6 +224,7 @@ impl Channel {
         tokio::select! {
             result = wait_for_confirmation => result?,
             never = self.copy_changes(&sender) => match never {},
+            never = self.drain_backlog(&sender) => match never {},
         }
         node.update(|agent, now| agent.handle_handoff_confirmed(vm, *epoch, now));
         let sample = self.traffic.lock().take();
@@ -187,18 +243,50 @@ impl Channel {
         loop {
             sleep(MIN_COPY_INTERVAL).await;
             let _ = timeout(MAX_COPY_INTERVAL, self.table.wait_for_backlog()).await;
-            if sender.wait_until_drained().await.is_err() || self.state.lock().1.is_some() {
+            if sender.wait_until_drained().await.is_err() || self.is_released() {
                 return std::future::pending().await;
             }
-            self.send_table(ConnectionTable::export_changes);
+            if self.state.lock().link.as_ref().is_some_and(|link| link.backlog.is_empty()) {
+                self.send_table(ConnectionTable::export_changes);
+            }
+        }
+    }
+
+    async fn drain_backlog(&self, sender: &Sender) -> Infallible {
+        loop {
+            self.backlog_added.notified().await;
+            while sender.wait_until_drained().await.is_ok()
+                && self.state.lock().link.as_mut().is_some_and(LinkState::send_backlog)
+            {
+                // A link that drains at once must not keep the agent from renewing its lease.
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn is_released(&self) -> bool {
+        self.state.lock().handoff.is_some()
+    }
+
+    fn request_confirmation(&self) {
+        if let Some(link) = &mut self.state.lock().link {
+            link.unanswered_count += 1;
+            self.send_messages(link, [SourceMessage::CopyComplete]);
+        }
+    }
+
+    fn send_messages(&self, link: &mut LinkState, messages: impl IntoIterator<Item = SourceMessage>) {
+        link.backlog.extend(messages);
+        if link.send_backlog() {
+            self.backlog_added.notify_one();
         }
     }
 
     /// Sends what `export` returns, if a link is open, and then the handoff if there is one.
     fn send_table(&self, export: fn(&ConnectionTable) -> Vec<Bytes>) {
-        let (Some(sender), handoff) = &*self.state.lock() else { return };
+        let ChannelState { link: Some(link), handoff } = &mut *self.state.lock() else { return };
         let mut chunks = export(&self.table);
-        let handoff = handoff.clone().map(|handoff| SourceMessage::Handoff { last_chunk: chunks.pop(), handoff });
-        chunks.into_iter().map(SourceMessage::Chunk).chain(handoff).for_each(|message| sender.send(&message));
+        let handoff = handoff.clone().map(|(handoff, _)| SourceMessage::Handoff { last_chunk: chunks.pop(), handoff });
+        self.send_messages(link, chunks.into_iter().map(SourceMessage::Chunk).chain(handoff));
     }
 }

@@ -75,7 +75,7 @@ impl AgentNode {
     ) -> anyhow::Result<Infallible> {
         let Destination { history, vm, epoch } = destination;
         let mut is_copy_whole = true;
-        let mut has_handoff = false;
+        let (mut is_copy_confirmed, mut has_handoff) = (false, false);
         loop {
             let message = match receiver.receive().await? {
                 // The source's grant may be removed by now, so its handoff admits this.
@@ -98,8 +98,17 @@ impl AgentNode {
                 "the source holds no grant before epoch {epoch} of VM {vm}"
             );
             match message {
-                SourceMessage::Chunk(chunk) => is_copy_whole &= self.merge_chunk(vm, &chunk),
-                SourceMessage::CopyComplete if is_copy_whole => sender.send(&TargetMessage::Merged),
+                SourceMessage::Chunk(chunk) => {
+                    is_copy_whole &= self.merge_chunk(vm, &chunk);
+                    // The source then copies the whole table again.
+                    if !is_copy_whole && std::mem::take(&mut is_copy_confirmed) {
+                        sender.send(&TargetMessage::MergeFailed);
+                    }
+                }
+                SourceMessage::CopyComplete if is_copy_whole => {
+                    is_copy_confirmed = true;
+                    sender.send(&TargetMessage::Merged);
+                }
                 SourceMessage::CopyComplete => sender.send(&TargetMessage::MergeFailed),
                 SourceMessage::Handoff { last_chunk, handoff } => {
                     ensure!(Destination::from(&handoff) == *destination, "{handoff:?} is not for {destination:?}");

@@ -149,7 +149,6 @@ impl AgentNode {
     }
 
     fn send_state(&self, core: &AgentCore, mut agent: SavedAgent, channel: &mut Channel) -> Result<()> {
-        core.tables.keys().for_each(|vm| core.saved_tables.wait_for_restore(vm));
         channel.send_message(&Snapshot {
             additions: agent.additions.take(),
             agent,

@@ -115,12 +115,13 @@ impl AgentNode {
         node.resume_ports(descriptors);
         {
             let mut core = node.core.lock();
-            core.own_table_files(&node.datapath);
             deferred_actions.into_iter().for_each(|action| node.perform_action(&mut core, action));
         }
         let (load_us, pause_us) = ((loaded_at - started_at).as_micros(), loaded_at.elapsed().as_micros());
         tracing::info!(load_us, pause_us, "took over from the previous process");
         node.update(|_, _| ());
+        // A predecessor of an earlier release passes on no table that it has yet to restore.
+        node.restore_tables();
         node.spawn_tasks();
         Ok(Takeover::Complete { node, listen_address })
     }

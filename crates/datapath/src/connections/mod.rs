@@ -7,7 +7,7 @@ mod index;
 mod store;
 mod transfer;
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::{fmt, fs};
 
@@ -99,6 +99,14 @@ impl ConnectionTable {
             tracing::warn!(path = ?current_path, %error, "cannot rename or remove the file of a connection table");
         }
         *current_path = path;
+    }
+
+    /// Writes what [`Self::import_file`] reads. No worker may use the table meanwhile.
+    pub fn write_file(&self, mut file: impl Write) -> io::Result<()> {
+        let write_entries = |VmState { connections, .. }: &mut VmState| {
+            file.write_all(bytemuck::cast_slice(&connections.entries[..connections.used_count as usize]))
+        };
+        self.access_state(write_entries).unwrap_or(Ok(()))
     }
 
     /// Merges the file of a table whose process has ended, in this boot. As with [`Self::import`], each connection is

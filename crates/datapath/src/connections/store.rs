@@ -41,7 +41,7 @@ pub(crate) struct ConnectionStore {
     evictable: [Bitmap; EvictionClass::COUNT],
     /// The entries that the next export must include.
     pub(super) changed: Bitmap,
-    /// Exported entries that changed and were then removed. Their copies might outlive them.
+    /// Exported entries that were removed. Their copies expire later, and would keep their successors out of a full table.
     pub(super) removed_keys: Vec<FlowKey>,
     /// Woken when the next export has become large.
     pub(super) export_waker: Option<Waker>,
@@ -223,7 +223,7 @@ impl ConnectionStore {
         let entry = &mut self.entries[index as usize];
         entry.expiry = 0;
         self.index.remove(entry.hash, index);
-        if entry.flags & EXPORTED != 0 && self.changed.contains(index) {
+        if entry.flags & EXPORTED != 0 {
             self.removed_keys.push(entry.key);
         }
         self.changed.set(index, false);
@@ -325,8 +325,6 @@ impl ConnectionStore {
     }
 
     pub fn evict_revoked_entry(&mut self, index: u32) {
-        // An exported copy is removed too, because it would count as established.
-        self.changed.set(index, true);
         self.evicted_count += 1;
         self.remove(index);
     }

@@ -106,6 +106,18 @@ fn a_connection_that_ended_after_staging_is_removed_unless_it_was_reopened() {
     target.assert_forwarded(&reopened[1]);
 }
 
+#[test]
+fn a_connection_that_replaces_an_expired_one_in_a_full_table_replaces_its_copy() {
+    let rules = [allow_port(Egress, 0)];
+    let (mut source, mut target) = (TestVm::with_limit(&rules, 1), TestVm::with_limit(&rules, 1));
+    source.connect(IPV4, Egress, [1, 443]);
+    target.import_chunks(&source.gate.connections.export_all());
+    source.advance_seconds(6 * 86_400);
+    let [_, reply] = source.connect(IPV4, Egress, [2, 443]);
+    target.import_chunks(&source.gate.connections.export_changes());
+    target.assert_forwarded(&reply);
+}
+
 #[derive(Default)]
 struct WakeCounter(AtomicUsize);
 

@@ -1,20 +1,10 @@
-//! Derives each VM's gate from its grants and its rule versions, and tracks its connection table.
+//! Derives each VM's gate from its grants and its rule versions.
 
 use epochwall_policy::Id;
-use serde::{Deserialize, Serialize};
 
 use super::session::Session;
 use super::{Agent, AgentAction, IndexReplacement, RuleIndex};
-use crate::{Epoch, Revision, Time};
-
-/// A VM that has a connection table on this host.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct ConnectionTableRecord {
-    /// The epoch that the table belongs to.
-    pub epoch: Epoch,
-    /// The VM has forwarded here, and has not been released since.
-    pub is_running: bool,
-}
+use crate::{Revision, Time};
 
 /// Keeps the last replacement for each VM and position. Each VM's highest version comes last, and becomes its gate's.
 fn coalesce_replacements<I>(replacements: &mut Vec<IndexReplacement<I>>) {
@@ -97,30 +87,12 @@ impl<I: RuleIndex> Agent<I> {
         Some((required, time.max((since + self.get_lease_deadline()) / 2)))
     }
 
-    /// A table passes to a newer epoch only if one view shows both, which a reused VM id cannot.
-    pub(super) fn update_table_records(&mut self) {
-        for (id, _) in self.table_records.extract_if(.., |id, _| !self.vms.contains_key(id)) {
-            self.deferred_actions.push(AgentAction::DropTable(id));
-        }
-        for (id, vm) in self.vms.iter() {
-            let Some(epoch) = vm.view.get_newest_own_grant().map(|grant| grant.epoch) else { continue };
-            match self.table_records.get_mut(id) {
-                Some(table_record) if vm.view.find_own_grant(table_record.epoch).is_some() => {
-                    table_record.epoch = epoch
-                }
-                _ => {
-                    self.table_records.insert(id.clone(), ConnectionTableRecord { epoch, is_running: false });
-                    self.actions.push_back(AgentAction::CreateTable(id.clone()));
-                }
-            }
-        }
-    }
-
     /// Closes every gate and forgets every grant, without a handoff.
     pub(super) fn discard_vms(&mut self) {
         while let Some(id) = self.vms.keys().next().cloned() {
             self.discard_vm(&id);
         }
+        self.orphan_tables();
     }
 
     pub(super) fn discard_vm(&mut self, id: &Id) {

@@ -7,7 +7,7 @@ use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
 use super::hosted_vms::HostedVm;
-use super::{Agent, AgentAction, RuleIndex};
+use super::{Agent, AgentAction, RuleIndex, TABLE_DELIVERY_TIMEOUT};
 use crate::command::HandoffResult;
 use crate::messages::{GrantView, Handoff, Peer, VmView};
 use crate::state::GrantState::{Active, Pending, Revoked, Staged};
@@ -15,9 +15,6 @@ use crate::{Epoch, HistoryId, LinkId, Revision, Time};
 
 /// After this long without a confirmation, the source lets the log activate the target.
 const HANDOFF_TIMEOUT: Duration = Duration::from_millis(250);
-/// How long a source keeps trying to deliver the table after its release, and so how long the target still admits it
-/// after its grant is removed.
-pub const TABLE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Whether a peer may send the connection table or the handoff for an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +56,7 @@ pub(super) struct GrantTracker {
 }
 
 /// The hosts that held an older epoch than this host's newest, and have not delivered their handoff.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Predecessors {
     /// This host's newest epoch.
     epoch: Epoch,
@@ -105,9 +102,12 @@ impl VmView {
 }
 
 impl GrantTracker {
-    fn track_predecessors(&mut self, view: &VmView, own: &GrantView, now: Time) {
+    /// `inherited` is what an earlier session knew, whose view may have had hosts that this one lacks.
+    fn track_predecessors(&mut self, view: &VmView, own: &GrantView, inherited: Option<&Predecessors>, now: Time) {
         if std::mem::replace(&mut self.predecessors.epoch, own.epoch) != own.epoch {
             self.predecessors.hosts = view.list_predecessors(own.epoch).map(|host| (host.clone(), None)).collect();
+            let inherited = inherited.filter(|inherited| inherited.epoch == own.epoch);
+            self.predecessors.hosts.extend(inherited.into_iter().flat_map(|inherited| inherited.hosts.clone()));
         }
         for (host, deadline) in &mut self.predecessors.hosts {
             if view.list_predecessors(own.epoch).all(|other| other != host) {
@@ -232,6 +232,7 @@ impl<I: RuleIndex> Agent<I> {
         }
         vm.grants.handoff_link = Some(link);
         vm.grants.predecessors.hosts.remove(sender);
+        self.update_table_label(&handoff.vm);
         self.reconcile(now);
         TransferAdmission::Accepted
     }
@@ -260,6 +261,7 @@ impl<I: RuleIndex> Agent<I> {
             let gap_us = u32::try_from(now.saturating_sub(released_at).as_micros()).ok();
             transfer.result.get_or_insert(HandoffResult { epoch, gap_us });
         }
+        self.finish_delivery(vm, epoch, now);
         self.reconcile(now);
     }
 
@@ -288,7 +290,7 @@ impl<I: RuleIndex> Agent<I> {
             grants.minimum_version = stated_version.min(vm.versions.get_current_version());
             grants.permitted_epoch.get_or_insert(own.epoch);
         }
-        grants.track_predecessors(view, own, now);
+        grants.track_predecessors(view, own, self.table_records.get(id).map(|record| record.get_predecessors()), now);
         let successor = view.find_successor().filter(|_| grants.permitted_epoch.is_some());
         let target = successor.and_then(|grant| Some((grant.epoch, grant.peer.as_ref()?)));
         match (target, &grants.transfer) {
@@ -303,6 +305,7 @@ impl<I: RuleIndex> Agent<I> {
             }
             (None, _) => {}
         }
+        self.update_table_label(id);
     }
 
     /// Gives up the permitted epoch, and passes the right to forward to the staged or pending grant in the view.
@@ -324,7 +327,8 @@ impl<I: RuleIndex> Agent<I> {
                     Some(Transfer { is_contacted: true, released_at: Some(now), ..Transfer::new(*epoch, peer) });
                 let (history, version) = (session.key.history, grants.minimum_version);
                 let handoff = Handoff { history, vm: id.clone(), epoch: *epoch, version };
-                self.deferred_actions.push(AgentAction::SendHandoff { peer: peer.clone(), handoff });
+                let (peer, era) = (peer.clone(), session.era);
+                self.start_delivery(peer, handoff, era, now);
             }
         }
     }

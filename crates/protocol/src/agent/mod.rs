@@ -16,6 +16,7 @@ mod report;
 mod restart;
 mod rule_versions;
 mod session;
+mod tables;
 mod updates;
 mod uplinks;
 
@@ -27,9 +28,10 @@ use epochwall_policy::{Id, Reference, RuleDelta, RuleSet, VmIdentity};
 
 pub use self::builds::BuildPriority;
 pub use self::cache::{EditJob, EditResult, Index as GateIndex};
-pub use self::grants::{ReleaseError, TABLE_DELIVERY_TIMEOUT, TransferAdmission};
+pub use self::grants::{ReleaseError, TransferAdmission};
 pub use self::inventory::FinalView;
 pub use self::restart::{SavedAdditions, SavedAgent};
+pub use self::tables::{ORPHAN_RETENTION, TABLE_DELIVERY_TIMEOUT, TableLabel};
 use crate::command::SessionSecret;
 use crate::lease::{Datagram, Renewer, WitnessView};
 use crate::messages::{AbandonedSession, AgentToRelay, Handoff, Peer, RelayToAgent};
@@ -120,6 +122,11 @@ pub enum AgentAction<I> {
     /// Give the VM an empty connection table.
     CreateTable(Id),
     DropTable(Id),
+    /// Keep the table where a later process in this boot finds it, together with `label`.
+    LabelTable {
+        vm: Id,
+        label: TableLabel,
+    },
     /// Opens, changes or closes (`None`) the listed gates. Complete once every worker has left the older state.
     SetGates {
         lease_deadline: Time,
@@ -137,7 +144,8 @@ pub enum AgentAction<I> {
         peer: Peer,
     },
     CancelTransfer(Id),
-    /// Send the rest of the connection table, then the handoff. Pass the answer to [`Agent::handle_handoff_confirmed`].
+    /// Send the rest of the connection table, then the handoff. Repeat that until the transfer is cancelled or
+    /// replaced, or the peer answers. Pass the answer to [`Agent::handle_handoff_confirmed`].
     SendHandoff {
         peer: Peer,
         handoff: Handoff,
@@ -164,7 +172,9 @@ pub struct Agent<I> {
     cache: cache::DependencyCache<I>,
     fetches: fetches::Fetches,
     /// The VMs that have a connection table. Tables outlive a session.
-    table_records: BTreeMap<Id, gates::ConnectionTableRecord>,
+    table_records: BTreeMap<Id, tables::ConnectionTableRecord>,
+    /// The earliest time at which a table may become unused.
+    table_deadline: Option<Time>,
     outage: report::OutageMeter,
     /// The earliest time at which a handoff or a wait for rules times out.
     vm_deadline: Option<Time>,
@@ -203,6 +213,7 @@ impl<I: RuleIndex> Agent<I> {
             cache: cache::DependencyCache::default(),
             fetches: fetches::Fetches::default(),
             table_records: BTreeMap::new(),
+            table_deadline: None,
             outage: report::OutageMeter::new(now),
             vm_deadline: None,
             below_floor_since: None,
@@ -220,8 +231,13 @@ impl<I: RuleIndex> Agent<I> {
     /// Returns when [`Self::handle_timeout`] is next due. Any other call can change it.
     pub fn get_next_deadline(&self) -> Time {
         let renewal_at = self.get_renewer().map(Renewer::get_next_deadline);
-        let deadlines =
-            [renewal_at, self.get_request_deadline(), self.fetches.requests.get_next_deadline(), self.vm_deadline];
+        let deadlines = [
+            renewal_at,
+            self.get_request_deadline(),
+            self.fetches.requests.get_next_deadline(),
+            self.vm_deadline,
+            self.table_deadline,
+        ];
         deadlines.into_iter().flatten().fold(self.uplinks.get_next_deadline(), Time::min)
     }
 
@@ -229,6 +245,9 @@ impl<I: RuleIndex> Agent<I> {
     pub fn handle_timeout(&mut self, now: Time) {
         self.cache.apply_deferred_edits();
         self.fetches.expire_preparations(&mut self.cache, now);
+        if self.table_deadline.is_some_and(|deadline| now >= deadline) {
+            self.drop_unused_tables(now);
+        }
         self.reconcile(now);
     }
 

@@ -7,11 +7,11 @@ use epochwall_policy::{Id, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use super::cache::DependencyUpdate;
-use super::gates::ConnectionTableRecord;
 use super::grants::{GrantTracker, Predecessors, Transfer};
 use super::hosted_vms::{DependencyGraph, HostedVm};
 use super::report::OutageMeter;
 use super::session::{Secrets, Session};
+use super::tables::{ConnectionTableRecord, TableState};
 use super::{Agent, AgentAction, AgentConfig, RuleIndex};
 use crate::command::{SessionRequest, SessionSecret};
 use crate::lease::WitnessView;
@@ -45,6 +45,7 @@ pub struct SavedAgent {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SavedAdditions {
     predecessors: BTreeMap<Id, Predecessors>,
+    table_states: BTreeMap<Id, TableState>,
     /// The addresses of the relays whose links work.
     relay_addresses: Vec<String>,
 }
@@ -75,8 +76,9 @@ impl SavedAgent {
             }),
             ..GrantTracker::default()
         };
-        let convert_table_record =
-            |released::agent::ConnectionTableRecord { epoch, is_running }| ConnectionTableRecord { epoch, is_running };
+        let convert_table_record = |released::agent::ConnectionTableRecord { epoch, is_running }| {
+            ConnectionTableRecord::new(epoch, is_running)
+        };
         let convert_version = |(id, version)| (DependencyId::Policy(id), version);
         let convert_rules = |(id, version, rules)| (DependencyId::Policy(id), version, Content::Rules(rules));
         let mut outage = OutageMeter::new(convert_time(saved.outage.measured_at));
@@ -141,7 +143,7 @@ impl SavedAgent {
 
 impl<I: RuleIndex> Agent<I> {
     /// Whether a successor would lose nothing. It gets only the newest rules, so it could not open a gate that still
-    /// uses older ones while a policy is fetched. And it does not repeat a handoff that is unconfirmed. An agent that is
+    /// uses older ones while a policy is fetched. And it would delay a handoff that a paused VM waits for. An agent that is
     /// stopping has forgotten its grants and given up its session, so it is never resumable again.
     pub fn is_resumable(&self) -> bool {
         let is_vm_resumable = |(_, vm): (&Id, &HostedVm<I>)| {
@@ -167,6 +169,11 @@ impl<I: RuleIndex> Agent<I> {
             outage: self.outage.clone(),
             additions: Some(SavedAdditions {
                 predecessors: self.vms.iter().map(|(id, vm)| (id.clone(), vm.grants.predecessors.clone())).collect(),
+                table_states: self
+                    .table_records
+                    .iter()
+                    .map(|(id, record)| (id.clone(), record.state.clone()))
+                    .collect(),
                 relay_addresses: self.uplinks.list_working_addresses(self.outage.get_measurement_time()),
             }),
         }
@@ -190,10 +197,20 @@ impl<I: RuleIndex> Agent<I> {
         agent.actions.push_back(AgentAction::StoreSecrets(agent.secrets.list.clone()));
         // A predecessor of an earlier release also passes on a session that it is ending, and whose VMs it has forgotten.
         // The leader may end that session at any time, without waiting for its lease.
-        if saved.additions.is_none() && saved.vms.is_empty() && agent.has_session() {
-            agent.replace_session();
+        if saved.additions.is_none() && saved.vms.is_empty() {
+            agent.orphan_tables();
+            if agent.has_session() {
+                agent.replace_session();
+            }
         }
-        let SavedAdditions { mut predecessors, relay_addresses } = saved.additions.unwrap_or_default();
+        let SavedAdditions { mut predecessors, mut table_states, relay_addresses } =
+            saved.additions.unwrap_or_default();
+        for id in Vec::from_iter(agent.table_records.keys().cloned()) {
+            if let Some((record, state)) = agent.table_records.get_mut(&id).zip(table_states.remove(&id)) {
+                record.state = state;
+            }
+            agent.resume_table(&id, now);
+        }
         agent.uplinks.inherit_addresses(relay_addresses);
         let revoked_serials = agent.uplinks.adopt_directory(&agent.config, saved.directory, now);
         agent.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));

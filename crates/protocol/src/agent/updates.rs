@@ -78,7 +78,7 @@ impl<I: RuleIndex> Agent<I> {
         let removed_vms: Vec<_> = self.vms.keys().filter(|id| !is_still_held(id)).cloned().collect();
         removed_vms.iter().for_each(|id| self.discard_vm(id));
         self.vms.graph = Default::default();
-        self.set_views(&state.rules);
+        self.set_views(&state.rules, now);
         self.apply_announcements(&state.rules, previous_revision, now);
     }
 
@@ -96,20 +96,20 @@ impl<I: RuleIndex> Agent<I> {
 
     fn apply_rule_changes(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
         if !changes.vms.is_empty() || !changes.removed_vms.is_empty() {
-            self.set_views(changes);
+            self.set_views(changes, now);
         } else if changes.fleet.is_some() || !changes.references.is_empty() {
             self.update_dependencies(changes);
         }
         self.apply_announcements(changes, previous_revision, now);
     }
 
-    fn set_views(&mut self, changes: &RuleChanges) {
+    fn set_views(&mut self, changes: &RuleChanges, now: Time) {
         changes.removed_vms.iter().for_each(|id| self.discard_vm(id));
         for (id, view) in &changes.vms {
             self.vms.set_view(id, view.clone());
         }
         self.update_dependencies(changes);
-        self.update_table_records();
+        self.update_table_records(now);
         self.has_new_view = true;
     }
 

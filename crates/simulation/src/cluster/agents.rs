@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use az::Az;
 use epochwall_policy::{Id, RuleSet};
-use epochwall_protocol::agent::{Agent, AgentAction, AgentConfig, ReleaseError, SavedAgent, TransferAdmission};
+use epochwall_protocol::agent::{
+    Agent, AgentAction, AgentConfig, ReleaseError, SavedAgent, TableLabel, TransferAdmission,
+};
 use epochwall_protocol::command::SessionSecret;
 use epochwall_protocol::lease::Datagram;
 use epochwall_protocol::messages::{AgentToRelay, Handoff, RelayToAgent};
@@ -22,6 +24,9 @@ pub(super) struct AgentNode {
     process: Option<AgentProcess>,
     /// These last until the machine loses power.
     secrets: Vec<SessionSecret>,
+    table_labels: BTreeMap<Id, TableLabel>,
+    /// The connection tables that a crash or a stop has left.
+    table_files: ConnectionTables,
     /// The encoded state and the connection tables that a graceful restart passes on.
     saved: Option<(Vec<u8>, ConnectionTables)>,
 }
@@ -62,7 +67,12 @@ impl Cluster {
                 saved.additions = additions;
                 (Agent::resume(config, saved, now), tables)
             }
-            None => (Agent::new(config, machine.secrets.clone(), now), BTreeMap::new()),
+            None => {
+                let (mut agent, tables) =
+                    (Agent::new(config, machine.secrets.clone(), now), std::mem::take(&mut machine.table_files));
+                tables.keys().for_each(|vm| agent.inherit_table(vm.clone(), machine.table_labels[vm].clone(), now));
+                (agent, tables)
+            }
         };
         if let Some(view) = record {
             agent.inherit_witness_record(view);
@@ -87,7 +97,7 @@ impl Cluster {
                 machine.saved = Some((postcard::to_stdvec(&(&saved, additions)).expect("it encodes"), tables));
             }
             Exit::PowerLoss => machine.secrets.clear(),
-            Exit::Crash | Exit::Shutdown => {}
+            Exit::Crash | Exit::Shutdown => machine.table_files = tables,
         }
     }
 
@@ -240,6 +250,7 @@ impl Cluster {
             AgentAction::ApplyEdits(_) => unreachable!("no simulated policy is large enough for an edit job"),
             AgentAction::CreateTable(vm) => drop(self.oracle.get_tables(node).insert(vm, BTreeSet::new())),
             AgentAction::DropTable(vm) => drop(self.oracle.get_tables(node).remove(&vm)),
+            AgentAction::LabelTable { vm, label } => drop(self.get_agent_node(node).table_labels.insert(vm, label)),
             AgentAction::SetGates { lease_deadline, gates } => {
                 self.oracle.record_gates(node, session, clock.find_time(lease_deadline), gates, self.now);
             }

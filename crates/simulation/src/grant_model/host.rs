@@ -163,7 +163,10 @@ impl Host {
             AgentAction::SendHandoff { peer, handoff } => return Some(self.send_handoff(peer.host, handoff, oracle)),
             AgentAction::ConfirmHandoff(link) => return Some(Output::Confirmation(link.az::<usize>())),
             AgentAction::Disconnect(_) => panic!("the link of {} timed out", self.id),
-            AgentAction::CancelTransfer(_) | AgentAction::SetRevokedSerials(_) | AgentAction::SetWitnesses(_) => {}
+            AgentAction::LabelTable { .. }
+            | AgentAction::CancelTransfer(_)
+            | AgentAction::SetRevokedSerials(_)
+            | AgentAction::SetWitnesses(_) => {}
         }
         None
     }

@@ -17,5 +17,6 @@ mod releases;
 mod restore_model;
 mod scenario;
 mod sessions;
+mod tables;
 mod takeovers;
 mod undecided_migrations;

@@ -234,7 +234,12 @@ fn retired_source_whose_handoff_is_late_is_admitted_only_for_the_delivery_timeou
         scenario.inject(Fault::Blocked(source, target));
         scenario.finish(epoch, Cutover);
         scenario.wait_for_gate(millis(500), target);
-        scenario.wait(TABLE_DELIVERY_TIMEOUT - millis(500));
+        // The timeout runs on the target's clock, which drifts.
+        let end = scenario.read_clock(target) + TABLE_DELIVERY_TIMEOUT - millis(500);
+        scenario.wait(TABLE_DELIVERY_TIMEOUT * 99 / 100);
+        while scenario.read_clock(target) < end {
+            scenario.wait(millis(10));
+        }
         assert_eq!(admit_source(scenario, epoch), TransferAdmission::Accepted);
         scenario.wait(millis(1_000));
         assert_eq!(admit_source(scenario, epoch), TransferAdmission::Refused);

@@ -22,7 +22,13 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn start() -> Self {
-        let cluster = LocalCluster::start(BINARY, &ClusterConfig::new(1, 0, 2)).unwrap();
+        Self::start_with_agent_arguments(&[])
+    }
+
+    pub fn start_with_agent_arguments(arguments: &[&str]) -> Self {
+        let mut config = ClusterConfig::new(1, 0, 2);
+        config.options.agent_arguments = arguments.iter().map(ToString::to_string).collect();
+        let cluster = LocalCluster::start(BINARY, &config).unwrap();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let (client, options) = (cluster.create_client().unwrap(), WriteOptions::default());
         let create_rule = |id, direction, action, protocol, ports| {
@@ -68,6 +74,19 @@ impl Fixture {
     #[track_caller]
     pub fn read_json(&self, host: &str, arguments: &str) -> Value {
         serde_json::from_str(&self.read_text(host, &format!("{arguments} --json"))).unwrap()
+    }
+
+    /// Returns once the decision is committed, whether or not its hosts run.
+    pub fn commit_decision(&self, epoch: u64, is_cutover: bool) {
+        let options = WriteOptions { wait: false, ..WriteOptions::default() };
+        let result = self.runtime.block_on(async {
+            let client = self.cluster.create_client().unwrap();
+            match is_cutover {
+                true => client.cut_over_migration("vm", epoch, &options).await,
+                false => client.abort_migration("vm", epoch, &options).await,
+            }
+        });
+        result.unwrap();
     }
 
     /// Returns the command that started the agent of `host`.

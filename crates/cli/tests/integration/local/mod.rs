@@ -4,4 +4,5 @@ mod commands;
 mod fixture;
 mod handoff;
 mod restart;
+mod tables;
 mod takeover;

@@ -1,0 +1,230 @@
+//! Decides which VM a connection table belongs to, and how long it is kept.
+//!
+//! A table is dropped only once the next host has confirmed its copy, or its VM has left. It never passes to another VM
+//! with the same id.
+
+use std::time::Duration;
+
+use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
+
+use super::grants::Predecessors;
+use super::{Agent, AgentAction, RuleIndex};
+use crate::lineage::Era;
+use crate::messages::{GrantView, Handoff, Peer, VmView};
+use crate::state::GrantState;
+use crate::{Epoch, HistoryId, Revision, Time};
+
+/// How long a source keeps trying to deliver the table after its release, and so how long the target still admits it
+/// after its grant is removed. By then a Linux peer has given up on a connection whose segments are dropped.
+pub const TABLE_DELIVERY_TIMEOUT: Duration = Duration::from_secs(16 * 60);
+/// How long a new session keeps the table of a VM that its view lacks. The source of a staged migration gets its VM back
+/// only after the target has answered, or has been silent for a lease.
+pub const ORPHAN_RETENTION: Duration = Duration::from_secs(60);
+
+/// What a later process needs to use a table. Keep it with the table's file, for [`Agent::inherit_table`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableLabel {
+    /// 0 if it is unknown.
+    pub history: HistoryId,
+    pub epoch: Epoch,
+    /// A deletion changes it, so a VM with the same id and this version is the same VM.
+    spec_version: Option<Revision>,
+    predecessors: Predecessors,
+    delivery: Option<Delivery>,
+}
+
+impl TableLabel {
+    /// Returns the label of a table of which nothing else is known.
+    pub fn new(history: HistoryId, epoch: Epoch) -> Self {
+        Self { history, epoch, ..Self::default() }
+    }
+}
+
+/// A handoff that its target has not confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Delivery {
+    peer: Peer,
+    handoff: Handoff,
+    /// Another era may issue the handoff's epoch again.
+    era: Era,
+    deadline: Time,
+}
+
+/// A VM that has a connection table on this host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ConnectionTableRecord {
+    /// The epoch that the table belongs to.
+    pub epoch: Epoch,
+    /// The VM has forwarded here, and has not been released since.
+    pub is_running: bool,
+    #[serde(skip)]
+    pub state: TableState,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct TableState {
+    label: TableLabel,
+    /// The table is from a session that has ended, and no view has had its VM since.
+    is_orphan: bool,
+    /// Set by the first view that lacks an orphan's VM.
+    orphan_deadline: Option<Time>,
+}
+
+impl ConnectionTableRecord {
+    pub fn new(epoch: Epoch, is_running: bool) -> Self {
+        Self { epoch, is_running, state: TableState::default() }
+    }
+
+    pub fn get_predecessors(&self) -> &Predecessors {
+        &self.state.label.predecessors
+    }
+
+    /// A table passes to a newer epoch if one view shows both, which a reused VM id cannot. Without such a view, it passes
+    /// only if it may have connections that no other host has. The source of a staged grant has them all.
+    fn belongs_to(&self, history: HistoryId, view: &VmView, own: &GrantView) -> bool {
+        let TableState { label, is_orphan, .. } = &self.state;
+        let is_only_copy = label.delivery.is_some() || *is_orphan && own.state != GrantState::Staged;
+        let is_same_vm = label.spec_version == Some(view.spec_version);
+        [0, history].contains(&label.history)
+            && (view.find_own_grant(self.epoch).is_some() || is_only_copy && is_same_vm)
+    }
+
+    fn list_deadlines(&self) -> impl Iterator<Item = Time> {
+        self.state.label.delivery.iter().map(|delivery| delivery.deadline).chain(self.state.orphan_deadline)
+    }
+}
+
+impl<I: RuleIndex> Agent<I> {
+    /// Takes a table that an earlier process left. The caller has given it to `vm`, which had none.
+    pub fn inherit_table(&mut self, vm: Id, label: TableLabel, now: Time) {
+        let (epoch, orphan_deadline) = (label.epoch, self.has_session().then_some(now + ORPHAN_RETENTION));
+        let state = TableState { label, is_orphan: true, orphan_deadline };
+        self.table_records.insert(vm.clone(), ConnectionTableRecord { epoch, is_running: false, state });
+        self.resume_table(&vm, now);
+        self.reconcile(now);
+    }
+
+    /// Gives this process the label and the unconfirmed handoff of an earlier one.
+    pub(super) fn resume_table(&mut self, id: &Id, now: Time) {
+        let record = self.table_records.get_mut(id).expect("the caller names a table");
+        let label = &mut record.state.label;
+        label.epoch = record.epoch;
+        label.delivery.take_if(|delivery| now >= delivery.deadline);
+        self.actions.push_back(AgentAction::LabelTable { vm: id.clone(), label: label.clone() });
+        if let Some(Delivery { peer, handoff, .. }) = label.delivery.clone() {
+            self.actions.push_back(AgentAction::SendHandoff { peer, handoff });
+        }
+        self.table_deadline = record.list_deadlines().chain(self.table_deadline).min();
+    }
+
+    /// Call this when the session's VMs are discarded. The next session may get them back at other epochs.
+    pub(super) fn orphan_tables(&mut self) {
+        for record in self.table_records.values_mut() {
+            (record.state.is_orphan, record.state.orphan_deadline) = (true, None);
+        }
+    }
+
+    /// Call this when a view has changed.
+    pub(super) fn update_table_records(&mut self, now: Time) {
+        let Some((history, era)) = self.session.as_ref().map(|session| (session.key.history, session.era)) else {
+            return;
+        };
+        let mut obsolete_deliveries = Vec::new();
+        for (id, record) in &mut self.table_records {
+            let own = self.vms.get(id).and_then(|vm| vm.view.get_newest_own_grant());
+            if own.is_none() {
+                record.is_running = false;
+                if record.state.is_orphan {
+                    record.state.orphan_deadline.get_or_insert(now + ORPHAN_RETENTION);
+                }
+            }
+            let Some(Delivery { handoff, era: release_era, .. }) = &record.state.label.delivery else { continue };
+            let has_returned = own.is_some_and(|own| own.epoch > handoff.epoch && own.state != GrantState::Staged);
+            if has_returned || (handoff.history, *release_era) != (history, era) {
+                obsolete_deliveries.push(id.clone());
+            }
+        }
+        for (id, vm) in self.vms.iter() {
+            let Some(own) = vm.view.get_newest_own_grant() else { continue };
+            match self.table_records.get_mut(id) {
+                Some(record) if record.belongs_to(history, &vm.view, own) => {
+                    record.epoch = own.epoch;
+                    (record.state.is_orphan, record.state.orphan_deadline) = (false, None);
+                }
+                record => {
+                    if record.is_some_and(|record| record.state.label.delivery.is_some()) {
+                        self.actions.push_back(AgentAction::CancelTransfer(id.clone()));
+                    }
+                    self.table_records.insert(id.clone(), ConnectionTableRecord::new(own.epoch, false));
+                    self.actions.push_back(AgentAction::CreateTable(id.clone()));
+                }
+            }
+        }
+        obsolete_deliveries.iter().for_each(|id| self.cancel_delivery(id));
+        self.drop_unused_tables(now);
+    }
+
+    /// Call this when a VM's view or predecessors have changed.
+    pub(super) fn update_table_label(&mut self, id: &Id) {
+        let (Some(session), Some(vm), Some(record)) = (&self.session, self.vms.get(id), self.table_records.get(id))
+        else {
+            return;
+        };
+        let label = TableLabel {
+            history: session.key.history,
+            epoch: record.epoch,
+            spec_version: Some(vm.view.spec_version),
+            predecessors: vm.grants.predecessors.clone(),
+            delivery: record.state.label.delivery.clone(),
+        };
+        self.edit_table_label(id, |old| *old = label);
+    }
+
+    /// Sends the table with `handoff`, and keeps it until `peer` confirms that, even if the VM leaves the view.
+    pub(super) fn start_delivery(&mut self, peer: Peer, handoff: Handoff, era: Era, now: Time) {
+        let (id, deadline) = (handoff.vm.clone(), now + TABLE_DELIVERY_TIMEOUT);
+        self.deferred_actions.push(AgentAction::SendHandoff { peer: peer.clone(), handoff: handoff.clone() });
+        self.edit_table_label(&id, |label| label.delivery = Some(Delivery { peer, handoff, era, deadline }));
+        self.table_deadline.get_or_insert(deadline);
+    }
+
+    pub(super) fn finish_delivery(&mut self, id: &Id, epoch: Epoch, now: Time) {
+        self.edit_table_label(id, |label| drop(label.delivery.take_if(|delivery| delivery.handoff.epoch == epoch)));
+        self.drop_unused_tables(now);
+    }
+
+    fn cancel_delivery(&mut self, id: &Id) {
+        if self.table_records[id].state.label.delivery.is_some() {
+            self.actions.push_back(AgentAction::CancelTransfer(id.clone()));
+            self.edit_table_label(id, |label| label.delivery = None);
+        }
+    }
+
+    pub(super) fn drop_unused_tables(&mut self, now: Time) {
+        let is_overdue = |(_, record): &(&Id, &ConnectionTableRecord)| {
+            record.state.label.delivery.as_ref().is_some_and(|delivery| now >= delivery.deadline)
+        };
+        for id in Vec::from_iter(self.table_records.iter().filter(is_overdue).map(|(id, _)| id.clone())) {
+            self.cancel_delivery(&id);
+        }
+        let is_unused = |id: &Id, ConnectionTableRecord { state, .. }: &mut ConnectionTableRecord| {
+            state.is_orphan &= state.orphan_deadline.take_if(|deadline| now >= *deadline).is_none();
+            !state.is_orphan && state.label.delivery.is_none() && !self.vms.contains_key(id)
+        };
+        self.deferred_actions
+            .extend(self.table_records.extract_if(.., is_unused).map(|(id, _)| AgentAction::DropTable(id)));
+        self.table_deadline = self.table_records.values().flat_map(ConnectionTableRecord::list_deadlines).min();
+    }
+
+    fn edit_table_label(&mut self, id: &Id, edit: impl FnOnce(&mut TableLabel)) {
+        let Some(TableState { label, .. }) = self.table_records.get_mut(id).map(|record| &mut record.state) else {
+            return;
+        };
+        let old_label = label.clone();
+        edit(label);
+        if *label != old_label {
+            self.deferred_actions.push(AgentAction::LabelTable { vm: id.clone(), label: label.clone() });
+        }
+    }
+}
