@@ -72,6 +72,15 @@ impl Call {
         self.process_body(parse_json_object).await?
     }
 
+    /// Ignoring a body such as `{"dry_run": true}` would do something that the caller did not ask for.
+    pub fn check_unexpected_body(&self) -> Result<()> {
+        // Generated clients send these for an absent body.
+        if self.parameters.takes_body || matches!(self.body.trim_ascii(), b"" | b"{}" | b"null") {
+            return Ok(());
+        }
+        Err(ApiError::invalid(format!("{} {} takes no request body", self.method, self.uri.path())))
+    }
+
     pub async fn process_body<T: Send + 'static>(&self, process: fn(&[u8]) -> T) -> Result<T> {
         if self.body.len() <= INLINE_BODY_BYTES {
             return Ok(process(&self.body));

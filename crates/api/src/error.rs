@@ -129,6 +129,7 @@ impl From<StoreError> for ApiError {
 impl From<Refusal> for ApiError {
     fn from(refusal: Refusal) -> Self {
         let code = refusal.get_code();
-        Self::new(StatusCode::from_u16(code.status).unwrap_or(StatusCode::CONFLICT), &code.name, refusal)
+        let error = Self::new(StatusCode::from_u16(code.status).unwrap_or(StatusCode::CONFLICT), &code.name, &refusal);
+        if refusal == Refusal::ResultEvicted { error.with_unknown_state() } else { error }
     }
 }

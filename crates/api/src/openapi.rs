@@ -97,6 +97,7 @@ pub struct Operation {
     pub query_names: Vec<String>,
     /// Whether it takes `If-Match` and `Epochwall-After`.
     pub is_conditional: bool,
+    pub takes_body: bool,
 }
 
 /// The operations of each route.
@@ -111,6 +112,7 @@ impl Operations {
                 name: Arc::new(operation.operation_id.clone().unwrap_or_default()),
                 query_names: queries.map(|parameter| parameter.name.clone()).collect(),
                 is_conditional: list_parameters(operation).any(is_version_condition),
+                takes_body: operation.request_body.is_some(),
             }
         };
         let paths = document.paths.paths.into_iter();

@@ -75,6 +75,7 @@ pub struct ExpectedVersion(
 pub struct CommonParameters {
     pub timeout: Duration,
     pub should_wait: bool,
+    pub takes_body: bool,
     pub expected_version: Option<ExpectedVersion>,
     /// Set for every write. It is generated if the caller sent none, so that a leader change can be retried.
     pub idempotency_key: Option<IdempotencyKey>,
@@ -121,6 +122,7 @@ impl CommonParameters {
         Ok(Self {
             timeout: Duration::from_millis(timeout_ms),
             should_wait,
+            takes_body: operation.takes_body,
             expected_version,
             idempotency_key,
             predecessor_key,

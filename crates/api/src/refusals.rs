@@ -52,7 +52,7 @@ impl Call {
                 error.0.detail += "; an attempt with this idempotency key was accepted before that";
                 *error = error.clone().with_unknown_state();
             }
-            Err(Refusal::TokenInvalid) => return Err(Refusal::TokenInvalid.into()),
+            Err(refusal @ (Refusal::TokenInvalid | Refusal::ResultEvicted)) => return Err(refusal.into()),
             Err(refusal) => {
                 // Hedging and failovers repeat a write without the caller's knowledge, which must not cost it the reason.
                 if error.0.detail == refusal.to_string()

@@ -80,11 +80,12 @@ impl Drop for Connection {
     }
 }
 
-/// Half of the unused descriptors stay free for the log, snapshots, peers and hosts.
+/// Each connection can add one to the leader, and leave an idle one to the previous leader. A quarter of the unused
+/// descriptors stays free for the log, snapshots, peers and hosts.
 fn compute_connection_limit() -> u64 {
     let open_count = std::fs::read_dir("/proc/self/fd").map_or(0, |entries| entries.count() as u64);
     let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (descriptor_limit.saturating_sub(open_count) / 2).clamp(1, MAX_CONNECTION_COUNT)
+    (descriptor_limit.saturating_sub(open_count) / 4).clamp(1, MAX_CONNECTION_COUNT)
 }
 
 pub async fn accept_connections(

@@ -1,6 +1,7 @@
 //! Commits a command, and waits until the hosts enforce it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
@@ -213,6 +214,7 @@ impl Call {
 
     /// Waits for the tenant's pace and for the predecessor. Refuses a busy tenant's write while the backlog is full.
     pub async fn begin_attempt(&self) -> Result<Attempt<'_>> {
+        self.check_unexpected_body()?;
         let idempotency = self.compute_idempotency().await?;
         let slot =
             idempotency.map(|idempotency| self.api.sequencer.acquire_own_slot(idempotency.key, Instant::now().into()));
@@ -229,6 +231,14 @@ impl Call {
         let is_busy = self.admission.as_ref().is_some_and(|admission| !admission.acquire_guaranteed_write());
         if is_busy && is_backlog_full.unwrap_or(false) {
             attempt.refuse_unless_repeated()?;
+        }
+        let (author, reading) = (self.build_author(), self.read_clock());
+        if self.read_local_state(|state| Ok(state.is_out_of_keys(&author, reading)))?
+            && attempt.find_repeated_result()?.is_none()
+        {
+            let detail =
+                format!("token {} has used more idempotency keys in 30 minutes than the store can hold", author.name);
+            return Err(ApiError::too_many_requests("rate-limited", Duration::from_secs(1), detail));
         }
         attempt.wait_for_predecessor().await?;
         Ok(attempt)
@@ -265,14 +275,17 @@ impl Call {
 
     /// Returns a request with the caller as its author, and without a key, a condition or an audit note.
     pub fn build_bare_request(&self, command: Command) -> Request {
+        let origin = Origin { token_digest: self.caller.digest, time: self.read_clock() };
+        Request { author: Some(self.build_author()), origin: Some(origin), ..command.into() }
+    }
+
+    fn build_author(&self) -> Author {
         let (name, is_tenant) = (self.caller.token.id.clone(), self.caller.get_tenant().is_some());
-        let time_ms = read_authority_clock().as_millis().saturating_as::<u64>();
-        let time = ClockReading { clock_id: self.api.clock_id, time_ms };
-        Request {
-            author: Some(Author { name, is_tenant, unix_time_ms: read_unix_time_ms() }),
-            origin: Some(Origin { token_digest: self.caller.digest, time }),
-            ..command.into()
-        }
+        Author { name, is_tenant, unix_time_ms: read_unix_time_ms() }
+    }
+
+    fn read_clock(&self) -> ClockReading {
+        ClockReading { clock_id: self.api.clock_id, time_ms: read_authority_clock().as_millis().saturating_as::<u64>() }
     }
 
     pub fn is_level_3(&self) -> bool {

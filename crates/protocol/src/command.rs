@@ -514,6 +514,8 @@ pub enum Refusal {
     TokenInvalid,
     #[error("an earlier attempt with this idempotency key was refused as {}; use a new key to try again", .0.name)]
     Recorded(RefusalCode),
+    #[error("an earlier attempt had this idempotency key, and later writes have evicted its result; read the resource")]
+    ResultEvicted,
     #[error("the entry is stale or repeated")]
     Void,
 }

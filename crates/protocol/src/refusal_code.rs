@@ -19,6 +19,7 @@ impl Refusal {
         use Refusal::*;
         let (status, name) = match self {
             Recorded(code) => return code.clone(),
+            ResultEvicted => (409, "result-evicted"),
             TokenInvalid => (401, "unauthorized"),
             PolicyNotFound(_) | AddressSetNotFound(_) | VmNotFound(_) | TokenNotFound(_) | HostNotFound(_) => {
                 (404, "not-found")

@@ -50,7 +50,9 @@ pub async fn fence_witness_set(
 ) -> Result<Response> {
     call.caller.require_operator()?;
     let Path(id) = id.map_err(ApiError::invalid)?;
-    call.read_state(|_| Ok(())).await?;
+    let idempotency = call.compute_idempotency().await?;
+    let find_result = |state: &State| Ok(idempotency.and_then(|idempotency| state.find_repeated_result(idempotency)));
+    let is_repeat = matches!(call.read_state(find_result).await?, Some(Ok(_)));
     let store = &call.api.store;
     let (settings, is_attestable, history) = store.read_leader(|leader, state, now| {
         (describe_leases(state, &leader.list_witnesses(state, now)), leader.is_attestable(state, id), state.history)
@@ -69,6 +71,8 @@ pub async fn fence_witness_set(
             call.commit(Command::Lease(LeaseCommand::AttestStopped { set: set.id })).await.map(drop)?;
         }
         None if is_attestable => call.record_request().await?,
+        // An earlier attempt has dropped the set.
+        None if is_repeat => {}
         None => {
             return Err(ApiError::not_found(format!("witness set {id} does not exist, or has already been dropped")));
         }

@@ -158,7 +158,7 @@ impl State {
             let group = self.tables.groups.entry((policy, tenant)).or_insert_with(create_group);
             let delta = group.count_uses(changes);
             if !delta.is_empty() {
-                let Ok(_dropped) = Arc::make_mut(&mut group.members).add_version(revision, None, |members| {
+                let Ok(_dropped) = Arc::make_mut(&mut group.members).add_version(revision, None, false, |members| {
                     *members = members.apply_delta(&delta);
                     Ok::<_, Infallible>(delta)
                 });

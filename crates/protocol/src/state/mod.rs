@@ -7,6 +7,7 @@ mod audit;
 mod changes;
 mod content;
 mod continuity;
+mod evicted_keys;
 mod groups;
 mod history;
 mod indexes;
@@ -104,9 +105,11 @@ pub struct Tables {
     recent_requests: Vector<requests::AcceptedRequest>,
     #[serde(skip)]
     retained_requests: requests::RetainedRequests,
-    /// This field and the next three stay empty below [`LEVEL_3`].
+    /// This field and the next four stay empty below [`LEVEL_3`].
     #[serde(skip)]
     pub refused_requests: refusals::RefusedRequests,
+    #[serde(skip)]
+    evicted_keys: evicted_keys::EvictedKeys,
     #[serde(skip)]
     request_clock: Option<request_clock::RequestClock>,
     /// The revision of the last [`Command::BeginMembershipChange`].
@@ -145,6 +148,7 @@ impl Tables {
             recent_requests: Vector::new(),
             retained_requests: Default::default(),
             refused_requests: OrdMap::new(),
+            evicted_keys: Vector::new(),
             request_clock: None,
             last_membership_request: None,
             tenant_changes: OrdMap::new(),

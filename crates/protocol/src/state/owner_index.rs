@@ -26,6 +26,11 @@ impl<K: Copy + Ord> OwnerIndex<K> {
         self.keys[&self.counts.last()?.1].first().copied()
     }
 
+    /// Returns whether `owner` has at least half as many keys as the owner that has the most.
+    pub fn is_among_largest(&self, owner: Owner) -> bool {
+        self.keys.get(&owner).zip(self.counts.last()).is_some_and(|(keys, &(largest, _))| 2 * keys.len() >= largest)
+    }
+
     #[cfg(test)]
     pub fn get_lengths(&self) -> (usize, usize) {
         (self.keys.len(), self.counts.len())

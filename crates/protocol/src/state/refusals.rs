@@ -40,7 +40,7 @@ pub(super) struct RefusalIndex {
 }
 
 /// Both fields are digests, so their combination is one too.
-fn combine_digests(Idempotency { key, fingerprint }: Idempotency) -> u128 {
+pub(super) fn combine_digests(Idempotency { key, fingerprint }: Idempotency) -> u128 {
     key ^ (u128::from(fingerprint) << 64)
 }
 
@@ -57,18 +57,32 @@ impl RefusalIndex {
     }
 
     /// Beyond `limit`, evicts the oldest refusal if it has expired, and otherwise the oldest of the largest owner.
-    fn insert(&mut self, table: &mut RefusedRequests, revision: Revision, request: RefusedRequest, limit: usize) {
+    /// Returns the combined digests of the latter.
+    fn insert(
+        &mut self,
+        table: &mut RefusedRequests,
+        revision: Revision,
+        request: RefusedRequest,
+        limit: usize,
+    ) -> Option<u128> {
         let now_ms = request.time_ms;
         self.add_request(revision, &request);
         table.insert(revision, request);
-        if table.len() > limit {
-            let expired = table.get_min().filter(|(_, oldest)| now_ms.saturating_sub(oldest.time_ms) > RETENTION_MS);
-            let revision = expired.map(|(revision, _)| *revision).or_else(|| self.owners.find_evictable_key());
-            let revision = revision.expect("the table is not empty");
-            let evicted = table.remove(&revision).expect("owners indexes only stored refusals");
-            self.revisions.remove(combine_digests(evicted.idempotency));
-            self.owners.remove(evicted.owner, revision);
+        if table.len() <= limit {
+            return None;
         }
+        let expired = table.get_min().filter(|(_, oldest)| now_ms.saturating_sub(oldest.time_ms) > RETENTION_MS);
+        let expired = expired.map(|(revision, _)| *revision);
+        let revision = expired.or_else(|| self.owners.find_evictable_key()).expect("the table is not empty");
+        let evicted = table.remove(&revision).expect("owners indexes only stored refusals");
+        self.owners.remove(evicted.owner, revision);
+        self.revisions.remove(combine_digests(evicted.idempotency));
+        expired.is_none().then(|| combine_digests(evicted.idempotency))
+    }
+
+    /// Returns whether further refusals would evict those of `owner`, now or soon.
+    pub fn is_evicting(&self, table: &RefusedRequests, owner: Owner) -> bool {
+        table.len() >= REFUSAL_LIMIT && self.owners.is_among_largest(owner)
     }
 }
 
@@ -85,10 +99,11 @@ impl State {
     }
 
     pub(super) fn record_refusal(&mut self, idempotency: Idempotency, refusal: &Refusal, owner: Owner) {
-        let request =
-            RefusedRequest { idempotency, code: refusal.get_code(), owner, time_ms: self.read_request_clock() };
+        let time_ms = self.read_request_clock();
+        let request = RefusedRequest { idempotency, code: refusal.get_code(), owner, time_ms };
         let index = &mut self.indexes.requests.refusals;
-        index.insert(&mut self.tables.refused_requests, self.tables.revision, request, REFUSAL_LIMIT);
+        let evicted = index.insert(&mut self.tables.refused_requests, self.tables.revision, request, REFUSAL_LIMIT);
+        self.indexes.requests.evicted_keys.update(&mut self.tables.evicted_keys, evicted, time_ms);
         if !matches!(refusal, Refusal::Recorded(_)) {
             index.messages.push_back((idempotency, refusal.clone()));
             index.messages.drain(..index.messages.len().saturating_sub(MESSAGE_LIMIT));

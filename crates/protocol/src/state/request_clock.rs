@@ -20,12 +20,20 @@ impl Tables {
     }
 
     pub(super) fn advance_request_clock(&mut self, reading: ClockReading) {
-        let earlier = self.request_clock.map(|clock| clock.last_reading);
-        let earlier = earlier.filter(|earlier| earlier.clock_id == reading.clock_id).unwrap_or(reading);
-        // Concurrent requests can enter the log in another order than they read the clock.
-        if let Some(elapsed_ms) = reading.time_ms.checked_sub(earlier.time_ms) {
-            let time_ms = self.read_request_clock().saturating_add(elapsed_ms);
+        if let Some(time_ms) = self.predict_request_clock(reading) {
             self.request_clock = Some(RequestClock { time_ms, last_reading: reading });
         }
+    }
+
+    /// Returns the time after an entry with `reading`, or `None` if the log has a later reading. Concurrent requests can
+    /// enter the log in another order than they read the clock.
+    pub(super) fn predict_request_clock(&self, reading: ClockReading) -> Option<u64> {
+        let earlier = self.request_clock.map(|clock| clock.last_reading);
+        let earlier = earlier.filter(|earlier| earlier.clock_id == reading.clock_id).unwrap_or(reading);
+        Some(self.read_request_clock().saturating_add(reading.time_ms.checked_sub(earlier.time_ms)?))
+    }
+
+    pub(super) fn has_clock_reading(&self, clock_id: u64) -> bool {
+        self.request_clock.is_some_and(|clock| clock.last_reading.clock_id == clock_id)
     }
 }

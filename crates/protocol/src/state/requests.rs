@@ -3,15 +3,17 @@
 //! The last [`IDEMPOTENCY_KEY_LIMIT`] outcomes decide how an entry is applied. Any caller can push others out of those,
 //! so an evicted outcome is *retained* until it is [`RETENTION_MS`] old. Only the leader reads retained outcomes, before
 //! it proposes a request, so replicas whose snapshots did not record them still apply every entry alike.
+//! If that table is full too, only the key's [digest](super::evicted_keys) is kept.
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use super::evicted_keys::{EVICTED_KEY_LIMIT, EvictedKeyIndex};
 use super::key_map::KeyMap;
 use super::owner_index::{Owner, OwnerIndex};
-use super::refusals::RefusalIndex;
+use super::refusals::{RefusalIndex, combine_digests};
 use super::{State, Tables};
-use crate::command::{Author, Idempotency, LEVEL_3, Origin, Outcome, Refusal, Request};
+use crate::command::{Author, ClockReading, Idempotency, LEVEL_3, Origin, Outcome, Refusal, Request};
 use crate::{Term, compute_digest};
 
 /// The number of recent outcomes, 27 minutes at 300 changes per second, and also of retained ones.
@@ -50,11 +52,16 @@ pub(super) struct RequestIndex {
     retained_times: KeyMap<u64>,
     retained_owners: OwnerIndex<TimedKey>,
     pub refusals: RefusalIndex,
+    pub evicted_keys: EvictedKeyIndex,
 }
 
 impl RequestIndex {
     pub fn build(tables: &Tables) -> Self {
-        let mut index = Self { refusals: RefusalIndex::build(&tables.refused_requests), ..Self::default() };
+        let mut index = Self {
+            refusals: RefusalIndex::build(&tables.refused_requests),
+            evicted_keys: EvictedKeyIndex::build(&tables.evicted_keys),
+            ..Self::default()
+        };
         tables.recent_requests.iter().for_each(|request| index.add_recent(request));
         tables.retained_requests.values().for_each(|request| index.add_retained(request));
         index
@@ -75,14 +82,15 @@ impl RequestIndex {
         self.retained_owners.remove(request.owner, (unix_time_ms, key));
     }
 
-    /// Adds `request` to `retained` unless it has expired. Beyond `limit`, the owner with the most keys loses its oldest.
+    /// Adds `request` to `retained` unless it has expired. Beyond `limit`, the owner with the most keys loses its oldest,
+    /// which is returned.
     fn retain(
         &mut self,
         retained: &mut RetainedRequests,
         request: AcceptedRequest,
         now_unix_time_ms: u64,
         limit: usize,
-    ) {
+    ) -> Option<u128> {
         let is_expired = |unix_time_ms| now_unix_time_ms.saturating_sub(unix_time_ms) > RETENTION_MS;
         // Two for each addition empty the table without ever stalling the apply path.
         for _ in 0..2 {
@@ -95,11 +103,9 @@ impl RequestIndex {
             self.add_retained(&request);
             retained.insert(request.get_timed_key(), request);
         }
-        if retained.len() > limit
-            && let Some((_, key)) = self.retained_owners.find_evictable_key()
-        {
-            self.remove_retained(retained, key);
-        }
+        let (_, key) = (retained.len() > limit).then(|| self.retained_owners.find_evictable_key())??;
+        self.remove_retained(retained, key);
+        Some(key)
     }
 }
 
@@ -107,11 +113,32 @@ impl State {
     /// Returns the result of repeating a request, or `None` if no request with its key is remembered.
     pub fn find_repeated_result(&self, idempotency: Idempotency) -> Option<Result<Outcome, Refusal>> {
         let find_accepted = || Some(check_fingerprint(self.find_outcome(idempotency.key)?, idempotency));
-        self.find_refusal(idempotency).map(Err).or_else(find_accepted)
+        let is_evicted = |key| self.indexes.requests.evicted_keys.contains(key);
+        let find_evicted = || [idempotency.key, combine_digests(idempotency)].into_iter().any(is_evicted);
+        let result = self.find_refusal(idempotency).map(Err).or_else(find_accepted);
+        result.or_else(|| find_evicted().then_some(Err(Refusal::ResultEvicted)))
     }
 
     pub fn is_request_accepted(&self, key: u128) -> bool {
         self.find_outcome(key).is_some()
+    }
+
+    /// Returns whether `author` must not write at `reading`, because its keys could be kept only by forgetting others early.
+    pub fn is_out_of_keys(&self, author: &Author, reading: ClockReading) -> bool {
+        self.exceeds_evicted_key_limit(author, reading, EVICTED_KEY_LIMIT)
+    }
+
+    fn exceeds_evicted_key_limit(&self, author: &Author, reading: ClockReading, limit: usize) -> bool {
+        // A new leader's time counts only from its first entry on.
+        if self.evicted_keys.len() < limit || !self.has_clock_reading(reading.clock_id) {
+            return false;
+        }
+        let (index, owner) = (&self.indexes.requests, compute_owner(author));
+        let is_retained_full = self.retained_requests.len() >= IDEMPOTENCY_KEY_LIMIT;
+        let is_evicting = is_retained_full && index.retained_owners.is_among_largest(owner)
+            || index.refusals.is_evicting(&self.refused_requests, owner);
+        is_evicting
+            && !self.predict_request_clock(reading).is_some_and(|now_ms| self.evicted_keys[0].is_expired(now_ms))
     }
 
     fn find_outcome(&self, key: u128) -> Option<(u64, Outcome)> {
@@ -159,7 +186,9 @@ impl State {
         {
             self.indexes.requests.outcomes.remove(oldest.idempotency.key);
             let retained = &mut self.tables.retained_requests;
-            self.indexes.requests.retain(retained, oldest, accepted.unix_time_ms, IDEMPOTENCY_KEY_LIMIT);
+            let evicted = self.indexes.requests.retain(retained, oldest, unix_time_ms, IDEMPOTENCY_KEY_LIMIT);
+            let evicted = evicted.filter(|_| is_level_3);
+            self.indexes.requests.evicted_keys.update(&mut self.tables.evicted_keys, evicted, unix_time_ms);
         }
         Ok(outcome)
     }
@@ -183,6 +212,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+    use crate::command::Command;
 
     const LIMIT: usize = 10;
 
@@ -218,6 +248,41 @@ mod tests {
         fixture.retain_keys(2, 100..200, 2);
         fixture.retain_keys(1, 2..4, 3);
         assert_eq!(fixture.list_keys(), [0, 1, 2, 3, 194, 195, 196, 197, 198, 199]);
+    }
+
+    #[test]
+    fn a_busy_token_loses_results_but_no_key_and_is_refused_at_the_limit() {
+        let mut state = State::from(Tables::new(1, std::time::Duration::from_secs(5)));
+        let create_author = |name: &str| Author { name: name.parse().unwrap(), is_tenant: false, unix_time_ms: 0 };
+        let create_reading = |clock_id, time_ms| ClockReading { clock_id, time_ms };
+        let create_key = |key| Idempotency { key, fingerprint: 7 };
+        let [writer, refused, quiet] = ["writer", "refused", "quiet"].map(create_author);
+        let apply_requests = |state: &mut State, author: &Author, keys: std::ops::Range<u128>, command: Command| {
+            for key in keys {
+                let (author, idempotency) = (Some(author.clone()), Some(create_key(key)));
+                let _ = state.apply(1, Some(Request { author, idempotency, ..command.clone().into() }));
+            }
+        };
+        let no_change = Command::Acknowledge { through: 0, except: Vec::new() };
+        state.tables.advance_request_clock(create_reading(1, 0));
+        apply_requests(&mut state, &writer, 0..1_000_001, no_change.clone());
+        apply_requests(&mut state, &refused, 2_000_000..2_100_001, Command::Refuse(Refusal::Void.get_code()));
+        let mut snapshot = Vec::new();
+        state.write_snapshot(&mut snapshot).unwrap();
+        let mut state = State::from(Tables::read_snapshot(&mut &snapshot[..]).unwrap());
+        let find_results = |state: &State| [0, 2_000_000].map(|key| state.find_repeated_result(create_key(key)));
+        assert_eq!(find_results(&state), [const { Some(Err(Refusal::ResultEvicted)) }; 2]);
+
+        let list_refused = |reading, limit| {
+            [&writer, &refused, &quiet].map(|author| state.exceeds_evicted_key_limit(author, reading, limit))
+        };
+        assert_eq!(list_refused(create_reading(1, RETENTION_MS), 2), [true, true, false]);
+        assert_eq!(list_refused(create_reading(1, RETENTION_MS), 3), [false; 3]);
+        assert_eq!(list_refused(create_reading(1, RETENTION_MS + 1), 2), [false; 3]);
+        assert_eq!(list_refused(create_reading(2, 0), 2), [false; 3]);
+        state.tables.advance_request_clock(create_reading(1, RETENTION_MS + 1));
+        apply_requests(&mut state, &quiet, 3_000_000..3_000_001, no_change);
+        assert_eq!(find_results(&state), [None, None]);
     }
 
     #[test]

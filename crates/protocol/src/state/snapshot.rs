@@ -13,6 +13,7 @@ use epochwall_address_set::AddressSet;
 use epochwall_policy::Id;
 use serde::{Deserialize, Serialize};
 
+use super::evicted_keys::EvictedKey;
 use super::groups::{Group, GroupKey};
 use super::refusals::RefusedRequest;
 use super::request_clock::RequestClock;
@@ -47,6 +48,7 @@ pub(crate) enum Record {
     RequestClock(RequestClock),
     LastMembershipRequest(Revision),
     TenantChange(Id, Revision),
+    EvictedKey(EvictedKey),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -81,6 +83,7 @@ impl Tables {
             .chain(self.request_clock.map(Record::RequestClock))
             .chain(self.last_membership_request.map(Record::LastMembershipRequest))
             .chain(self.tenant_changes.iter().map(|(id, &revision)| Record::TenantChange(id.clone(), revision)))
+            .chain(self.evicted_keys.iter().copied().map(Record::EvictedKey))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -150,6 +153,7 @@ impl Tables {
                 Record::RequestClock(clock) => self.request_clock = Some(clock),
                 Record::LastMembershipRequest(revision) => self.last_membership_request = Some(revision),
                 Record::TenantChange(id, revision) => _ = self.tenant_changes.insert(id, revision),
+                Record::EvictedKey(key) => self.evicted_keys.push_back(key),
                 Record::Header(_) | Record::End => {}
             }
         }

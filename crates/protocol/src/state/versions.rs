@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Collection, DependencyId, Difference, State, Tables, Usage};
 use crate::Revision;
-use crate::command::{Author, Outcome, Refusal};
+use crate::command::{Author, LEVEL_3, Outcome, Refusal};
 
 /// The number of versions that a history retains.
 pub const HISTORY_LIMIT: usize = 32;
@@ -107,10 +107,14 @@ impl<C: Collection> Versioned<C> {
 
     /// Adds `version` unless the delta of `edit_content` is empty, and returns the old versions that this drops.
     /// `edit_content` must leave the content unchanged if it fails or returns an empty delta.
+    ///
+    /// With `exempts_largest_edit`, the history's budget grows by that edit's size. The edit that replaced large content
+    /// with small content holds the only copy of the former, and exceeds a budget that follows the latter.
     pub(super) fn add_version<E>(
         &mut self,
         version: Revision,
         author: Option<&Author>,
+        exempts_largest_edit: bool,
         edit_content: impl FnOnce(&mut C) -> Result<C::Delta, E>,
     ) -> Result<History<C>, E> {
         let budget_bytes = 2 * self.content.get_size_bytes() + HISTORY_SLACK_BYTES;
@@ -120,12 +124,18 @@ impl<C: Collection> Versioned<C> {
         }
         let edit = Some(Arc::new(Edit { base: self.get_version(), version, delta }));
         let entry = Version { version, author: author.cloned(), edit };
-        while self.history.len() >= HISTORY_LIMIT || self.summary.edit_bytes > budget_bytes {
+        while self.history.len() >= HISTORY_LIMIT || self.exceeds_budget(budget_bytes, exempts_largest_edit) {
             dropped.push(self.drop_oldest_version());
         }
         self.summary.add_version(&entry);
         self.history.push(Arc::new(entry));
         Ok(dropped)
+    }
+
+    fn exceeds_budget(&self, budget_bytes: usize, exempts_largest_edit: bool) -> bool {
+        let excess_bytes = self.summary.edit_bytes.saturating_sub(budget_bytes);
+        let covers_excess = |entry: &Arc<Version<C::Delta>>| entry.get_size_bytes() >= excess_bytes;
+        excess_bytes > 0 && !(exempts_largest_edit && self.history.iter().any(covers_excess))
     }
 
     pub(super) fn drop_oldest_version(&mut self) -> Arc<Version<C::Delta>> {
@@ -205,9 +215,10 @@ impl State {
         edit: impl FnOnce(&mut C) -> Result<C::Delta, Refusal>,
     ) -> Result<Outcome, Refusal> {
         let (version, dependency) = (self.revision, C::qualify_id(id.clone()));
+        let exempts_largest_edit = self.feature_level >= LEVEL_3;
         let record = Arc::make_mut(C::get_table_mut(&mut self.tables).get_mut(id).expect("the caller found it"));
         let old_usage = record.get_usage();
-        for dropped in record.add_version(version, author, edit)? {
+        for dropped in record.add_version(version, author, exempts_largest_edit, edit)? {
             self.effects.discard(dropped.get_size_bytes(), dropped);
         }
         if record.get_version() != version {

@@ -12,7 +12,7 @@ use epochwall_harness::cluster::ClusterConfig;
 use epochwall_policy::RuleSet;
 use serde_json::json;
 
-use super::fixture::{RUNTIME, SHARED, TestCluster, create_rule};
+use super::fixture::{BINARY, RUNTIME, SHARED, TestCluster, create_rule, write_script};
 
 /// Gets the number of bytes that one direction of a connection has carried, including the next chunk's, and that chunk's
 /// length. The connection is closed if it returns false.
@@ -142,4 +142,20 @@ fn token_without_a_tenant_cannot_make_a_node_hold_any_number_of_bodies() {
         thread::spawn(move || sender.send(read_status_line(stream)));
     }
     assert_eq!(statuses.recv().unwrap(), "HTTP/1.1 429");
+}
+
+#[test]
+fn connections_leave_descriptors_for_forwarding_and_for_the_log() {
+    const DESCRIPTOR_LIMIT: usize = 256;
+    let directory = tempfile::tempdir().unwrap();
+    let binary = directory.path().join("epochwall");
+    write_script(&binary, &format!("ulimit -n {DESCRIPTOR_LIMIT} && exec '{BINARY}' \"$@\""));
+    let cluster = TestCluster::start_with_binary(&binary, &ClusterConfig::new(1, 0, 1));
+    let manifest = cluster.get_manifest();
+    let open_connection = |_| {
+        let client = Client::new(&manifest.api, &manifest.ca_file, &manifest.token).unwrap();
+        RUNTIME.block_on(client.with_connect_timeout(Duration::ZERO).get_identity()).ok().map(|_| client)
+    };
+    let clients: Vec<_> = (0..DESCRIPTOR_LIMIT).map_while(open_connection).collect();
+    assert!((1..=DESCRIPTOR_LIMIT / 4).contains(&clients.len()), "{} connections were accepted", clients.len());
 }

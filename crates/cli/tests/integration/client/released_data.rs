@@ -97,7 +97,10 @@ fn data_directory_replays_to_the_state_of_the_backup() {
     // The hosts and their witnesses are gone, so the store serves nothing else until the operator attests that. The hosts'
     // sessions then expire, and the open migration loses its source.
     let set = replayed.leases.list_sets().iter().find(|set| set.members == witnesses.members).unwrap();
-    operator.send(&format!("POST /v1/cluster/witness-sets/{}/fence", set.id), Value::Null).expect(200);
+    // The repeat finds the set dropped.
+    for keyed in [operator.with_header("idempotency-key", "fence")].iter().cycle().take(2) {
+        keyed.send(&format!("POST /v1/cluster/witness-sets/{}/fence", set.id), Value::Null).expect(200);
+    }
     operator.run("audit list --resource cluster/witness-sets").expect(0, "/fence");
     let vms = expected["responses"]["/v1/vms"]["items"].as_array_mut().unwrap();
     let migrating = vms.iter_mut().find(|vm| vm["id"] == "migrating").unwrap();

@@ -118,3 +118,13 @@ fn new_tenant_of_a_vm_reads_only_its_own_drops() {
     let ports = list_ports(&successor);
     assert!(ports.contains(&23) && !ports.contains(&22), "{ports:?}");
 }
+
+#[test]
+fn write_that_takes_no_body_refuses_one() {
+    SHARED.create_vm("bodiless", "host-0");
+    let operator = SHARED.get_operator();
+    for request in ["DELETE /v1/vms/bodiless-vm", "DELETE /v1/quotas/bodiless", "PUT /v1/cluster/voters/store-0"] {
+        operator.send(request, json!({"dry_run": true})).expect_problem(400, "takes no request body");
+    }
+    operator.send("DELETE /v1/vms/bodiless-vm", json!({})).expect(200);
+}

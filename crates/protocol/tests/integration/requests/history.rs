@@ -43,3 +43,12 @@ fn entries_of_level_1_keep_their_histories() {
     let usage = fixture.state.get_usage("acme");
     assert!(usage.older_history_bytes > (8 << 20) + usage.rule_bytes / 2, "{usage:?}");
 }
+
+#[test]
+fn small_edits_after_a_large_removal_keep_the_removed_rules() {
+    let mut fixture = Fixture::new();
+    let version = fixture.accept(put_policy("block-list", 0..20_000)).revision;
+    (1..10).for_each(|rule_count| _ = fixture.accept(put_policy("block-list", 0..rule_count)));
+    fixture.accept(Command::RollbackPolicy { id: parse_id("block-list"), version });
+    assert_eq!(fixture.state.policies["block-list"].content, build_rules(0..20_000));
+}
