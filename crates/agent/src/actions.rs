@@ -19,6 +19,9 @@ impl AgentNode {
         let mut core = self.core.lock();
         let (before, now) = (LoggedState::read(&core.agent), read_lease_clock());
         let result = handle_event(&mut core.agent, now);
+        if let Some(position) = core.agent.get_position() {
+            self.position_file.set_position(position);
+        }
         while let Some(action) = core.agent.poll_action() {
             self.perform_action(&mut core, action);
         }

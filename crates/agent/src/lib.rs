@@ -9,6 +9,7 @@ mod lease_socket;
 mod local;
 mod lock;
 mod logging;
+mod position_file;
 mod queries;
 mod relay_links;
 mod saved_tables;
@@ -108,6 +109,7 @@ pub struct AgentNode {
     timer: Timer,
     lease_socket: LeaseSocket,
     record_file: RecordFile,
+    position_file: position_file::PositionFile,
     prompt_datagrams_needed: Notify,
     state_changed: Notify,
     is_stopping: AtomicBool,
@@ -171,8 +173,13 @@ impl AgentNode {
         if let Some(view) = record_file.get_view() {
             agent.inherit_witness_record(view);
         }
+        let position_file = position_file::PositionFile::open(&config.data_directory);
+        if let Some(position) = position_file.get_position() {
+            agent.inherit_position(position);
+        }
         Ok(Arc::new(Self {
             record_file,
+            position_file,
             lease_socket: LeaseSocket::new(endpoint.get_source_address()).context("cannot open the lease socket")?,
             prompt_datagrams_needed: Notify::new(),
             endpoint,
@@ -208,6 +215,7 @@ impl AgentNode {
         let node = self.clone();
         tokio::spawn(self.clone().run_timer());
         tokio::spawn(self.record_file.write_views());
+        tokio::spawn(self.position_file.write_positions());
         tokio::spawn(self.clone().clean_table_files());
         tokio::spawn(self.clone().read_prompt_datagrams());
         tokio::spawn(async move {

@@ -2,7 +2,12 @@
 //!
 //! If a majority of the voters loses its disks, the log continues from an earlier entry and issues revisions again. So a
 //! revision alone names no entry. Each recovery that may have lost entries starts a new [`Era`] with a random number,
-//! and an era with a revision does name one. A node holds one [`Position`], and moves only to a log that contains it.
+//! so that two logs differ in their eras. The surviving log can also end with entries that never committed, whose revisions a
+//! later leader of the same era has used again. So an entry is lost if its revision or its term is beyond its era's end.
+//! A node holds one [`Position`], and moves only to a log that contains it.
+//!
+//! Terms are recorded from feature level 3 on. They travel in the encodings of release 0.2, as an [`EraField`], so that its
+//! relays pass them on and its agents and witnesses ignore them.
 
 use std::fmt;
 
@@ -22,12 +27,47 @@ pub fn get_era(term: Term) -> Era {
     term / TERMS_PER_ERA
 }
 
+/// An era, or with [`TERM_FLAG`] a term, which implies its era.
+pub type EraField = u64;
+
+/// No era has this bit, and a term reaches it only after millions of recoveries.
+const TERM_FLAG: EraField = 1 << 63;
+
+/// `term` is 0, or a term of `era`.
+pub fn encode_era_field(era: Era, term: Term) -> EraField {
+    if term == 0 { era } else { term | TERM_FLAG }
+}
+
+/// Returns the era, and the term or 0.
+pub fn decode_era_field(field: EraField) -> (Era, Term) {
+    let term = field & !TERM_FLAG;
+    if term == field { (field, 0) } else { (get_era(term), term) }
+}
+
 /// The newest entry that a node's state reflects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "EncodedPosition", into = "EncodedPosition")]
 pub struct Position {
     pub history: HistoryId,
     pub era: Era,
     pub revision: Revision,
+    /// A term of `era` that has committed an entry, and is no earlier than that of `revision`. 0 if none is known.
+    pub term: Term,
+}
+
+type EncodedPosition = (HistoryId, EraField, Revision);
+
+impl From<EncodedPosition> for Position {
+    fn from((history, era_field, revision): EncodedPosition) -> Self {
+        let (era, term) = decode_era_field(era_field);
+        Self { history, era, revision, term }
+    }
+}
+
+impl From<Position> for EncodedPosition {
+    fn from(Position { history, era, revision, term }: Position) -> Self {
+        (history, encode_era_field(era, term), revision)
+    }
 }
 
 /// A position that the log does not contain, and the node that held it.
@@ -53,8 +93,7 @@ pub enum Continuity {
 /// The eras of one history. The default is that of a log that has had only era 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
-    /// Each earlier era with its last revision, oldest first.
-    ended_eras: Vec<(Era, Revision)>,
+    ends: EraEnds,
     era: Era,
     /// No leader has appended an entry yet. Its election is a recovery, but has nothing to lose.
     is_unused: bool,
@@ -63,6 +102,31 @@ pub struct Lineage {
     serving_era: Era,
     /// The hosts that have had no session since the last verification. `None` if none was ever needed.
     absent_hosts: Option<OrdSet<HostIndex>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedEraEnds", into = "EncodedEraEnds")]
+struct EraEnds {
+    /// Each earlier era with its last revision, oldest first.
+    revisions: Vec<(Era, Revision)>,
+    /// The last term of each era that had an entry at feature level 3, the current one included. Oldest first.
+    terms: Vec<Term>,
+}
+
+/// The terms come first, each with revision 0. Release 0.2 takes them for eras without entries.
+type EncodedEraEnds = Vec<(EraField, Revision)>;
+
+impl From<EncodedEraEnds> for EraEnds {
+    fn from(mut revisions: EncodedEraEnds) -> Self {
+        let terms = revisions.extract_if(.., |(field, _)| *field & TERM_FLAG != 0);
+        Self { terms: terms.map(|(field, _)| decode_era_field(field).1).collect(), revisions }
+    }
+}
+
+impl From<EraEnds> for EncodedEraEnds {
+    fn from(EraEnds { revisions, terms }: EraEnds) -> Self {
+        terms.into_iter().map(|term| (encode_era_field(get_era(term), term), 0)).chain(revisions).collect()
+    }
 }
 
 impl Lineage {
@@ -76,19 +140,43 @@ impl Lineage {
 
     /// Returns the revision of the current era's first entry.
     pub fn get_first_revision(&self) -> Revision {
-        self.ended_eras.last().map_or(0, |&(_, last)| last + 1)
+        self.ends.revisions.last().map_or(0, |&(_, last)| last + 1)
     }
 
     /// Returns the era of the entry at `revision`.
     pub fn find_era(&self, revision: Revision) -> Era {
-        self.ended_eras.iter().find(|&&(_, last)| revision <= last).map_or(self.era, |&(era, _)| era)
+        self.ends.revisions.iter().find(|&&(_, last)| revision <= last).map_or(self.era, |&(era, _)| era)
+    }
+
+    /// Returns the term of the last entry, or 0 if it is not recorded.
+    pub fn get_term(&self) -> Term {
+        self.find_last_term(self.era).unwrap_or(0)
+    }
+
+    /// Returns the term in which `era` ended, or `None` if it is the current one or has no recorded term.
+    pub fn find_final_term(&self, era: Era) -> Option<Term> {
+        self.find_last_term(era).filter(|_| era != self.era)
+    }
+
+    fn find_last_term(&self, era: Era) -> Option<Term> {
+        self.ends.terms.iter().rev().copied().find(|&term| get_era(term) == era)
+    }
+
+    /// Call this for each entry of feature level 3, after [`Self::record_term`]. Returns whether `term` is new.
+    pub(crate) fn record_last_term(&mut self, term: Term) -> bool {
+        let is_new = term > self.ends.terms.last().copied().unwrap_or(0);
+        if is_new {
+            self.ends.terms.pop_if(|last| get_era(*last) == get_era(term));
+            self.ends.terms.push(term);
+        }
+        is_new
     }
 
     /// Call this for each entry, with the revision before it. Returns whether the entry starts an era.
     pub fn record_term(&mut self, term: Term, previous_revision: Revision) -> bool {
         let is_new_era = get_era(term) > self.era;
         if is_new_era {
-            self.ended_eras.push((self.era, previous_revision));
+            self.ends.revisions.push((self.era, previous_revision));
             self.era = get_era(term);
             if !self.is_unused && !matches!(self.continuity, Continuity::Stopped(_)) {
                 self.continuity = Continuity::Recovered;
@@ -109,8 +197,9 @@ impl Lineage {
         if position.history != history {
             return position.history.max(position.revision) >= history;
         }
-        position.era != self.era
-            && !self.ended_eras.iter().any(|&(era, last)| era == position.era && position.revision <= last)
+        let has_revision = |&(era, last): &(Era, Revision)| era == position.era && position.revision <= last;
+        let lacks_term = self.find_final_term(position.era).is_some_and(|last| position.term > last);
+        position.era != self.era && (lacks_term || !self.ends.revisions.iter().any(has_revision))
     }
 
     /// Returns whether a host at `position` of `history` may have a lease.

@@ -205,7 +205,7 @@ mod tests {
     #[test]
     fn a_new_history_exceeds_the_position_that_stopped_the_old_one() {
         let mut tables = Tables::new(HISTORY, Duration::from_secs(5));
-        let position = Position { history: 2 * HISTORY, era: 0, revision: 2 * HISTORY + 7 };
+        let position = Position { history: 2 * HISTORY, era: 0, revision: 2 * HISTORY + 7, term: 0 };
         tables.lineage.continuity = Continuity::Stopped(Proof { node: "host-0".parse().unwrap(), position });
         assert!(choose_history_id(&tables, HISTORY + 1) > position.revision + REVISION_JUMP / 2);
     }

@@ -140,6 +140,25 @@ fn a_host_alone_proves_a_loss_and_a_new_history_ends_the_stop() {
 }
 
 #[test]
+fn a_restarted_host_proves_a_loss() {
+    let cluster = start_cluster(1, 0);
+    let old_disk = cluster.snapshot_disk("store-0").unwrap();
+    let change = cluster.get_operator().send("PUT /v1/policies/acme.web", json!({"rules": []})).expect(200);
+    let revision = change["revision"].as_u64().unwrap().to_le_bytes();
+    let path = cluster.get_directory().join("data/host-0/position");
+    wait_until("the host has recorded the change", || {
+        fs::read(&path).is_ok_and(|bytes| bytes.get(16..24) == Some(&revision))
+    });
+    power_off(&cluster, &["store-0"]);
+    for node in ["host-0", "host-1", "relay-0"] {
+        cluster.kill_node(node).unwrap();
+        cluster.restart_node(node, RestartDisk::Current).unwrap();
+    }
+    cluster.restart_node("store-0", RestartDisk::Old(&old_disk)).unwrap();
+    wait_for_suspension(&cluster, "host-0 holds revision");
+}
+
+#[test]
 fn a_relay_proves_the_loss_of_a_write_that_reached_no_host() {
     let cluster = start_cluster(1, 0);
     let old_disk = cluster.snapshot_disk("store-0").unwrap();

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::hosted_vms::HostedVm;
 use super::{Agent, AgentAction, RuleIndex};
 use crate::command::HandoffResult;
-use crate::lineage::Position;
+use crate::lineage::{Position, encode_era_field};
 use crate::messages::{AgentToRelay, DropCause, DropTimes, Report, SessionKey, VmStatus};
 use crate::state::GrantState;
 use crate::{LinkId, Revision, Time};
@@ -139,7 +139,7 @@ impl<I: RuleIndex> Agent<I> {
             && (dropped_vm_ms == old.dropped_vm_ms
                 || !statuses.is_empty() && dropped_vm_ms.get_total() < old.dropped_vm_ms.get_total() + outage_step_ms)
         {
-            old.received = session.received;
+            (old.received, old.era) = (session.received, encode_era_field(session.era, session.term));
             return false;
         }
         let sequence = session.report.as_ref().map_or(0, |old| old.sequence) + 1;
@@ -147,7 +147,7 @@ impl<I: RuleIndex> Agent<I> {
         session.report = Some(Report {
             session: session.key,
             sequence,
-            era: session.era,
+            era: encode_era_field(session.era, session.term),
             received,
             lagging,
             preparing,

@@ -17,9 +17,9 @@ use crate::command::{SessionRequest, SessionSecret};
 use crate::lease::WitnessView;
 use crate::lineage::Position;
 use crate::lineage::get_era;
-use crate::messages::{AbandonedSession, BodyKey, Directory, SessionKey, VmView};
+use crate::messages::{BodyKey, Directory, SessionKey, VmView};
 use crate::state::{Content, DependencyId};
-use crate::{Revision, Time, released};
+use crate::{Revision, Term, Time, released};
 
 /// Everything but the links and the indexes. A change to the encoding needs a new takeover format version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +48,8 @@ pub struct SavedAdditions {
     table_states: BTreeMap<Id, TableState>,
     /// The addresses of the relays whose links work.
     relay_addresses: Vec<String>,
+    /// The term of the session's position.
+    term: Term,
 }
 
 impl SavedAgent {
@@ -174,15 +176,21 @@ impl<I: RuleIndex> Agent<I> {
                     .iter()
                     .map(|(id, record)| (id.clone(), record.state.clone()))
                     .collect(),
+                term: self.get_position().map_or(0, |position| position.term),
                 relay_addresses: self.uplinks.list_working_addresses(self.outage.get_measurement_time()),
             }),
         }
     }
 
-    /// Takes the last witness view of an earlier process. Unlike that process's position, it proves no lost entry.
+    /// Takes the last witness view of an earlier process.
     pub fn inherit_witness_record(&mut self, witnesses: WitnessView) {
         self.uplinks.record_store_addresses(&witnesses);
-        self.abandoned_session = Some(AbandonedSession { position: Position::default(), witnesses });
+        self.abandoned_session.get_or_insert_default().witnesses = witnesses;
+    }
+
+    /// Takes the last position of an earlier process. The leader sees it before it opens a session.
+    pub fn inherit_position(&mut self, position: Position) {
+        self.abandoned_session.get_or_insert_default().position = position;
     }
 
     /// Returns the policy that a running [`AgentAction::BuildIndex`] is for.
@@ -203,7 +211,7 @@ impl<I: RuleIndex> Agent<I> {
                 agent.replace_session();
             }
         }
-        let SavedAdditions { mut predecessors, mut table_states, relay_addresses } =
+        let SavedAdditions { mut predecessors, mut table_states, relay_addresses, term } =
             saved.additions.unwrap_or_default();
         for id in Vec::from_iter(agent.table_records.keys().cloned()) {
             if let Some((record, state)) = agent.table_records.get_mut(&id).zip(table_states.remove(&id)) {
@@ -211,6 +219,7 @@ impl<I: RuleIndex> Agent<I> {
             }
             agent.resume_table(&id, now);
         }
+        agent.session.iter_mut().for_each(|session| session.term = term);
         agent.uplinks.inherit_addresses(relay_addresses);
         let revoked_serials = agent.uplinks.adopt_directory(&agent.config, saved.directory, now);
         agent.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));

@@ -8,10 +8,10 @@ use super::fetches::Fetches;
 use super::{Agent, AgentAction, RuleIndex};
 use crate::command::{SessionRequest, SessionSecret};
 use crate::lease::{Renewer, RenewerAction, WitnessView};
-use crate::lineage::{Era, Position};
+use crate::lineage::{Era, Position, get_era};
 use crate::messages::{AbandonedSession, AgentToRelay, ChainedEffect, Report, SessionKey, SessionOffer};
 use crate::timing::SESSION_RETRY_INTERVAL;
-use crate::{HistoryId, Revision, Time, compute_digest};
+use crate::{HistoryId, Revision, Term, Time, compute_digest};
 
 /// An older secret is forgotten. If its session is live, it has to expire.
 const SECRET_LIMIT: usize = 8;
@@ -27,6 +27,9 @@ pub(super) struct Session {
     /// The revision of the agent's view.
     pub received: Revision,
     pub era: Era,
+    /// As in a [`Position`].
+    #[serde(skip)]
+    pub term: Term,
     pub report: Option<Report>,
     /// Effects that have overtaken their predecessor, by its revision.
     #[serde(skip)]
@@ -35,20 +38,37 @@ pub(super) struct Session {
 
 impl Session {
     pub fn new(key: SessionKey, lease_deadline: Time, received: Revision) -> Self {
-        Self { key, renewer: None, lease_deadline, received, era: 0, report: None, early_effects: BTreeMap::new() }
+        Self {
+            key,
+            renewer: None,
+            lease_deadline,
+            received,
+            era: 0,
+            term: 0,
+            report: None,
+            early_effects: BTreeMap::new(),
+        }
     }
 
     pub fn get_position(&self) -> Position {
-        Position { history: self.key.history, era: self.era, revision: self.received }
+        Position { history: self.key.history, era: self.era, revision: self.received, term: self.term }
     }
 
     /// Late effects of the previous era may stem from lost entries.
     pub fn enter_era(&mut self, era: Era) {
         if std::mem::replace(&mut self.era, era) != era {
             self.early_effects.clear();
+            self.term = 0;
         }
         if let Some(renewer) = &mut self.renewer {
             renewer.set_era(era);
+        }
+    }
+
+    /// Ignores a term of another history or era.
+    pub fn record_term(&mut self, history: HistoryId, term: Term) {
+        if (history, get_era(term)) == (self.key.history, self.era) {
+            self.term = self.term.max(term);
         }
     }
 
@@ -200,6 +220,7 @@ impl<I: RuleIndex> Agent<I> {
     pub(super) fn renew_lease(&mut self, now: Time) {
         let Some(session) = self.session.as_mut().filter(|_| !self.is_stopping) else { return };
         if let (Some(renewer), Some(report)) = (&mut session.renewer, &session.report) {
+            renewer.set_term(session.term);
             renewer.handle_timeout(report.get_enforced_revision(), now);
             if renewer.needs_relay_contact(session.received) {
                 for link in Vec::from_iter(self.uplinks.list_ready_links()) {

@@ -23,6 +23,9 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     fn apply_effect(&mut self, chained: ChainedEffect, now: Time) {
+        if let Some(term) = chained.effect.get_announced_term() {
+            return self.session.iter_mut().for_each(|session| session.record_term(chained.effect.history, term));
+        }
         // The previous effect's gates close, and its tables are dropped or sent, before this one can reuse a VM's id.
         if self.has_new_view {
             self.update_gates(now);
@@ -66,6 +69,7 @@ impl<I: RuleIndex> Agent<I> {
         }
         let session = self.session.as_mut().expect("adopt_session has succeeded");
         session.enter_era(effect.era);
+        session.record_term(effect.history, state.lineage.get_term());
         let previous_revision = std::mem::replace(&mut session.received, effect.revision);
         // Without a common grant, the VM may have left and returned. Changes in between were acknowledged without this
         // host, so its old rule versions must not open a gate.
@@ -90,6 +94,10 @@ impl<I: RuleIndex> Agent<I> {
         if state.lineage.continuity == Continuity::Verified && self.get_position().is_some_and(is_lost) {
             self.adopt_session(effect.history, None);
             // The log has reused the versions of the cached rules.
+            self.cache.enter_history(0);
+        }
+        let abandoned_position = self.abandoned_session.as_ref().map(|session| session.position);
+        if self.session.is_none() && abandoned_position.is_some_and(is_lost) {
             self.cache.enter_history(0);
         }
     }

@@ -128,7 +128,7 @@ impl Deliveries {
     /// Tells the agent of a host that the state does not know that it has no session.
     pub fn send_empty_state(&mut self, state: &State, route: Route) {
         let host_state = HostState { session: None, rules: RuleChanges::default(), lineage: state.lineage.copy_eras() };
-        let Position { history, era, revision } = state.get_position();
+        let Position { history, era, revision, .. } = state.get_position();
         self.add_target(
             route,
             0,

@@ -47,7 +47,7 @@ pub use self::watches::{ChangeTrace, Condition, LastHop, Resolution, WatchId};
 use crate::command::Command;
 use crate::lease::{ClusterSecret, FencerAction, FencerConfig, LeaseCommand, SetId, SetKind, WitnessToStore};
 use crate::lineage::Continuity;
-use crate::messages::{Hello, RelayTiming, StoreToRelay};
+use crate::messages::{Delivery, Effect, Hello, RelayTiming, StoreToRelay};
 use crate::state::{Effects, State};
 use crate::store::{RelayLinks, Replica, StoreAction};
 use crate::timing::{HANDOVER_DELAY, LEADER_TICK_INTERVAL, RELAY_STALL_TIMEOUT};
@@ -70,6 +70,8 @@ impl std::fmt::Debug for LeaderConfig {
 pub struct Leader {
     config: LeaderConfig,
     term: Term,
+    /// 0 until the state records terms.
+    announced_term: Term,
     routes: Routes,
     deliveries: Deliveries,
     reports: Reports,
@@ -101,6 +103,7 @@ impl Leader {
         let mut leader = Self {
             config,
             term,
+            announced_term: state.lineage.get_term(),
             routes: Routes::default(),
             deliveries: Deliveries::default(),
             reports: Reports::default(),
@@ -232,6 +235,7 @@ impl Leader {
         self.remove_relay(replica, link, now);
         self.routes.add_relay(link, now);
         self.actions.extend(announce_revocations(&replica.state, link));
+        self.actions.extend(announce_term(&replica.state, link));
         let (id, is_embedded) = peer;
         self.directory.add_relay(link, id, is_embedded, hello, now);
         if let Some(directory) = self.directory.get_directory() {
@@ -265,6 +269,9 @@ impl Leader {
         // They go first, so that a revoked host's links close before the entry's effect can reach it.
         if changed.has_new_witnesses {
             self.actions.extend(self.routes.list_relays().filter_map(|(link, _)| announce_revocations(state, link)));
+        }
+        if std::mem::replace(&mut self.announced_term, state.lineage.get_term()) != self.announced_term {
+            self.actions.extend(self.routes.list_relays().filter_map(|(link, _)| announce_term(state, link)));
         }
         self.deliveries.send_entry(&replica.effects, &mut self.routes, state.revision, now);
         for &host in &changed.sessions {
@@ -432,4 +439,11 @@ impl Leader {
 fn announce_revocations(state: &State, link: LinkId) -> Option<StoreAction> {
     let serials = Vec::from_iter(state.revoked_serials.iter().cloned());
     (!serials.is_empty()).then_some(StoreAction::SendToRelay(link, StoreToRelay::RevokedSerials(serials)))
+}
+
+/// It must precede the term's effects on `link`.
+fn announce_term(state: &State, link: LinkId) -> Option<StoreAction> {
+    let term = Some(state.lineage.get_term()).filter(|&term| term != 0)?;
+    let notice = Delivery { effect: Effect::from_term(state.history, term).into(), targets: Vec::new() };
+    Some(StoreAction::SendToRelay(link, StoreToRelay::Deliver(vec![notice])))
 }

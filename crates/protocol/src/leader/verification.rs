@@ -144,15 +144,25 @@ impl Verification {
     }
 
     pub fn record_abandoned_session(&mut self, state: &State, id: &Id, session: &AbandonedSession) {
-        let host = state.find_host(id.as_str());
-        if state.lineage.is_host_credible(host) {
+        if state.lineage.is_host_credible(state.find_host(id.as_str())) {
             self.record_witness_view(state, &session.witnesses);
-            self.record_position(state, id, session.position);
+        }
+        // The disk of a host that this log does not know may have served another cluster.
+        let is_foreign = session.position.history != state.history
+            && state.lineage.continuity != Continuity::Restored
+            && state.find_host(id.as_str()).is_none();
+        if !is_foreign {
+            self.record_host_position(state, id, session.position);
         }
     }
 
     pub fn record_host_position(&mut self, state: &State, host: &Id, position: Position) {
-        if state.lineage.is_host_credible(state.find_host(host.as_str())) {
+        // A directory from before the cluster's first start looks new, and only a host that it has never listed can tell.
+        let proves_earlier_start =
+            || position.history == state.history && state.hosts.iter().all(|other| other.id != *host);
+        if state.is_divergent(position)
+            && (state.lineage.is_host_credible(state.find_host(host.as_str())) || proves_earlier_start())
+        {
             self.record_position(state, host, position);
         }
     }

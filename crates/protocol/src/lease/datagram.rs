@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::sets::{MemberTag, SetId};
 use super::table::Floor;
-use crate::lineage::Era;
-use crate::{HistoryId, HostIndex, Revision, SessionId, Time};
+use crate::lineage::{Era, get_era};
+use crate::{HistoryId, HostIndex, Revision, SessionId, Term, Time};
 
 const FIELD_COUNT: usize = 10;
 const BODY_BYTES: usize = FIELD_COUNT * 8;
@@ -55,6 +55,8 @@ pub struct SessionTerms {
 pub(super) struct Request {
     pub history: HistoryId,
     pub era: Era,
+    /// As in a [`Position`](crate::lineage::Position). A reply omits it, and release 0.2 sends 0.
+    pub term: Term,
     pub host: HostIndex,
     pub claim: Floor,
     pub set: SetId,
@@ -102,8 +104,11 @@ impl Datagram {
         };
         let host = (head >> 32) as HostIndex;
         let claim = Floor { session, revision };
-        let (sent_at, contact_revision) = (Duration::from_nanos(sent_at), if verdict.is_none() { first } else { 0 });
-        Some((Request { history, era, host, claim, set, member, sent_at, contact_revision }, verdict))
+        let sent_at = Duration::from_nanos(sent_at);
+        let (contact_revision, term) = if verdict.is_none() { (first, second) } else { (0, 0) };
+        // An encoded position implies its era by its term.
+        let term = if get_era(term) == era { term } else { 0 };
+        Some((Request { history, era, term, host, claim, set, member, sent_at, contact_revision }, verdict))
     }
 }
 
@@ -123,7 +128,7 @@ impl Signer {
 
     pub fn sign_datagram(&self, request: &Request, verdict: Option<Verdict>) -> Datagram {
         let (kind, first, second) = match verdict {
-            None => (REQUEST, request.contact_revision, 0),
+            None => (REQUEST, request.contact_revision, request.term),
             Some(Verdict::Approved { lease, floor_revision }) => {
                 (APPROVAL, lease.as_nanos().saturating_as::<u64>(), floor_revision)
             }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::sets::WitnessView;
 use super::table::{Floor, HostTerms, LeaseTable, Settings};
 use super::witness::WitnessPhase;
-use crate::lineage::{Era, Position};
+use crate::lineage::{Era, EraField, Position};
 use crate::{HistoryId, HostIndex, Revision};
 
 /// Most ages then encode in one byte.
@@ -40,8 +40,8 @@ pub struct WitnessStatus {
     pub nonce: u64,
     /// The history and revision of its table.
     pub table: Option<(HistoryId, Revision)>,
-    /// The era of its table.
-    pub era: Era,
+    /// The era or the term of its table.
+    pub era: EraField,
     /// The last host in that era whose position the table's lineage lacked.
     pub divergent_claim: Option<(HostIndex, Position)>,
     pub phase: WitnessPhase,
@@ -53,7 +53,7 @@ pub struct WitnessStatus {
 
 impl WitnessStatus {
     pub fn get_position(&self) -> Option<Position> {
-        self.table.map(|(history, revision)| Position { history, era: self.era, revision })
+        self.table.map(|(history, revision)| Position::from((history, self.era, revision)))
     }
 }
 

@@ -11,13 +11,15 @@ use super::sets::{MemberTag, SetId, WitnessView};
 use super::table::Floor;
 use super::timing::{MAX_RENEWAL_TIMEOUT, MIN_RENEWAL_TIMEOUT};
 use crate::lineage::Era;
-use crate::{Revision, Time, compute_digest};
+use crate::{Revision, Term, Time, compute_digest};
 
 const RENEWALS_PER_LEASE: u32 = 3;
 /// The first two attempts of a renewal time out after this fraction of a lease, and later ones after twice that.
 const TIMEOUTS_PER_LEASE: u32 = 16;
 /// One in this many renewals also goes to the members that have failed to answer.
 const PROBE_PERIOD: u64 = 4;
+/// Replies that wake nobody are read after this long. A refusal may be all that tells a host that its relays have failed.
+const REPLY_READ_DELAY: Duration = Duration::from_millis(40);
 /// Replies to this many of the latest attempts count.
 const ATTEMPT_LIMIT: usize = 16;
 
@@ -76,10 +78,14 @@ pub struct Renewer {
     /// The attempts since the latest granted one, oldest first.
     attempts: VecDeque<Attempt>,
     next_attempt_at: Time,
+    #[serde(skip)]
+    read_at: Option<Time>,
     grant_count: u64,
     /// The revision in the latest request.
     claimed: Revision,
     era: Era,
+    #[serde(skip)]
+    term: Term,
     /// The highest floor that a witness has stated.
     floor: Floor,
     /// The revision that the host had received when a relay last answered it.
@@ -99,9 +105,11 @@ impl Renewer {
             deadline,
             attempts: VecDeque::new(),
             next_attempt_at: Time::ZERO,
+            read_at: None,
             grant_count: 0,
             claimed: 0,
             era: 0,
+            term: 0,
             floor: Floor::default(),
             contact_revision: 0,
             actions: VecDeque::new(),
@@ -141,10 +149,16 @@ impl Renewer {
         self.era = era;
     }
 
+    /// Must be called before the host claims a revision of `term`.
+    pub fn set_term(&mut self, term: Term) {
+        self.term = term;
+    }
+
     /// Sends the requests that are due. Call it at the next deadline, and whenever `enforced_revision` rises.
     ///
     /// From now on, no packet of this session may pass under state older than `enforced_revision`.
     pub fn handle_timeout(&mut self, enforced_revision: Revision, now: Time) {
+        self.read_at.take_if(|time| now >= *time);
         let meets_floor = self.get_required_revision().is_some_and(|required| enforced_revision >= required);
         if self.is_barred() || now < self.next_attempt_at && !meets_floor {
             return;
@@ -166,6 +180,7 @@ impl Renewer {
         };
         let timeout = (self.lease / TIMEOUTS_PER_LEASE * factor).clamp(MIN_RENEWAL_TIMEOUT, MAX_RENEWAL_TIMEOUT);
         self.next_attempt_at = now + timeout;
+        self.read_at = Some(now + REPLY_READ_DELAY).filter(|_| !self.needs_prompt_replies(now));
     }
 
     pub fn handle_datagram(&mut self, datagram: &[u8], _now: Time) {
@@ -217,7 +232,11 @@ impl Renewer {
     }
 
     pub fn get_next_deadline(&self) -> Time {
-        if self.is_barred() { Time::MAX } else { self.next_attempt_at }
+        if self.is_barred() {
+            Time::MAX
+        } else {
+            self.read_at.map_or(self.next_attempt_at, |time| time.min(self.next_attempt_at))
+        }
     }
 
     /// Returns false while replies can wait for the next deadline, which spares a wake-up for each.
@@ -263,7 +282,7 @@ impl Renewer {
         let retry_count = if is_refused { 0 } else { self.attempts.len() };
         let is_probe = (self.grant_count + u64::from(self.terms.host)).is_multiple_of(PROBE_PERIOD);
         let signer = self.terms.key.create_signer();
-        let (claim, era, contact_revision) = (self.get_claim(), self.era, self.contact_revision);
+        let (claim, era, term, contact_revision) = (self.get_claim(), self.era, self.term, self.contact_revision);
         let SessionTerms { history, host, .. } = self.terms;
         for set in &mut self.sets {
             let is_responsive = set.is_responsive();
@@ -278,6 +297,7 @@ impl Renewer {
                     let request = Request {
                         history,
                         era,
+                        term,
                         host,
                         claim,
                         set: set.id,
@@ -309,6 +329,7 @@ impl Renewer {
         self.lease = leases.fold(lease, Duration::min);
         self.attempts.drain(..=index);
         self.grant_count += 1;
+        self.read_at = None;
         self.next_attempt_at = sent_at + self.choose_interval();
         if sent_at + self.lease > self.deadline {
             self.deadline = sent_at + self.lease;

@@ -15,7 +15,7 @@ use super::feed::{
 use super::sets::{Member, MemberTag, SetId, SetKind, SetStatus, WitnessView};
 use super::table::{Floor, HostTerms, Settings};
 use super::timing::{MIN_PROVISIONAL_LEASE, PROVISIONAL_LEASE_DIVISOR};
-use crate::lineage::{Continuity, Position};
+use crate::lineage::{Continuity, Position, encode_era_field};
 use crate::{HistoryId, HostIndex, Revision, Time, add_drift_margin};
 
 /// Bounds the memory that a host index can claim.
@@ -130,12 +130,13 @@ impl Witness {
 
     pub fn get_status(&self, now: Time) -> WitnessStatus {
         let is_record_needed = self.table.as_ref().is_some_and(|table| !table.settings.are_earlier_histories_fenced());
+        let position = self.table.as_ref().map(Table::get_position);
         WitnessStatus {
             address: self.member.address.clone(),
             failure_domain: self.member.failure_domain.clone(),
             nonce: self.nonce,
             table: self.table.as_ref().map(|table| (table.history, table.revision)),
-            era: self.table.as_ref().map_or(0, |table| table.get_position().era),
+            era: position.map_or(0, |position| encode_era_field(position.era, position.term)),
             divergent_claim: self.divergent_claim,
             phase: self.phase,
             inherited_wait: self.inherited_end_at.saturating_sub(now),
@@ -170,7 +171,7 @@ impl Witness {
 
     fn judge_request(&mut self, datagram: &[u8], now: Time) -> Option<Datagram> {
         let (request, None) = Datagram::parse(datagram)? else { return None };
-        let Request { history, era, host, claim, set, member, sent_at, contact_revision } = request;
+        let Request { history, era, term, host, claim, set, member, sent_at, contact_revision } = request;
         let table = self.get_active_table()?;
         // The highest revision would meet a bar.
         if claim.revision == Revision::MAX
@@ -184,7 +185,7 @@ impl Witness {
         if !signer.verify_datagram(datagram) {
             return None;
         }
-        let position = Position { history, era, revision: claim.revision.max(claim.session) };
+        let position = Position { history, era, revision: claim.revision.max(claim.session), term };
         if !table.settings.lineage.permits_lease(history, position) {
             self.divergent_claim = Some((host, position));
             return None;
@@ -302,7 +303,8 @@ impl Witness {
 
 impl Table {
     fn get_position(&self) -> Position {
-        Position { history: self.history, era: self.settings.lineage.get_era(), revision: self.revision }
+        let lineage = &self.settings.lineage;
+        Position { history: self.history, era: lineage.get_era(), revision: self.revision, term: lineage.get_term() }
     }
 
     /// Fences from before a set's installation did not cover it, so its members need the table at its id or later.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Body, BodyKey, ChainedEffect, SessionKey};
 use crate::command::{HandoffResult, SessionRequest};
 use crate::lease::WitnessView;
-use crate::lineage::{Era, Position};
+use crate::lineage::{EraField, Position};
 use crate::{Epoch, HistoryId, Revision, Term};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,8 +35,8 @@ pub enum AgentToRelay {
     Abandoned(AbandonedSession),
 }
 
-/// An agent's last session. A restored store learns from it of leases and witnesses that its source predates.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A host's last session. A store learns from it of lost entries, and of witnesses that the source of a restore predates.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AbandonedSession {
     pub position: Position,
     pub witnesses: WitnessView,
@@ -57,9 +57,9 @@ pub enum RelayToAgent {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub session: SessionKey,
-    /// Grows whenever a VM's view, or a field other than `received`, changes.
+    /// Grows whenever a VM's view, or a field other than `received` and the term, changes.
     pub sequence: u64,
-    pub era: Era,
+    pub era: EraField,
     /// The agent has applied its effects up to this revision, and released every grant that they revoke.
     pub received: Revision,
     /// Every change up to `received` is enforced, apart from those in these sorted ranges.
@@ -110,7 +110,7 @@ impl DropTimes {
 
 impl Report {
     pub fn get_position(&self) -> Position {
-        Position { history: self.session.history, era: self.era, revision: self.received }
+        Position::from((self.session.history, self.era, self.received))
     }
 
     /// Returns the revision through which every change is enforced.

@@ -6,9 +6,9 @@ use epochwall_policy::{Id, Reference, VmIdentity};
 use serde::{Deserialize, Serialize};
 
 use crate::lease::{SessionTerms, WitnessView};
-use crate::lineage::{Era, Lineage};
+use crate::lineage::{Era, Lineage, decode_era_field, encode_era_field, get_era};
 use crate::state::{Content, Delta, DependencyId, Edit, FleetPolicies, GrantState};
-use crate::{Epoch, HistoryId, Revision, SessionId};
+use crate::{Epoch, HistoryId, Revision, SessionId, Term};
 
 /// Names a session across histories.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,6 +24,20 @@ pub struct Effect {
     pub era: Era,
     pub revision: Revision,
     pub kind: EffectKind,
+}
+
+impl Effect {
+    /// Returns a notice that the effects of `term`'s era which follow it are from `term` or earlier. It matches no
+    /// session's era, so release 0.2 ignores it.
+    pub fn from_term(history: HistoryId, term: Term) -> Self {
+        let era = encode_era_field(get_era(term), term);
+        Self { history, era, revision: 0, kind: EffectKind::Prepare(Vec::new()) }
+    }
+
+    /// Returns the term of a notice from [`Self::from_term`].
+    pub fn get_announced_term(&self) -> Option<Term> {
+        Some(decode_era_field(self.era).1).filter(|&term| term != 0)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -116,7 +116,7 @@ mod tests {
     use crate::timing::SESSION_RETRY_INTERVAL;
 
     fn create_notice(revision: Revision) -> HostEvent {
-        let position = Position { history: 1, era: 0, revision };
+        let position = Position { history: 1, era: 0, revision, term: 0 };
         HostEvent::Abandoned(AbandonedSession { position, witnesses: Default::default() })
     }
 

@@ -8,6 +8,7 @@ mod bodies;
 mod fanout;
 mod pacing;
 mod stores;
+mod terms;
 mod transfers;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,6 +24,7 @@ use self::bodies::BodyCache;
 pub(crate) use self::bodies::encode_refusal;
 use self::fanout::Fanout;
 use self::stores::StoreLinks;
+use self::terms::TermNotices;
 use crate::command::SessionRequest;
 use crate::messages::{
     AgentToRelay, Directory, Hello, HostEvent, RelayToAgent, RelayToStore, Report, Slot, StoreToRelay,
@@ -70,6 +72,7 @@ pub struct Relay {
     /// A link speaks for the host in its certificate, whatever its messages say.
     slots_by_link: BTreeMap<LinkId, Slot>,
     fanout: Fanout,
+    terms: TermNotices,
     batcher: ReportBatcher,
     bodies: BodyCache,
     directory: Arc<Directory>,
@@ -88,6 +91,7 @@ impl Relay {
             slots_by_host: BTreeMap::new(),
             slots_by_link: BTreeMap::new(),
             fanout: Fanout::default(),
+            terms: TermNotices::default(),
             batcher: ReportBatcher::default(),
             directory: Arc::default(),
             stale_links: (Vec::new(), Time::ZERO),
@@ -112,7 +116,9 @@ impl Relay {
 
     /// Returns the most urgent update. Each link's updates must be sent in the order in which they are returned.
     pub fn poll_update(&mut self, now: Time) -> Option<(LinkId, RelayToAgent)> {
-        self.fanout.take_update(now).map(|(link, effects)| (link, RelayToAgent::Update(effects)))
+        self.fanout
+            .take_update(now)
+            .map(|(link, effects)| (link, RelayToAgent::Update(self.terms.insert_notices(effects))))
     }
 
     /// Returns an upper bound of the number of updates that [`Self::poll_update`] has ready.
@@ -178,7 +184,12 @@ impl Relay {
             StoreToRelay::Leading { history, term } => self.follow_leader(link, history, term, now),
             // Effects are committed, whichever leader sent them.
             StoreToRelay::Deliver(deliveries) => {
-                deliveries.into_iter().for_each(|delivery| self.fanout.add_delivery(delivery, now));
+                for delivery in deliveries {
+                    match delivery.effect.get_announced_term() {
+                        Some(term) => self.terms.record_notice(delivery.effect, term),
+                        None => self.fanout.add_delivery(delivery, now),
+                    }
+                }
             }
             StoreToRelay::Directory(directory) if directory.stamp > self.directory.stamp => {
                 self.adopt_directory(directory, now);
@@ -254,7 +265,7 @@ impl Relay {
             return;
         }
         let previous = self.fanout.replace_report(slot, link, report.clone());
-        let is_confirmation_only = (report.session.history, report.era) == self.stores.get_era()
+        let is_confirmation_only = (report.session.history, report.get_position().era) == self.stores.get_era()
             && report.lagging.is_empty()
             && report.preparing.is_empty()
             && previous.is_some_and(|old| (old.session, old.sequence) == (report.session, report.sequence));

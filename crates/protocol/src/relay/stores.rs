@@ -86,7 +86,7 @@ impl StoreLinks {
         let led_era = self.links.get(&link).and_then(|store| store.led_era).filter(|&led| led < (history, era));
         let Some((led_history, _)) = led_era else { return Vec::new() };
         let leader_link = self.leader_link.filter(|_| led_history < history);
-        let notice = (link, RelayToStore::Position(Position { history, era, revision: 0 }));
+        let notice = (link, RelayToStore::Position(Position { history, era, revision: 0, term: 0 }));
         leader_link.map(|link| (link, RelayToStore::EarlierStore)).into_iter().chain([notice]).collect()
     }
 

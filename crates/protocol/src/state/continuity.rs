@@ -3,13 +3,14 @@
 use az::Az;
 
 use super::{State, Tables};
-use crate::HostIndex;
-use crate::command::{Outcome, Refusal};
+use crate::command::{LEVEL_3, Outcome, Refusal};
 use crate::lineage::{Continuity, Era, Position, Proof};
+use crate::{HostIndex, Term};
 
 impl Tables {
     pub fn get_position(&self) -> Position {
-        Position { history: self.history, era: self.lineage.get_era(), revision: self.revision }
+        let Self { history, revision, ref lineage, .. } = *self;
+        Position { history, era: lineage.get_era(), revision, term: lineage.get_term() }
     }
 
     /// See [`Lineage::is_divergent`](crate::lineage::Lineage::is_divergent).
@@ -29,6 +30,13 @@ impl State {
         self.publish_lineage();
         self.effects.has_new_era = true;
         self.record_change();
+    }
+
+    /// The witnesses' tables need the term too, or one with lost floors could pass for a prefix of this log.
+    pub(super) fn record_last_term(&mut self, term: Term) {
+        if self.feature_level >= LEVEL_3 && self.tables.lineage.record_last_term(term) {
+            self.publish_lineage();
+        }
     }
 
     fn publish_lineage(&mut self) {

@@ -256,6 +256,7 @@ impl State {
         if let Some(request) = &request {
             self.tables.feature_level = self.feature_level.max(request.feature_level);
         }
+        self.record_last_term(term);
         let result = request.map_or(Err(Refusal::Void), |request| self.apply_once(term, request));
         (result, std::mem::take(&mut self.effects))
     }

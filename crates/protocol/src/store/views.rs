@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use epochwall_policy::{Id, Reference};
 
+use crate::lineage::encode_era_field;
 use crate::messages::{
     Announcement, BodyKey, ContentSource, Effect, EffectKind, GrantView, HostState, Peer, RuleChanges, SessionOffer,
     VmView,
@@ -85,8 +86,10 @@ fn select_source<C: Collection>(tables: &Tables, record: &Versioned<C>) -> (Revi
 }
 
 pub fn build_body_key(tables: &Tables, id: &DependencyId, revision: Revision) -> BodyKey {
-    // Relays cache bodies by their keys, and a later era may reuse the revision of a lost entry.
-    let fields = (tables.history, tables.lineage.find_era(revision), revision, id);
+    // Relays cache bodies by their keys, and this log may have another entry at the revision of a lost one.
+    let era = tables.lineage.find_era(revision);
+    let fields =
+        (tables.history, encode_era_field(era, tables.lineage.find_final_term(era).unwrap_or(0)), revision, id);
     let message = postcard::to_extend(&fields, Vec::with_capacity(64)).expect("a key has no unserializable field");
     // Installing the secret ends every chain, so no host receives a key from before it.
     let digest = tables.leases.compute_keyed_digest("body", &message).unwrap_or_default();

@@ -118,10 +118,15 @@ pub fn assert_golden(file_name: &str, actual: &[u8]) {
     }
 }
 
-/// Panics unless the tables differ in nothing but the revision and the recorded refusals.
+/// Panics unless the tables differ in nothing but the revision, the term and the recorded refusals.
 pub fn assert_unchanged(before: &Tables, after: &Tables) {
     let mut expected = before.clone();
     expected.lineage.record_term(TERM, before.revision);
+    if expected.lineage.get_term() != after.lineage.get_term() {
+        let mut state = State::from(before.clone());
+        let _ = state.apply(TERM, None);
+        expected = Tables::clone(&state);
+    }
     expected.revision = after.revision;
     expected.refused_requests = after.refused_requests.clone();
     assert!(encode_snapshot(&expected) == encode_snapshot(after), "{before:?} changed to {after:?}");

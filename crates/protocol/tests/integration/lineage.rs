@@ -1,6 +1,7 @@
 //! What the leader and the witnesses do after a recovery that may have lost entries, and after a restore.
 
 mod restores;
+mod tails;
 
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use az::Az;
 use epochwall_protocol::command::{Command, Refusal, SessionRequest};
 use epochwall_protocol::leader::{Condition, LeaderConfig, Suspension};
 use epochwall_protocol::lease::*;
-use epochwall_protocol::lineage::{Continuity, Position, Proof, TERMS_PER_ERA};
+use epochwall_protocol::lineage::{Continuity, Position, Proof, TERMS_PER_ERA, encode_era_field};
 use epochwall_protocol::messages::*;
 use epochwall_protocol::relay::{Relay, RelayAction, RelayConfig};
 use epochwall_protocol::state::{State, Tables};
@@ -114,7 +115,8 @@ impl World {
         self.send(RelayToStore::Hosts(HostBatch { events: vec![(slot, event)], ..HostBatch::default() }));
     }
 
-    fn report(&mut self, host: HostIndex, Position { history, era, revision }: Position) {
+    fn report(&mut self, host: HostIndex, Position { history, era, revision, term }: Position) {
+        let era = encode_era_field(era, term);
         let session = SessionKey { history, id: self.get_state().get_session_id(host).unwrap() };
         let (sequence, lagging, preparing, statuses, dropped_vm_ms) = Default::default();
         let report = Report { session, sequence, era, received: revision, lagging, preparing, statuses, dropped_vm_ms };
@@ -128,6 +130,7 @@ impl World {
         let terms = leases.get_session_terms(host, session).unwrap();
         let mut renewer = Renewer::new(terms, leases.get_witness_view(), Time::ZERO);
         renewer.set_era(position.era);
+        renewer.set_term(position.term);
         renewer.handle_timeout(position.revision, self.now);
         while let Some(action) = renewer.poll_action() {
             if let RenewerAction::Send { datagram, .. } = action {
@@ -313,6 +316,28 @@ fn a_late_lost_session_gets_no_lease_and_stops_the_history_unless_its_host_is_ve
 }
 
 #[test]
+fn a_store_that_never_recovered_believes_only_a_host_that_it_never_listed_and_only_of_its_own_history() {
+    for (host, history_offset, is_stop_expected) in [("host-0", 0, false), ("new", 1000, false), ("new", 0, true)] {
+        let mut world = World::start();
+        let position = Position { history: world.get_state().history + history_offset, era: 5, revision: 9, term: 0 };
+        world.send_event(9, HostEvent::Attached { host: parse_id(host), is_primary: true });
+        world.send_event(9, build_abandoned_event(position, LEASE));
+        world.run_for(LEASE / 10);
+        assert_eq!(world.is_stopped(), is_stop_expected, "{host}");
+    }
+}
+
+#[test]
+fn the_disk_of_a_host_from_another_cluster_does_not_stop_a_recovery() {
+    let mut world = World::start();
+    let survived = world.recover();
+    world.send_event(9, HostEvent::Attached { host: parse_id("new"), is_primary: true });
+    world.send_event(9, build_abandoned_event(Position { history: survived.history + 1000, ..survived }, LEASE));
+    world.run_for(LEASE / 10);
+    assert!(!world.is_stopped());
+}
+
+#[test]
 fn a_reused_revision_has_another_body_key_than_the_lost_one() {
     let survived = World::start().get_state().clone();
     let [lost_key, reused_key] = [TERM, RECOVERY_TERM].map(|term| {
@@ -335,7 +360,7 @@ fn a_replaced_history_stops_and_grants_no_lease() {
     let mut world = World::start();
     let (position, session) = (world.get_state().get_position(), world.get_state().get_session_id(0).unwrap());
     assert!(world.renew(0, session, position));
-    world.send(RelayToStore::Position(Position { history: 1000, era: 0, revision: 0 }));
+    world.send(RelayToStore::Position(Position { history: 1000, era: 0, revision: 0, term: 0 }));
     world.run_for(LEASE / 10);
     assert!(world.is_stopped() && !world.renew(0, session, position));
 }

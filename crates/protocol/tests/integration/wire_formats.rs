@@ -26,7 +26,7 @@ use crate::formats::build_mixed_rules;
 
 // Fields of one type have distinct values, so that a reordering changes the bytes.
 const SESSION: SessionKey = SessionKey { history: 300, id: 2 };
-const POSITION: Position = Position { history: 301, era: 3, revision: 4 };
+const POSITION: Position = Position { history: 301, era: 3, revision: 4, term: 0 };
 const LEASE: Duration = Duration::from_millis(5_500);
 const GRANT_STATES: [GrantState; 4] =
     [GrantState::Staged, GrantState::Pending, GrantState::Active, GrantState::Revoked];

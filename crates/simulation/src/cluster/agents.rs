@@ -58,7 +58,7 @@ impl Cluster {
             random_seed: self.random.random(),
         };
         let (host, now) = (config.host.clone(), self.read_clock(node));
-        let record = self.nodes[node].witness_record.clone();
+        let (record, position) = (self.nodes[node].witness_record.clone(), self.nodes[node].position);
         let machine = self.get_agent_node(node);
         let (mut agent, tables) = match machine.saved.take() {
             Some((bytes, tables)) => {
@@ -76,6 +76,9 @@ impl Cluster {
         };
         if let Some(view) = record {
             agent.inherit_witness_record(view);
+        }
+        if let Some(position) = position {
+            agent.inherit_position(position);
         }
         let (links, datagrams, handoffs, early_handoffs) = Default::default();
         machine.process = Some(AgentProcess { agent, links, datagrams, handoffs, early_handoffs });
@@ -204,6 +207,7 @@ impl Cluster {
         handle(&mut self.get_process(node).agent, now);
         if let Some(position) = self.get_process(node).agent.get_position() {
             self.oracle.record_position(node, position);
+            self.nodes[node].position = Some(position);
         }
         while let Some(action) = self.get_process(node).agent.poll_action() {
             self.perform_action(node, action);

@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use epochwall_policy::Id;
 use epochwall_protocol::lease::{Witness, WitnessView};
+use epochwall_protocol::lineage::Position;
 use epochwall_protocol::relay::Relay;
 use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::{Location, Time};
@@ -59,6 +60,8 @@ struct Node {
     witness: Option<Witness>,
     /// A host keeps it on disk, and a store node until its machine loses power.
     witness_record: Option<WitnessView>,
+    /// What an agent has written to its position file.
+    position: Option<Position>,
 }
 
 pub struct Cluster {
@@ -106,6 +109,7 @@ impl Cluster {
             relay: None,
             witness: None,
             witness_record: None,
+            position: None,
         };
         let nodes: Vec<_> = names.map(create_node).collect();
         assert!(nodes.len() <= u64::BITS as usize, "{} nodes do not fit a bit mask", nodes.len());

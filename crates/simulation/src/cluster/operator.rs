@@ -17,8 +17,9 @@ use crate::oracle::Oracle;
 /// A restore takes its history id from the wall clock, which is far beyond any revision.
 const HISTORY_SPACING: u64 = 1_000_000;
 
+/// A state, the oracle at that time, and the terms of the uncommitted entries that follow it on a disk.
 #[derive(Clone, Debug)]
-pub struct Backup(Tables, Oracle);
+pub struct Backup(Tables, Oracle, Vec<Term>);
 
 impl Cluster {
     pub fn force_expiry(&mut self, host: NodeId) {
@@ -36,7 +37,16 @@ impl Cluster {
     }
 
     pub fn take_backup(&self) -> Backup {
-        Backup(Tables::clone(self.get_state()), self.oracle.clone())
+        Backup(Tables::clone(self.get_state()), self.oracle.clone(), Vec::new())
+    }
+
+    /// Elects a new leader, and returns the disk of the old one, on which `tail_length` entries never committed.
+    /// Returns `None` unless a leader has committed its whole log and still has a quorum.
+    pub fn fork_log(&mut self, tail_length: usize) -> Option<Backup> {
+        let leader = self.get_leader().filter(|_| self.is_log_committed())?;
+        let (Backup(tables, oracle, _), term) = (self.take_backup(), self.raft.term);
+        self.elect_leader(leader);
+        (self.raft.term > term).then(|| Backup(tables, oracle, vec![term; tail_length]))
     }
 
     /// Stops every store node, and starts a new history. Relays, witnesses and hosts keep running.
@@ -62,7 +72,7 @@ impl Cluster {
         self.start_history(backup, lease, false);
     }
 
-    fn start_history(&mut self, Backup(tables, oracle): Backup, lease: Duration, is_attested: bool) {
+    fn start_history(&mut self, Backup(tables, oracle, _): Backup, lease: Duration, is_attested: bool) {
         let history = (self.get_state().revision / HISTORY_SPACING + 1) * HISTORY_SPACING;
         let mut tables = State::from(tables).start_history(history);
         tables.leases.set_max_lease(lease.max(tables.leases.get_max_lease()));
@@ -78,12 +88,14 @@ impl Cluster {
 
     /// Every store node loses power, and the best disk that returns has only the entries of `backup`, which must be from
     /// this log. The nodes cannot prove that nothing is lost, so they start an era.
-    pub fn lose_disks(&mut self, Backup(tables, oracle): Backup) {
+    pub fn lose_disks(&mut self, Backup(tables, oracle, tail): Backup) {
         let era = get_era(self.raft.term);
         self.trace(0, format_args!("FAULT the log ends at revision {}", tables.revision));
         self.count(if tables.revision < self.get_state().revision { "disk losses" } else { "power losses" });
         self.oracle.record_disk_loss(oracle, Position { era, ..tables.get_position() });
-        self.replace_log(&tables, (era + 1) * TERMS_PER_ERA, Exit::PowerLoss);
+        let mut state = State::from(tables);
+        tail.into_iter().for_each(|term| drop(state.apply(term, None)));
+        self.replace_log(&state, (era + 1) * TERMS_PER_ERA, Exit::PowerLoss);
     }
 
     /// Restarts every witness, and attests that no unlisted set runs. Returns false if the store has no such set.

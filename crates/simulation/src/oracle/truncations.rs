@@ -18,7 +18,7 @@ pub(super) struct Truncations {
 
 impl Truncations {
     pub fn record_restore(&mut self, replaced_history: HistoryId) {
-        self.ends.push(Position { history: replaced_history, era: Era::MAX, revision: 0 });
+        self.ends.push(Position { history: replaced_history, era: Era::MAX, revision: 0, term: 0 });
     }
 
     pub fn record_disk_loss(&mut self, end: Position) {

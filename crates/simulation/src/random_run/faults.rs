@@ -50,6 +50,8 @@ pub(super) enum Kind {
 const EXITS: [Exit; 5] = [Exit::Crash, Exit::PowerLoss, Exit::Shutdown, Exit::Upgrade, Exit::UpgradeWhileStopping];
 /// Above the maximum lease of the runs that restore.
 const RAISED_LEASE: Duration = Duration::from_secs(10);
+/// More than the entries that are usually lost, so that only their term shows the loss.
+const UNCOMMITTED_TAIL_LENGTH: usize = 200;
 /// The time that the tolerable profile leaves between the repair of one control-plane fault and the next fault.
 const QUIET_PERIOD: Duration = Duration::from_secs(7);
 /// The time that it leaves for a leadership transfer to complete.
@@ -166,6 +168,7 @@ impl Run {
             Kind::LoseDisks => match self.backup.take() {
                 Some(backup) => cluster.lose_disks(backup),
                 None if cluster.random.random_bool(0.2) => cluster.lose_disks(cluster.take_backup()),
+                None if cluster.random.random() => self.backup = cluster.fork_log(UNCOMMITTED_TAIL_LENGTH),
                 None => self.backup = Some(cluster.take_backup()),
             },
             Kind::Restore => self.advance_restore(),

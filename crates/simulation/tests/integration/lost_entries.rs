@@ -71,6 +71,23 @@ fn store_stops_once_a_host_shows_a_lost_change_however_late() {
 }
 
 #[test]
+fn host_proves_a_lost_change_whose_revision_an_uncommitted_entry_has() {
+    for exit in [None, Some(Exit::Upgrade), Some(Exit::PowerLoss)] {
+        run_scenario(Config { witness_count: 0, relay_count: 0, ..Config::default() }, |scenario| {
+            let disk = scenario.fork_log(100).unwrap();
+            scenario.enforce_change("web", LEASE);
+            scenario.lose_disks(disk);
+            if let Some(exit) = exit {
+                scenario.list_hosts().for_each(|host| scenario.restart_node(host, exit));
+            }
+            scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
+            let backup = scenario.take_backup();
+            scenario.restore_with_attestation(backup);
+        });
+    }
+}
+
+#[test]
 fn store_stops_once_a_relay_shows_a_lost_change_that_no_host_holds() {
     run_scenario(Config { relay_count: 1, ..Config::default() }, |scenario| {
         let backup = scenario.take_backup();
@@ -80,7 +97,6 @@ fn store_stops_once_a_relay_shows_a_lost_change_that_no_host_holds() {
         scenario.stop_nodes(hosts, Exit::Crash);
         scenario.wait(millis(5));
         scenario.lose_disks(backup);
-        scenario.repair_all();
         scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
         assert!(scenario.list_dedicated_relays().contains(&find_proving_node(scenario)));
         let backup = scenario.take_backup();

@@ -136,7 +136,7 @@ fn a_relay_does_not_forward_an_oversized_view() {
     relay.handle_store_message(1, StoreToRelay::Leading { history: 1, term: TERM }, Time::ZERO);
     for (length, is_forwarded) in [(64 << 10, false), (255, true)] {
         let session = build_abandoned_session(
-            Position { history: 1, era: 0, revision: 1 },
+            Position { history: 1, era: 0, revision: 1, term: 0 },
             1,
             build_store_set(&"a".repeat(length)),
         );
@@ -184,7 +184,7 @@ fn a_restore_waits_while_a_relay_reaches_an_earlier_store() {
 fn a_restore_stops_if_its_revisions_were_issued_before() {
     for (history, revision) in [(2000, 2000), (900, 1000)] {
         let (mut world, _) = restore_world();
-        world.send_event(1, build_abandoned_event(Position { history, era: 0, revision }, LEASE));
+        world.send_event(1, build_abandoned_event(Position { history, era: 0, revision, term: 0 }, LEASE));
         world.run_for(2 * MAX_RAISED_LEASE);
         assert!(world.is_stopped() && !world.is_watch_resolved);
     }
