@@ -153,9 +153,10 @@ impl AgentNode {
         node.update(|_, _| ());
         node.restore_tables();
         descriptor_store::discard_inherited_sockets();
-        node.reattach_ports().await;
         node.spawn_tasks();
         tokio::spawn(node.clone().accept_sources(listener));
+        node.reattach_ports().await;
+        node.serve_local_sockets();
         Ok(node)
     }
 
@@ -206,18 +207,16 @@ impl AgentNode {
         }))
     }
 
-    /// Attaches each recorded port that the datapath lacks, or forgets it.
-    pub async fn reattach_ports(&self) {
-        self.ports.reattach_ports(&self.datapath).await;
-    }
-
     fn spawn_tasks(self: &Arc<Self>) {
-        let node = self.clone();
         tokio::spawn(self.clone().run_timer());
         tokio::spawn(self.record_file.write_views());
         tokio::spawn(self.position_file.write_positions());
         tokio::spawn(self.clone().clean_table_files());
         tokio::spawn(self.clone().read_prompt_datagrams());
+    }
+
+    fn serve_local_sockets(self: &Arc<Self>) {
+        let node = self.clone();
         tokio::spawn(async move {
             while let Err(error) = tokio::try_join!(node.clone().serve_local_api(), node.clone().accept_successors()) {
                 tracing::error!(%error, "cannot serve the local sockets; retrying");

@@ -80,7 +80,7 @@ impl AgentNode {
             self.update(|agent, now| agent.inherit_table(vm, label, now));
         }
         let core = self.core.lock();
-        core.table_files.remove_saved_directories();
+        core.table_files.replace_earlier_directories(&self.data_directory);
         core.remove_unused_table_files();
         let _ = fs::remove_file(released_path);
     }

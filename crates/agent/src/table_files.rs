@@ -5,8 +5,10 @@
 //! A table without a label has a name that no process restores: it is empty, or its import or takeover can still fail.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -25,12 +27,16 @@ const TMPFS_MAGIC: u64 = 0x0102_1994;
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
 /// Followed by the boot id, because the times in a table are valid for one boot.
 const SAVED_DIRECTORY_PREFIX: &str = "tables-";
+/// The file in the data directory that names the runtime directory of the last process.
+const RUNTIME_RECORD_NAME: &str = "runtime-directory";
 /// Change it with the encoding of [`TableLabel`].
 const LABEL_EXTENSION: &str = "label1";
 
 pub(crate) struct TableFiles {
     /// Absent if it is unusable, and after a stop.
     runtime_directory: Option<PathBuf>,
+    /// The subdirectories of other runtime directories, which an earlier process with other arguments may have used.
+    earlier_directories: Vec<PathBuf>,
     saved_directory: PathBuf,
     labels: BTreeMap<Id, TableLabel>,
 }
@@ -38,25 +44,46 @@ pub(crate) struct TableFiles {
 impl TableFiles {
     /// The agent works without the runtime directory, so an error is only logged.
     pub fn open(runtime_directory: Option<&Path>, data_directory: &Path, boot_id: &str) -> Self {
-        let directory = prepare_directory(runtime_directory, data_directory).inspect_err(|error| {
-            tracing::warn!("cannot use --runtime-directory, so a crash will lose the tracked connections: {error:#}")
-        });
+        let directory =
+            find_directory(runtime_directory, data_directory, create_private_directory).inspect_err(|error| {
+                tracing::warn!(
+                    "cannot use --runtime-directory, so a crash will lose the tracked connections: {error:#}"
+                )
+            });
         let saved_directory = data_directory.join(format!("{SAVED_DIRECTORY_PREFIX}{boot_id}"));
-        Self { runtime_directory: directory.ok(), saved_directory, labels: BTreeMap::new() }
+        let runtime_directory = directory.ok();
+        // Release 0.2 wrote no record.
+        let recorded_parent = fs::read(data_directory.join(RUNTIME_RECORD_NAME)).ok().map(OsString::from_vec);
+        let identify_file = |path: &PathBuf| fs::metadata(path).ok().map(|metadata| (metadata.dev(), metadata.ino()));
+        let mut earlier_directories: Vec<_> = [None, recorded_parent.as_deref().map(Path::new)]
+            .into_iter()
+            .filter_map(|parent| find_directory(parent, data_directory, |_| Ok(())).ok())
+            .filter(|path| identify_file(path) != runtime_directory.as_ref().and_then(identify_file))
+            .collect();
+        earlier_directories.dedup();
+        Self { runtime_directory, earlier_directories, saved_directory, labels: BTreeMap::new() }
     }
 
     /// Returns the files that earlier processes left, the older copy of a table first.
     pub fn list_table_files(&self) -> Vec<(Id, TableLabel, PathBuf)> {
-        let paths =
-            [&self.saved_directory].into_iter().chain(&self.runtime_directory).flat_map(|path| list_paths(path));
+        let paths = [&self.saved_directory]
+            .into_iter()
+            .chain(&self.earlier_directories)
+            .chain(&self.runtime_directory)
+            .flat_map(|path| list_paths(path));
         paths.filter_map(|path| read_label(&path).map(|(vm, label)| (vm, label, path))).collect()
     }
 
     /// Call this once the tables of [`Self::list_table_files`] have their labels, and so their own files.
-    pub fn remove_saved_directories(&self) {
+    pub fn replace_earlier_directories(&self, data_directory: &Path) {
+        if let Some(parent) = self.runtime_directory.as_deref().and_then(Path::parent)
+            && let Err(error) = fs::write(data_directory.join(RUNTIME_RECORD_NAME), parent.as_os_str().as_bytes())
+        {
+            tracing::warn!(%error, "cannot record --runtime-directory; a start with another one will not find the tables");
+        }
         let is_saved_directory = |path: &PathBuf| get_file_name(path).starts_with(SAVED_DIRECTORY_PREFIX);
-        let paths = self.saved_directory.parent().into_iter().flat_map(list_paths);
-        paths.filter(is_saved_directory).for_each(|path| drop(fs::remove_dir_all(path)));
+        let paths = list_paths(data_directory).filter(is_saved_directory).chain(self.earlier_directories.clone());
+        paths.for_each(|path| drop(fs::remove_dir_all(path)));
     }
 
     fn get_labeled_path(&self, vm: &Id) -> Option<PathBuf> {
@@ -69,7 +96,7 @@ impl TableFiles {
 
     /// The files are not synced, because they are of no use after a reboot.
     fn save_table(&self, vm: &Id, label: &TableLabel, table: &ConnectionTable) -> io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.saved_directory)?;
+        create_private_directory(&self.saved_directory)?;
         let path = self.saved_directory.join(format_file_name(vm, label));
         write_label(&path, label)?;
         table.write_file(create_private_file(&path)?)
@@ -104,6 +131,10 @@ fn write_label(table_path: &Path, label: &TableLabel) -> io::Result<()> {
     create_private_file(&table_path.with_extension(LABEL_EXTENSION))?.write_all(&bytes)
 }
 
+fn create_private_directory(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
 fn create_private_file(path: &Path) -> io::Result<File> {
     File::options().write(true).create(true).truncate(false).mode(0o600).open(path)
 }
@@ -113,12 +144,16 @@ fn remove_label(table_path: PathBuf) {
 }
 
 /// Returns a subdirectory for `data_directory` alone, whose lock then covers it too.
-fn prepare_directory(runtime_directory: Option<&Path>, data_directory: &Path) -> Result<PathBuf> {
+fn find_directory(
+    runtime_directory: Option<&Path>,
+    data_directory: &Path,
+    prepare: fn(&Path) -> io::Result<()>,
+) -> Result<PathBuf> {
     let (user_id, identity) = (rustix::process::geteuid().as_raw(), fs::metadata(data_directory)?);
     let default_directory = PathBuf::from(format!("/dev/shm/epochwall-{user_id}"));
     let parent = runtime_directory.unwrap_or(&default_directory);
     let directory = parent.join(format!("connections-{:x}-{:x}", identity.dev(), identity.ino()));
-    DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+    prepare(&directory)?;
     for path in [directory.as_path()].into_iter().chain(runtime_directory.is_none().then_some(parent)) {
         let metadata = fs::symlink_metadata(path)?;
         let is_private = metadata.uid() == user_id && metadata.mode() & 0o022 == 0;

@@ -161,9 +161,13 @@ impl Datapath {
 
     /// Closes a port, which forwards nothing after the call. Returns false if there is none.
     pub fn detach_port(&self, id: &PortId) -> bool {
+        self.take_port(id).is_some()
+    }
+
+    /// Like [`Self::detach_port`], but leaves the closing of the devices to the caller.
+    pub fn take_port(&self, id: &PortId) -> Option<PortDevices> {
         let removed = self.ports.lock().real.remove(id);
-        // Closing a packet socket takes milliseconds, so the lock is released first.
-        removed.and_then(|(port, registration)| take_devices(&port, &registration)).is_some()
+        removed.and_then(|(port, registration)| take_devices(&port, &registration))
     }
 
     pub fn get_port_status(&self, id: &PortId) -> Option<PortStatus> {

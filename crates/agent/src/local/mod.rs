@@ -5,6 +5,7 @@ mod interfaces;
 mod port_sides;
 mod ports;
 mod problem;
+mod reattachment;
 mod statistics;
 
 use std::fs::{self, Permissions};

@@ -8,11 +8,13 @@ use epochwall_datapath::{KernelDevice, PortDevice, PortDevices, VhostUserDevice}
 
 use super::interfaces::Interface;
 
+#[derive(Clone)]
 enum Side {
     Interface(Interface),
     Socket(PathBuf),
 }
 
+#[derive(Clone)]
 pub(super) struct PortSides {
     guest: Side,
     uplink: Side,
@@ -73,9 +75,14 @@ impl PortSides {
         [&self.guest, &self.uplink].map(|side| Some(side.get_interface()?.ifindex))
     }
 
-    pub fn open_devices(&self) -> Result<PortDevices> {
-        let guest = self.guest.open_device(Interface::open_as_guest)?;
-        Ok(PortDevices { guest, uplink: self.uplink.open_device(Interface::open_as_uplink)? })
+    /// Runs on another thread, because a failure closes the first device, which takes tens of milliseconds.
+    pub async fn open_devices(&self) -> Result<PortDevices> {
+        let Self { guest, uplink } = self.clone();
+        let open_both = move || {
+            let guest = guest.open_device(Interface::open_as_guest)?;
+            Ok(PortDevices { guest, uplink: uplink.open_device(Interface::open_as_uplink)? })
+        };
+        tokio::task::spawn_blocking(open_both).await?
     }
 
     pub async fn install_filters(&self) -> Result<()> {

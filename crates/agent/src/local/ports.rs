@@ -13,11 +13,12 @@ use epochwall_datapath::{
     Datapath, DropReason, PortCounters, PortDevice, PortDevices, PortId, PortStatus, is_identity_declared,
 };
 use epochwall_policy::Id;
+use epochwall_protocol::agent::Agent;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use super::NodeState;
-use super::interfaces::{Interface, is_deleted};
+use super::interfaces::is_deleted;
 use super::port_sides::PortSides;
 use super::problem::{LocalError, Result};
 use crate::AgentNode;
@@ -28,9 +29,9 @@ const FORMAT_VERSION: u32 = 1;
 
 /// A name can pass to another VM's interface. Within one boot, an interface index does not.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct PortRecord {
-    spec: PortSpec,
-    interface_indexes: [Option<u32>; 2],
+pub(super) struct PortRecord {
+    pub spec: PortSpec,
+    pub interface_indexes: [Option<u32>; 2],
 }
 
 impl PortRecord {
@@ -48,7 +49,7 @@ impl PortRecord {
     }
 
     /// Describes each interface that was deleted, or replaced by another of its name, since the attachment.
-    fn list_lost_interfaces(&self) -> Vec<String> {
+    pub fn list_lost_interfaces(&self) -> Vec<String> {
         let sides = [&self.spec.tap, &self.spec.uplink].into_iter().zip(self.interface_indexes);
         let lost = sides.filter_map(|(name, index)| name.as_ref().zip(index)).filter(|&(_, index)| is_deleted(index));
         lost.map(|(name, _)| format!("{name}: the interface was deleted after the port was attached")).collect()
@@ -61,22 +62,30 @@ impl PortRecord {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct PortFile {
+pub(super) struct PortFile {
     format_version: u32,
     boot_id: String,
-    ports: BTreeMap<PortId, PortRecord>,
+    pub ports: BTreeMap<PortId, PortRecord>,
+    /// Why each recorded port that the datapath lacks was not attached again.
+    #[serde(skip)]
+    pub failures: BTreeMap<PortId, String>,
 }
 
 pub(crate) struct PortRegistry {
     path: PathBuf,
     /// Held throughout each change.
-    file: Mutex<PortFile>,
+    pub(super) file: Mutex<PortFile>,
 }
 
 impl PortRegistry {
     pub fn load(data_directory: &FilePath, boot_id: &str) -> anyhow::Result<Self> {
         let path = data_directory.join(FILE_NAME);
-        let mut file = PortFile { format_version: FORMAT_VERSION, boot_id: boot_id.to_owned(), ports: BTreeMap::new() };
+        let mut file = PortFile {
+            format_version: FORMAT_VERSION,
+            boot_id: boot_id.to_owned(),
+            ports: BTreeMap::new(),
+            failures: BTreeMap::new(),
+        };
         match fs::read(&path).map(|bytes| serde_json::from_slice::<PortFile>(&bytes)) {
             Ok(Ok(saved)) if saved.boot_id != boot_id => {}
             Ok(Ok(saved)) if saved.format_version == FORMAT_VERSION => file = saved,
@@ -86,38 +95,6 @@ impl PortRegistry {
             Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
         }
         Ok(Self { path, file: Mutex::new(file) })
-    }
-
-    /// Attaches each recorded port that `datapath` lacks if its interfaces still exist, and otherwise forgets it. A takeover
-    /// lacks the ports that its predecessor had closed or forgotten.
-    ///
-    /// The filters outlive an agent, so they are renewed only once every port forwards: each takes a run of `tc`.
-    pub async fn reattach_ports(&self, datapath: &Datapath) {
-        let mut file = self.file.lock().await;
-        let records = Vec::from_iter(file.ports.extract_if(.., |id, _| datapath.get_port_status(id).is_none()));
-        if records.is_empty() {
-            return;
-        }
-        let (known, mut results) = (Interface::list_interfaces().await.unwrap_or_default(), Vec::new());
-        for (id, record) in records {
-            let reattach_port = async {
-                let sides = PortSides::inspect(&record.spec, &known).await?;
-                ensure!(sides.get_interface_indexes() == record.interface_indexes, "its interfaces have been replaced");
-                attach_devices(datapath, &id, sides.open_devices()?)?;
-                Ok(sides)
-            };
-            let result = reattach_port.await;
-            results.push((id, record, result));
-        }
-        for (id, record, result) in results {
-            match async { result?.install_filters().await }.await {
-                Ok(()) => drop(file.ports.insert(id, record)),
-                Err(error) => {
-                    detach_devices(datapath, &id);
-                    tracing::warn!(port = %id, "the port was not attached again: {error:#}");
-                }
-            }
-        }
     }
 
     async fn attach_port(&self, datapath: &Datapath, id: &PortId, spec: PortSpec) -> anyhow::Result<()> {
@@ -135,21 +112,24 @@ impl PortRegistry {
             bail!("VM {other_id} has {}; ports cannot share one", other.format_sides());
         }
         match file.ports.get(id) {
-            Some(existing) if *existing == record => return Ok(()),
+            Some(existing) if *existing == record && datapath.get_port_status(id).is_some() => return Ok(()),
+            Some(existing) if *existing == record => {}
             // QEMU creates its TAP anew each time that it starts.
-            Some(existing) if existing.spec == record.spec => self.detach_port(datapath, &mut file, id)?,
+            Some(existing) if existing.spec == record.spec => self.detach_port(datapath, &mut file, id).await?,
             Some(existing) => bail!("VM {id} is attached to {}; detach it first", existing.format_sides()),
             None => {}
         }
-        let devices = sides.open_devices()?;
-        sides.install_filters().await?;
-        attach_devices(datapath, id, devices)?;
-        self.write_record(&mut file, id, Some(record)).inspect_err(|_| detach_devices(datapath, id))
+        connect_sides(datapath, id, &sides).await?;
+        let result = self.write_record(&mut file, id, Some(record));
+        if result.is_err() {
+            detach_devices(datapath, id).await;
+        }
+        result
     }
 
-    fn detach_port(&self, datapath: &Datapath, file: &mut PortFile, id: &PortId) -> anyhow::Result<()> {
+    async fn detach_port(&self, datapath: &Datapath, file: &mut PortFile, id: &PortId) -> anyhow::Result<()> {
         self.write_record(file, id, None)?;
-        detach_devices(datapath, id);
+        detach_devices(datapath, id).await;
         Ok(())
     }
 
@@ -157,6 +137,7 @@ impl PortRegistry {
     fn write_record(&self, file: &mut PortFile, id: &PortId, record: Option<PortRecord>) -> anyhow::Result<()> {
         let mut changed = file.clone();
         changed.ports.remove(id);
+        changed.failures.remove(id);
         changed.ports.extend(record.map(|record| (id.clone(), record)));
         let temporary_path = self.path.with_extension("new");
         let result = fs::write(&temporary_path, serde_json::to_vec(&changed)?);
@@ -167,14 +148,30 @@ impl PortRegistry {
     }
 }
 
-fn attach_devices(datapath: &Datapath, id: &PortId, devices: PortDevices) -> io::Result<()> {
+pub(super) fn attach_devices(datapath: &Datapath, id: &PortId, devices: PortDevices) -> io::Result<()> {
     store_sockets(id, &devices);
     datapath.attach_port(id.clone(), devices).inspect_err(|_| remove_sockets(&id.to_string()))
 }
 
-fn detach_devices(datapath: &Datapath, id: &PortId) {
-    datapath.detach_port(id);
+pub(super) async fn detach_devices(datapath: &Datapath, id: &PortId) {
+    let devices = datapath.take_port(id);
     remove_sockets(&id.to_string());
+    close_devices(devices).await;
+}
+
+/// Closing a packet socket waits for an RCU grace period, in which the event loop must go on renewing the lease.
+async fn close_devices(devices: impl Send + 'static) {
+    let _ = tokio::task::spawn_blocking(move || drop(devices)).await;
+}
+
+/// Attaches the port once its filters are installed.
+pub(super) async fn connect_sides(datapath: &Datapath, id: &PortId, sides: &PortSides) -> anyhow::Result<()> {
+    let devices = sides.open_devices().await?;
+    if let Err(error) = sides.install_filters().await {
+        close_devices(devices).await;
+        return Err(error);
+    }
+    Ok(attach_devices(datapath, id, devices)?)
 }
 
 /// Closes every port's devices at once, and keeps their records. Closing a packet socket waits for an RCU grace period,
@@ -194,10 +191,13 @@ fn find_drop_reason(datapath: &Datapath, id: &PortId) -> Option<DropReason> {
     (!identity.is_some_and(is_identity_declared)).then_some(DropReason::IdentityUndeclared)
 }
 
-fn describe_port(datapath: &Datapath, id: &PortId, spec: PortSpec) -> Port {
+fn describe_port(node: &AgentNode, id: &PortId, spec: PortSpec) -> Port {
+    let (datapath, has_lease) = (&node.datapath, node.read(Agent::has_lease));
     let PortStatus { counters, disconnections } = datapath.get_port_status(id).unwrap_or_default();
     let PortCounters { received, transmitted, receive_errors, transmit_errors, discarded } = counters;
-    let drop_reason = find_drop_reason(datapath, id).map(|reason| reason.to_string());
+    let drop_reason = find_drop_reason(datapath, id)
+        .or((!has_lease).then_some(DropReason::LeaseExpired))
+        .map(|reason| reason.to_string());
     let PortId { vm, nic } = id.clone();
     Port {
         vm,
@@ -220,8 +220,12 @@ fn describe_refusal(error: anyhow::Error) -> LocalError {
 pub(super) async fn list_ports(State(node): NodeState) -> Json<Vec<Port>> {
     let file = node.ports.file.lock().await;
     let describe_record = |(id, record): (&PortId, &PortRecord)| {
-        let mut port = describe_port(&node.datapath, id, record.spec.clone());
+        let mut port = describe_port(&node, id, record.spec.clone());
         port.disconnections.extend(record.list_lost_interfaces());
+        if node.datapath.get_port_status(id).is_none() {
+            let reason = file.failures.get(id).map_or("the agent is attaching it", String::as_str);
+            port.disconnections.push(format!("not attached: {reason}"));
+        }
         port
     };
     Json(file.ports.iter().map(describe_record).collect())
@@ -235,15 +239,51 @@ pub(super) async fn attach_port(
     let AgentNode { ports, datapath, .. } = &*node;
     ports.attach_port(datapath, &id, spec.clone()).await.map_err(describe_refusal)?;
     tracing::info!(port = %id, ?spec, "port attached");
-    Ok(Json(describe_port(datapath, &id, spec)))
+    Ok(Json(describe_port(&node, &id, spec)))
 }
 
 pub(super) async fn detach_port(State(node): NodeState, Path(id): Path<PortId>) -> Result<Json<Port>> {
     let mut file = node.ports.file.lock().await;
     let record = file.ports.get(&id).cloned();
     let record = record.ok_or_else(|| LocalError::new(StatusCode::NOT_FOUND, format!("VM {id} has no port")))?;
-    let port = describe_port(&node.datapath, &id, record.spec);
-    node.ports.detach_port(&node.datapath, &mut file, &id).map_err(describe_refusal)?;
+    let port = describe_port(&node, &id, record.spec);
+    node.ports.detach_port(&node.datapath, &mut file, &id).await.map_err(describe_refusal)?;
     tracing::info!(port = %id, "port detached");
     Ok(Json(port))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::os::unix::net::UnixDatagram;
+    use std::task::Poll;
+    use std::time::Duration;
+
+    use epochwall_datapath::{DatapathConfig, DeviceKind, KernelDevice};
+
+    use super::*;
+
+    /// The close of a lingering socket with unsent data blocks until its peer is closed.
+    #[tokio::test]
+    async fn detachment_does_not_block_the_event_loop_while_a_socket_closes() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (peer, _) = listener.accept().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        while socket.write(&[0; 65_536]).is_ok() {}
+        socket2::SockRef::from(&socket).set_linger(Some(Duration::from_secs(30))).unwrap();
+        let [guest, uplink] = [socket.into(), UnixDatagram::unbound().unwrap().into()].map(|descriptor| {
+            rustix::io::ioctl_fionbio(&descriptor, true).unwrap();
+            KernelDevice { kind: DeviceKind::PacketSocket, descriptor }.into()
+        });
+        let (datapath, id) = (Datapath::start(&DatapathConfig::default()).unwrap(), "vm".parse::<Id>().unwrap().into());
+        attach_devices(&datapath, &id, PortDevices { guest, uplink }).unwrap();
+
+        let mut detachment = Box::pin(detach_devices(&datapath, &id));
+        assert!(std::future::poll_fn(|context| Poll::Ready(detachment.as_mut().poll(context))).await.is_pending());
+        assert!(datapath.get_port_status(&id).is_none());
+        drop(peer);
+        detachment.await;
+    }
 }

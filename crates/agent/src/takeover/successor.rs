@@ -123,6 +123,7 @@ impl AgentNode {
         // A predecessor of an earlier release passes on no table that it has yet to restore.
         node.restore_tables();
         node.spawn_tasks();
+        node.serve_local_sockets();
         Ok(Takeover::Complete { node, listen_address })
     }
 

@@ -85,7 +85,7 @@ pub struct Port {
     pub receive_errors: u64,
     /// Frames that were still queued when the gate opened.
     pub discarded: u64,
-    /// `gate_closed` or `identity_undeclared` while the VM's state makes the port drop every frame.
+    /// `gate_closed`, `identity_undeclared` or `lease_expired` while the VM's or the host's state makes the port drop every frame.
     pub drop_reason: Option<String>,
 }
 

@@ -3,6 +3,7 @@
 mod commands;
 mod fixture;
 mod handoff;
+mod ports;
 mod restart;
 mod tables;
 mod takeover;

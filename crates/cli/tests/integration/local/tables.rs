@@ -1,6 +1,7 @@
 //! A connection table is deleted only once another copy is complete, or its VM has left.
 
 use std::fs;
+use std::process::{Command, Stdio};
 
 use epochwall_harness::cluster::RestartDisk;
 
@@ -76,6 +77,22 @@ fn stop_that_cannot_write_to_the_data_directory_keeps_the_connections() {
     restart_agent(&fixture, "host-0", Restart::Stop);
     fixture.read_json("host-0", "local wait vm");
     assert!(fixture.is_answer_forwarded("host-0", 4000));
+}
+
+#[test]
+fn start_with_another_runtime_directory_finds_the_tables_of_a_crash() {
+    let fixture = Fixture::start();
+    fixture.send_query("host-0", 4000);
+    fixture.cluster.kill_node("host-0").unwrap();
+    let manifest = fixture.cluster.get_manifest();
+    let mut command = manifest.find_node("host-0").unwrap().command.clone();
+    let index = command.iter().position(|argument| argument == "--runtime-directory").unwrap();
+    command[index + 1].push_str("-other");
+    let mut agent = Command::new(&command[0]).args(&command[1..]).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the gate is open", || fixture.run_command("host-0", "local wait vm").status.success());
+    let is_tracked = fixture.is_answer_forwarded("host-0", 4000);
+    agent.kill().and_then(|()| agent.wait()).unwrap();
+    assert!(is_tracked);
 }
 
 #[test]
