@@ -1,9 +1,14 @@
-//! Frames and connection chunks, through a worker and its probe port on loopback.
+//! Frames and connection chunks, through a worker: by its probe port on loopback, and by a real port.
 //!
 //! An input is a sequence of records: a kind byte, a length byte, and that many bytes. In the kind, bit 0 is the
-//! direction, bits 1-2 select an EtherType or a connection chunk, and bit 3 asks for a valid IP header.
+//! direction, bits 1-2 select an EtherType or a connection chunk, and bit 3 asks for a valid IP header. With bit 4
+//! the frame leaves a guest through the real port, and the record starts with its virtio header and two bytes that
+//! change its source MAC and address.
 
 #![no_main]
+
+#[path = "packets/real_port.rs"]
+mod real_port;
 
 use std::net::UdpSocket;
 use std::sync::{Arc, LazyLock};
@@ -45,6 +50,7 @@ fn build_packet(kind: u8, content: &[u8]) -> Vec<u8> {
 struct Fixture {
     datapath: Datapath,
     socket: UdpSocket,
+    real_port: real_port::RealPort,
     allow_all: Arc<PolicyIndex>,
 }
 
@@ -57,7 +63,13 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
     let rules =
         Direction::ALL.map(|direction| Rule::new(Id::new(direction.as_str()).unwrap(), 0, direction, Action::Allow));
-    Fixture { datapath, socket, allow_all: Arc::new(PolicyIndex::build(&RuleSet::from_rules(rules.into()).unwrap())) }
+    let real_port = real_port::RealPort::attach(&datapath, "r");
+    Fixture {
+        datapath,
+        socket,
+        real_port,
+        allow_all: Arc::new(PolicyIndex::build(&RuleSet::from_rules(rules.into()).unwrap())),
+    }
 });
 
 /// Returns whether the frame was forwarded at once. A held fragment has no reply, so an empty frame follows it.
@@ -79,7 +91,7 @@ fn send_frame(vm: u8, direction: u8, frame: &[u8]) -> bool {
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let Fixture { datapath, allow_all, .. } = &*FIXTURE;
+    let Fixture { datapath, allow_all, real_port, .. } = &*FIXTURE;
     let create_gate = |vm, policies| Gate {
         vm: Id::new(vm).unwrap(),
         epoch: 1,
@@ -90,7 +102,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         sets: Default::default(),
         connections: datapath.create_connection_table(),
     };
-    let gates = [create_gate("a", vec![(Id::new("p").unwrap(), allow_all.clone())]), create_gate("d", Vec::new())];
+    let policies = vec![(Id::new("p").unwrap(), allow_all.clone())];
+    let real_gate =
+        Gate { identity: Arc::new(real_port::create_identity().into()), ..create_gate("r", policies.clone()) };
+    let gates = [create_gate("a", policies), create_gate("d", Vec::new()), real_gate];
     datapath.publish(read_clock() + Duration::from_secs(60), gates.to_vec());
     let mut input = bytes;
     while let Some((&[kind, length], remainder)) = input.split_first_chunk() {
@@ -100,6 +115,12 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             gates.iter().for_each(|gate| drop(gate.connections.import(content)));
             continue;
         };
+        if kind & 16 != 0 {
+            let Some((prefix, content)) = content.split_first_chunk() else { continue };
+            let packet = if kind & 8 == 0 { content.to_vec() } else { build_packet(kind & !1, content) };
+            real_port.check_packet(prefix, *ether_type, &packet);
+            continue;
+        }
         let content = if kind & 8 == 0 { content.to_vec() } else { build_packet(kind, content) };
         let frame = [&[2; 12][..], ether_type, &content].concat();
         send_frame(b'a', kind & 1, &frame);

@@ -26,6 +26,9 @@ use crate::{
     PortStatus, read_clock,
 };
 
+/// How long a suspension waits for the turns of frames that ports have already received.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(10);
+
 /// The descriptors of a suspended datapath. Frames queue in the kernel while someone keeps them open.
 #[derive(Debug, Default)]
 pub struct Descriptors {
@@ -182,6 +185,12 @@ impl Datapath {
             feature = "test-tools" => ports.test.take_probe_socket(),
             _ => None,
         };
+        let deadline = read_clock() + DRAIN_TIMEOUT;
+        while ports.real.values().filter(|(port, _)| port.lock().stop_receiving()).count() > 0
+            && read_clock() < deadline
+        {
+            std::thread::sleep(DRAIN_TIMEOUT / 100);
+        }
         let take_port =
             |(id, (port, registration)): (PortId, (Arc<_>, _))| Some((id, take_devices(&port, &registration)?));
         Descriptors { probe_socket, ports: std::mem::take(&mut ports.real).into_iter().filter_map(take_port).collect() }

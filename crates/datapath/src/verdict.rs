@@ -104,7 +104,8 @@ define_drop_reasons! {
     OverlappingFragment = 20, "overlapping_fragment";
     /// The first fragment did not arrive in time, or the reordering buffer was full.
     MissingFirstFragment = 21, "missing_first_fragment";
-    /// The virtio header asks for a checksum to be written over a field that the filter has read.
+    /// The virtio header asks for a checksum over a field that the filter has read, or for a segmentation that
+    /// disagrees with the frame or makes too many packets.
     InvalidOffload = 22, "invalid_offload";
 }
 

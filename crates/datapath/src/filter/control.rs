@@ -12,7 +12,7 @@ use crate::DropReason;
 use crate::flow::{orient_pair, reverse_direction, to_address, to_bits};
 use crate::frame::control::icmpv6_type::*;
 use crate::frame::control::{IGMP, get_dhcp_ports, is_dhcpv6, is_membership_message, parse_dhcpv4, parse_discovery};
-use crate::frame::{Datagram, read_u16};
+use crate::frame::{Datagram, read_u16, virtio};
 
 /// A DHCPv4 server or relay on the link shares at least this prefix with its client.
 const DHCP_SUBNET_PREFIX_LENGTH: u32 = 16;
@@ -45,6 +45,7 @@ pub(super) struct ControlCheck<'a> {
     pub addresses: &'a AddressCheck<'a>,
     pub history: &'a mut LinkHistory,
     pub datagram: &'a Datagram<'a>,
+    pub virtio_header: &'a [u8; virtio::HEADER_LENGTH],
     pub direction: Direction,
     /// The frame's source or destination, whichever is the VM's end.
     pub local_mac: [u8; 6],
@@ -109,7 +110,8 @@ impl ControlCheck<'_> {
             // A client accepts a reply from any source port.
             return if is_request { Ok(false) } else { Err(DropReason::GuestServerMessage) };
         }
-        if ports[0] != (if is_request { client_port } else { server_port }) || datagram.fragment.is_some() {
+        let is_final = datagram.fragment.is_none() && !virtio::changes_udp_payload(self.virtio_header, datagram);
+        if ports[0] != (if is_request { client_port } else { server_port }) || !is_final {
             return Ok(false);
         }
         let (message, [local, remote]) = (&datagram.payload[8..], orient_pair(direction, datagram.addresses));

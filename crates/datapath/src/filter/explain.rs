@@ -136,7 +136,8 @@ impl Sample<'_> {
         }
         let local_mac = if variant == Variant::BroadcastFrame { BROADCAST_MAC } else { self.get_mac() };
         let addresses = &AddressCheck::new(self.identity);
-        ControlCheck { addresses, history, datagram, direction, local_mac, now: 0 }.check_packet()
+        let virtio_header = &Default::default();
+        ControlCheck { addresses, history, datagram, virtio_header, direction, local_mac, now: 0 }.check_packet()
     }
 
     /// Returns the first packet of a connection in which this one is a reply, if there can be such a connection.

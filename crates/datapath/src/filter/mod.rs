@@ -65,6 +65,15 @@ impl PortKind {
     fn get_prefix_length(self) -> usize {
         if self == Self::Real { virtio::HEADER_LENGTH } else { 0 }
     }
+
+    /// Returns the virtio header and the Ethernet frame.
+    #[inline(always)]
+    fn split_frame(self, bytes: &[u8]) -> Result<(&[u8; virtio::HEADER_LENGTH], &[u8]), DropReason> {
+        match self {
+            Self::Real => bytes.split_first_chunk().ok_or(DropReason::Truncated),
+            Self::Test => Ok((&[0; virtio::HEADER_LENGTH], bytes)),
+        }
+    }
 }
 
 /// What is the same for every frame of a batch.
@@ -206,7 +215,9 @@ impl VmState {
         };
         let flow = (!datagram.is_later_fragment()).then(|| parse_flow(&datagram, direction)).transpose()?;
         let history = self.link_histories.entry(context.nic.unwrap_or_default().to_owned()).or_default();
-        if (ControlCheck { addresses, history, datagram: &datagram, direction, local_mac, now }).check_packet()? {
+        let (virtio_header, _) = context.port_kind.split_frame(frame)?;
+        let check = ControlCheck { addresses, history, datagram: &datagram, virtio_header, direction, local_mac, now };
+        if check.check_packet()? {
             return Ok(Verdict::Forward);
         }
         let subject = flow.map(|flow| Subject { flow, quoted_key: parse_quoted_key(&datagram, direction) });
@@ -361,12 +372,9 @@ fn add_datagram(
 /// Parses a frame up to its transport header, and checks its virtio header and the VM's Ethernet address.
 #[inline(always)]
 fn check_frame<'a>(context: &Context<'_>, bytes: &'a [u8], ether_type: Option<u16>) -> Result<Frame<'a>, DropReason> {
-    let (virtio_header, bytes) = match context.port_kind {
-        PortKind::Real => bytes.split_first_chunk().ok_or(DropReason::Truncated)?,
-        PortKind::Test => (&[0; virtio::HEADER_LENGTH], bytes),
-    };
+    let (virtio_header, bytes) = context.port_kind.split_frame(bytes)?;
     let frame = parse_frame(bytes, context.direction, ether_type)?;
-    virtio::check_header(virtio_header, &frame.content)?;
+    virtio::check_header(virtio_header, &frame.content, bytes.len())?;
     context.addresses.check_frame_mac(context.direction, frame.local_mac)?;
     Ok(frame)
 }

@@ -24,6 +24,12 @@ const MAX_SEGMENTS: usize = 256;
 /// Bounds the search for the inner IP header. A Geneve header with every option has 260 bytes.
 const MAX_CHECKSUM_START: usize = 512;
 
+/// Whether an outer packet of `protocol` can carry an offloaded inner one.
+#[inline(always)]
+pub(super) fn is_tunnel_protocol(protocol: u8) -> bool {
+    matches!(protocol, protocol::UDP | GRE | IPV4_IN_IP | IPV6_IN_IP)
+}
+
 pub(crate) struct OffloadedFrame<'a> {
     /// Without the virtio header.
     bytes: &'a [u8],

@@ -3,8 +3,11 @@
 use epochwall_policy::protocol;
 use etherparse::checksum::Sum16BitWords;
 
-use super::{Content, ETHERNET_HEADER_LENGTH, read_array};
+use super::control::IGMP;
+use super::segmentation::is_tunnel_protocol;
+use super::{Content, Datagram, ETHERNET_HEADER_LENGTH, read_array};
 use crate::DropReason;
+use crate::flow::tcp_flag::ACK;
 
 pub(crate) const HEADER_LENGTH: usize = 10;
 pub(crate) const NEEDS_CHECKSUM: u8 = 0x01;
@@ -16,6 +19,13 @@ pub(crate) const TCP_IPV4: u8 = 1;
 pub(crate) const TCP_IPV6: u8 = 4;
 const UDP_SEGMENTS: u8 = 5;
 pub(crate) const ECN: u8 = 0x80;
+/// The most packets that one frame may stand for: 64 KiB in segments of 64 bytes. The kernel segments a frame within
+/// the worker's system call.
+pub(crate) const MAX_FRAME_SEGMENTS: usize = 1024;
+/// The offsets of the checksum in each protocol's header.
+const TCP_CHECKSUM_OFFSET: usize = 16;
+const UDP_CHECKSUM_OFFSET: usize = 6;
+const ICMP_CHECKSUM_OFFSET: usize = 2;
 
 /// A frame that stands for several packets, and has a deferred checksum.
 #[derive(Clone, Copy)]
@@ -68,25 +78,83 @@ pub(crate) fn complete_checksum(message: &mut [u8]) -> Option<()> {
     Some(())
 }
 
-/// A deferred checksum is written after the filter has run, wherever the guest's header says. This refuses
-/// a position that could change an address, a port or a flag.
+/// Returns an upper bound of the packets that `message`, a header and a frame, stands for. It is at most
+/// [`MAX_FRAME_SEGMENTS`], because the filter drops a frame with more.
 #[inline(always)]
-pub(crate) fn check_header(header: &[u8; HEADER_LENGTH], content: &Content<'_>) -> Result<(), DropReason> {
+pub(crate) fn count_segments(message: &[u8]) -> usize {
+    match message.first_chunk::<HEADER_LENGTH>() {
+        Some(header) if header[1] != NO_SEGMENTATION => {
+            message.len().div_ceil(read_field(header, 4).max(1)).min(MAX_FRAME_SEGMENTS)
+        }
+        _ => 1,
+    }
+}
+
+/// Whether the offloads of `header`, which [`check_header`] has accepted, change or split the payload of a UDP
+/// `datagram`.
+pub(crate) fn changes_udp_payload(header: &[u8; HEADER_LENGTH], datagram: &Datagram<'_>) -> bool {
+    let checksum_position = ETHERNET_HEADER_LENGTH + datagram.payload_offset + UDP_CHECKSUM_OFFSET;
+    header[1] != NO_SEGMENTATION
+        || (header[0] & NEEDS_CHECKSUM != 0 && read_field(header, 6) + read_field(header, 8) != checksum_position)
+}
+
+/// Offloads are completed after the filter has run, as the sender's header says. This accepts only a header under which
+/// every resulting packet has the addresses, protocol, ports and connection flags of `content`.
+#[inline(always)]
+pub(crate) fn check_header(
+    header: &[u8; HEADER_LENGTH],
+    content: &Content<'_>,
+    frame_length: usize,
+) -> Result<(), DropReason> {
     if header[0] & HAD_VLAN_TAG != 0 {
         return Err(DropReason::VlanTag);
     }
-    if header[0] & NEEDS_CHECKSUM == 0 {
+    if (header[0] & NEEDS_CHECKSUM) | header[1] == 0 {
         return Ok(());
     }
     let Content::Ip(datagram) = content else { return Err(DropReason::InvalidOffload) };
-    let [start, offset] = [6, 8].map(|index| read_field(header, index));
-    let position = (start + offset).checked_sub(ETHERNET_HEADER_LENGTH + datagram.payload_offset);
+    let is_valid = datagram.fragment.is_none()
+        && (header[0] & NEEDS_CHECKSUM == 0 || is_checksum_valid(header, datagram))
+        && (header[1] == NO_SEGMENTATION || is_segmentation_valid(header, datagram, frame_length));
+    if is_valid { Ok(()) } else { Err(DropReason::InvalidOffload) }
+}
+
+#[inline(always)]
+fn is_checksum_valid(header: &[u8; HEADER_LENGTH], datagram: &Datagram<'_>) -> bool {
+    let start = read_field(header, 6).checked_sub(ETHERNET_HEADER_LENGTH + datagram.payload_offset);
     // Later positions belong to the inner packets of tunnels.
-    let is_harmless = position.is_some_and(|position| match datagram.protocol {
-        protocol::TCP => position >= 16,
-        protocol::UDP | protocol::SCTP => position >= 6,
-        protocol::ICMP | protocol::ICMPV6 => position == 2,
+    start.map(|start| start + read_field(header, 8)).is_some_and(|position| match datagram.protocol {
+        protocol::TCP => position >= TCP_CHECKSUM_OFFSET,
+        protocol::UDP | protocol::SCTP => position >= UDP_CHECKSUM_OFFSET,
+        protocol::ICMP | protocol::ICMPV6 | IGMP => position == ICMP_CHECKSUM_OFFSET,
         _ => true,
-    });
-    if is_harmless && datagram.fragment.is_none() { Ok(()) } else { Err(DropReason::InvalidOffload) }
+    })
+}
+
+/// The kernel and a NIC repeat the headers that `header` describes, so those must be the ones that the filter read.
+/// UDP fragmentation is never valid: it creates fragments that the filter has not tracked.
+#[inline(always)]
+fn is_segmentation_valid(header: &[u8; HEADER_LENGTH], datagram: &Datagram<'_>, frame_length: usize) -> bool {
+    let transport_offset = ETHERNET_HEADER_LENGTH + datagram.payload_offset;
+    let (is_own_protocol, checksum_offset) = match header[1] & !ECN {
+        kind @ (TCP_IPV4 | TCP_IPV6) => {
+            // Segmentation clears FIN and PSH, so a frame without ACK could yield segments without any flag.
+            let has_ack = datagram.payload.get(13).is_some_and(|flags| flags & ACK != 0);
+            let is_own_family = datagram.is_ipv6 == (kind == TCP_IPV6);
+            (datagram.protocol == protocol::TCP && is_own_family && has_ack, TCP_CHECKSUM_OFFSET)
+        }
+        UDP_SEGMENTS => (datagram.protocol == protocol::UDP, UDP_CHECKSUM_OFFSET),
+        _ => return false,
+    };
+    // The kernel also segments any bytes after the IP packet.
+    if frame_length - transport_offset > MAX_FRAME_SEGMENTS * read_field(header, 4) {
+        return false;
+    }
+    match (header[0] & NEEDS_CHECKSUM != 0).then(|| read_field(header, 6)) {
+        // A NIC that has merged segments may report their checksums as verified.
+        None => is_own_protocol,
+        Some(start) if start == transport_offset => is_own_protocol && read_field(header, 8) == checksum_offset,
+        // The port segments this frame itself.
+        Some(_) => is_tunnel_protocol(datagram.protocol),
+    }
 }

@@ -1,5 +1,6 @@
 //! The sources and destinations of frames.
 
+mod deferred;
 pub(crate) mod device;
 mod held;
 pub(crate) mod kernel_device;

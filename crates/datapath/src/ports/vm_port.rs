@@ -4,6 +4,7 @@ use arrayvec::ArrayVec;
 use epochwall_policy::{Direction, Id};
 use serde::Serialize;
 
+use super::deferred::DeferredFrames;
 use super::device::PortDevice;
 use super::held::HeldFrames;
 use super::port_id::PortId;
@@ -62,6 +63,9 @@ pub(crate) struct VmPort {
     pub devices: Option<PortDevices>,
     counters: PortCounters,
     held: HeldFrames<Direction>,
+    /// Indexed by [`Direction`].
+    deferred: [DeferredFrames; 2],
+    is_receiving: bool,
     /// From the last batch.
     frame_limit: usize,
     has_event: bool,
@@ -74,6 +78,8 @@ impl VmPort {
             devices: Some(devices),
             counters: PortCounters::default(),
             held: HeldFrames::new(),
+            deferred: Direction::ALL.map(|_| DeferredFrames::new()),
+            is_receiving: true,
             frame_limit: BATCH_SIZE,
             has_event: false,
         }
@@ -88,9 +94,18 @@ impl VmPort {
         PortStatus { counters: self.counters, disconnections }
     }
 
+    /// Leaves further frames in the devices' queues. Returns whether received frames still wait for their turn.
+    pub fn stop_receiving(&mut self) -> bool {
+        self.is_receiving = false;
+        self.deferred.iter().any(|deferred| deferred.get_frame_count() > 0)
+    }
+
     /// Discards every frame that has arrived and not been transmitted.
     pub fn discard_frames(&mut self) {
         self.counters.discarded += std::mem::replace(&mut self.held, HeldFrames::new()).get_frame_count() as u64;
+        for deferred in &mut self.deferred {
+            self.counters.discarded += std::mem::replace(deferred, DeferredFrames::new()).get_frame_count() as u64;
+        }
         if let Some(PortDevices { guest, uplink }) = &self.devices {
             self.counters.discarded += (guest.discard_frames() + uplink.discard_frames()) as u64;
         }
@@ -99,7 +114,8 @@ impl VmPort {
 
 impl Port for VmPort {
     fn poll_port(&mut self, pipeline: &mut Pipeline, buffers: &mut FrameBuffers) -> NextPoll {
-        let Self { id, devices: Some(devices), counters, held, frame_limit, has_event } = self else {
+        let Self { id, devices: Some(devices), counters, held, deferred, is_receiving, frame_limit, has_event } = self
+        else {
             return NextPoll::Never;
         };
         let has_event = std::mem::take(has_event);
@@ -121,8 +137,18 @@ impl Port for VmPort {
         let (mut may_have_frames, mut has_first_fragment, mut received_count) = (false, false, 0);
         for direction in Direction::ALL {
             let (input, output) = devices.get_path(direction);
-            let Some(frames) = input.receive_frames(buffers, *frame_limit, pipeline.now, &mut counters.receive_errors)
-            else {
+            let (deferred, deferred_frames) = (&mut deferred[direction as usize], &mut Vec::new());
+            let receive_limit = deferred.get_frame_limit().min(*frame_limit);
+            let frames = if deferred.get_frame_count() > 0 {
+                *deferred_frames = deferred.take_turn(*frame_limit);
+                deferred_frames.iter().map(Vec::as_slice).collect()
+            } else if *is_receiving
+                && let Some(mut frames) =
+                    input.receive_frames(buffers, receive_limit, pipeline.now, &mut counters.receive_errors)
+            {
+                frames.truncate(deferred.defer_excess(&frames));
+                frames
+            } else {
                 continue;
             };
             pipeline.update_time();
@@ -147,5 +173,40 @@ impl Port for VmPort {
 
     fn note_event(&mut self) {
         self.has_event = true;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixDatagram;
+
+    use super::*;
+    use crate::ports::create_frame_buffers;
+    use crate::tests::fixture::{TestVm, create_id};
+    use crate::tests::frames::{FAMILIES, Packet};
+    use crate::{DeviceKind, KernelDevice};
+
+    #[test]
+    fn a_turn_makes_at_most_1024_segments_and_the_other_frames_follow_in_order() {
+        let [(guest_peer, guest), (uplink_peer, uplink)] = [(); 2].map(|()| {
+            let (peer, device) = UnixDatagram::pair().unwrap();
+            [&peer, &device].into_iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
+            (peer, KernelDevice { kind: DeviceKind::PacketSocket, descriptor: device.into() }.into())
+        });
+        let mut port = VmPort::new(create_id("vm").into(), PortDevices { guest, uplink });
+        let (mut vm, mut buffers) = (TestVm::allow_everything(), create_frame_buffers());
+        // Each stands for 400 datagrams of one byte.
+        let messages = [0, 1, 2, 3, 4, 5, 6].map(|source_port| {
+            let frame = Packet::create_udp(FAMILIES[0], Direction::Egress, [source_port, 53], 400).to_frame();
+            [&[1, 5][..], &[0, 1, 34, 6].map(u16::to_ne_bytes).concat(), &frame].concat()
+        });
+        messages.iter().for_each(|message| assert_eq!(guest_peer.send(message).unwrap(), message.len()));
+        let mut buffer = [0; 1000];
+        for (index, expected) in messages.chunks(2).enumerate() {
+            assert!(port.poll_port(&mut vm.pipeline, &mut buffers) == NextPoll::Immediately);
+            let receive_message = || uplink_peer.recv(&mut buffer).ok().map(|length| buffer[..length].to_vec());
+            assert_eq!(std::iter::from_fn(receive_message).collect::<Vec<_>>(), expected);
+            assert_eq!(port.stop_receiving(), index < 3);
+        }
     }
 }

@@ -19,7 +19,7 @@ use super::ring::{MAX_QUEUE_SIZE, Queue, QueueState, Ring};
 /// The queues are named from the driver's side.
 pub(super) const RECEIVE_QUEUE: usize = 0;
 pub(super) const TRANSMIT_QUEUE: usize = 1;
-/// Keeps one front end from exhausting the agent's address space.
+/// Keeps one front end from using up [`super::memory::MAX_MAPPED_BYTES`].
 const MAX_SHARED_BYTES: u64 = 8 << 40;
 
 #[derive(Default)]
@@ -43,6 +43,14 @@ pub(super) struct SavedBackend {
     queues: [(QueueState, [bool; 2]); 2],
 }
 
+impl SavedBackend {
+    pub fn count_descriptors(&self) -> usize {
+        let event_count =
+            self.queues.iter().flat_map(|(_, presence)| presence).filter(|&&is_present| is_present).count();
+        self.regions.len() + usize::from(self.log.is_some()) + event_count
+    }
+}
+
 impl Backend {
     /// Returns `None` unless the queue is started and enabled, and its ring is in the guest's memory.
     #[inline]
@@ -51,12 +59,20 @@ impl Backend {
         is_enabled.then(|| self.access_started_ring(index, access))?
     }
 
+    /// Returns `None` while writes must be logged and there is no log. A front end that restarts its queues during a
+    /// migration sends the log last.
     #[inline]
     pub fn access_started_ring<T>(
         &mut self,
         index: usize,
         access: impl FnOnce(&mut Ring<'_>, Features) -> T,
     ) -> Option<T> {
+        (!self.memory.is_logging || self.memory.log.is_some()).then(|| self.open_ring(index, access))?
+    }
+
+    /// `access` must not write, unless the caller has checked the log.
+    #[inline]
+    fn open_ring<T>(&mut self, index: usize, access: impl FnOnce(&mut Ring<'_>, Features) -> T) -> Option<T> {
         let Self { features, memory, queues, .. } = self;
         let mut ring = Ring::open(&mut queues[index], memory)?;
         let (result, has_faulted) = catch_bus_error(memory, || access(&mut ring, *features));
@@ -82,7 +98,9 @@ impl Backend {
     }
 
     /// Writes nothing to the guest's memory, so the original can still continue.
-    pub fn restore(saved: SavedBackend, mut take_descriptor: impl FnMut() -> io::Result<OwnedFd>) -> io::Result<Self> {
+    pub fn restore(saved: SavedBackend, descriptors: Vec<OwnedFd>) -> io::Result<Self> {
+        let mut descriptors = descriptors.into_iter();
+        let mut take_descriptor = || descriptors.next().ok_or_else(|| io::Error::other("a descriptor is missing"));
         let mut backend = Self { protocol_features: saved.protocol_features, ..Self::default() };
         backend.apply_features(saved.features);
         let mut map_extent = |extent| SharedMapping::new(take_descriptor()?.into(), extent);
@@ -97,6 +115,13 @@ impl Backend {
             *queue = Queue { state, kick: kick?.map(File::from), call: call?.map(File::from), prefault_count };
         }
         Ok(backend)
+    }
+
+    /// A front end frees its log once it has stopped every queue, and would not read later marks.
+    fn release_unused_log(&mut self) {
+        if self.queues.iter().all(|queue| queue.kick.is_none()) {
+            release_mappings(self.memory.log.take());
+        }
     }
 
     fn apply_features(&mut self, features: Features) {
@@ -150,6 +175,7 @@ impl VhostUserBackendReqHandlerMut for Backend {
 
     fn reset_owner(&mut self) -> Result<()> {
         self.queues = Default::default();
+        self.release_unused_log();
         Ok(())
     }
 
@@ -228,6 +254,7 @@ impl VhostUserBackendReqHandlerMut for Backend {
         let next_index = self.get_queue(index)?.state.next_index;
         self.access_started_ring(index as usize, |ring, _| ring.set_kicks_enabled(true));
         self.get_queue(index)?.kick = None;
+        self.release_unused_log();
         Ok(VhostUserVringState::new(index, next_index.into()))
     }
 
@@ -235,7 +262,7 @@ impl VhostUserBackendReqHandlerMut for Backend {
     fn set_vring_kick(&mut self, index: u8, file: Option<File>) -> Result<()> {
         let file = file.ok_or_else(|| create_error(format!("queue {index} has no kick descriptor")))?;
         self.get_queue(index)?.kick = Some(adopt_event(file)?);
-        self.access_started_ring(index.into(), |ring, _| ring.restore_position());
+        self.open_ring(index.into(), |ring, _| ring.restore_position());
         Ok(())
     }
 
@@ -243,8 +270,8 @@ impl VhostUserBackendReqHandlerMut for Backend {
     fn set_vring_call(&mut self, index: u8, file: Option<File>) -> Result<()> {
         let queue = self.get_queue(index)?;
         queue.call = file.map(adopt_event).transpose()?;
-        queue.interrupt_driver();
-        Ok(())
+        let describe_error = |error| create_error(format!("cannot signal the call eventfd of queue {index}: {error}"));
+        queue.interrupt_driver().map_err(describe_error)
     }
 
     fn set_vring_err(&mut self, index: u8, _: Option<File>) -> Result<()> {

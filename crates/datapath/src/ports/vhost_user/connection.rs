@@ -1,7 +1,9 @@
 //! The socket to one front end. The `vhost` crate decodes and answers its requests.
 #![allow(unsafe_code)]
 
-use std::io::{self, Write};
+use std::io::{self, IoSlice, IoSliceMut, Read};
+use std::mem::MaybeUninit;
+use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -9,9 +11,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use az::Az;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
-use rustix::net::RecvFlags;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags,
+};
 use vhost::vhost_user::BackendReqHandler;
-use vhost::vhost_user::message::{FrontendReq, MAX_MSG_SIZE};
+use vhost::vhost_user::message::{FrontendReq, MAX_ATTACHED_FD_ENTRIES, MAX_MSG_SIZE};
 
 use super::backend::Backend;
 use super::features::PROTOCOL_FEATURES;
@@ -19,9 +24,10 @@ use super::features::PROTOCOL_FEATURES;
 /// The request, the flags and the payload's length.
 type MessageHeader = [u32; 3];
 const PROTOCOL_VERSION: u32 = 1;
+const CONTROL_LENGTH: usize = rustix::cmsg_space!(ScmRights(MAX_ATTACHED_FD_ENTRIES));
 
 pub(super) struct Connection {
-    /// Nonblocking. `handler` has a duplicate.
+    /// Nonblocking. `handler` never gets it.
     socket: OwnedFd,
     handler: BackendReqHandler<Mutex<Backend>>,
     backend: Arc<Mutex<Backend>>,
@@ -31,28 +37,44 @@ impl Connection {
     /// Continues at a message boundary, with what `backend` has negotiated.
     ///
     /// The library's handler keeps the negotiated features to itself, and refuses `SET_VRING_ENABLE` before
-    /// `SET_FEATURES`, which is when QEMU sends it. So the handler first negotiates with this function over a socket
-    /// pair, and then finds `socket` under the same descriptor number.
+    /// `SET_FEATURES`, which is when QEMU sends it. So the handler first negotiates with this function.
     pub fn new(socket: OwnedFd, backend: Backend) -> io::Result<Self> {
-        let (mut sender, receiver) = UnixStream::pair()?;
         let shared_backend = Arc::default();
-        let mut handler = BackendReqHandler::from_stream(receiver, Arc::clone(&shared_backend));
+        let handler = BackendReqHandler::from_stream(UnixStream::pair()?.0, Arc::clone(&shared_backend));
+        let mut connection = Self { socket, handler, backend: shared_backend };
         for (request, payload) in [
             (FrontendReq::GET_FEATURES, &[][..]),
             (FrontendReq::SET_PROTOCOL_FEATURES, &backend.protocol_features.to_ne_bytes()),
             (FrontendReq::SET_FEATURES, &PROTOCOL_FEATURES.to_ne_bytes()),
         ] {
             let header: MessageHeader = [request.into(), PROTOCOL_VERSION, payload.len().az::<u32>()];
-            sender.write_all(&[bytemuck::bytes_of(&header), payload].concat())?;
-            handler.handle_request().map_err(io::Error::other)?;
+            connection.call_handler(&[bytemuck::bytes_of(&header), payload].concat(), &[], &mut Vec::new())?;
         }
-        // SAFETY: both descriptors are open, and `handler` continues to own the second number.
-        if unsafe { libc::dup3(socket.as_raw_fd(), handler.as_raw_fd(), libc::O_CLOEXEC) } < 0 {
-            return Err(io::Error::last_os_error());
-        }
-        let connection = Self { socket, handler, backend: shared_backend };
         *connection.lock_backend() = backend;
         Ok(connection)
+    }
+
+    /// Passes one whole request to the library, and appends its reply, which can also accompany an error.
+    ///
+    /// The library spins while a read or write would block, as it does after the kernel has dropped descriptors. So
+    /// each request has a socket pair of its own, where the end of the stream follows it.
+    fn call_handler(&mut self, request: &[u8], descriptors: &[OwnedFd], reply: &mut Vec<u8>) -> io::Result<()> {
+        let (mut sender, receiver) = UnixStream::pair()?;
+        sender.set_nonblocking(true)?;
+        let descriptors: Vec<_> = descriptors.iter().map(OwnedFd::as_fd).collect();
+        let mut space = [MaybeUninit::uninit(); CONTROL_LENGTH];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&descriptors));
+        rustix::net::sendmsg(&sender, &[IoSlice::new(request)], &mut control, SendFlags::NOSIGNAL)?;
+        sender.shutdown(Shutdown::Write)?;
+        // SAFETY: both descriptors are open, and `handler` continues to own the second number.
+        if unsafe { libc::dup3(receiver.as_raw_fd(), self.handler.as_raw_fd(), libc::O_CLOEXEC) } < 0 {
+            return Err(io::Error::last_os_error());
+        }
+        let result = self.handler.handle_request().map_err(io::Error::other);
+        receiver.shutdown(Shutdown::Write)?;
+        sender.read_to_end(reply)?;
+        result
     }
 
     pub fn get_socket(&self) -> BorrowedFd<'_> {
@@ -67,7 +89,7 @@ impl Connection {
 
     /// Whether a whole request is queued. A closed connection is `UnexpectedEof`.
     ///
-    /// The library spins on a partial header and on a full send buffer, so this must precede [`Self::handle_request`].
+    /// A partial request stays in the socket, where a successor finds it.
     pub fn has_request(&self) -> io::Result<bool> {
         let mut header = MessageHeader::default();
         let header_length = match rustix::net::recv(&self.socket, bytemuck::bytes_of_mut(&mut header), RecvFlags::PEEK)
@@ -92,7 +114,42 @@ impl Connection {
         Ok(header_length == size_of_val(&header) && queued_length >= header_length + payload_length)
     }
 
+    /// Call this only after [`Self::has_request`].
     pub fn handle_request(&mut self) -> io::Result<()> {
-        self.handler.handle_request().map_err(io::Error::other)
+        let (mut header, mut descriptors, mut reply) = (MessageHeader::default(), Vec::new(), Vec::new());
+        self.receive_bytes(bytemuck::bytes_of_mut(&mut header), &mut descriptors)?;
+        let mut payload = vec![0; (header[2] as usize).min(MAX_MSG_SIZE)];
+        self.receive_bytes(&mut payload, &mut descriptors)?;
+        let result = self.call_handler(&[bytemuck::bytes_of(&header), &payload].concat(), &descriptors, &mut reply);
+        let flags = SendFlags::NOSIGNAL | SendFlags::DONTWAIT;
+        if !reply.is_empty() && rustix::net::send(&self.socket, &reply, flags)? < reply.len() {
+            return Err(io::Error::other("the front end does not read its replies"));
+        }
+        result
+    }
+
+    /// Fills `output` from queued bytes, and appends their descriptors.
+    fn receive_bytes(&self, mut output: &mut [u8], descriptors: &mut Vec<OwnedFd>) -> io::Result<()> {
+        while !output.is_empty() {
+            let mut space = [MaybeUninit::uninit(); CONTROL_LENGTH];
+            let mut control = RecvAncillaryBuffer::new(&mut space);
+            let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
+            let received = rustix::net::recvmsg(&self.socket, &mut [IoSliceMut::new(output)], &mut control, flags)?;
+            for message in control.drain() {
+                if let RecvAncillaryMessage::ScmRights(attached) = message {
+                    descriptors.extend(attached);
+                }
+            }
+            if received.flags.contains(ReturnFlags::CTRUNC) || descriptors.len() > MAX_ATTACHED_FD_ENTRIES {
+                return Err(io::Error::other(format!(
+                    "a request has more than {MAX_ATTACHED_FD_ENTRIES} descriptors, or the agent is at its limit of open files"
+                )));
+            }
+            if received.bytes == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            output = &mut output[received.bytes..];
+        }
+        Ok(())
     }
 }

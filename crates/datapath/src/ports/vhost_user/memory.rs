@@ -7,7 +7,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 use std::sync::mpsc::{SyncSender, sync_channel};
 
 use az::Az;
@@ -18,6 +18,10 @@ use vm_memory::{VolatileMemory, VolatileSlice};
 /// The bytes of guest memory that one bit of the log stands for.
 const LOG_PAGE_SIZE: u64 = 4096;
 const MAX_QUEUED_RELEASES: usize = 1024;
+/// For all front ends together: half of a 47-bit address space, so that the agent's own allocations succeed.
+pub(super) const MAX_MAPPED_BYTES: usize = 64 << 40;
+
+static MAPPED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// A part of a file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -49,8 +53,14 @@ impl SharedMapping {
         let start = offset % metadata.blksize();
         let length = (start + size).next_multiple_of(metadata.blksize()).az::<usize>();
         let mapping = MmapOptions::new().offset(offset - start).len(length).map_raw(&file)?;
-        mapping.advise(Advice::DontDump)?;
-        Ok(Self { file, extent, mapping, start: start.az::<usize>() })
+        let total_bytes = MAPPED_BYTES.fetch_add(length, Ordering::Relaxed) + length;
+        let shared = Self { file, extent, mapping, start: start.az::<usize>() };
+        if total_bytes > MAX_MAPPED_BYTES {
+            let message = format!("{total_bytes} bytes of shared memory on this host exceed {MAX_MAPPED_BYTES}");
+            return Err(io::Error::other(message));
+        }
+        shared.mapping.advise(Advice::DontDump)?;
+        Ok(shared)
     }
 
     #[inline(always)]
@@ -62,6 +72,12 @@ impl SharedMapping {
 
     pub fn get_address_range(&self) -> Range<usize> {
         self.mapping.as_ptr().addr()..self.mapping.as_ptr().addr() + self.mapping.len()
+    }
+}
+
+impl Drop for SharedMapping {
+    fn drop(&mut self) {
+        MAPPED_BYTES.fetch_sub(self.mapping.len(), Ordering::Relaxed);
     }
 }
 

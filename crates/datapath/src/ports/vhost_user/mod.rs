@@ -8,6 +8,7 @@ mod bus_error;
 mod connection;
 mod features;
 mod frames;
+mod interrupt;
 mod memory;
 mod ring;
 
@@ -91,9 +92,18 @@ impl VhostUserDevice {
         SavedVhostUserDevice { path, backend }: SavedVhostUserDevice,
         mut take_descriptor: impl FnMut() -> io::Result<OwnedFd>,
     ) -> io::Result<Self> {
-        let backend = backend.map(|saved| Backend::restore(saved, &mut take_descriptor)).transpose()?;
-        let connection = backend.map(|backend| Connection::new(take_descriptor()?, backend)).transpose()?;
-        Ok(Self { connection, ..Self::new(path)? })
+        let mut device = Self::new(path)?;
+        let Some(saved) = backend else { return Ok(device) };
+        let descriptors = (0..saved.count_descriptors()).map(|_| take_descriptor()).collect::<io::Result<_>>()?;
+        let socket = take_descriptor()?;
+        interrupt::get_context()?;
+        match Backend::restore(saved, descriptors).and_then(|backend| Connection::new(socket, backend)) {
+            Ok(connection) => device.connection = Some(connection),
+            Err(error) if is_own_error(&error) => return Err(error),
+            // The front end has shrunk or sealed a file. It is disconnected once the predecessor closes its socket.
+            Err(error) => device.disconnect(Duration::ZERO, &error),
+        }
+        Ok(device)
     }
 
     /// Returns why the device has no front end, or `None` if it has one.
@@ -235,6 +245,11 @@ impl VhostUserDevice {
         });
         if has_frames.unwrap_or(backend.has_faulted) { NextPoll::Immediately } else { NextPoll::Never }
     }
+}
+
+/// Whether this process lacks a resource, so that its predecessor should keep the port.
+fn is_own_error(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::ENOMEM | libc::EMFILE | libc::ENFILE))
 }
 
 impl fmt::Debug for VhostUserDevice {

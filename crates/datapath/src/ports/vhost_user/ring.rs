@@ -4,6 +4,8 @@
 //! therefore one number, and no buffer is in flight when a ring stops, moves to another process or loses its back end.
 
 use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicU16, Ordering, fence};
 
 use arrayvec::ArrayVec;
@@ -11,6 +13,7 @@ use az::{Az, WrappingAs};
 use serde::{Deserialize, Serialize};
 use vm_memory::{VolatileMemory, VolatileSlice};
 
+use super::interrupt::signal_event;
 use super::memory::GuestMemory;
 use crate::filter::BATCH_SIZE;
 use crate::memory::prefetch_address;
@@ -58,11 +61,8 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    pub fn interrupt_driver(&self) {
-        if let Some(call) = &self.call {
-            // A full eventfd already has an interrupt pending.
-            let _ = rustix::io::write(call, &1u64.to_ne_bytes());
-        }
+    pub fn interrupt_driver(&self) -> io::Result<()> {
+        self.call.as_ref().map_or(Ok(()), |call| signal_event(call.as_fd()))
     }
 }
 
@@ -232,7 +232,8 @@ impl<'a> Ring<'a> {
             self.queue.state.next_index = self.queue.state.next_index.wrapping_add(count.az::<u16>());
             self.store_used_field(INDEX_OFFSET, self.queue.state.next_index);
             if load_field(&self.available, FLAGS_OFFSET) & NO_NOTIFICATION == 0 {
-                self.queue.interrupt_driver();
+                // `call` was signaled once when it was set, which has checked it.
+                let _ = self.queue.interrupt_driver();
             }
         }
     }

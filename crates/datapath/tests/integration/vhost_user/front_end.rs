@@ -146,9 +146,21 @@ impl FrontEnd {
         log
     }
 
+    /// Stops both queues and starts them again, as QEMU does before it sends a new log.
+    pub fn restart_queues(&mut self) {
+        for queue in [RECEIVE, TRANSMIT] {
+            self.send_request(request::GET_VRING_BASE, &[queue as u64], &[]);
+            self.receive_reply();
+        }
+        for queue in [RECEIVE, TRANSMIT] {
+            self.send_request(request::SET_VRING_KICK, &[queue as u64], &[self.kicks[queue].as_fd()]);
+        }
+        self.wait_for_requests();
+    }
+
     pub fn send_request(&self, request: u32, payload: &[u64], descriptors: &[BorrowedFd<'_>]) {
         let header = [request, 1, size_of_val(payload).az::<u32>()];
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(64))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(descriptors));
         let parts = [bytemuck::cast_slice(&header), bytemuck::cast_slice(payload)].map(IoSlice::new);

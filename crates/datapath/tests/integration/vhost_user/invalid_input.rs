@@ -108,9 +108,9 @@ fn an_offload_header_that_disagrees_with_its_frame_does_not_reach_a_driver() {
         link.uplink.send_message(&message);
     }
     wait_until(|| read_port_counters(&link.datapath).received == 6);
-    // The port's own segmentation takes nothing from the header's checksum offset.
-    assert_eq!(read_port_counters(&link.datapath).transmit_errors, 5);
-    (0..3).for_each(|_| assert_eq!(link.guest.receive_message()[..10], [1, 0, 0, 0, 0, 0, 34, 0, 16, 0]));
+    assert_eq!(read_port_counters(&link.datapath).transmit_errors, 1);
+    assert_eq!(link.datapath.get_counters().get_drop_count(epochwall_datapath::DropReason::InvalidOffload), 5);
+    assert_eq!(link.guest.get_used_index(RECEIVE), 0);
 }
 
 #[test]
@@ -191,6 +191,9 @@ fn an_invalid_request_disconnects_its_front_end() {
         (request::SET_MEM_TABLE, &[1, 0, PAGE_SIZE, 0, 0], &[device.as_fd()], "not a memfd"),
         (request::SET_VRING_KICK, &[1], &[memory.as_fd()], "not permitted"),
         (request::SET_VRING_KICK, &[0x101], &[], "no kick"),
+        (request::SET_VRING_CALL, &[1], &[memory.as_fd()], "call eventfd"),
+        (request::SET_VRING_CALL, &[1], &[memory.as_fd(); 33], "more than 32 descriptors"),
+        (request::SET_VRING_CALL, &[1], &[memory.as_fd(); 64], "more than 32 descriptors"),
         (request::GET_FEATURES, &[0; 600], &[], "4800 bytes"),
         (999, &[], &[], "invalid message"),
     ] {
@@ -201,6 +204,41 @@ fn an_invalid_request_disconnects_its_front_end() {
     // Requests whose replies nobody reads.
     let requests = [[request::GET_FEATURES, 1, 0]; 2000];
     rustix::io::write(&link.guest.socket, bytemuck::cast_slice(&requests)).unwrap();
+    link.guest.start();
+    link.assert_forwarding(&[]);
+}
+
+#[test]
+fn a_full_blocking_call_eventfd_does_not_stop_the_worker() {
+    let mut link = Link::new(0, 0);
+    let call = link.guest.calls[RECEIVE].try_clone().unwrap();
+    rustix::io::read(&call, &mut [0; 8]).unwrap();
+    rustix::io::write(&call, &(u64::MAX - 1).to_ne_bytes()).unwrap();
+    rustix::io::ioctl_fionbio(&call, false).unwrap();
+    // A blocked worker would keep a failing test from ending.
+    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| link.assert_forwarding(&[])));
+    rustix::io::ioctl_fionbio(&call, true).unwrap();
+    rustix::io::read(&call, &mut [0; 8]).unwrap();
+    result.unwrap();
+}
+
+#[test]
+fn every_interrupt_arrives_after_more_than_the_kernel_queues_completions_for() {
+    const REQUEST_COUNT: u64 = 5000;
+    let mut link = Link::new(0, 0);
+    let (call, mut counter) = (link.guest.calls[RECEIVE].try_clone().unwrap(), [0; 8]);
+    (0..REQUEST_COUNT).for_each(|_| link.guest.send_request(request::SET_VRING_CALL, &[0], &[call.as_fd()]));
+    link.guest.wait_for_requests();
+    rustix::io::read(&call, &mut counter).unwrap();
+    assert_eq!(u64::from_ne_bytes(counter), 1 + REQUEST_COUNT);
+}
+
+#[test]
+fn a_takeover_disconnects_only_the_front_end_whose_memory_has_shrunk() {
+    let mut link = Link::new(0, 0);
+    link.guest.memory.set_len(MEMORY_SIZE / 2).unwrap();
+    link.take_over(|_| ());
+    link.guest.memory.set_len(MEMORY_SIZE).unwrap();
     link.guest.start();
     link.assert_forwarding(&[]);
 }

@@ -236,3 +236,27 @@ fn a_port_reconnects_and_continues_at_the_used_index() {
     link.assert_forwarding(b"after");
     assert_eq!(read_port_counters(&link.datapath).received, 4);
 }
+
+#[test]
+fn queues_that_restart_during_a_migration_are_not_written_before_the_new_log_arrives() {
+    let mut link = Link::new(0, 0);
+    link.guest.start_logging();
+    link.assert_forwarding(b"logged");
+    link.guest.restart_queues();
+    link.guest.add_receive_buffers(1, 2048);
+    let [request, reply] = [Ingress, Egress].map(|direction| build_frame(direction, 53, b"restarted"));
+    link.uplink.add_receive_buffers(1, 2048);
+    link.guest.send_frame(&reply);
+    let before = link.guest.read_bytes(0, MEMORY_SIZE.az::<usize>());
+    link.uplink.send_frame(&request);
+    wait_until(|| read_port_counters(&link.datapath).received >= 3);
+    assert!(link.guest.read_bytes(0, before.len()) == before, "the port wrote to the guest's memory without a log");
+
+    let log = link.guest.start_logging();
+    link.uplink.assert_next_frame(&reply);
+    link.uplink.send_frame(&request);
+    link.guest.assert_next_frame(&request);
+    let mut bits = [0];
+    log.read_exact_at(&mut bits, (1 << 20) / PAGE_SIZE / 8).unwrap();
+    assert_ne!(bits, [0]);
+}
