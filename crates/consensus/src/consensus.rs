@@ -11,7 +11,7 @@ use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{MutexGuard, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -207,6 +207,16 @@ impl<M: StateMachine> Consensus<M> {
     /// On the leader, removes a store from the cluster. It may be the leader itself. A repeated call succeeds.
     pub async fn remove_voter(&self, id: &Id) -> Result<(), MembershipError> {
         self.node.remove_voter(id).await
+    }
+
+    /// On the leader, refuses if a voter uses the certificate `serial`, and no majority would work without it. The caller holds
+    /// the result until the revocation is applied, which excludes other revocations and changes of the voters.
+    pub async fn check_revocation(
+        &self,
+        serial: &str,
+        is_revoked: impl Fn(&str) -> bool,
+    ) -> Result<MutexGuard<'_, ()>, MembershipError> {
+        self.node.check_revocation(serial, is_revoked).await
     }
 
     /// On the leader, hands over to the voter `id`, or with `None` to the responsive voter with the longest log. Returns

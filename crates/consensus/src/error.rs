@@ -48,6 +48,11 @@ pub enum MembershipError {
     NoSuccessor,
     #[error("without store {0}, no majority of the remaining voters would be reachable and able to write to disk")]
     QuorumAtRisk(Id),
+    #[error(
+        "store {0} uses this certificate, and no majority of the voters would work without it; rotate the certificate \
+         first, and then revoke the old one"
+    )]
+    CertificateInUse(Id),
     #[error("the change did not complete within the timeout and may still take effect")]
     OutcomeUnknown,
 }

@@ -62,11 +62,11 @@ impl Node {
         let caught_up = wait.metrics(
             |metrics| {
                 let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(&raft_id)?);
-                matched.is_some() && matched >= committed
+                matched.is_some() && matched >= committed && self.is_responsive(instance, raft_id)
             },
             "catch up",
         );
-        caught_up.await.is_ok() && self.is_responsive(instance, raft_id)
+        caught_up.await.is_ok()
     }
 
     pub async fn transfer_leadership(&self, name: Option<&Id>) -> Result<Id, MembershipError> {

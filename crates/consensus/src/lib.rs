@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod admission;
+mod commit_monitor;
 mod config;
 mod consensus;
 mod elections;

@@ -8,6 +8,7 @@ use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
+use crate::commit_monitor::{CommitMonitor, Progress};
 use crate::node::{Instance, Node};
 use crate::types::LogId;
 
@@ -21,7 +22,7 @@ const MAX_DISK_LAG: Duration = Duration::from_secs(2);
 pub(crate) async fn run_compaction(node: Arc<Node>) -> anyhow::Result<()> {
     // Voters apply the same entries, and should not all write their snapshots at the same time.
     let jitter_factor = rand::random_range(1.0..1.25);
-    let mut purged_snapshot_index = None;
+    let (mut purged_snapshot_index, mut purge_index) = (None, None);
     loop {
         sleep(node.config.get_heartbeat_interval()).await;
         node.metrics.update_gauges(&node);
@@ -30,7 +31,9 @@ pub(crate) async fn run_compaction(node: Arc<Node>) -> anyhow::Result<()> {
         };
         let threshold_bytes = node.config.snapshot_threshold_bytes.max(snapshot.length / 2) as f64 * jitter_factor;
         // A trigger fails only if Raft has stopped, which the status task reports.
-        if node.applier.bytes_since_snapshot.load(Ordering::Relaxed) as f64 >= threshold_bytes {
+        if node.applier.bytes_since_snapshot.load(Ordering::Relaxed) as f64 >= threshold_bytes
+            || snapshot.needs_rebuild.swap(false, Ordering::Relaxed)
+        {
             let _ = instance.raft.trigger().snapshot().await;
         }
         let snapshot_index = instance.raft.data_metrics().borrow_watched().snapshot.index();
@@ -40,17 +43,23 @@ pub(crate) async fn run_compaction(node: Arc<Node>) -> anyhow::Result<()> {
             && let Some(index) = node.storage.log.find_purge_index(snapshot_index, node.config.snapshot_threshold_bytes)
         {
             let _ = instance.raft.trigger().purge_log(index).await;
+            // A follower's stream may postpone one purge, but not two.
+            if let Some(previous_index) = purge_index.replace(index) {
+                instance.replication.first_streamed_index.store(previous_index + 1, Ordering::Relaxed);
+            }
         }
     }
 }
 
 pub(crate) async fn run_leader_checks(node: Arc<Node>) -> anyhow::Result<()> {
     let (mut intervals_without_quorum, mut unwritten_commit) = (0, None);
+    let mut commit_monitor = CommitMonitor::new(node.config.get_election_timeout());
     loop {
         sleep(node.config.get_heartbeat_interval()).await;
         let Some(instance) = node.get_leading_instance() else {
             intervals_without_quorum = 0;
             unwritten_commit = None;
+            commit_monitor.reset_stall();
             continue;
         };
         let has_quorum = instance.get_quorum_age().is_some_and(|age| age < node.config.get_election_timeout());
@@ -61,6 +70,14 @@ pub(crate) async fn run_leader_checks(node: Arc<Node>) -> anyhow::Result<()> {
             let term = node.status.borrow().term;
             tracing::warn!(term, "stepping down: no majority of the voters answers");
             node.step_down(&instance, term).await;
+        } else if let Some(stall) =
+            commit_monitor.record_progress(read_progress(&node, &instance), node.config.get_heartbeat_interval())
+        {
+            let term = node.status.borrow().term;
+            tracing::warn!(term, ?stall, "stepping down: the voters answer, but no majority synchronizes the log");
+            // Its log is the longest, so it would win the next election too.
+            *instance.abstains_until.lock() = tokio::time::Instant::now() + commit_monitor.base_timeout;
+            node.step_down(&instance, term).await;
         } else if disk_lag > MAX_DISK_LAG && node.is_replaceable(&instance) {
             tracing::warn!(?disk_lag, "handing over leadership: the disk is slower than the followers'");
             // It times out if this node cannot save the successor's vote.
@@ -69,6 +86,23 @@ pub(crate) async fn run_leader_checks(node: Arc<Node>) -> anyhow::Result<()> {
             let node = Arc::clone(&node);
             tokio::spawn(async move { node.finish_abandoned_change(&instance).await });
         }
+    }
+}
+
+fn read_progress(node: &Node, instance: &Instance) -> Progress {
+    let metrics = instance.raft.data_metrics().borrow_watched().clone();
+    let next_commit_index = metrics.local_committed.next_index();
+    let get_next_index =
+        |raft_id| metrics.replication.as_ref().and_then(|matched| *matched.get(&raft_id)?).next_index();
+    let voter_ids = instance.get_membership().membership().voter_ids().collect::<Vec<_>>();
+    let has_uncommitted_entry = node.storage.log.shared.get_position().1.next_index() > next_commit_index;
+    Progress {
+        next_commit_index,
+        catch_up_position: (
+            voter_ids.into_iter().map(|raft_id| get_next_index(raft_id).min(next_commit_index)).sum(),
+            instance.replication.sent_chunk_count.load(Ordering::Relaxed),
+        ),
+        pending_bytes: has_uncommitted_entry.then(|| node.storage.log.get_request_bytes(next_commit_index)),
     }
 }
 

@@ -10,6 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use openraft::errors::{ClientWriteError, RaftError};
 use openraft::{ChangeMembers, EntryPayload, Precondition};
 use parking_lot::Mutex;
+use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::MembershipError;
@@ -167,6 +168,43 @@ impl Node {
             return Err(MembershipError::QuorumAtRisk(name.clone()));
         }
         change_voters(&instance, remaining_ids).await
+    }
+
+    pub async fn check_revocation(
+        &self,
+        serial: &str,
+        is_revoked: impl Fn(&str) -> bool,
+    ) -> Result<MutexGuard<'_, ()>, MembershipError> {
+        let guard = self.membership_state.change_lock.lock().await;
+        if is_revoked(serial) {
+            return Ok(guard);
+        }
+        let instance = self.get_leading_instance().ok_or(MembershipError::NotLeader)?;
+        let stored = instance.get_membership();
+        let (instance, membership) = (&instance, stored.membership());
+        // A new link shows the certificate that the voter would use once its present links are closed.
+        let read_serial = async |(raft_id, peer): (RaftId, Peer)| {
+            let voter_serial = self.connector.connect_to_peer(&peer).await.ok()?.peer.serial;
+            let is_affected = voter_serial == serial;
+            let is_counted = is_affected
+                || (!is_revoked(&voter_serial) && self.wait_until_caught_up(instance, raft_id, MAX_VOTER_LAG).await);
+            is_counted.then_some((raft_id, peer.name, is_affected))
+        };
+        let voters: Vec<_> = list_voters(membership).map(|(raft_id, peer)| (raft_id, peer.clone())).collect();
+        let mut answers: FuturesUnordered<_> = voters.into_iter().map(read_serial).collect();
+        let (mut remaining_ids, mut revoked_name) = (BTreeSet::new(), None);
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Some((_, name, true)) => revoked_name = Some(name),
+                Some((raft_id, _, false)) => drop(remaining_ids.insert(raft_id)),
+                None => {}
+            }
+            let has_majority = |voter_ids| is_majority(voter_ids, |raft_id| remaining_ids.contains(&raft_id));
+            if membership.get_joint_config().iter().all(has_majority) {
+                return Ok(guard);
+            }
+        }
+        revoked_name.map_or(Ok(guard), |name| Err(MembershipError::CertificateInUse(name)))
     }
 
     /// Returns whether a majority of `voter_ids` synchronizes everything that is committed now.

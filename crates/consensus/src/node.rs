@@ -13,7 +13,7 @@ use crate::admission::Report;
 use crate::machine::Applier;
 use crate::membership::MembershipState;
 use crate::metrics::Metrics;
-use crate::network::{Connector, Description};
+use crate::network::{Connector, Description, ReplicationState};
 use crate::storage::Storage;
 use crate::types::{LogId, Peer, Raft, RaftId, StoredMembership};
 use crate::{ConsensusConfig, Status};
@@ -48,13 +48,18 @@ pub(crate) struct Instance {
     pub is_excluded: AtomicBool,
     /// Set while an election in which this node has voted may still be waiting for slow disks.
     pub is_campaign_delayed: AtomicBool,
+    /// The node does not campaign before this time, after it has led and committed nothing.
+    pub abstains_until: Mutex<tokio::time::Instant>,
+    pub replication: Arc<ReplicationState>,
     /// Set while this node considers its leader failed.
     pub suspected_since: watch::Sender<Option<tokio::time::Instant>>,
 }
 
 impl Instance {
     pub fn may_campaign(&self) -> bool {
-        self.required_log_id.lock().is_none() && !self.is_campaign_delayed.load(Ordering::Relaxed)
+        self.required_log_id.lock().is_none()
+            && !self.is_campaign_delayed.load(Ordering::Relaxed)
+            && tokio::time::Instant::now() >= *self.abstains_until.lock()
     }
 
     /// The newest membership, committed or not.

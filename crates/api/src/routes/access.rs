@@ -97,6 +97,7 @@ pub async fn revoke_certificate(Extension(call): CallExtension) -> Result<Respon
     let serial = normalize_serial(&serial).ok_or_else(|| {
         ApiError::invalid(format!("serial {serial:.80?}: use a positive hexadecimal number of at most 20 bytes"))
     })?;
+    let _guard = super::cluster::check_revocation(&call, &serial).await?;
     // No node confirms a revocation, so the answer cannot say that it is enforced.
     let revision = call.commit(Command::RevokeCertificate { serial }).await?.revision;
     Ok(encode_json(&Change::new(revision, ChangeState::Committed)))

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use epochwall_client::types::{Cluster, HostState, Leadership, Member, Relay, Voters};
 use epochwall_consensus::{MembershipError, Status};
 use epochwall_protocol::state::State;
-use tokio::sync::mpsc;
+use tokio::sync::{MutexGuard, mpsc};
 use tokio::time::timeout_at;
 
 use super::certificates::summarize_certificates;
@@ -161,6 +161,19 @@ async fn run_membership_change(
             Err(ApiError::timeout(MembershipError::OutcomeUnknown).with_unknown_state())
         }
         Ok(Err(error)) => Err(ApiError::new(StatusCode::CONFLICT, "membership-refused", error)),
+    }
+}
+
+/// Refuses to revoke a certificate that the majority needs. The result must be held until the revocation is committed.
+pub(super) async fn check_revocation<'a>(call: &'a Call, serial: &str) -> Result<MutexGuard<'a, ()>> {
+    call.read_state(|_| Ok(())).await?;
+    let store = &call.api.store;
+    let is_revoked = |serial: &str| store.read_state(|state| state.revoked_serials.contains(serial)).unwrap_or(false);
+    match timeout_at(call.deadline, store.get_consensus().check_revocation(serial, is_revoked)).await {
+        Ok(Ok(guard)) => Ok(guard),
+        Ok(Err(MembershipError::NotLeader)) => Err(ApiError::no_leader()),
+        Ok(Err(error)) => Err(ApiError::new(StatusCode::CONFLICT, "membership-refused", error)),
+        Err(_) => Err(ApiError::timeout("the voters' certificates were not checked in time")),
     }
 }
 

@@ -199,7 +199,9 @@ async fn start_instance(
     node.storage.snapshots.cluster_id.get_or_init(|| cluster_id);
     start_writer(node).await?;
     let config = Arc::new(node.config.build_raft_config()?);
-    let network = ClientFactory { connector: Arc::clone(&node.connector), cluster_id };
+    let replication = Arc::default();
+    let network =
+        ClientFactory { replication: Arc::clone(&replication), connector: Arc::clone(&node.connector), cluster_id };
     let machine = node.applier.create_adapter().await;
     let raft = Raft::new(raft_id, config, network, node.storage.log.clone(), machine).await?;
     let instance = Arc::new(Instance {
@@ -209,6 +211,8 @@ async fn start_instance(
         required_log_id: required_log_id.into(),
         is_excluded: false.into(),
         is_campaign_delayed: false.into(),
+        abstains_until: Instant::now().into(),
+        replication,
         suspected_since: Default::default(),
     });
     if required_log_id.is_none() {

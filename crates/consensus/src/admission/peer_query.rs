@@ -63,7 +63,8 @@ impl PeerQuery {
             answered_addresses.insert(address.clone());
             match report.filter(|report| report.peer.name == link.peer.id) {
                 Some(report) => {
-                    has_leader = report.is_leader;
+                    // A node with an empty disk must not join the cluster that happens to answer first.
+                    has_leader = report.is_leader && node.storage.get_cluster_id().is_some();
                     node.connector.record_peer(&report.peer);
                     self.learn_addresses(&report);
                     self.learned_addresses.extend(configured_addresses.iter().cloned());

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use epochwall_transport::{Link, Receiver, Sender, TransportError};
@@ -11,7 +12,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHi
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
-use super::REQUEST_TIMEOUT;
+use super::{REQUEST_TIMEOUT, ReplicationState};
 use crate::node::Node;
 use crate::types::{Data, LogId, Raft, Types, Vote, get_data_length};
 
@@ -21,7 +22,7 @@ const MAX_INLINE_BYTES: usize = 64 << 10;
 const WINDOW_REQUEST_COUNT: usize = 64;
 const WINDOW_BYTES: usize = 16 << 20;
 /// The reply timeout grows with the unanswered bytes at this rate.
-const MIN_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
+pub const MIN_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 
 /// The wire form of an [`AppendResult`].
 #[derive(Serialize, Deserialize)]
@@ -138,11 +139,12 @@ pub struct Pipeline<S> {
     /// The content bytes of each unanswered request.
     unanswered: VecDeque<usize>,
     last_progress: Instant,
+    replication: Arc<ReplicationState>,
 }
 
 impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<S> {
-    pub fn new(link: Link, requests: S) -> Self {
-        Self { link, requests: Some(requests), unanswered: VecDeque::new(), last_progress: Instant::now() }
+    pub fn new(link: Link, requests: S, replication: Arc<ReplicationState>) -> Self {
+        Self { link, requests: Some(requests), unanswered: VecDeque::new(), last_progress: Instant::now(), replication }
     }
 
     /// Sends requests until a result arrives. Returns `None` when all requests are sent and answered.
@@ -162,6 +164,11 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<S> {
                 }
                 request = async { self.requests.as_mut()?.next().await }, if may_send => match request {
                     Some(request) => {
+                        let first_index = self.replication.first_streamed_index.load(Ordering::Relaxed);
+                        anyhow::ensure!(
+                            request.entries.first().is_none_or(|entry| entry.log_id.index >= first_index),
+                            "the follower needs entries before index {first_index}, and gets a snapshot instead"
+                        );
                         if self.unanswered.is_empty() {
                             self.last_progress = Instant::now();
                         }

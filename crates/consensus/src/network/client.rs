@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -82,8 +83,17 @@ pub async fn fetch_description(link: &mut Link) -> anyhow::Result<Option<Descrip
     run_with_timeout(REQUEST_TIMEOUT, async { anyhow::Ok(link.receiver.receive().await.ok()) }).await
 }
 
+/// What the replication of one Raft instance shares with `maintenance`.
+#[derive(Default)]
+pub struct ReplicationState {
+    /// A stream that still sends entries before this index is closed, because openraft purges nothing while it runs.
+    pub first_streamed_index: AtomicU64,
+    pub sent_chunk_count: AtomicU64,
+}
+
 #[derive(Clone)]
 pub struct ClientFactory {
+    pub replication: Arc<ReplicationState>,
     pub connector: Arc<Connector>,
     pub cluster_id: u64,
 }
@@ -148,7 +158,8 @@ impl RaftNetworkV2<Types> for Client {
                     self.open_link(RaftRequest::OpenAppendStream).await.map_err(|error| self.convert_error(error))?
                 }
             };
-            let session = AppendSession { client: self, pipeline: Some(Pipeline::new(link, requests)) };
+            let pipeline = Some(Pipeline::new(link, requests, Arc::clone(&self.factory.replication)));
+            let session = AppendSession { client: self, pipeline };
             let results =
                 stream::unfold(session, |mut session| async { Some((session.receive_result().await?, session)) });
             Ok(results.boxed())
@@ -188,7 +199,7 @@ impl RaftNetworkV2<Types> for Client {
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let request = RaftRequest::Snapshot { vote, length: snapshot.length };
         tokio::select! {
-            reply = async { send_snapshot(self.open_link(request).await?, snapshot).await } => {
+            reply = async { send_snapshot(self.open_link(request).await?, snapshot, &self.factory.replication).await } => {
                 reply.map_err(|error| self.convert_error(error).into())
             }
             closed = cancel => Err(closed.into()),

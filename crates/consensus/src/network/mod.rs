@@ -14,7 +14,8 @@ use epochwall_transport::{Role, Service};
 use openraft::raft::{TransferLeaderRequest, VoteRequest};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::client::{ClientFactory, Connector, call_peer, fetch_description};
+pub(crate) use self::append::MIN_BYTES_PER_SECOND;
+pub(crate) use self::client::{ClientFactory, Connector, ReplicationState, call_peer, fetch_description};
 pub(crate) use self::server::serve_link;
 use crate::MAX_ENTRY_BYTES;
 use crate::types::{LogId, Peer, RaftId, Types, Vote};

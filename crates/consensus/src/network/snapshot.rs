@@ -2,14 +2,15 @@
 
 use std::io::Write;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use az::Az;
+use anyhow::Context;
 use epochwall_transport::Link;
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse};
 use tokio::task::spawn_blocking;
 
-use super::run_with_timeout;
+use super::{ReplicationState, run_with_timeout};
 use crate::storage::{SnapshotFile, Storage};
 use crate::types::{LogId, Raft, Types, Vote};
 
@@ -18,11 +19,17 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(15);
 /// The timeout for verifying and restoring a snapshot grows with its size at this rate.
 const MIN_RESTORED_BYTES_PER_SECOND: u64 = 10 << 20;
 
-pub async fn send_snapshot(mut link: Link, snapshot: SnapshotFile) -> anyhow::Result<SnapshotResponse<Types>> {
-    for offset in (0..snapshot.length).step_by(CHUNK_BYTES.az::<usize>()) {
-        let (file, length) = (Arc::clone(&snapshot.file), CHUNK_BYTES.min(snapshot.length - offset));
-        let chunk = spawn_blocking(move || file.read_at(offset, length.az::<usize>())).await??;
+pub async fn send_snapshot(
+    mut link: Link,
+    snapshot: SnapshotFile,
+    replication: &ReplicationState,
+) -> anyhow::Result<SnapshotResponse<Types>> {
+    let mut reader = snapshot.create_chunk_reader();
+    for _ in 0..snapshot.length.div_ceil(CHUNK_BYTES) {
+        let chunk;
+        (chunk, reader) = spawn_blocking(move || reader.read_chunk(CHUNK_BYTES).map(|chunk| (chunk, reader))).await??;
         run_with_timeout(CHUNK_TIMEOUT, link.sender.wait_until_drained()).await?;
+        replication.sent_chunk_count.fetch_add(1, Ordering::Relaxed);
         link.sender.send_encoded(chunk.into());
     }
     let timeout = CHUNK_TIMEOUT + Duration::from_secs(snapshot.length / MIN_RESTORED_BYTES_PER_SECOND);
@@ -36,6 +43,8 @@ pub async fn receive_snapshot(
     vote: Vote,
     length: u64,
 ) -> anyhow::Result<SnapshotResponse<Types>> {
+    let _permit =
+        storage.snapshots.receive_permits.try_acquire().context("earlier transfers still wait for the disk")?;
     let snapshots = Arc::clone(&storage.snapshots);
     let mut partial = spawn_blocking(move || snapshots.create_partial()).await??;
     let mut received_bytes = 0;

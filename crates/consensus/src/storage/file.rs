@@ -8,11 +8,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use az::Az;
+use rustix::io::Errno;
 
 /// The version of the snapshot, the log and the mark.
 pub const FORMAT_VERSION: u32 = 1;
 /// Background writers synchronize after this many bytes, so the log's `fdatasync` never queues behind more.
 pub const MAX_DIRTY_BYTES: usize = 1 << 20;
+/// Background writers leave this much space to the log, whose failed write stops the node: an entry and a segment.
+pub const LOG_RESERVE_BYTES: u64 = 96 << 20;
+const PAGE_BYTES: usize = 4096;
 
 /// An open file whose errors name its path.
 #[derive(Debug)]
@@ -51,8 +55,52 @@ impl DataFile {
 
     pub fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; length];
-        self.run(|file| file.read_exact_at(&mut bytes, offset))?;
+        self.read_into(offset, &mut bytes)?;
         Ok(bytes)
+    }
+
+    /// Fails with [`io::ErrorKind::InvalidData`] at an unreadable sector, which is damage like a wrong checksum.
+    fn read_into(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.run(|file| {
+            let outcome = file.read_exact_at(buffer, offset);
+            #[cfg(test)]
+            let outcome = outcome.and(crate::tests::inject_read_fault(file, offset, buffer.len()));
+            outcome.map_err(|error| match Errno::from_io_error(&error) {
+                Some(Errno::IO | Errno::BADMSG) => io::Error::new(io::ErrorKind::InvalidData, error),
+                _ => error,
+            })
+        })
+    }
+
+    /// Fills unreadable pages with bytes that are neither a record nor zero. Returns whether every page was readable.
+    pub fn read_salvaging(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        match self.read_into(offset, buffer) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
+            outcome => return outcome.map(|()| true),
+        }
+        let first_length = (PAGE_BYTES - offset.az::<usize>() % PAGE_BYTES).min(buffer.len());
+        let (first_page, other_pages) = buffer.split_at_mut(first_length);
+        let (mut page_offset, mut is_readable) = (offset, true);
+        for page in std::iter::once(first_page).chain(other_pages.chunks_mut(PAGE_BYTES)) {
+            match self.read_into(page_offset, page) {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    page.fill(0xff);
+                    is_readable = false;
+                }
+                outcome => outcome?,
+            }
+            page_offset += page.len() as u64;
+        }
+        Ok(is_readable)
+    }
+
+    /// The free space of the file system, for this user.
+    pub fn get_available_bytes(&self) -> io::Result<u64> {
+        #[cfg(test)]
+        if let Some(available_bytes) = crate::tests::get_simulated_space(&self.path) {
+            return Ok(available_bytes);
+        }
+        self.run(|file| Ok(rustix::fs::fstatvfs(file).map(|space| space.f_bavail.saturating_mul(space.f_frsize))?))
     }
 
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -85,12 +133,17 @@ pub struct RangeReader {
     pub file: Arc<DataFile>,
     pub offset: u64,
     pub end: u64,
+    /// Whether to use [`DataFile::read_salvaging`].
+    pub is_salvaging: bool,
 }
 
 impl Read for RangeReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let length = buffer.len().min((self.end - self.offset).az::<usize>());
-        self.file.run(|file| file.read_exact_at(&mut buffer[..length], self.offset))?;
+        match self.is_salvaging {
+            true => drop(self.file.read_salvaging(self.offset, &mut buffer[..length])?),
+            false => self.file.read_into(self.offset, &mut buffer[..length])?,
+        }
         self.offset += length as u64;
         Ok(length)
     }

@@ -175,6 +175,18 @@ impl Log {
         index.entries.get(position).map(|entry| entry.log_id.index).filter(|index| *index <= log_id.index)
     }
 
+    /// The content bytes of the append request that starts at `start`.
+    pub fn get_request_bytes(&self, start: u64) -> usize {
+        let index = self.shared.index.lock();
+        let totals = index.entries.range(index.count_before(start)..).scan(0, |total_bytes, entry| {
+            (*total_bytes < REQUEST_BYTES).then(|| {
+                *total_bytes += get_data_length(entry);
+                *total_bytes
+            })
+        });
+        totals.last().unwrap_or(0)
+    }
+
     /// The proposed contents of at most `max_bytes`, each with its position in the log.
     pub fn list_contents(&self, max_bytes: usize) -> Vec<(usize, Data)> {
         let get_content = |(position, entry): (usize, &Entry)| match &entry.payload {

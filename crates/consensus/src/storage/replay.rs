@@ -39,7 +39,8 @@ pub struct Replay {
 pub fn replay_segments(mut segments: Vec<Segment>, snapshot_log_id: Option<LogId>) -> io::Result<Replay> {
     let mut first_needed = 0;
     for (position, segment) in segments.iter().enumerate() {
-        let bytes = segment.file.read_at(0, HEADER_BYTES.min(segment.length.az::<usize>()))?;
+        let mut bytes = vec![0; HEADER_BYTES.min(segment.length.az::<usize>())];
+        segment.file.read_salvaging(0, &mut bytes)?;
         if Header::decode(segment.number, 0, &bytes).is_some_and(|header| header.index < snapshot_log_id.next_index()) {
             first_needed = position;
         }
@@ -47,7 +48,12 @@ pub fn replay_segments(mut segments: Vec<Segment>, snapshot_log_id: Option<LogId
     let mut replay = Replay { obsolete_segments: segments.drain(..first_needed).collect(), ..Default::default() };
     for segment in segments {
         let intact_length = if replay.damage.is_none() { replay.read_segment(&segment, snapshot_log_id)? } else { 0 };
-        replay.scan_remainder(&segment, intact_length)?;
+        if !replay.scan_remainder(&segment, intact_length)? {
+            // Unlike a torn write, an unreadable page may hide synchronized entries together with the proof of them.
+            let last_log_id = replay.entries.back().map(|entry| entry.log_id).or(snapshot_log_id);
+            let next_log_id = last_log_id.map(|log_id| LogId { index: log_id.index + 1, ..log_id });
+            replay.lost_log_id = replay.lost_log_id.max(next_log_id);
+        }
         if intact_length == 0 {
             replay.trailing_segments.push(segment);
         }
@@ -58,7 +64,8 @@ pub fn replay_segments(mut segments: Vec<Segment>, snapshot_log_id: Option<LogId
 impl Replay {
     /// Returns the length of the segment's intact prefix.
     fn read_segment(&mut self, segment: &Segment, snapshot_log_id: Option<LogId>) -> io::Result<u64> {
-        let reader = RangeReader { file: Arc::clone(&segment.file), offset: 0, end: segment.length };
+        let reader =
+            RangeReader { file: Arc::clone(&segment.file), offset: 0, end: segment.length, is_salvaging: true };
         let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
         let (mut offset, mut header_bytes, mut body) = (0, [0; HEADER_BYTES], Vec::new());
         while offset + HEADER_BYTES as u64 <= segment.length {
@@ -122,11 +129,13 @@ impl Replay {
         Some(())
     }
 
-    /// Examines the bytes from `offset` on, which are all zero in an undamaged log.
-    fn scan_remainder(&mut self, segment: &Segment, offset: u64) -> io::Result<()> {
+    /// Examines the bytes from `offset` on, which are all zero in an undamaged log. Returns whether they are readable.
+    fn scan_remainder(&mut self, segment: &Segment, offset: u64) -> io::Result<bool> {
+        let mut is_readable = true;
         for chunk_offset in (offset..segment.length).step_by(READ_BUFFER_BYTES) {
             let length = (READ_BUFFER_BYTES + HEADER_BYTES).min((segment.length - chunk_offset).az::<usize>());
-            let chunk = segment.file.read_at(chunk_offset, length)?;
+            let mut chunk = vec![0; length];
+            is_readable &= segment.file.read_salvaging(chunk_offset, &mut chunk)?;
             if chunk.iter().fold(0, |bits, byte| bits | byte) == 0 {
                 continue;
             }
@@ -141,6 +150,6 @@ impl Replay {
                 }
             }
         }
-        Ok(())
+        Ok(is_readable)
     }
 }

@@ -11,7 +11,9 @@ use std::{fs, io};
 
 use az::Az;
 
-use super::file::{DataFile, FORMAT_VERSION, MAX_DIRTY_BYTES, add_path, check_format_version, sync_directory};
+use super::file::{
+    DataFile, FORMAT_VERSION, LOG_RESERVE_BYTES, MAX_DIRTY_BYTES, add_path, check_format_version, sync_directory,
+};
 
 /// The first segments are smaller, so that a small cluster starts quickly.
 const FIRST_SEGMENT_BYTES: u64 = 256 << 10;
@@ -30,6 +32,8 @@ pub struct Segment {
 impl Segment {
     pub fn create(directory: &Path, number: u64, length: u64) -> io::Result<Self> {
         let file = DataFile::create(directory.join(format!("log-{FORMAT_VERSION}-{number:012}")))?;
+        // Zeros must not take the space that the current segment needs to grow.
+        let length = if file.get_available_bytes()? >= length + LOG_RESERVE_BYTES { length } else { 0 };
         let zeros = vec![0; FIRST_SEGMENT_BYTES.az::<usize>()];
         for offset in (0..length).step_by(zeros.len()) {
             if offset.is_multiple_of(MAX_DIRTY_BYTES as u64) {

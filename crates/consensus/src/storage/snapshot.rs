@@ -6,21 +6,28 @@
 use std::fs;
 use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use az::Az;
 use bytes::Buf;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::file::{
-    DataFile, FORMAT_VERSION, MAX_DIRTY_BYTES, RangeReader, add_path, check_format_version, sync_directory,
+    DataFile, FORMAT_VERSION, LOG_RESERVE_BYTES, MAX_DIRTY_BYTES, RangeReader, add_path, check_format_version,
+    sync_directory,
 };
 use crate::types::{Snapshot, SnapshotMeta};
 
 const MAGIC: &[u8; 8] = b"EWRAFTSN";
 const PREFIX_BYTES: u64 = 16;
 const CHECKSUM_BYTES: u64 = 4;
+/// The CRC-32 of any bytes that end with their own little-endian CRC-32.
+const CRC32_RESIDUE: u32 = 0x2144_df1c;
+/// A transfer from a lost leader may linger beside the current one. More would only pile up on a stalled disk.
+const MAX_CONCURRENT_RECEIVES: usize = 2;
 pub const SNAPSHOT_NAME: &str = "snapshot";
 pub const TEMPORARY_EXTENSION: &str = "partial";
 
@@ -44,6 +51,10 @@ pub(crate) struct SnapshotFile {
     pub file: Arc<DataFile>,
     pub length: u64,
     state_offset: u64,
+    /// Set when a read finds the file damaged. A new snapshot of the same entry may then replace it.
+    is_damaged: Arc<AtomicBool>,
+    /// Set with `is_damaged`, and cleared by the task that starts a build.
+    pub needs_rebuild: Arc<AtomicBool>,
 }
 
 impl SnapshotFile {
@@ -86,17 +97,57 @@ impl SnapshotFile {
             file,
             length,
             state_offset: PREFIX_BYTES + u64::from(header_length),
+            is_damaged: Arc::default(),
+            needs_rebuild: Arc::default(),
         })
     }
 
     pub fn create_state_reader(&self) -> impl Read + use<> {
         create_reader(&self.file, self.state_offset, self.length)
     }
+
+    pub fn create_chunk_reader(&self) -> ChunkReader {
+        ChunkReader { snapshot: self.clone(), offset: 0, hasher: crc32fast::Hasher::new() }
+    }
+}
+
+/// Reads a whole snapshot file, and verifies it again, since it may have been written long ago.
+pub struct ChunkReader {
+    snapshot: SnapshotFile,
+    offset: u64,
+    hasher: crc32fast::Hasher,
+}
+
+impl ChunkReader {
+    /// Returns the next `max_bytes`. The last chunk is returned only if the whole file is intact.
+    pub fn read_chunk(&mut self, max_bytes: u64) -> io::Result<Vec<u8>> {
+        let outcome = self.read_verified_chunk(max_bytes);
+        if let Err(error) = &outcome {
+            tracing::error!(%error, "the snapshot is damaged; writing a new one");
+            self.snapshot.is_damaged.store(true, Ordering::Relaxed);
+            self.snapshot.needs_rebuild.store(true, Ordering::Relaxed);
+        }
+        outcome
+    }
+
+    fn read_verified_chunk(&mut self, max_bytes: u64) -> io::Result<Vec<u8>> {
+        let SnapshotFile { file, length, .. } = &self.snapshot;
+        let chunk = file.read_at(self.offset, max_bytes.min(length - self.offset).az::<usize>())?;
+        self.offset += chunk.len() as u64;
+        self.hasher.update(&chunk);
+        if self.offset == *length && self.hasher.clone().finalize() != CRC32_RESIDUE {
+            return Err(add_path(io::Error::new(ErrorKind::InvalidData, "checksum mismatch"), &file.path));
+        }
+        Ok(chunk)
+    }
 }
 
 /// Reads from `offset` up to the checksum.
 fn create_reader(file: &Arc<DataFile>, offset: u64, file_length: u64) -> BufReader<RangeReader> {
-    BufReader::with_capacity(1 << 20, RangeReader { file: Arc::clone(file), offset, end: file_length - CHECKSUM_BYTES })
+    BufReader::with_capacity(
+        1 << 20,
+        RangeReader { file: Arc::clone(file), offset, end: file_length - CHECKSUM_BYTES, is_salvaging: false },
+    )
 }
 
 impl From<SnapshotFile> for Snapshot {
@@ -111,6 +162,8 @@ pub struct PartialSnapshot {
     file: Arc<DataFile>,
     length: u64,
     hasher: crc32fast::Hasher,
+    /// The space that it leaves to the log. On a nearly full disk that is half, since only a snapshot can free the log.
+    reserve_bytes: u64,
 }
 
 impl PartialSnapshot {
@@ -125,6 +178,10 @@ impl Write for PartialSnapshot {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let remaining_bytes = MAX_DIRTY_BYTES - self.length.az::<usize>() % MAX_DIRTY_BYTES;
         let bytes = &bytes[..bytes.len().min(remaining_bytes)];
+        if self.file.get_available_bytes()? < self.reserve_bytes + bytes.len() as u64 {
+            let message = format!("no space for the snapshot beside {} bytes for the log", self.reserve_bytes);
+            return Err(add_path(io::Error::new(ErrorKind::StorageFull, message), &self.file.path));
+        }
         self.file.write_at(self.length, bytes)?;
         self.hasher.update(bytes);
         self.length += bytes.len() as u64;
@@ -146,6 +203,7 @@ pub struct SnapshotStore {
     current: Mutex<Option<SnapshotFile>>,
     /// Its lock serializes publication without blocking the readers of `current`.
     is_closed: Mutex<bool>,
+    pub receive_permits: Semaphore,
 }
 
 impl SnapshotStore {
@@ -155,6 +213,7 @@ impl SnapshotStore {
             cluster_id: current.as_ref().map_or_else(OnceLock::new, |snapshot| snapshot.cluster_id.into()),
             current: Mutex::new(current),
             is_closed: Mutex::new(false),
+            receive_permits: Semaphore::new(MAX_CONCURRENT_RECEIVES),
         }
     }
 
@@ -171,7 +230,8 @@ impl SnapshotStore {
         let name = format!("{SNAPSHOT_NAME}-{:016x}.{TEMPORARY_EXTENSION}", rand::random::<u64>());
         let file = Arc::new(DataFile::create(self.directory.join(name))?);
         let temporary_path = Arc::new(TemporaryPath(file.path.clone()));
-        Ok(PartialSnapshot { temporary_path, file, length: 0, hasher: crc32fast::Hasher::new() })
+        let reserve_bytes = LOG_RESERVE_BYTES.min(file.get_available_bytes()? / 2);
+        Ok(PartialSnapshot { temporary_path, file, length: 0, hasher: crc32fast::Hasher::new(), reserve_bytes })
     }
 
     /// Writes and publishes a snapshot.
@@ -199,7 +259,10 @@ impl SnapshotStore {
         if *is_closed {
             return Err(io::Error::other("the node has stopped"));
         }
-        let is_newer = |current: SnapshotFile| snapshot.meta.last_log_id.index() > current.meta.last_log_id.index();
+        let is_newer = |current: SnapshotFile| {
+            let (index, current_index) = (snapshot.meta.last_log_id.index(), current.meta.last_log_id.index());
+            index > current_index || (index == current_index && current.is_damaged.load(Ordering::Relaxed))
+        };
         if let Some(temporary_path) = &snapshot.temporary_path
             && self.get_current().is_none_or(is_newer)
         {

@@ -80,8 +80,12 @@ impl Writer {
         match replay.segments.back_mut() {
             None => replay.segments.push_back((Segment::create(directory, 0, 0)?, 0)),
             Some((segment, _)) if replay.damage.is_some() => {
-                if replay.lost_log_id.is_some() {
-                    fs::copy(&segment.file.path, get_copy_path(segment))?;
+                // The segment may be unreadable, or the disk full. The copy is only for inspection.
+                if replay.lost_log_id.is_some()
+                    && let Err(error) = fs::copy(&segment.file.path, get_copy_path(segment))
+                {
+                    tracing::warn!(path = %segment.file.path.display(), %error, "cannot copy the damaged segment");
+                    let _ = fs::remove_file(get_copy_path(segment));
                 }
                 segment.length = replay.end_offset;
                 segment.file.set_length(segment.length)?;

@@ -187,13 +187,20 @@ impl Cluster {
 
     /// Inverts one bit of the first occurrence of `pattern` in the files whose names start with `name_prefix`.
     pub fn corrupt_file(&self, index: usize, name_prefix: &str, pattern: &[u8]) {
+        let (path, offset) = self.find_content(index, name_prefix, pattern);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[offset] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+
+    /// Returns the file and the offset of that occurrence.
+    pub fn find_content(&self, index: usize, name_prefix: &str, pattern: &[u8]) -> (PathBuf, usize) {
         for entry in fs::read_dir(self.get_data_directory(index)).unwrap().map(Result::unwrap) {
-            let mut bytes = fs::read(entry.path()).unwrap();
+            let bytes = fs::read(entry.path()).unwrap();
             if entry.file_name().to_string_lossy().starts_with(name_prefix)
                 && let Some(offset) = bytes.windows(pattern.len()).position(|window| window == pattern)
             {
-                bytes[offset] ^= 1;
-                return fs::write(entry.path(), bytes).unwrap();
+                return (entry.path(), offset);
             }
         }
         panic!("no file {name_prefix}* contains {pattern:?}");

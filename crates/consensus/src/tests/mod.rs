@@ -2,8 +2,10 @@
 
 mod cluster;
 mod disk_faults;
+mod file_faults;
 mod leadership;
 mod membership;
+mod progress;
 mod proxy;
 mod raft_peer;
 mod random_faults;
@@ -23,6 +25,7 @@ use futures_util::FutureExt;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 
+pub use self::file_faults::{get_simulated_space, inject_read_fault};
 use crate::{CommittedEntry, SnapshotWriter, StateMachine};
 
 /// Turns a hang into a failure. No test depends on how long a step takes.

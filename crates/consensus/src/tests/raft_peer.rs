@@ -30,7 +30,7 @@ async fn start_lone_store() -> (Cluster, LogId) {
 async fn create_client(cluster: &Cluster, cluster_id: u64, target: Option<RaftId>) -> Client {
     let node = &cluster.get_consensus(0).node;
     let own_id = wait_for_value("store 0 runs Raft", || cluster.get_raft_id(0)).await;
-    let mut factory = ClientFactory { connector: node.connector.clone(), cluster_id };
+    let mut factory = ClientFactory { replication: Default::default(), connector: node.connector.clone(), cluster_id };
     factory.new_client(target.unwrap_or(own_id), &node.own_peer).await
 }
 

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use super::cluster::Cluster;
-use super::{check_concurrently, wait_until};
-use crate::MembershipError;
+use super::{History, check_concurrently, wait_until};
 use crate::membership::change_voters;
 use crate::types::Membership;
+use crate::{MembershipError, StateMachine, create_cluster};
 
 async fn add_voter(cluster: &Cluster, index: usize) {
     let id = &cluster.stores[index].id;
@@ -144,4 +144,18 @@ async fn recovery_waits_for_a_voter_whose_removal_was_not_committed() {
         cluster.wait_until_converged().await;
     })
     .await;
+}
+
+#[tokio::test]
+async fn an_empty_node_that_reaches_two_leaders_joins_neither() {
+    let mut cluster = Cluster::create(1, 3).await;
+    let voters = [(cluster.stores[1].id.clone(), cluster.stores[1].proxy.address.to_string())];
+    let write_state = History::default().capture_snapshot();
+    create_cluster(cluster.get_data_directory(1), 2, &voters[0].0, &voters, write_state).unwrap();
+    (0..2).for_each(|index| cluster.stores[index].listed_indexes = vec![index]);
+    cluster.start_stores([0, 1]).await;
+    wait_until("both clusters have a leader", || (0..2).all(|index| cluster.get_status(index).is_leader)).await;
+    cluster.start_stores([2]).await;
+    cluster.assert_unavailable(&[2]).await;
+    assert_eq!(cluster.get_consensus(2).node.storage.get_cluster_id(), None);
 }

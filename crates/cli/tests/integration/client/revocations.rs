@@ -73,3 +73,21 @@ fn node_without_a_leader_refuses_a_certificate_that_only_its_log_revokes() {
     let link = RUNTIME.block_on(host.connect(address, services::AGENT, ExpectedPeer::with_roles(&[Role::Store])));
     assert!(matches!(link, Err(TransportError::CertificateRevoked)), "{:?}", link.map(drop));
 }
+
+#[test]
+fn certificate_that_the_majority_needs_is_revoked_only_after_its_rotation() {
+    let cluster = TestCluster::start(&ClusterConfig::new(3, 0, 0));
+    let (leader, follower) = cluster.find_leader_and_follower();
+    let operator = cluster.get_operator().with_store(&leader);
+    let revoke = |serial: &str| operator.send("POST /v1/revoked-certificates", json!({"serial": serial}));
+    let last_follower = STORES.into_iter().find(|store| *store != leader && *store != follower).unwrap();
+    let [first_serial, last_serial] = [follower.as_str(), last_follower].map(|store| read_serial(&cluster, store));
+    wait_until("one voter is revoked", || revoke(&first_serial).status == 200);
+    revoke(&last_serial).expect_problem(409, "rotate the certificate");
+    revoke(&read_serial(&cluster, &leader)).expect_problem(409, "rotate the certificate");
+    revoke(&first_serial).expect(200);
+
+    operator.run(&format!("certificate rotate --authority-directory certificates {last_follower}")).expect(0, "");
+    wait_until("the old certificate is revoked", || revoke(&last_serial).status == 200);
+    wait_until("a write succeeds", || operator.send("PUT /v1/policies/acme.web", json!({"rules": []})).status == 200);
+}
