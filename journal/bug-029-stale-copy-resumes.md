@@ -8,4 +8,4 @@
   cannot decide a migration. A target that was seen running is tagged so, and a repeat no longer resumes a VM that its owner has paused.
 - **Tests.** `target_of_an_earlier_migration_is_not_resumed`, `source_of_an_earlier_migration_is_not_resumed`, `second_copy_gets_a_new_epoch`, `repeat_does_not_resume_a_vm_that_its_owner_has_paused`.
 - **Cases.** `repeated_command_runs_second_copy`, `stale_target_resumes_after_cold_evacuation`.
-- **Cost.** A few QMP commands, none between the end of the copy and `cont`. A migration that release 0.2 began, or that a restore has renumbered, is not continued.
+- **Cost.** A few QMP commands, none of them during a plain switchover. A migration that release 0.2 began, or that a restore has renumbered, is not continued.

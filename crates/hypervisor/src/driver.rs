@@ -93,15 +93,26 @@ impl<F: Firewall> Driver<F> {
             }
             (Unreachable, Loaded, OnTarget(epoch)) => Ok(epoch),
             (Copying | Finishing | Sent, Listening | Copying | Finishing | Loaded, Staged(epoch) | OnTarget(epoch)) => {
-                self.wait_for_copy(cancellation).await.map(|()| epoch)
+                match self.firewall.find_dead_target_port().await.filter(|_| *placement == Staged(epoch)) {
+                    Some(description) => Err(anyhow!(description)),
+                    None => self.wait_for_copy(cancellation).await.map(|()| epoch),
+                }
             }
             _ => Err(anyhow!("{pair}")),
         };
         let started_at = Instant::now();
-        let epoch = match async { self.open_target(preparation?).await }.await {
-            Ok(epoch) => epoch,
+        let opening = async {
+            let epoch = preparation?;
+            Ok((epoch, self.open_target(epoch).await?))
+        };
+        let (epoch, is_handed_off) = match opening.await {
+            Ok(result) => result,
             Err(error) => return Err(self.roll_back_after_error(error).await),
         };
+        // The source's agent may have been down when the copy ended, and QEMU then sent its NICs with their links down.
+        if !is_handed_off && let Err(error) = self.target.raise_vhost_user_links().await {
+            return Err(self.roll_back_after_error(error.into()).await);
+        }
         if self.source.quit_process().await.is_err() {
             self.firewall.cut_over(epoch).await.context("the source QEMU did not confirm quit; repeat this command")?;
         }
@@ -166,9 +177,7 @@ impl<F: Firewall> Driver<F> {
             ensure!(source != Unreachable, "the source QEMU did not confirm the end of the copy");
             let failure = self.source.last_failure.as_deref().unwrap_or("it was cancelled");
             ensure!(source == Sent, "QEMU's migration failed: {failure}");
-            let target = self.target.wait_for_copy_end().await?;
-            ensure!(target == Loaded, "expected the target QEMU to be paused with the VM loaded, but it is {target:?}");
-            Ok(())
+            check_loaded(self.target.wait_for_copy_end().await?)
         };
         tokio::select! {
             biased;
@@ -178,24 +187,32 @@ impl<F: Firewall> Driver<F> {
     }
 
     /// Moves the gate while both copies are paused. The store takes part only if the direct handoff fails or is slow.
-    async fn open_target(&mut self, epoch: u64) -> Result<u64> {
-        self.target.activate_disks().await?;
-        let mut handoff = pin!(self.firewall.hand_off(epoch));
-        // A cutover rules out the rollback, so a target that could not open its gate gets none.
+    /// Returns whether the source's agent handed off.
+    async fn open_target(&mut self, epoch: u64) -> Result<bool> {
+        let Self { firewall, target, .. } = self;
+        target.activate_disks().await?;
+        let mut handoff = pin!(firewall.hand_off(epoch));
+        // A cutover rules out the rollback, so a target that could not take the VM gets none.
         let cutover = async {
-            self.firewall.check_target_agent().await?;
-            self.firewall.cut_over(epoch).await.map(drop)
+            firewall.check_target_agent().await?;
+            check_loaded(target.read_state().await?)?;
+            firewall.cut_over(epoch).await.map(|_| false)
         };
-        match timeout(HANDOFF_TIMEOUT, &mut handoff).await {
-            Ok(Ok(())) => {}
+        let is_handed_off = match timeout(HANDOFF_TIMEOUT, &mut handoff).await {
+            Ok(Ok(())) => {
+                drop(cutover);
+                true
+            }
             Ok(Err(error)) => cutover.await.with_context(|| format!("the handoff failed ({error:#})"))?,
             // The store may be down, so the handoff can still come first.
             Err(_) => tokio::select! {
-                Ok(()) = handoff => {}
+                Ok(()) = handoff => true,
                 result = cutover => result.with_context(|| format!("the handoff took over {HANDOFF_TIMEOUT:?}"))?,
             },
-        }
-        Ok(epoch)
+        };
+        // The source has the only other copy, and is quit next.
+        check_loaded(target.read_state().await?)?;
+        Ok(is_handed_off)
     }
 
     async fn finish_migration(&mut self, epoch: u64, switchover_us: Option<u64>) -> Result<MigrationReport> {
@@ -282,6 +299,11 @@ impl<F: Firewall> Driver<F> {
             self.target.wait_for_exit().await;
         }
     }
+}
+
+fn check_loaded(target: CopyState) -> Result<()> {
+    ensure!(target == Loaded, "expected the target QEMU to be paused with the VM loaded, but it is {target:?}");
+    Ok(())
 }
 
 /// Both QEMU processes and the gate, at the start of a run.

@@ -10,6 +10,8 @@ use epochwall_policy::Id;
 
 /// How long a possibly paused VM waits for the store before the target agent's view is used.
 const STORE_READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a possibly paused VM waits for the list of the target's ports.
+const PORT_LIST_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long the target's gate may take to open after the source's release.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -39,6 +41,8 @@ impl Placement {
 pub trait Firewall {
     /// Refuses agents of the wrong hosts, and a target on which the VM would have no network.
     fn check_hosts(&self) -> impl Future<Output = Result<()>>;
+    /// Describes a port of the VM that the target's agent reports as disconnected.
+    fn find_dead_target_port(&self) -> impl Future<Output = Option<String>>;
     /// Fails unless the source's gate is open.
     fn check_source_agent(&self) -> impl Future<Output = Result<()>>;
     /// Fails unless the target's agent is known to run.
@@ -116,6 +120,12 @@ impl Firewall for ClusterFirewall {
         Ok(())
     }
 
+    async fn find_dead_target_port(&self) -> Option<String> {
+        let ports = tokio::time::timeout(PORT_LIST_TIMEOUT, self.target_agent.list_ports()).await.ok()?.ok()?;
+        let reason = ports.into_iter().filter(|port| port.vm == self.vm).flat_map(|port| port.disconnections).next()?;
+        Some(format!("the port of VM {} on {} is disconnected ({reason})", self.vm, self.target))
+    }
+
     async fn check_source_agent(&self) -> Result<()> {
         let gate = self.source_agent.get_gate(&self.vm).await.context("the source agent does not confirm the VM")?;
         ensure!(
@@ -187,13 +197,17 @@ impl Firewall for ClusterFirewall {
     }
 
     async fn cut_over(&self, epoch: u64) -> Result<u64> {
-        let change = self.client.cut_over_migration(&self.vm, epoch, &WriteOptions::default()).await?;
+        let change = self
+            .client
+            .cut_over_migration(&self.vm, epoch, &WriteOptions::default())
+            .await
+            .map_err(convert_late_error)?;
         change.epoch.context("the cutover response has no epoch")
     }
 
     async fn abort_migration(&self, epoch: u64) -> Result<()> {
         // A repeat is answered only while the abort's epoch is open.
-        self.client.abort_migration(&self.vm, epoch, &WriteOptions::default()).await?;
+        self.client.abort_migration(&self.vm, epoch, &WriteOptions::default()).await.map_err(convert_late_error)?;
         Ok(())
     }
 
@@ -204,8 +218,17 @@ impl Firewall for ClusterFirewall {
             return self.abort_migration(epoch).await;
         };
         let placement = types::Placement { host: migration.source, expected_epoch: Some(vm.latest_epoch) };
-        self.client.place_vm(&self.vm, &placement, &WriteOptions::default()).await?;
+        self.client.place_vm(&self.vm, &placement, &WriteOptions::default()).await.map_err(convert_late_error)?;
         Ok(())
+    }
+}
+
+/// Keeps only the message of a refusal that comes after the VM may have been copied. As a [`ClientError`] it would say
+/// that the whole command has changed nothing.
+pub fn convert_late_error(error: ClientError) -> anyhow::Error {
+    match error.is_definite_refusal() && !is_unavailable(&error) {
+        true => anyhow::anyhow!("{error}"),
+        false => error.into(),
     }
 }
 

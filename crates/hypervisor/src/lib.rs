@@ -9,4 +9,4 @@ mod qmp;
 mod tag;
 
 pub use self::driver::{Driver, MigrationReport};
-pub use self::firewall::{ClusterFirewall, Firewall, Placement};
+pub use self::firewall::{ClusterFirewall, Firewall, Placement, convert_late_error};

@@ -155,6 +155,24 @@ impl Qemu {
         self.run_command("announce-self", json!({"initial": 50, "max": 550, "rounds": 5, "step": 100})).await
     }
 
+    /// Sets the link of each vhost-user NIC with a connected back end up, as QEMU does whenever a back end connects.
+    pub async fn raise_vhost_user_links(&mut self) -> Result<()> {
+        // QMP has no command that lists the network back ends.
+        let network =
+            self.monitor.execute_command("human-monitor-command", json!({"command-line": "info network"})).await?;
+        let devices = self.monitor.execute_command("query-chardev", json!({})).await?;
+        let is_connected = |label: &str| {
+            let device = devices.as_array().into_iter().flatten().find(|device| device["label"] == label);
+            device.and_then(|device| device["filename"].as_str()).is_some_and(|name| !name.starts_with("disconnected:"))
+        };
+        for (name, label) in network.as_str().unwrap_or_default().lines().filter_map(parse_vhost_user_line) {
+            if is_connected(label) {
+                self.run_command("set_link", json!({"name": name, "up": true})).await?;
+            }
+        }
+        Ok(())
+    }
+
     pub async fn cancel_migration(&mut self) -> Result<()> {
         self.run_command("migrate_cancel", json!({})).await
     }
@@ -175,4 +193,10 @@ impl Qemu {
     async fn run_command(&mut self, command: &'static str, arguments: Value) -> Result<()> {
         self.monitor.execute_command(command, arguments).await.map(drop)
     }
+}
+
+/// Returns the ids of the netdev and the chardev in a line such as ` \ net: index=0,type=vhost-user,vhost-user0 to port`.
+fn parse_vhost_user_line(line: &str) -> Option<(&str, &str)> {
+    let (name, description) = line.trim().trim_start_matches("\\ ").split_once(": index=0,type=vhost-user,")?;
+    Some((name, description.split_once(" to ")?.1))
 }

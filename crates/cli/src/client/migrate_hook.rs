@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, anyhow};
 use epochwall_client::types::{Change, MigrationDecision, MigrationTarget};
 use epochwall_client::{Client, WriteOptions};
+use epochwall_hypervisor::convert_late_error;
 use epochwall_policy::Id;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::signal::unix::{SignalKind, signal};
@@ -138,11 +139,11 @@ async fn cut_over_migration(client: &Client, vm: &Id, target: &Id, epoch: u64) -
     let options = &WriteOptions::default();
     let error = match client.cut_over_migration(vm, epoch, options).await {
         Err(error) if error.get_problem().is_some_and(|problem| problem.get_code() == "not-staged") => error,
-        result => return Ok(result?),
+        result => return result.map_err(convert_late_error),
     };
     let later = client.get_vm(vm).await?.current_migration;
     match later.filter(|later| later.target == *target && later.decision == Some(MigrationDecision::Cutover)) {
-        Some(later) => Ok(client.cut_over_migration(vm, later.epoch, options).await?),
-        None => Err(error.into()),
+        Some(later) => client.cut_over_migration(vm, later.epoch, options).await.map_err(convert_late_error),
+        None => Err(convert_late_error(error)),
     }
 }

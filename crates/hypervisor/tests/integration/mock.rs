@@ -15,6 +15,11 @@ use tokio::sync::Notify;
 pub const SOURCE: usize = 0;
 pub const TARGET: usize = 1;
 pub const EPOCH: u64 = 7;
+const NETWORK_DESCRIPTION: &str = "nic: index=0,type=nic,model=virtio-net-pci,macaddr=52:54:00:00:00:05\r
+ \\ net: index=0,type=vhost-user,vhost-user0 to port\r
+ \\ unused: index=0,type=vhost-user,vhost-user0 to spare\r
+ \\ kernel: index=0,type=tap,ifname=tap0,script=no,downscript=no\r
+";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -41,6 +46,8 @@ pub struct MockQemu {
     pub was_killed: bool,
     pub has_run: bool,
     pub has_announced: bool,
+    /// The netdevs whose links were set up.
+    pub raised_links: Vec<Value>,
     /// The `identity` of the driver's object.
     pub tag: Option<Value>,
 }
@@ -53,6 +60,9 @@ pub struct World {
     next_epoch: u64,
     pub is_target_agent_down: bool,
     pub is_release_stalled: bool,
+    pub is_target_port_dead: bool,
+    /// The side whose process dies during the handoff.
+    pub handoff_victim: Option<usize>,
     pub open_gate: Option<usize>,
     pub is_store_down: bool,
     pub is_handoff_lost: bool,
@@ -162,6 +172,12 @@ impl World {
             ("migrate", "running", status) if status != "active" => {
                 self.copies.iter_mut().for_each(|copy| copy.migration_status = "active");
             }
+            ("human-monitor-command", ..) => return Ok(NETWORK_DESCRIPTION.into()),
+            ("query-chardev", ..) => {
+                let filenames = [("port", "unix:/port,server=on"), ("spare", "disconnected:unix:/spare,server=on")];
+                return Ok(filenames.map(|(label, filename)| json!({"label": label, "filename": filename})).into());
+            }
+            ("set_link", ..) => copy.raised_links.push(arguments["name"].clone()),
             ("migrate_cancel", ..) => self.end_copy("cancelled"),
             ("blockdev-set-active", "paused", _) => {}
             ("cont", "paused" | "postmigrate", _) => self.resume_copy(side),
@@ -199,6 +215,7 @@ impl Testbed {
             was_killed: false,
             has_run: false,
             has_announced: false,
+            raised_links: Vec::new(),
             tag: None,
         };
         let world = World {
@@ -208,6 +225,8 @@ impl Testbed {
             next_epoch: EPOCH,
             is_target_agent_down: false,
             is_release_stalled: false,
+            is_target_port_dead: false,
+            handoff_victim: None,
             open_gate: Some(SOURCE),
             is_store_down: false,
             is_handoff_lost: false,
@@ -312,6 +331,10 @@ impl Firewall for Testbed {
         self.call_firewall(false, |_| Ok(())).await
     }
 
+    async fn find_dead_target_port(&self) -> Option<String> {
+        self.world.lock().is_target_port_dead.then(|| "the port is disconnected".to_owned())
+    }
+
     async fn check_source_agent(&self) -> Result<()> {
         self.call_firewall(false, |world| (world.open_gate == Some(SOURCE)).then_some(()).context("the gate is closed"))
             .await
@@ -349,6 +372,7 @@ impl Firewall for Testbed {
                 world.placement == Placement::Staged(epoch) && !world.is_target_agent_down,
                 "the release is refused"
             );
+            world.handoff_victim.into_iter().for_each(|side| world.end_process(side));
             world.open_gate = if world.is_handoff_lost { None } else { Some(TARGET) };
             ensure!(!world.is_handoff_lost, "the target's gate did not open");
             Ok(())

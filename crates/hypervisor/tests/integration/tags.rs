@@ -142,3 +142,38 @@ fn store_cuts_over_while_the_release_is_stalled() {
         assert_eq!(get_run_states(&testbed), ["exited", "running"]);
     });
 }
+
+#[test]
+fn source_is_not_quit_if_the_target_dies_during_the_handoff() {
+    for is_handoff_lost in [false, true] {
+        run_test(async {
+            let testbed = start_after_copy();
+            testbed.world.lock().handoff_victim = Some(TARGET);
+            testbed.world.lock().is_handoff_lost = is_handoff_lost;
+            testbed.run_driver().await.unwrap().unwrap_err();
+            assert_eq!(get_run_states(&testbed), ["running", "exited"]);
+        });
+    }
+}
+
+#[test]
+fn repeat_rolls_back_if_the_port_of_the_target_is_dead() {
+    run_test(async {
+        let testbed = start_after_copy();
+        testbed.world.lock().is_target_port_dead = true;
+        testbed.run_driver().await.unwrap().unwrap_err();
+        assert_eq!(get_run_states(&testbed), ["running", "exited"]);
+    });
+}
+
+#[test]
+fn connected_vhost_user_links_are_raised_only_without_a_handoff() {
+    for (is_handoff_lost, expected) in [(false, &[][..]), (true, &["net"])] {
+        run_test(async {
+            let testbed = start_after_copy();
+            testbed.world.lock().is_handoff_lost = is_handoff_lost;
+            testbed.run_driver().await.unwrap().unwrap();
+            assert_eq!(testbed.world.lock().copies[TARGET].raised_links, expected);
+        });
+    }
+}
