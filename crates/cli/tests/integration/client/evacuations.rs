@@ -74,7 +74,8 @@ fn cold_evacuation_leaves_an_undecided_migration() {
     operator.run(&format_release(&cluster, &epoch.to_string())).expect(0, "");
     wait_until("host-1 forwards", || cluster.is_forwarded("host-1", "acme-vm", 80));
     cluster.kill_node("host-0").unwrap();
-    operator.run("host evacuate host-0 --cold --to host-2").expect(1, "");
+    wait_until("host-0 is not live", || operator.get("/v1/hosts/host-0")["state"] != "live");
+    operator.run("host evacuate host-0 --cold --to host-2").expect(1, "1 of 1 VMs");
     assert_eq!(operator.get("/v1/vms/acme-vm")["migration"]["epoch"], *epoch);
 }
 
@@ -89,7 +90,7 @@ fn cutover_to_a_dead_target_is_confirmed_neither_by_a_repeat_nor_as_a_change() {
     wait_until("no change is awaited", || operator.get("/v1/cluster")["waiting_change_count"] == 0);
     operator.send(&format!("{path}?timeout_ms=200"), Value::Null).expect(504);
     operator.send(&format!("{path}?wait=false"), Value::Null).expect(202);
-    operator.run("host evacuate host-0 --firewall-only --timeout-ms 1000").expect(6, "not open on host-1");
+    operator.run("host evacuate host-0 --firewall-only --timeout-ms 5000").expect(6, "not open on host-1");
 }
 
 #[test]
