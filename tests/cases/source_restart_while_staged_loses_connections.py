@@ -63,7 +63,8 @@ def count_lost_connections(cluster, listener, case):
     wait_for_gate(cluster, SOURCE, "guest")
     require(open_connection("guest", listener, timeout_s=4), "the port does not forward a new connection")
     lost_count = sum(not is_data_delivered(peer, guest) for guest, peer in connections)
-    if cluster.call_api("GET", "/v1/vms/guest").get("migration"):
+    vm = cluster.call_api("GET", "/v1/vms/guest")
+    if vm.get("migration") or vm.get("recovered_migration_epoch"):
         cluster.call_api("POST", "/v1/vms/guest/migration/abort", {"epoch": epoch})
     return lost_count
 
