@@ -17,7 +17,10 @@ RULE_COUNT = 3000
 
 
 def build_rules(prefix, rule_count):
-    return [build_rule(f"{prefix}-{index}", 1000 + index, source=f"10.{index >> 8}.{index & 255}.0/24") for index in range(rule_count)]
+    return [
+        build_rule(f"{prefix}-{index}", 1000 + index, source=f"10.{index >> 8}.{index & 255}.0/24")
+        for index in range(rule_count)
+    ]
 
 
 def check():
@@ -27,15 +30,22 @@ def check():
         def run_policy_command(*arguments, rules=None):
             command = [cluster.binary, "policy", *arguments, "--dir", cluster.directory, "--token", token, "--json"]
             result = subprocess.run(command, input=json.dumps(rules), capture_output=True, text=True)
-            require(result.returncode == 0 or arguments[0] == "rollback", f"policy {arguments[0]} failed: {result.stderr}")
+            require(
+                result.returncode == 0 or arguments[0] == "rollback", f"policy {arguments[0]} failed: {result.stderr}"
+            )
             return result
 
-        version = json.loads(run_policy_command("apply", "acme.web", "-", rules=build_rules("original", RULE_COUNT)).stdout)["revision"]
+        version = json.loads(
+            run_policy_command("apply", "acme.web", "-", rules=build_rules("original", RULE_COUNT)).stdout
+        )["revision"]
         run_policy_command("apply", "acme.web", "-", rules=build_rules("mistake", RULE_COUNT if IS_CONTROL else 1))
         run_policy_command("patch", "acme.web", "--add", "-", rules=[build_rule("ssh", 22)])
         result = run_policy_command("rollback", "acme.web", "--to", str(version))
         rule_count = len(cluster.call_api("GET", "/v1/policies/acme.web")["rules"])
-        return rule_count != RULE_COUNT, f"the rollback exits with {result.returncode}, and the policy has {rule_count} rules. {result.stderr.strip()}"
+        return (
+            rule_count != RULE_COUNT,
+            f"the rollback exits with {result.returncode}, and the policy has {rule_count} rules. {result.stderr.strip()}",
+        )
 
 
 run_check(check)

@@ -12,18 +12,31 @@ import urllib.parse
 from packet_driver import start_configured_cluster
 from packets_driver import IS_CONTROL, run_check
 
-REQUESTS = [("DELETE", "/v1/vms/web", {"dry_run": True}), ("DELETE", "/v1/address-sets/acme.office", {"remove": ["192.0.2.1"]}),
-            ("PUT", "/v1/hosts/host-0/cordon", {"cordoned": False})]
+REQUESTS = [
+    ("DELETE", "/v1/vms/web", {"dry_run": True}),
+    ("DELETE", "/v1/address-sets/acme.office", {"remove": ["192.0.2.1"]}),
+    ("PUT", "/v1/hosts/host-0/cordon", {"cordoned": False}),
+]
 
 
 def check():
     with start_configured_cluster(host_count=1) as cluster:
         cluster.create_vm("web", "host-0", [])
         cluster.call_api("PUT", "/v1/address-sets/acme.office", {"addresses": ["192.0.2.1", "192.0.2.2"]})
-        statuses = [(cluster.send_request(method, f"{path}?{urllib.parse.urlencode(fields)}") if IS_CONTROL
-                     else cluster.send_request(method, path, fields))[0] for method, path, fields in REQUESTS]
-        deleted_paths = [path for method, path, _ in REQUESTS if method == "DELETE" and cluster.send_request("GET", path)[0] == 404]
-        return statuses != [400] * len(REQUESTS), f"the statuses are {statuses}, and the deleted resources are {deleted_paths}"
+        statuses = [
+            (
+                cluster.send_request(method, f"{path}?{urllib.parse.urlencode(fields)}")
+                if IS_CONTROL
+                else cluster.send_request(method, path, fields)
+            )[0]
+            for method, path, fields in REQUESTS
+        ]
+        deleted_paths = [
+            path for method, path, _ in REQUESTS if method == "DELETE" and cluster.send_request("GET", path)[0] == 404
+        ]
+        return statuses != [400] * len(
+            REQUESTS
+        ), f"the statuses are {statuses}, and the deleted resources are {deleted_paths}"
 
 
 run_check(check)
