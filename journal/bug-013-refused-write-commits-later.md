@@ -12,6 +12,6 @@
 - **Rejected.** Binding the key alone: a client could then not correct a pipelined write without renaming it in its successor.
 - **Tests.** `late_attempt_at_a_refused_request_changes_nothing` and its neighbors, and
   `refusal_holds_for_every_later_attempt_with_its_key`. The simulation's oracle fails if a refused key is accepted, and the random
-  runs must contain such attempts. Cases: `refused_write_commits_later`, `refused_cli_write_commits_late`.
+  runs must contain such attempts. `epochwall check` sends them too. Cases: `refused_write_commits_later`, `refused_cli_write_commits_late`.
 - **Cost.** Trying a refused request again needs a new key. Up to 100,000 refusals in memory and in snapshots, and one entry for
   each refusal of a handler.

@@ -1,6 +1,7 @@
 //! The concurrent load: policy writers, VM drivers, probers and readers. They record, and judge nothing.
 
 mod fleet;
+mod late_attempts;
 mod policies;
 mod probation;
 mod probes;
@@ -205,6 +206,7 @@ impl Load {
             for index in 0..self.stores.len() {
                 observers.spawn(reads::read_continuously(self.clone(), index));
             }
+            writers.spawn(late_attempts::send_late_attempts(self.clone()));
             observers.spawn(probation::record_probations(self.clone()));
             observers.spawn(self.clone().record_timer_delays());
             writers.join_all().await;
@@ -256,7 +258,10 @@ impl Load {
             .await?;
         call_for_each(&self.policies, async |policy| self.client.delete_policy(&policy.id, &options).await).await?;
         call_for_each(&self.sets, async |id| self.client.delete_address_set(id, &options).await).await?;
-        Ok(())
+        match self.client.delete_address_set(late_attempts::get_set_id(self), &options).await {
+            Err(error) if error.get_status() != Some(404) => Err(error.into()),
+            _ => Ok(()),
+        }
     }
 
     fn get_tenant_policy_count(&self) -> usize {

@@ -1,6 +1,6 @@
 //! The Rust client behind faulty paths to its store nodes.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -109,22 +109,22 @@ fn untrusted_certificate_fails_a_call_only_if_every_node_has_one() {
 }
 
 /// Sends the header of a request whose body never arrives, and returns the connection.
-fn send_header(url: &str, token: &str, request: &str) -> impl Read + use<> {
-    let address = url.trim_start_matches("https://");
-    let tls_config = Arc::new(epochwall_client::load_tls_config(&SHARED.get_manifest().ca_file).unwrap());
+pub fn send_header(cluster: &TestCluster, token: &str, request: &str) -> impl Read + use<> {
+    let address = cluster.get_manifest().api[0].trim_start_matches("https://");
+    let tls_config = Arc::new(epochwall_client::load_tls_config(&cluster.get_manifest().ca_file).unwrap());
     let name = address.rsplit_once(':').unwrap().0.to_owned().try_into().unwrap();
     let connection = rustls::ClientConnection::new(tls_config, name).unwrap();
     let mut stream = rustls::StreamOwned::new(connection, TcpStream::connect(address).unwrap());
     let length = epochwall_client::MAX_BODY_BYTES;
     write!(
         stream,
-        "{request} HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {token}\r\ncontent-length: {length}\r\n\r\n"
+        "{request} HTTP/1.1\r\nhost: a\r\nexpect: 100-continue\r\nauthorization: Bearer {token}\r\ncontent-length: {length}\r\n\r\n"
     )
     .unwrap();
     stream
 }
 
-fn read_status_line(mut stream: impl Read) -> String {
+pub fn read_status_line(mut stream: impl Read) -> String {
     let mut line = [0; 12];
     stream.read_exact(&mut line).unwrap();
     String::from_utf8_lossy(&line).into_owned()
@@ -133,15 +133,13 @@ fn read_status_line(mut stream: impl Read) -> String {
 #[test]
 fn token_without_a_tenant_cannot_make_a_node_hold_any_number_of_bodies() {
     let user = SHARED.create_user(json!({"id": "hoarder", "role": "orchestrator"}));
-    let send_header = |request| send_header(&SHARED.get_manifest().api[0], &user.token, request);
-    assert_eq!(read_status_line(send_header("GET /v1/identity")), "HTTP/1.1 200");
-    // The budget holds eight bodies. Those requests end with 408.
-    let (sender, statuses) = std::sync::mpsc::channel();
-    for stream in ["POST /v1/bulk"; 9].map(send_header) {
-        let sender = sender.clone();
-        thread::spawn(move || sender.send(read_status_line(stream)));
-    }
-    assert_eq!(statuses.recv().unwrap(), "HTTP/1.1 429");
+    let send_header = |request| send_header(&SHARED, &user.token, request);
+    let mut read = BufReader::new(send_header("GET /v1/identity")).lines().map(Result::unwrap);
+    assert_eq!(read.find(|line| line.starts_with("HTTP") && !line.contains("100")).unwrap(), "HTTP/1.1 200 OK");
+    // The budget holds eight bodies. The server asks for a body once it has reserved its memory, or to discard it.
+    let mut uploads = ["POST /v1/bulk"; 8].map(send_header);
+    uploads.iter_mut().for_each(|upload| assert_eq!(read_status_line(upload), "HTTP/1.1 100"));
+    user.send_bytes("POST /v1/bulk", vec![b' '; 1 << 20]).expect_problem(429, "outstanding requests");
 }
 
 #[test]

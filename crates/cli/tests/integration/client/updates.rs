@@ -6,6 +6,7 @@ use epochwall_harness::cluster::ClusterConfig;
 use serde_json::Value::Null;
 use serde_json::json;
 
+use super::failover::{read_status_line, send_header};
 use super::fixture::{SHARED, TestCluster, User, create_rule, list_fields, wait_until};
 
 /// Returns the method and body of the last audited write of `tenant`.
@@ -55,17 +56,22 @@ fn repeated_rollback_does_not_restore_the_mistake() {
 
 #[test]
 fn rollback_waits_out_the_read_limit() {
-    SHARED.create_vm("limited", "host-0");
-    let (operator, tenant) = (SHARED.get_operator(), SHARED.create_tenant("limited"));
-    operator.send("PATCH /v1/policies/limited.web", json!({"add": [create_rule(22)]})).expect(200);
-    operator.run("quota set limited --changes-per-second 1").expect(0, "limited");
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1));
+    cluster.create_vm("acme", "host-0");
+    let (operator, tenant) = (cluster.get_operator(), cluster.create_tenant("acme"));
+    operator.send("PATCH /v1/policies/acme.web", json!({"add": [create_rule(22)]})).expect(200);
+    // Two of the largest bodies use up the tenant's budget, so each further request gets 429 until they are cancelled.
+    // The server asks for a body only once it has reserved its memory.
+    let mut uploads = ["PUT /v1/policies/acme.a"; 2].map(|request| send_header(&cluster, &tenant.token, request));
+    uploads.iter_mut().for_each(|upload| assert_eq!(read_status_line(upload), "HTTP/1.1 100"));
+    let has_refused = |operation: &str| {
+        operator.send("GET /metrics", Null).text.contains(&format!(r#"operation="{operation}",status="429""#))
+    };
     thread::scope(|scope| {
-        let command = scope.spawn(|| tenant.run("policy rollback limited.web"));
-        // The limit is 200 reads per second, after a burst of as many.
-        for _ in 0..8 {
-            scope.spawn(|| (0..200).for_each(|_| drop(tenant.send("GET /v1/identity", Null))));
-        }
-        command.join().unwrap().expect(0, "enforced");
+        let rollback = scope.spawn(|| tenant.run("policy rollback acme.web"));
+        wait_until("the rollback's read is refused", || has_refused("get_policy"));
+        drop(uploads);
+        rollback.join().unwrap().expect(0, "enforced");
     });
 }
 
