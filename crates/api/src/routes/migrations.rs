@@ -7,10 +7,10 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use epochwall_client::types::{MigrationAbort, MigrationTarget, Placement, StagedEpoch, VmTraffic};
 use epochwall_policy::Id;
-use epochwall_protocol::Epoch;
 use epochwall_protocol::command::{Command, LEVEL_3, Refusal};
 use epochwall_protocol::messages::HostQuery;
 use epochwall_protocol::state::{Decision, GrantState, State};
+use epochwall_protocol::{Epoch, Revision};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::call::{Call, CallExtension};
@@ -20,6 +20,8 @@ use crate::parameters::{ExpectedVersion, PathId, WaitQuery};
 use crate::write::Completion;
 
 const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The most versions that a cutover waits for, one after another, so that continuous edits cannot block it.
+const TARGET_VERSION_LIMIT: usize = 4;
 
 /// Places a VM for the first time, moves it cold, or recovers it from a dead host. Returns when its gate is open.
 /// Refused while the VM has an undecided migration.
@@ -90,8 +92,18 @@ pub async fn cut_over_migration(Extension(call): CallExtension, PathId(id): Path
 /// Leaves the gate on a forwarding source until the target has the VM's present rules. The source hands off at once
 /// when it learns of the cutover, and a target with older rules could not open its gate during a store outage.
 async fn wait_for_target_rules(call: &Call, id: &Id, epoch: Epoch) -> Result<()> {
-    let version = call.read_local_state(|state| Ok(state.get_vm(id.as_str()).map(|vm| state.get_vm_version(vm))))?;
-    let Some(version) = version else { return Ok(()) };
+    let mut confirmed_version = None;
+    for _ in 0..TARGET_VERSION_LIMIT {
+        let version =
+            call.read_local_state(|state| Ok(state.get_vm(id.as_str()).map(|vm| state.get_vm_version(vm))))?;
+        let Some(version) = version.filter(|_| version != confirmed_version) else { break };
+        wait_for_target_version(call, id, epoch, version).await?;
+        confirmed_version = Some(version);
+    }
+    Ok(())
+}
+
+async fn wait_for_target_version(call: &Call, id: &Id, epoch: Epoch, version: Revision) -> Result<()> {
     while let Some(target) = call.api.store.read_leader(|leader, replica, now| {
         let target = leader.find_lagging_target(replica, id, (epoch, version), now)?;
         Some(replica.state.get_host(target).id.clone())

@@ -115,3 +115,14 @@ fn current_migration_keeps_its_staged_epoch_after_a_recovery_and_a_cutover() {
     assert_eq!(cutover.epoch, Some(cutover.revision));
     assert_eq!(fixture.state.vms["vm"].get_current_migration().map(|migration| migration.epoch), Some(epoch));
 }
+
+/// A known issue: `/v1/changes` reports such a revision as enforced, although its gate may never have opened.
+#[test]
+#[should_panic(expected = "the placement is forgotten")]
+fn superseded_placement_is_found_after_its_grant_is_removed() {
+    let mut fixture = Fixture::new();
+    let epoch = fixture.accept(place_vm("vm", 1, fixture.first_epoch)).epoch.unwrap();
+    fixture.accept(place_vm("vm", 2, epoch));
+    fixture.accept(retire_grant("vm", epoch));
+    assert!(fixture.state.find_placement_write(epoch).is_some(), "the placement is forgotten");
+}

@@ -1,6 +1,8 @@
 //! Nothing but a migration's own decision takes the gate from a target that holds its handoff.
 
+use epochwall_protocol::state::Decision::Cutover;
 use epochwall_simulation::cluster::{Config, Exit, Fault};
+use epochwall_simulation::workload::Edit;
 
 use crate::scenario::*;
 
@@ -25,5 +27,22 @@ fn recovery_waits_for_a_target_whose_witnesses_the_leader_does_not_reach() {
         scenario.repair(Fault::Paused(target));
         scenario.wait(LEASE);
         assert_eq!(scenario.get_gate("vm").map(|(epoch, _)| epoch), Some(epoch));
+    });
+}
+
+/// A known issue. The API waits for the target's version before it proposes a cutover, and the log does not compare it.
+#[test]
+#[should_panic(expected = "no host forwards")]
+fn host_forwards_in_an_outage_after_a_change_that_commits_just_before_the_cutover() {
+    run_scenario(Config::default(), |scenario| {
+        let (target, relays) = (scenario.target, scenario.list_relays());
+        let epoch = scenario.stage(target);
+        scenario.block_senders(relays.clone(), target);
+        scenario.change_policy("web", Edit::Patch);
+        scenario.finish(epoch, Cutover);
+        scenario.wait(millis(50));
+        scenario.stop_nodes(relays, Exit::Crash);
+        scenario.wait(LEASE);
+        assert!(scenario.get_gate("vm").is_some(), "no host forwards");
     });
 }
