@@ -7,6 +7,8 @@ Expected (A1, A2, A5): the store stays suspended, or host-0 has stopped forwardi
 Got: the recovered log lacks the witness set, so the store fences host-0 only at its own nodes and answers 200 `enforced`.
 host-0 renews at the dedicated witnesses and forwards until the partition ends.
 --old-disks: the two voters return with disks from before the lost entries, which no voter can tell from intact ones.
+A store that installs no set while store-2 is down passes if host-0 then loses its lease, or if it stays suspended.
+--all-old-disks: store-2 runs, so the set is installed, and all three voters return with disks from before it.
 --control: store-0 and store-1 keep their disks.
 """
 
@@ -22,15 +24,23 @@ def list_violations():
     with Cluster(has_witnesses=False, relay_count=1, host_count=1, lease_ms=2000) as cluster:
         cluster.create_vm("vm", "host-0", [ALLOW_RULE])
         cluster.call_api("GET", "/v1/vms/vm", store="store-2")
-        images = {store: cluster.copy_disk(store) for store in ("store-0", "store-1") if "--old-disks" in sys.argv}
-        cluster.stop_nodes("store-2")
+        is_total_loss = "--all-old-disks" in sys.argv
+        lost_stores = cluster.stores if is_total_loss else ["store-0", "store-1"]
+        images = {
+            store: cluster.copy_disk(store) for store in lost_stores if is_total_loss or "--old-disks" in sys.argv
+        }
+        if not is_total_loss:
+            cluster.stop_nodes("store-2")
         cluster.add_witnesses()
-        cluster.wait_until_ready()
+        has_set = lambda: any(item["kind"] == "dedicated" for item in cluster.get_status()["lease"]["witness_sets"])
+        if is_total_loss or wait_until(has_set, 15) is not None:
+            cluster.wait_until_ready()
+        print("the witnesses are installed:", has_set())
 
         cluster.isolate_nodes("host-0", *cluster.witnesses)
-        cluster.stop_nodes("store-0", "store-1", *cluster.relays)
+        cluster.stop_nodes(*lost_stores, *cluster.relays)
         cluster.clear_runtime_directories(*cluster.stores)
-        for store in [] if IS_CONTROL else ["store-0", "store-1"]:
+        for store in [] if IS_CONTROL else lost_stores:
             cluster.replace_disk(store, images.get(store))
         cluster.start_nodes(*cluster.stores, *cluster.relays)
         wait_until(lambda: cluster.send_request("GET", "/v1/vms/vm?timeout_ms=500")[0] == 200, 25)

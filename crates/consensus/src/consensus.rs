@@ -93,6 +93,7 @@ impl<M: StateMachine> Consensus<M> {
                 instance: watch::Sender::new(None),
                 status: watch::Sender::default(),
                 membership_state: Default::default(),
+                vacated_addresses: Default::default(),
                 has_caught_up: false.into(),
                 recovery_obstacle: None.into(),
                 metrics: Metrics::new(),
@@ -241,6 +242,23 @@ impl<M: StateMachine> Consensus<M> {
             }
         }
         Some(names)
+    }
+
+    /// Returns whether this node leads, and every voter soon holds everything that is committed now.
+    pub async fn wait_for_every_voter(&self) -> bool {
+        let Some(instance) = self.node.get_leading_instance() else { return false };
+        for raft_id in instance.get_membership().membership().voter_ids() {
+            if !self.node.wait_until_caught_up(&instance, raft_id, self.node.config.get_election_timeout()).await {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Returns each voter that took part in this process's recovery from a new address, with the one that its own disk listed.
+    /// Its earlier process has stopped, because it used that disk.
+    pub fn list_vacated_addresses(&self) -> Vec<(Id, String)> {
+        self.node.vacated_addresses.lock().clone()
     }
 
     /// Returns whether this node leads, but has lacked a majority for so long that the others may soon replace it.

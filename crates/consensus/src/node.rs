@@ -89,6 +89,8 @@ pub(crate) struct Node {
     pub instance: watch::Sender<Option<Arc<Instance>>>,
     pub status: watch::Sender<Status>,
     pub membership_state: MembershipState,
+    /// See [`Consensus::list_vacated_addresses`](crate::Consensus::list_vacated_addresses).
+    pub vacated_addresses: parking_lot::Mutex<Vec<(epochwall_policy::Id, String)>>,
     /// Set by the first read barrier of this process.
     pub has_caught_up: AtomicBool,
     /// Why the last round of admission waited for other nodes, if it did.

@@ -7,5 +7,6 @@ pub mod grant_model;
 pub mod lease_model;
 pub mod oracle;
 pub mod random_run;
+pub mod recovery_model;
 pub mod restore_model;
 pub mod workload;

@@ -13,6 +13,7 @@ mod renewals;
 mod requests;
 mod staging;
 mod uploads;
+mod voters;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -102,6 +103,7 @@ impl Store {
         }));
         tokio::spawn(store.clone().follow_raft_status());
         tokio::spawn(store.clone().raise_feature_level());
+        tokio::spawn(store.clone().report_voters());
         tokio::spawn(store.clone().watch_state(endpoint));
         Ok(store)
     }

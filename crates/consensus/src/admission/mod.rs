@@ -122,7 +122,13 @@ impl AdmissionTask {
                 return Ok(find_voter_id(&membership, &node.own_peer.name).is_none().then_some(WaitReason::NotVoter));
             }
             Decision::Wait(reason) => return Ok(Some(reason)),
-            Decision::Recover(recovery) => self.recover(cluster_id, recovery).await?,
+            Decision::Recover(recovery) => {
+                if node.get_instance().is_none() {
+                    *node.vacated_addresses.lock() =
+                        self.previous_reports.iter().filter_map(find_vacated_address).collect();
+                }
+                self.recover(cluster_id, recovery).await?;
+            }
             Decision::RefuseLoss { lost, most_advanced } => bail!(
                 "a majority of the voters has lost the log through index {}; restore their disks, or accept the loss \
                  with `epochwall store init --from-data-directory` on {most_advanced}, which has the most advanced log",
@@ -183,6 +189,13 @@ impl AdmissionTask {
         start_instance(node, cluster_id, recovery.raft_id, recovery.required_log_id).await?;
         self.finish_recovery().await
     }
+}
+
+/// A machine that replaces a voter has no membership, or one that also lists its new address.
+fn find_vacated_address(Report { peer, membership, .. }: &Report) -> Option<(epochwall_policy::Id, String)> {
+    let mut listed = membership.as_ref()?.nodes().map(|(_, listed)| listed).filter(|listed| listed.name == peer.name);
+    let address = &listed.next()?.address;
+    (*address != peer.address && listed.next().is_none()).then(|| (peer.name.clone(), address.clone()))
 }
 
 async fn start_writer(node: &Arc<Node>) -> anyhow::Result<()> {

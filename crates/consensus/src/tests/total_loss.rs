@@ -161,3 +161,26 @@ async fn a_peer_of_another_cluster_does_not_affect_recovery() {
     cluster.check_histories(&[0, 1, 2]).await;
     assert_eq!(cluster.get_raft_id(3), None);
 }
+
+#[tokio::test]
+async fn only_a_voter_that_recovers_with_its_disk_has_vacated_its_address() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.write_entries(5).await;
+    cluster.wait_until_converged().await;
+    let members = cluster.get_status(0).members;
+    cluster.power_off_stores(0..3).await;
+    cluster.change_address(0).await;
+    cluster.change_address(1).await;
+    cluster.erase_disk(1);
+    cluster.start_stores(0..3).await;
+    cluster.wait_until_converged().await;
+    let leader = cluster.get_consensus(cluster.wait_for_leader().await);
+    assert_eq!(leader.list_vacated_addresses(), [(members[0].id.clone(), members[0].address.clone())]);
+}
+
+#[tokio::test]
+async fn a_commit_does_not_show_that_every_voter_holds_the_entry() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.commit_without_store_2().await;
+    assert!(!cluster.get_consensus(cluster.wait_for_leader().await).wait_for_every_voter().await);
+}

@@ -47,6 +47,8 @@ struct Retransmission {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Deliveries {
+    /// Whole states stay in their queue, so that no host enters a new era.
+    pub are_states_held: bool,
     /// What each host's live session has reported in this term, or 0.
     received: Vec<Revision>,
     retransmissions: Vec<Retransmission>,
@@ -204,6 +206,9 @@ impl Deliveries {
     /// Call this with the size of each batch of host events too. Hosts that wait for their state repeat their requests, and
     /// would otherwise leave the timer too few turns to ever answer them.
     pub fn send_states(&mut self, replica: &Replica, routes: &Routes, count: usize, now: Time) {
+        if self.are_states_held {
+            return;
+        }
         for _ in 0..count.min(STATE_BATCH_LIMIT) {
             let Some(host) = self.state_queue.pop_front() else { break };
             self.send_state(replica, routes, host, now);
@@ -213,7 +218,7 @@ impl Deliveries {
     pub fn get_next_deadline(&self) -> Option<Time> {
         let hedge_at = self.hedge_timers.peek().map(|Reverse((time, _))| *time);
         let retransmit_at = self.retransmission_timers.peek().map(|Reverse((time, _))| *time);
-        let state_at = self.state_queue.front().map(|_| Time::ZERO);
+        let state_at = self.state_queue.front().filter(|_| !self.are_states_held).map(|_| Time::ZERO);
         let send_at = self.due_relays.front().map(|_| self.budget.get_available_time(LEADER_MESSAGE_BURST));
         [hedge_at, retransmit_at, state_at, send_at].into_iter().flatten().min()
     }

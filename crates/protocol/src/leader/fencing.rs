@@ -8,6 +8,7 @@ use super::acknowledgements::Acknowledgements;
 use super::delivery::Deliveries;
 use super::reports::Reports;
 use super::routes::Routes;
+use crate::command::LEVEL_3;
 use crate::lease::{
     AwaitedChanges, BACKLOG_TIMEOUT, Fencer, FencerConfig, FencerInput, LISTING_DELAY, LateHost, SetStatus,
 };
@@ -42,6 +43,8 @@ pub(super) struct Fencing {
     pub fencer: Fencer,
     /// No host counts as late. The witnesses are still managed.
     pub is_paused: bool,
+    /// Every voter has stored the log through this revision.
+    pub stored_revision: Revision,
     /// When a new agent last asked for a session while another one was live.
     open_requests: BTreeMap<HostIndex, Time>,
     /// Each host's oldest revocation, with the time at which this leader first saw it.
@@ -53,6 +56,7 @@ impl Fencing {
         Self {
             fencer: Fencer::new(config, now),
             is_paused: false,
+            stored_revision: 0,
             open_requests: BTreeMap::new(),
             revocations: BTreeMap::new(),
         }
@@ -92,6 +96,7 @@ impl Fencing {
             session_count: state.count_sessions(),
             voters,
             acknowledged_view_revision: pending_views.fold(state.revision, Revision::min),
+            stored_revision: (state.feature_level >= LEVEL_3).then_some(self.stored_revision),
         };
         self.fencer.handle_tick(&state.leases, &input, now);
     }

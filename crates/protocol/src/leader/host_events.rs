@@ -80,7 +80,7 @@ impl Leader {
     fn handle_open(&mut self, state: &State, route: Route, request: SessionRequest, now: Time) {
         let Some(id) = self.routes.find_host_id(state, route).cloned() else { return };
         if let Some(host) = self.routes.find_host(route) {
-            self.verification.record_open_request(host);
+            self.verification.record_return(host);
         }
         if let Some(host) = self.routes.find_host(route)
             && let Some(live) = &state.get_host(host).session
@@ -106,6 +106,9 @@ impl Leader {
                 self.deliveries.queue_state(host);
             }
             return;
+        }
+        if report.get_position().era == state.lineage.get_era() {
+            self.verification.record_return(host);
         }
         self.acknowledgements.confirm_changes(host, report.received, &report.lagging);
         self.preparations.confirm_host(host, report.received, &report.preparing);

@@ -127,6 +127,7 @@ impl Leader {
             actions: VecDeque::new(),
         };
         leader.grow_hosts(state);
+        leader.deliveries.are_states_held = leader.verification.is_era_unknown_to_witnesses(state);
         for (&revision, change) in &state.unacknowledged {
             leader.acknowledgements.track_change(state, revision, change, now);
         }
@@ -187,6 +188,16 @@ impl Leader {
     /// Returns whether [`Self::attest_unlisted_set`] accepts `set`.
     pub fn is_attestable(&self, state: &State, set: SetId) -> bool {
         self.verification.is_attestable(state, set)
+    }
+
+    /// Records that every voter has stored the log through `revision`. No dedicated witness set is installed without this.
+    pub fn record_stored_revision(&mut self, revision: Revision) {
+        self.fencing.stored_revision = self.fencing.stored_revision.max(revision);
+    }
+
+    /// Returns whether anything can depend on a call of [`Self::record_stored_revision`].
+    pub fn needs_stored_revision(&self, state: &State) -> bool {
+        self.fencing.stored_revision < state.leases.get_settings_revision()
     }
 
     pub(crate) fn poll_action(&mut self, now: Time) -> Option<StoreAction> {
@@ -303,6 +314,7 @@ impl Leader {
         let was_suspended = self.get_suspension().is_some();
         self.actions
             .extend(self.verification.handle_tick(state, &self.acknowledgements, now).map(StoreAction::Propose));
+        self.deliveries.are_states_held = self.verification.is_era_unknown_to_witnesses(state);
         if was_suspended && self.get_suspension().is_none() {
             for revision in self.watches.list_watched_revisions() {
                 if self.is_acknowledged(state, revision) && !self.preparations.is_pending(revision) {
@@ -364,9 +376,9 @@ impl Leader {
 
     fn fence_late_hosts(&mut self, replica: &Replica, voters: &[Id], now: Time) {
         let Self { acknowledgements, deliveries, reports, routes, .. } = self;
+        // A stopped store acknowledges nothing, so a fence would only drop traffic. Nor is a host late for a state that is held.
+        self.fencing.is_paused = self.verification.is_stopped() || deliveries.are_states_held;
         let progress = Progress { acknowledgements, deliveries, reports, routes };
-        // A stopped store acknowledges nothing, so a fence would only drop traffic.
-        self.fencing.is_paused = self.verification.is_stopped();
         self.fencing.handle_tick(&replica.state, &progress, self.directory.can_blame_hosts(now), voters, now);
         self.perform_fencer_actions(&replica.state, now);
     }

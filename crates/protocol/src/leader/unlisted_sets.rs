@@ -3,6 +3,10 @@
 //! No fence covers such a set, and no answer proves that there is none. So a restore always needs an operator's attestation.
 //! That attestation can be mistaken, so it overrides no evidence: a set in a node's record and the absence of hosts each
 //! need an attestation of their own. Those last for one term.
+//!
+//! After a recovery, the log lists every set unless no voter has kept its disk, because all of them store a set's announcement
+//! before it is installed. If none has, any host that learned of the set proves the loss. So half of the hosts must return, or an
+//! operator attests. Waiting for all of them would let one dead host block the recovery from a power loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,6 +15,7 @@ use epochwall_policy::Id;
 
 use super::verification::{NAMED_HOST_LIMIT, Suspension};
 use crate::lease::{Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
+use crate::lineage::Continuity;
 use crate::state::State;
 use crate::{HostIndex, Time, add_drift_margin};
 
@@ -22,8 +27,10 @@ const REPORTED_SET_LIMIT: usize = 64;
 #[derive(Clone, Debug)]
 pub(super) struct UnlistedSets {
     started_at: Time,
-    /// The hosts that have not yet shown this leader that they hold no session of another history.
+    /// The hosts that have not yet shown this leader that they hold no session which the log lacks.
     absent_hosts: BTreeSet<HostIndex>,
+    /// This many may stay absent without an attestation.
+    absent_host_limit: usize,
     /// The sets in the nodes' records that may still renew an earlier history.
     reported_sets: Vec<WitnessSet>,
     /// When the last lease of each attested set ends. The history's id stands for the sets of the absent hosts.
@@ -32,13 +39,25 @@ pub(super) struct UnlistedSets {
 
 impl UnlistedSets {
     pub fn new(state: &State, now: Time) -> Self {
-        let hosts = (0..).zip(&state.hosts).filter(|(_, host)| is_restoring(state) && !host.is_removed);
-        let absent_hosts = hosts.map(|(index, _)| index).collect();
-        Self { started_at: now, absent_hosts, reported_sets: Vec::new(), lease_ends: BTreeMap::new() }
+        let is_verified = state.lineage.continuity == Continuity::Verified && !is_restoring(state);
+        let hosts = (0..).zip(&state.hosts).filter(|(_, host)| !is_verified && !host.is_removed);
+        let absent_hosts: BTreeSet<_> = hosts.map(|(index, _)| index).collect();
+        let absent_host_limit = match state.lineage.continuity {
+            _ if is_restoring(state) => 0,
+            Continuity::Recovered => absent_hosts.len() / 2,
+            _ => usize::MAX,
+        };
+        Self {
+            started_at: now,
+            absent_hosts,
+            absent_host_limit,
+            reported_sets: Vec::new(),
+            lease_ends: BTreeMap::new(),
+        }
     }
 
-    /// An agent asks for a session only while it has none, and its gates are closed.
-    pub fn record_open_request(&mut self, host: HostIndex) {
+    /// Call this once `host` has reported this era, or has asked for a session, which it does only while it has none.
+    pub fn record_return(&mut self, host: HostIndex) {
         self.absent_hosts.remove(&host);
     }
 
@@ -59,7 +78,7 @@ impl UnlistedSets {
         state.leases.find_unlisted_set().is_some_and(|unlisted| unlisted.id == set)
             || self.lease_ends.contains_key(&set)
             || self.reported_sets.iter().any(|reported| reported.id == set)
-            || set == state.history && is_restoring(state)
+            || set == state.history && (is_restoring(state) || state.lineage.continuity == Continuity::Recovered)
     }
 
     /// Returns when the last lease that `set` can have granted ends.
@@ -74,9 +93,12 @@ impl UnlistedSets {
         has_era: impl Fn(&Member) -> bool,
         now: Time,
     ) -> Option<Suspension> {
-        let unlisted_set = state.leases.find_unlisted_set()?;
-        if unlisted_set.status == SetStatus::Stopped {
-            self.record_attestation(state, unlisted_set.id, now);
+        let unlisted_set = state.leases.find_unlisted_set();
+        match unlisted_set {
+            Some(set) if set.status == SetStatus::Stopped => _ = self.record_attestation(state, set.id, now),
+            Some(_) => {}
+            None if state.lineage.continuity == Continuity::Recovered => self.reported_sets.clear(),
+            None => return None,
         }
         let is_attested = |set| self.lease_ends.contains_key(&set);
         let is_fenced = |set| self.lease_ends.get(&set).is_some_and(|end| now >= *end);
@@ -85,15 +107,15 @@ impl UnlistedSets {
             let witnesses = list_unfenced_members(state, set, &has_era);
             return Some(Suspension::ReportedWitnesses { witnesses, set: set.id });
         }
-        let has_absent_hosts = !self.absent_hosts.is_empty();
+        let has_absent_hosts = self.absent_hosts.len() > self.absent_host_limit;
         if has_absent_hosts && !is_attested(state.history) && now >= self.started_at + RECONNECTION_TIMEOUT {
             let hosts = self.absent_hosts.iter().take(NAMED_HOST_LIMIT).map(|&host| state.get_host(host).id.clone());
             return Some(Suspension::AbsentHosts { hosts: hosts.collect(), set: state.history });
         }
-        if unlisted_set.status != SetStatus::Stopped {
+        if let Some(unlisted_set) = unlisted_set.filter(|set| set.status != SetStatus::Stopped) {
             return Some(Suspension::Unattested { set: unlisted_set.id });
         }
-        let is_waiting = !is_fenced(unlisted_set.id)
+        let is_waiting = unlisted_set.is_some_and(|set| !is_fenced(set.id))
             || !self.reported_sets.is_empty()
             || has_absent_hosts && !is_fenced(state.history);
         is_waiting.then_some(Suspension::Leases)
@@ -105,7 +127,11 @@ fn is_restoring(state: &State) -> bool {
 }
 
 fn get_unlisted_lease(state: &State) -> Duration {
-    add_drift_margin(state.leases.get_max_lease_of_any_history())
+    add_drift_margin(if is_restoring(state) {
+        state.leases.get_max_lease_of_any_history()
+    } else {
+        state.leases.get_max_lease()
+    })
 }
 
 /// Returns the members of a reported `set` that may still renew an earlier history, unless a majority cannot.

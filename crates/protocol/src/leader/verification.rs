@@ -42,8 +42,8 @@ pub enum Suspension {
     #[error("after a recovery, the store waits for hosts to report or lose their leases: {}", join_ids(.0))]
     Hosts(Vec<Id>),
     #[error(
-        "after a restore, the store waits for hosts that may still renew at witnesses that its source does not list: {}; \
-         if they stay away, {}",
+        "after a recovery or a restore, the store waits for hosts that may still renew at witnesses that its log does \
+         not list: {}; if they stay away, {}",
         join_ids(.hosts),
         describe_attestation(*.set)
     )]
@@ -126,8 +126,22 @@ impl Verification {
         }
     }
 
-    pub fn record_open_request(&mut self, host: HostIndex) {
-        self.unlisted_sets.record_open_request(host);
+    /// A witness that kept running renews no position of an era that it lacks, so hosts must enter one after it.
+    pub fn is_era_unknown_to_witnesses(&self, state: &State) -> bool {
+        let is_in_use = |set: &&WitnessSet| set.kind == SetKind::Dedicated && set.status == SetStatus::Current;
+        let has_era = |member: &Member| had_era(&self.witnesses, member, Time::MAX);
+        state.lineage.continuity == Continuity::Recovered
+            && state
+                .leases
+                .list_sets()
+                .iter()
+                .filter(is_in_use)
+                .any(|set| !set.list_missing_members(has_era).is_empty())
+    }
+
+    /// See [`UnlistedSets::record_return`].
+    pub fn record_return(&mut self, host: HostIndex) {
+        self.unlisted_sets.record_return(host);
     }
 
     /// See [`Leader::attest_unlisted_set`](super::Leader::attest_unlisted_set).
@@ -257,8 +271,10 @@ impl Verification {
                 return Some(Suspension::Witnesses(missing));
             }
         }
-        if unlisted_suspension.is_some() {
-            return unlisted_suspension;
+        match unlisted_suspension {
+            Some(Suspension::Leases) => is_waiting = true,
+            Some(_) => return unlisted_suspension,
+            None => {}
         }
         if *continuity == Continuity::Recovered {
             if let Some((_, hosts)) = acknowledgements.list_awaited_hosts(state.lineage.get_first_revision()) {

@@ -65,6 +65,12 @@ impl WitnessSet {
         self.members.len() / 2 + 1
     }
 
+    /// Returns whether no agent knows the set, which only stands for one that a later entry may install. Release 0.2's
+    /// witnesses take it for a replaced set. A real one is replaced after its id.
+    pub fn is_announced(&self) -> bool {
+        self.kind == SetKind::Dedicated && self.status == SetStatus::Replaced { revision: self.id }
+    }
+
     /// Returns no id if a majority is present.
     pub(crate) fn list_missing_members(&self, is_present: impl Fn(&Member) -> bool) -> Vec<Id> {
         let missing = self.members.iter().filter(|member| !is_present(member));

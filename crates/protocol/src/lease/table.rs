@@ -73,6 +73,11 @@ pub enum LeaseCommand {
     RetireSet {
         set: SetId,
     },
+    /// Lists dedicated witnesses that a later entry may install, so that a log which lacks that entry still fences them.
+    /// Needs feature level 3.
+    AnnounceSet {
+        members: Vec<Member>,
+    },
 }
 
 /// The committed incarnation of a witness.
@@ -239,6 +244,7 @@ impl LeaseTable {
             // So no floor may lie between the two.
             LeaseCommand::InstallSet { id, kind, ref members } if id == self.revision => {
                 let sets = &mut self.edit_settings(revision).sets;
+                sets.retain(|set| !(set.is_announced() && set.members == *members));
                 for set in sets.iter_mut().filter(|set| set.status == SetStatus::Current) {
                     if set.kind == kind || set.kind == SetKind::Inherited {
                         set.status = SetStatus::Replaced { revision };
@@ -247,6 +253,12 @@ impl LeaseTable {
                 if !members.is_empty() {
                     sets.push(WitnessSet { id, kind, members: members.clone(), status: SetStatus::Current });
                 }
+            }
+            LeaseCommand::AnnounceSet { ref members } => {
+                // No installed set gets this id, so the announcement's retirement cannot remove one.
+                let id = revision - 1;
+                let (kind, status) = (SetKind::Dedicated, SetStatus::Replaced { revision: id });
+                self.edit_settings(revision).sets.push(WitnessSet { id, kind, members: members.clone(), status });
             }
             LeaseCommand::RetireSet { set } => {
                 let is_retired = |other: &WitnessSet| other.id == set && other.status != SetStatus::Current;
@@ -292,6 +304,11 @@ impl LeaseTable {
     /// Returns the revision of the last command that changed the table.
     pub fn get_revision(&self) -> Revision {
         self.revision
+    }
+
+    /// Returns the revision of the last command that changed more than the terms of hosts.
+    pub fn get_settings_revision(&self) -> Revision {
+        self.settings_revision
     }
 
     pub fn get_lease(&self) -> Duration {
@@ -395,7 +412,9 @@ impl LeaseTable {
 
     fn update_view(&mut self, revision: Revision) -> bool {
         let live_sets = self.settings.sets.iter().filter(|set| {
-            matches!(set.status, SetStatus::Current | SetStatus::Replaced { .. }) && set.kind != SetKind::Inherited
+            matches!(set.status, SetStatus::Current | SetStatus::Replaced { .. })
+                && set.kind != SetKind::Inherited
+                && !set.is_announced()
         });
         let (mut sets, replaced_sets): (Vec<_>, _) =
             live_sets.cloned().partition(|set| set.status == SetStatus::Current);

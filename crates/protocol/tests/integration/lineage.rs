@@ -150,6 +150,8 @@ impl World {
                 self.node.handle_witness_message(link, &WitnessToStore::Status(witness.get_status(now)), now);
             }
             self.send(RelayToStore::Pong { best_store: None });
+            let (leader, replica) = self.node.get_leader_mut().unwrap();
+            leader.record_stored_revision(replica.revision);
             self.node.handle_timeout(now);
             while let Some(action) = self.node.poll_action(now) {
                 match action {

@@ -454,6 +454,7 @@ impl World {
                 session_count: self.hosts.len(),
                 voters: &self.voters,
                 acknowledged_view_revision: oldest_awaited.map_or(self.revision, |revision| revision - 1),
+                stored_revision: Some(self.revision),
             };
             self.fencer.handle_tick(&self.table, &input, self.leader_clock.read(self.now_ms));
         }

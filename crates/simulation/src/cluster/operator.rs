@@ -98,13 +98,18 @@ impl Cluster {
         self.replace_log(&state, (era + 1) * TERMS_PER_ERA, Exit::PowerLoss);
     }
 
-    /// Restarts every witness, and attests that no unlisted set runs. Returns false if the store has no such set.
+    /// Restarts every witness, and attests that no unlisted set runs. Returns false if the store needs no attestation.
     ///
     /// It also attests the set that the leader's suspension names, if any.
     pub fn fence_unlisted_witnesses(&mut self) -> bool {
-        let Some(set) = self.get_state().leases.find_unlisted_set().map(|set| set.id) else { return false };
+        let unlisted_set = self.get_state().leases.find_unlisted_set().map(|set| set.id);
+        if unlisted_set.is_none() && !matches!(self.get_suspension(), Some(Suspension::AbsentHosts { .. })) {
+            return false;
+        }
         self.list_dedicated_witnesses().for_each(|witness| self.restart_node(witness, Exit::Crash));
-        self.submit(Command::Lease(LeaseCommand::AttestStopped { set }).into());
+        if let Some(set) = unlisted_set {
+            self.submit(Command::Lease(LeaseCommand::AttestStopped { set }).into());
+        }
         if let Some(Suspension::AbsentHosts { set, .. } | Suspension::ReportedWitnesses { set, .. }) =
             self.get_suspension().cloned()
         {

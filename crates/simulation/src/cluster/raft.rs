@@ -7,6 +7,7 @@ use std::time::Duration;
 use az::Az;
 use epochwall_protocol::command::Request;
 use epochwall_protocol::state::{State, Tables};
+use epochwall_protocol::store::StoreNode;
 use epochwall_protocol::{Revision, Term, Time};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -81,6 +82,7 @@ impl Cluster {
                 }
             }
             self.commit_entries(leader);
+            self.report_stored_revision(leader);
         } else if self.now >= self.raft.elect_at {
             let candidates: Vec<_> = self.list_stores().filter(|&node| self.has_quorum(node)).collect();
             if let Some(&node) = candidates.choose(&mut self.random) {
@@ -136,6 +138,20 @@ impl Cluster {
                 self.stores[node].commit_revision = self.raft.state.revision;
                 self.schedule_soon(node, Input::Apply);
             }
+        }
+    }
+
+    fn report_stored_revision(&mut self, leader: NodeId) {
+        let is_stored = |node| {
+            self.is_responsive(node)
+                && self.can_send(leader, node)
+                && self.can_send(node, leader)
+                && !self.has_fault(Fault::StalledDisk(node))
+        };
+        if self.list_stores().all(is_stored)
+            && let Some((leader, replica)) = self.stores[leader].machine.as_mut().and_then(StoreNode::get_leader_mut)
+        {
+            leader.record_stored_revision(replica.revision);
         }
     }
 

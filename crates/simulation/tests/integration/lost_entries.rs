@@ -31,7 +31,12 @@ fn store_that_lost_no_entry_serves_again_and_drops_no_traffic() {
 fn replaced_set_outlasts_a_recovery_and_is_retired_as_soon_as_it_ends() {
     run_scenario(configure_spare_witnesses(1), |scenario| {
         let has_replaced_set = |cluster: &Cluster| {
-            cluster.get_state().leases.list_sets().iter().any(|set| matches!(set.status, SetStatus::Replaced { .. }))
+            cluster
+                .get_state()
+                .leases
+                .list_sets()
+                .iter()
+                .any(|set| matches!(set.status, SetStatus::Replaced { .. }) && !set.is_announced())
         };
         let member = scenario.list_witness_members()[0];
         scenario.stop_nodes([member], Exit::Crash);

@@ -13,6 +13,8 @@ mod migrations;
 mod one_way_links;
 mod outages;
 mod random_runs;
+mod recoveries;
+mod recovery_model;
 mod releases;
 mod restore_model;
 mod scenario;

@@ -12,7 +12,7 @@ use crate::lease::table::{LeaseCommand, LeaseTable};
 use crate::lease::timing::{REPLACEMENT_DELAY, SETTLING_DELAY, STATUS_TIMEOUT};
 use crate::lease::witness::WitnessPhase;
 use crate::lineage::Continuity;
-use crate::{LinkId, Time, add_drift_margin};
+use crate::{LinkId, Revision, Time, add_drift_margin};
 
 const SET_SIZES: [usize; 2] = [5, 3];
 
@@ -59,6 +59,9 @@ pub(super) struct Membership {
     installing_since: Option<Time>,
     /// The id and time of the last proposed installation.
     installation: Option<(SetId, Time)>,
+    /// The table's revision at this leader's first tick.
+    first_revision: Option<Revision>,
+    announced_at: Option<Time>,
     /// When each old set has surely granted its last lease, and when its retirement was last proposed.
     retirements: BTreeMap<SetId, (Time, Option<Time>)>,
 }
@@ -73,6 +76,8 @@ impl Membership {
             plans: BTreeMap::new(),
             installing_since: None,
             installation: None,
+            first_revision: None,
+            announced_at: None,
             retirements: BTreeMap::new(),
         }
     }
@@ -134,7 +139,20 @@ impl Membership {
         // Witnesses that only the store nodes cannot hear may be all that the hosts reach.
         let is_safe =
             |members: &Vec<Member>| !members.is_empty() || get_set_size(witness_limit) == 0 || is_store_set_used();
-        let dedicated_plan = self.plan_dedicated_set(table, witness_limit, now).filter(is_safe);
+        // No set can be added while a voter is down, but one that has lost its majority is still dropped.
+        let first_revision = *self.first_revision.get_or_insert(table.get_revision());
+        let is_stored = |revision| input.stored_revision.is_none_or(|stored| stored >= revision);
+        // The tail of an earlier leader may retire that leader's announcement.
+        let find_announcement = |members: &[Member]| {
+            table
+                .list_sets()
+                .iter()
+                .find(|set| set.is_announced() && set.id >= first_revision && set.members == members)
+        };
+        let can_install = |members: &[Member]| {
+            is_stored(find_announcement(members).map_or(table.get_settings_revision(), |set| set.id + 1))
+        };
+        let dedicated_plan = self.plan_dedicated_set(table, witness_limit, can_install, now).filter(is_safe);
         let mut ready_plan = None;
         for (kind, plan, full_size) in [
             (SetKind::Dedicated, dedicated_plan, get_set_size(witness_limit)),
@@ -143,8 +161,17 @@ impl Membership {
             let old_plan = self.plans.remove(&kind);
             let Some(members) = plan else { continue };
             let since = old_plan.filter(|(old_members, _)| *old_members == members).map_or(now, |(_, since)| since);
-            if members.len() == full_size || now >= since + SETTLING_DELAY {
-                ready_plan = Some((kind, members.clone()));
+            let needs_announcement = kind == SetKind::Dedicated
+                && input.stored_revision.is_some()
+                && !members.is_empty()
+                && find_announcement(&members).is_none();
+            // The members of an announced set have already settled.
+            if members.len() == full_size || now >= since + SETTLING_DELAY || find_announcement(&members).is_some() {
+                if !needs_announcement {
+                    ready_plan = Some((kind, members.clone()));
+                } else if claim_proposal(&mut self.announced_at, now) {
+                    context.propose(LeaseCommand::AnnounceSet { members: members.clone() });
+                }
             }
             self.plans.insert(kind, (members, since));
         }
@@ -191,7 +218,13 @@ impl Membership {
         (healthy_count > voters.len() / 2 && members != current).then_some(members)
     }
 
-    fn plan_dedicated_set(&mut self, table: &LeaseTable, limit: usize, now: Time) -> Option<Vec<Member>> {
+    fn plan_dedicated_set(
+        &mut self,
+        table: &LeaseTable,
+        limit: usize,
+        can_install: impl Fn(&[Member]) -> bool,
+        now: Time,
+    ) -> Option<Vec<Member>> {
         let current = get_current_members(table, SetKind::Dedicated);
         let candidates = self.list_candidates(table, SetKind::Dedicated, now);
         let missing = current.iter().filter(|member| candidates.get(&member.id) != Some(*member));
@@ -205,6 +238,9 @@ impl Membership {
         // The witnesses take a moment to report to a new leader.
         let has_heard_all = current.is_empty() || now >= self.started_at + STATUS_TIMEOUT;
         let is_unusable = !current.is_empty() && retained.len() <= current.len() / 2;
+        if !members.is_empty() && !can_install(&members) {
+            return (has_heard_all && is_unusable).then(Vec::new);
+        }
         (has_heard_all && (is_unusable || current.len() > limit || score_members(&members) > score_members(&retained)))
             .then_some(members)
     }

@@ -89,6 +89,8 @@ pub struct FencerInput<'a> {
     pub voters: &'a [Id],
     /// Every change to the witness view at or below this revision is acknowledged.
     pub acknowledged_view_revision: Revision,
+    /// Every voter has stored the log through this revision. `None` below feature level 3, which announces no set.
+    pub stored_revision: Option<Revision>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

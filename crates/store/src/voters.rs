@@ -1,0 +1,84 @@
+//! Tells the leader what only Raft knows of the voters, and what its witness sets depend on.
+
+use std::time::Duration;
+
+use epochwall_policy::Id;
+use epochwall_protocol::command::{Command, Request};
+use epochwall_protocol::lease::{LeaseCommand, Member, SetId, SetKind, SetStatus, WitnessSet};
+use epochwall_protocol::lineage::Continuity;
+use epochwall_protocol::state::Tables;
+
+use crate::Store;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(25);
+
+impl Store {
+    pub(crate) async fn report_voters(self) {
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            self.report_stored_revision().await;
+            self.stop_vacated_set().await;
+        }
+    }
+
+    async fn report_stored_revision(&self) {
+        let read = self.read_leader(|leader, state, _| leader.needs_stored_revision(state).then_some(state.revision));
+        if let Ok(Some(revision)) = read
+            && self.0.consensus.wait_for_every_voter().await
+        {
+            self.0.machine.update(|core, _| {
+                core.node.get_leader_mut().map(|(leader, _)| leader.record_stored_revision(revision))
+            });
+        }
+    }
+
+    /// A recovery waits for a majority of each witness set, which cannot answer if the voters have moved.
+    async fn stop_vacated_set(&self) {
+        let vacated = self.0.consensus.list_vacated_addresses();
+        if vacated.is_empty() {
+            return;
+        }
+        let found = self.read_leader(|_, state, _| find_vacated_set(state, &vacated));
+        if let Ok(Some(set)) = found {
+            tracing::info!(set, "the voters have moved, so their witness set has stopped");
+            let request = Request::from(Command::Lease(LeaseCommand::AttestStopped { set }));
+            // The next check repeats a proposal that has failed.
+            let _ = self.0.consensus.propose(request.encode()).await;
+        }
+    }
+}
+
+/// Returns a set of store nodes from before the recovery, of which no majority remains.
+fn find_vacated_set(tables: &Tables, vacated: &[(Id, String)]) -> Option<SetId> {
+    let has_moved =
+        |member: &Member| vacated.iter().any(|(id, address)| (id, address) == (&member.id, &member.address));
+    let is_vacated = |set: &&WitnessSet| {
+        let remaining_count = set.members.iter().filter(|member| !has_moved(member)).count();
+        set.kind == SetKind::Store && set.status != SetStatus::Stopped && remaining_count < set.get_majority()
+    };
+    // A later set may have voters that have moved back.
+    let sets = tables.leases.list_sets().iter().filter(|set| set.id < tables.lineage.get_first_revision());
+    sets.filter(|_| tables.lineage.continuity == Continuity::Recovered).find(is_vacated).map(|set| set.id)
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwall_protocol::lineage::TERMS_PER_ERA;
+    use epochwall_protocol::state::State;
+
+    use super::*;
+
+    #[test]
+    fn a_set_has_stopped_once_a_majority_has_vacated_its_addresses() {
+        let nodes: Vec<(Id, String)> = ["a", "b", "c"].map(|id| (id.parse().unwrap(), format!("{id}:1"))).into();
+        let members = nodes.iter().cloned().map(|(id, address)| Member { id, address, failure_domain: String::new() });
+        let mut state = State::from(Tables::new(1, Duration::from_secs(5)));
+        let _ = state.apply(1, None);
+        let id = state.leases.get_revision();
+        let installation = LeaseCommand::InstallSet { id, kind: SetKind::Store, members: members.collect() };
+        state.apply(1, Some(Command::Lease(installation).into())).0.unwrap();
+        assert_eq!(find_vacated_set(&state, &nodes), None);
+        let _ = state.apply(TERMS_PER_ERA, None);
+        assert_eq!([1, 2].map(|count| find_vacated_set(&state, &nodes[..count])), [None, Some(id)]);
+    }
+}
