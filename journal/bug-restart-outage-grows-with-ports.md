@@ -6,7 +6,8 @@
 
 **Cause.** The start ran `tc` five times for each port before it started the timer that renews the lease.
 
-**Fix.** The timer and the listeners start first. The filters, which outlive an agent, are renewed by a task while the ports forward. The case now measures 0.29 s, with a development build.
+**Fix.** The timer and the listeners start first. The filters, which outlive an agent, are renewed by one `tc -batch` while the ports forward.
+Renewing them in a background task failed `check_ports.py`, which requires them once the local API answers.
 
 **Test.** `agent_holds_a_lease_and_accepts_migrations_while_it_attaches_its_ports`. Case: `restart_outage_grows_with_ports`.
 

@@ -4,11 +4,13 @@
 //! sends, and could send to the VM, whatever the gate says and even while no agent runs.
 
 use std::io;
+use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
 use epochwall_datapath::KernelDevice;
 use serde::Deserialize;
 use socket2::SockRef;
+use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
 /// Marks the frames that the agent sends to a VM.
@@ -94,25 +96,44 @@ impl Interface {
         open_device(&self.ifname).map_err(describe_error)
     }
 
-    pub async fn isolate_as_guest(&self) -> Result<()> {
-        self.block_ingress().await?;
+    pub fn list_guest_filter_commands(&self) -> Vec<FilterCommand> {
         // Returns TC_ACT_OK for a frame with the agent's mark, and TC_ACT_SHOT for any other.
-        self.install_filter("egress", &format!("4,32 0 0 {MARK_OFFSET},21 0 1 {AGENT_MARK},6 0 0 0,6 0 0 2")).await
+        let program = format!("4,32 0 0 {MARK_OFFSET},21 0 1 {AGENT_MARK},6 0 0 0,6 0 0 2");
+        [self.list_ingress_commands(), vec![self.build_filter_command("egress", &program)]].concat()
     }
 
-    pub async fn isolate_as_uplink(&self) -> Result<()> {
-        if self.is_tap() { Ok(()) } else { self.block_ingress().await }
+    pub fn list_uplink_filter_commands(&self) -> Vec<FilterCommand> {
+        if self.is_tap() { Vec::new() } else { self.list_ingress_commands() }
     }
 
-    async fn block_ingress(&self) -> Result<()> {
-        run_program("tc", &["qdisc", "replace", "dev", &self.ifname, "clsact"]).await?;
-        self.install_filter("ingress", DROP_ALL_PROGRAM).await
+    fn list_ingress_commands(&self) -> Vec<FilterCommand> {
+        let qdisc_command = ["qdisc", "replace", "dev", &self.ifname, "clsact"].map(str::to_owned).into();
+        vec![qdisc_command, self.build_filter_command("ingress", DROP_ALL_PROGRAM)]
     }
 
-    async fn install_filter(&self, direction: &str, program: &str) -> Result<()> {
+    fn build_filter_command(&self, direction: &str, program: &str) -> FilterCommand {
         let location = ["filter", "replace", "dev", &self.ifname, direction, "pref", "1", "handle", "1"];
-        run_program("tc", &[&location[..], &["bpf", "direct-action", "bytecode", program]].concat()).await.map(drop)
+        location.into_iter().chain(["bpf", "direct-action", "bytecode", program]).map(str::to_owned).collect()
     }
+}
+
+/// The arguments of one run of `tc`.
+pub(super) type FilterCommand = Vec<String>;
+
+pub(super) async fn run_filter_command(command: &FilterCommand) -> Result<()> {
+    run_program("tc", &Vec::from_iter(command.iter().map(String::as_str))).await.map(drop)
+}
+
+/// Runs `commands` in one process, which stops at the first that fails. A process for each takes 5 to 10 ms.
+pub(super) async fn run_filter_batch(commands: &[FilterCommand]) -> Result<()> {
+    let is_quotable = |argument: &String| !argument.contains(['"', '#', '\\']);
+    ensure!(commands.iter().flatten().all(is_quotable), "an interface's name cannot be quoted in a batch");
+    let script: String = commands.iter().map(|command| format!("\"{}\"\n", command.join("\" \""))).collect();
+    let mut child = Command::new("tc").args(["-batch", "-"]).stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+    child.stdin.take().expect("the input is piped").write_all(script.as_bytes()).await?;
+    let status = child.wait().await?;
+    ensure!(status.success(), "`tc -batch` ended with {status}");
+    Ok(())
 }
 
 fn describe_error(error: io::Error) -> anyhow::Error {

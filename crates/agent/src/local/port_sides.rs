@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use epochwall_client::local::PortSpec;
 use epochwall_datapath::{KernelDevice, PortDevice, PortDevices, VhostUserDevice};
 
-use super::interfaces::Interface;
+use super::interfaces::{FilterCommand, Interface, run_filter_command};
 
 #[derive(Clone)]
 enum Side {
@@ -85,12 +85,15 @@ impl PortSides {
         tokio::task::spawn_blocking(open_both).await?
     }
 
+    pub fn list_filter_commands(&self) -> impl Iterator<Item = FilterCommand> {
+        let guest_commands = self.guest.get_interface().map(Interface::list_guest_filter_commands);
+        let uplink_commands = self.uplink.get_interface().map(Interface::list_uplink_filter_commands);
+        guest_commands.into_iter().chain(uplink_commands).flatten()
+    }
+
     pub async fn install_filters(&self) -> Result<()> {
-        if let Some(tap) = self.guest.get_interface() {
-            tap.isolate_as_guest().await?;
-        }
-        if let Some(uplink) = self.uplink.get_interface() {
-            uplink.isolate_as_uplink().await?;
+        for command in self.list_filter_commands() {
+            run_filter_command(&command).await?;
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use epochwall_datapath::PortId;
 use epochwall_transport::Backoff;
 
-use super::interfaces::Interface;
+use super::interfaces::{Interface, run_filter_batch};
 use super::port_sides::PortSides;
 use super::ports::{PortFile, PortRecord, attach_devices, connect_sides, detach_devices};
 use crate::AgentNode;
@@ -19,7 +19,7 @@ const RETRY_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(10), Dura
 impl AgentNode {
     /// Returns once each port has had one attempt. A task retries those that failed.
     ///
-    /// The filters outlive an agent, so that task also renews them, while the ports forward: each takes a run of `tc`.
+    /// The filters outlive an agent, so they are renewed only once every port forwards.
     pub async fn reattach_ports(self: &Arc<Self>) {
         let mut file = self.ports.file.lock().await;
         let records = self.list_missing_ports(&mut file);
@@ -34,25 +34,27 @@ impl AgentNode {
                 Ok(sides)
             };
             match attach_port.await {
-                Ok(sides) => attached_ports.push((id, record, sides)),
+                Ok(sides) => attached_ports.push((id, sides)),
                 Err(error) => record_failure(&mut file, id, &error),
             }
         }
+        self.renew_filters(&mut file, attached_ports).await;
         let node = self.clone();
-        tokio::spawn(async move { tokio::join!(node.renew_filters(attached_ports), node.retry_ports()) });
+        tokio::spawn(async move { node.retry_ports().await });
     }
 
-    async fn renew_filters(&self, ports: Vec<(PortId, PortRecord, PortSides)>) {
-        for (id, record, sides) in ports {
-            let mut file = self.ports.file.lock().await;
-            if file.ports.get(&id) == Some(&record)
-                && let Err(error) = sides.install_filters().await
-            {
+    async fn renew_filters(&self, file: &mut PortFile, ports: Vec<(PortId, PortSides)>) {
+        let commands: Vec<_> = ports.iter().flat_map(|(_, sides)| sides.list_filter_commands()).collect();
+        if commands.is_empty() || run_filter_batch(&commands).await.is_ok() {
+            return;
+        }
+        // This finds the ports that fail.
+        for (id, sides) in ports {
+            if let Err(error) = sides.install_filters().await {
                 detach_devices(&self.datapath, &id).await;
-                record_failure(&mut file, id, &error);
+                record_failure(file, id, &error);
             }
         }
-        self.retry_ports().await;
     }
 
     /// Returns once no port is missing.
