@@ -9,5 +9,6 @@
   unknown`. After a transfer, the new leader records the result.
 - **Rejected.** Skipping every repeat: a request that lost its leader after the first entry would then be confirmed and never
   carried out.
-- **Tests.** `repeated_membership_change_does_not_undo_a_later_one`. Case: `voter_removal_repeats_with_key`.
+- **Tests.** `repeated_membership_change_does_not_undo_a_later_one`, and
+  `membership_change_without_a_result_is_not_repeated_after_another`. Case: `voter_removal_repeats_with_key`.
 - **Cost.** One more entry for each request. A transfer is answered only once the new leader has committed it.

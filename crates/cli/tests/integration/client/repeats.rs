@@ -113,3 +113,18 @@ fn repeated_membership_change_does_not_undo_a_later_one() {
     let voters = keyed.send("DELETE /v1/cluster/voters/store-2", Null).expect(200);
     assert_eq!(voters["voters"], json!(["store-0", "store-1", "store-2"]));
 }
+
+#[test]
+fn membership_change_without_a_result_is_not_repeated_after_another() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1));
+    let operator = cluster.get_operator();
+    // The leader waits 3 s for the node, so the attempt ends without a result.
+    let keyed = operator.with_header("idempotency-key", "addition");
+    wait_until("the attempt has begun", || {
+        keyed.send("PUT /v1/cluster/voters/store-9?timeout_ms=200", Null).expect(504);
+        operator.get("/v1/audit").to_string().contains("store-9")
+    });
+    operator.send("PUT /v1/cluster/leader", json!({"leader": "store-0"})).expect(200);
+    let problem = keyed.send("PUT /v1/cluster/voters/store-9", Null).expect_problem(409, "changed after it");
+    assert_eq!(problem["state"], "unknown");
+}
