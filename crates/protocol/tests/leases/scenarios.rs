@@ -318,6 +318,28 @@ fn inherited_relays_block_fences_until_every_host_has_the_new_view() {
 }
 
 #[test]
+fn inherited_relays_delay_the_expiry_of_an_upgraded_host_by_one_lease() {
+    let relay = Member { id: "relay-0".parse().unwrap(), address: "relay:1".into(), failure_domain: "rack".into() };
+    let table = LeaseTable::from_version_1(1, 50, Duration::from_millis(LEASE_MS), [(0, vec![]), (9, vec![relay])]);
+    let mut world = World::new(14, 0, 4, table);
+    // Like an agent of release 0.1, this one has a session from before the new sets, and says nothing.
+    world.hosts[0].session = Some(40);
+    world.hosts[0].is_paused = true;
+    world.hosts[0].needs_expiry = true;
+    world.run_for(3 * LEASE_MS);
+    world.hosts[1].is_paused = true;
+    world.run_for(2 * LEASE_MS);
+    let session = world.hosts[1].session;
+    world.hosts[1].needs_expiry = true;
+    world.run_for(LEASE_MS * 9 / 10);
+    assert!(session.is_some() && world.hosts[1].session == session);
+    world.run_for(LEASE_MS);
+    assert_ne!(world.hosts[1].session, session);
+    assert_eq!(world.hosts[0].session, Some(40));
+    assert!(world.table.list_sets().iter().any(|set| set.kind == SetKind::Inherited));
+}
+
+#[test]
 fn a_forced_expiry_of_an_ended_session_spares_its_successor() {
     let mut world = World::start(3, 3, 4);
     let ended_session = world.hosts[0].session.take().unwrap();
