@@ -23,13 +23,15 @@ pub(crate) struct FlowKey {
     /// The low and high halves of the VM's address. An IPv4 address is in the low half.
     pub local: [u64; 2],
     pub remote: [u64; 2],
-    /// From the lowest bit: the local port (16 bits), the remote port (16), the protocol (8), `IPV6` and `ECHO`.
+    /// From the lowest bit: the local port (16 bits), the remote port (16), the protocol (8), `IPV6`, `ECHO`, and
+    /// the NIC's tag (22).
     pub transport: u64,
 }
 
 impl FlowKey {
     pub const IPV6: u64 = 1 << 40;
     pub const ECHO: u64 = 1 << 41;
+    const NIC_TAG_SHIFT: u32 = 42;
 
     /// `addresses` and `ports` are the source and the destination of a packet that travels in `direction`.
     #[inline(always)]
@@ -46,6 +48,18 @@ impl FlowKey {
     pub fn into_echo(self, request_direction: Direction, identifier: u16, code: u8) -> Self {
         let fields = u64::from(identifier) | u64::from(code) << 16 | (request_direction as u64) << 24;
         Self { transport: self.transport >> 32 << 32 | Self::ECHO | fields, ..self }
+    }
+
+    /// Replaces the result of [`compute_nic_tag`] in the key. A new key has that of the primary NIC.
+    #[inline(always)]
+    pub fn with_nic_tag(self, nic_tag: u32) -> Self {
+        let transport = self.transport & ((1 << Self::NIC_TAG_SHIFT) - 1) | u64::from(nic_tag) << Self::NIC_TAG_SHIFT;
+        Self { transport, ..self }
+    }
+
+    #[inline(always)]
+    pub fn get_nic_tag(&self) -> u32 {
+        (self.transport >> Self::NIC_TAG_SHIFT) as u32
     }
 
     #[inline(always)]
@@ -85,18 +99,35 @@ impl FlowKey {
     }
 }
 
+/// Returns 0 for the primary NIC, and else a hash of the name (FNV-1a). Tables keep it, so it must never change.
+#[inline]
+pub(crate) fn compute_nic_tag(nic: Option<&str>) -> u32 {
+    const MAX_TAG: u32 = (1 << (u64::BITS - FlowKey::NIC_TAG_SHIFT)) - 1;
+    let add_byte = |hash: u32, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
+    nic.map_or(0, |name| name.bytes().fold(0x811c_9dc5, add_byte) % MAX_TAG + 1)
+}
+
 /// The part of a packet that connection tracking reads.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Flow {
     pub key: FlowKey,
     /// The sequence number of an ingress TCP segment, or the acknowledgement number of an egress one.
     pub remote_sequence: u32,
+    /// The acknowledgement number of an ingress TCP segment, or the sequence number of an egress one.
+    pub local_sequence: u32,
     /// The sequence numbers that the segment's data and FIN occupy.
     pub sequence_length: u16,
     /// Zero for other protocols.
     pub tcp_flags: u8,
     /// Whether the packet may create a table entry.
     pub can_open: bool,
+}
+
+impl Flow {
+    #[inline(always)]
+    pub fn with_nic_tag(self, nic_tag: u32) -> Self {
+        Self { key: self.key.with_nic_tag(nic_tag), ..self }
+    }
 }
 
 /// Converts between source and destination order, and local and remote order.

@@ -7,28 +7,29 @@ use bytemuck::{Pod, Zeroable};
 use epochwall_policy::{Action, Direction, protocol};
 
 use crate::ConnectionConfig;
-use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
+use crate::flow::tcp_flag::{FIN, RST, SYN};
 use crate::flow::{Flow, FlowKey};
 
 /// The VM sent the first packet.
 pub(super) const EGRESS_ORIGIN: u8 = 0x01;
+/// For an outbound TCP connection, the reply has acknowledged the VM's SYN.
 pub(super) const ANSWERED: u8 = 0x02;
 /// TCP has completed its handshake. Any other protocol had a packet [`STREAM_DELAY`] or more after its first reply.
 pub(super) const ESTABLISHED: u8 = 0x04;
-const LOCAL_FIN: u8 = 0x08;
-const REMOTE_FIN: u8 = 0x10;
-const RESET: u8 = 0x20;
+pub(super) const LOCAL_FIN: u8 = 0x08;
+pub(super) const REMOTE_FIN: u8 = 0x10;
+pub(super) const RESET: u8 = 0x20;
 /// Not for TCP: the originator has sent another packet after a reply.
 const REPEATED: u8 = LOCAL_FIN;
 /// The flags that move with the connection.
 pub(super) const STATE_FLAGS: u8 = 0x3f;
 /// Another table may have a copy of this entry.
 pub(super) const EXPORTED: u8 = 0x40;
+/// The key has the connection's NIC. An entry from release 0.2 lacks this until it forwards a packet.
+pub(super) const HAS_NIC: u8 = 0x80;
 
 /// In milliseconds. Shorter exchanges, such as DNS queries, are not streams.
 const STREAM_DELAY: i32 = 2000;
-/// How far the sequence number of a remote FIN may be from the expected one.
-const FIN_WINDOW: u32 = 1 << 16;
 
 /// One cache line. A later process may read it from a file, so [`super::TABLE_FILE_VERSION`] covers its layout.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -37,10 +38,11 @@ pub(crate) struct Entry {
     pub key: FlowKey,
     /// In milliseconds of the clock. Zero marks a free entry.
     pub(super) expiry: u64,
-    pub(super) hash: u32,
+    /// The VM's last TCP acknowledgement number. No other process reads it.
+    pub(super) acknowledged: u32,
     /// The rule generation that decided `action` and `policy_position`. Zero if this host has not judged the entry.
     pub generation: u32,
-    /// The TCP sequence number that the VM expects: its last acknowledgement, plus what has since arrived in order.
+    /// For TCP, the end of the remote data that has passed; during the handshake, the end of the VM's last segment.
     /// For another protocol, until it is established: the low bits of the time of the first reply.
     pub(super) next_sequence: u32,
     pub(super) flags: u8,
@@ -102,20 +104,19 @@ impl Timeouts {
     /// Whether `entry` is a TCP connection that has forwarded nothing for the timeout of a closed one.
     pub fn is_idle_tcp(&self, entry: &Entry, now: u64) -> bool {
         let closed_timeout = u64::from(self.0[TimeoutClass::TcpHandshake as usize]);
-        entry.key.get_protocol() == protocol::TCP && entry.expiry + closed_timeout <= now + self.get_timeout(entry)
+        entry.key.get_protocol() == protocol::TCP && self.get_idle_time(entry, now) >= closed_timeout
     }
 
-    /// Returns the low bits of an expiry whose change needs no new export: at most an eighth of the timeout.
-    /// An export sets these bits, so that the copy never expires before the original.
-    #[inline(always)]
-    pub fn get_expiry_slack(&self, entry: &Entry) -> u64 {
-        u64::MAX >> (self.get_timeout(entry) >> 4 | 1).leading_zeros()
+    /// Returns the milliseconds since the timeout of `entry` restarted.
+    #[inline]
+    fn get_idle_time(&self, entry: &Entry, now: u64) -> u64 {
+        (now + self.get_timeout(entry)).saturating_sub(entry.expiry)
     }
 }
 
 impl Entry {
-    pub(super) fn new(key: FlowKey, hash: u32, flags: u8) -> Self {
-        let mut entry = Self { key, hash, ..Self::zeroed() };
+    pub(super) fn new(key: FlowKey, flags: u8) -> Self {
+        let mut entry = Self { key, ..Self::zeroed() };
         entry.set_flags(flags);
         entry
     }
@@ -184,17 +185,16 @@ impl Entry {
 
     /// Records a forwarded packet in `next_sequence`, and returns the `flags` that follow from it.
     #[inline(always)]
-    pub(super) fn advance_state(&mut self, flow: &Flow, direction: Direction, now: u64) -> u8 {
-        let mut flags = self.flags;
-        if (flags & (ESTABLISHED | RESET) != ESTABLISHED) | (flow.tcp_flags & (SYN | FIN | RST) != 0) {
-            let is_reply = direction != self.get_origin();
-            if self.key.get_protocol() != protocol::TCP {
-                return self.advance_exchange(is_reply, now);
-            }
-            flags = self.compute_tcp_flags(flow, direction, is_reply);
+    pub(super) fn advance_state(&mut self, flow: &Flow, direction: Direction, now: u64, timeouts: &Timeouts) -> u8 {
+        let is_steady = self.flags & (ESTABLISHED | RESET | HAS_NIC) == ESTABLISHED | HAS_NIC;
+        if is_steady & (flow.tcp_flags & (SYN | FIN | RST) == 0) {
+            self.advance_sequence(flow, direction);
+            self.flags
+        } else if self.key.get_protocol() == protocol::TCP {
+            self.advance_tcp_state(flow, direction, timeouts.get_idle_time(self, now)) | HAS_NIC
+        } else {
+            self.advance_exchange(direction != self.get_origin(), now) | HAS_NIC
         }
-        self.advance_sequence(flow, direction);
-        flags
     }
 
     #[inline]
@@ -209,42 +209,5 @@ impl Entry {
         } else {
             self.flags | REPEATED
         }
-    }
-
-    #[inline(always)]
-    fn advance_sequence(&mut self, flow: &Flow, direction: Direction) {
-        let next_sequence = flow.remote_sequence.wrapping_add(flow.sequence_length.into());
-        self.next_sequence = match direction {
-            Direction::Egress => flow.remote_sequence,
-            Direction::Ingress if flow.remote_sequence == self.next_sequence => next_sequence,
-            Direction::Ingress => self.next_sequence,
-        };
-    }
-
-    /// The VM is trusted about its own socket, and any segment of its own undoes a reset. A remote RST counts only
-    /// with the exact sequence number (RFC 5961), or that of the FIN before it. A remote FIN shortens the timeout of
-    /// an open connection only within [`FIN_WINDOW`].
-    fn compute_tcp_flags(&self, flow: &Flow, direction: Direction, is_reply: bool) -> u8 {
-        let is_local = direction == Direction::Egress;
-        let mut flags = self.flags;
-        if flow.tcp_flags & RST != 0 {
-            let is_plausible =
-                is_local || self.next_sequence.wrapping_sub(flow.remote_sequence) <= u32::from(flags & REMOTE_FIN != 0);
-            return if is_plausible { flags | RESET } else { flags };
-        }
-        if is_local {
-            flags &= if flow.tcp_flags & SYN == 0 { !RESET } else { !(RESET | LOCAL_FIN | REMOTE_FIN) };
-        }
-        let is_in_window =
-            flow.remote_sequence.wrapping_sub(self.next_sequence).cast_signed().unsigned_abs() <= FIN_WINDOW;
-        if flow.tcp_flags & FIN != 0 && (is_local || is_in_window || flags & LOCAL_FIN != 0) {
-            flags |= if is_local { LOCAL_FIN } else { REMOTE_FIN };
-        }
-        if is_reply {
-            flags |= ANSWERED;
-        } else if flags & ANSWERED != 0 && flow.tcp_flags & ACK != 0 {
-            flags |= ESTABLISHED;
-        }
-        flags
     }
 }

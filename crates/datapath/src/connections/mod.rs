@@ -5,6 +5,7 @@ mod entry;
 mod entry_array;
 mod index;
 mod store;
+mod tcp;
 mod transfer;
 
 use std::io::{self, Read, Write};
@@ -23,7 +24,7 @@ use crate::filter::VmState;
 use crate::flow::{FlowKey, to_bits};
 use crate::{ConnectionConfig, DropRecord, VmCounters};
 
-/// Raise this with any change to the layout or the meaning of an entry's fields.
+/// Raise this with any change after which [`ConnectionTable::import_file`] would misread an earlier release's file.
 pub const TABLE_FILE_VERSION: u32 = 1;
 /// The entries that [`ConnectionTable::import_file`] merges under one lock.
 const FILE_CHUNK_LENGTH: usize = 2048;
@@ -67,7 +68,7 @@ impl ConnectionTable {
 
     /// Returns the connections that changed since the last export, or all of them if there was none.
     pub fn export_changes(&self) -> Vec<Bytes> {
-        let (mut cursor, now) = (0, to_milliseconds(read_clock()));
+        let (mut cursor, now) = (transfer::ExportCursor::default(), to_milliseconds(read_clock()));
         let export_chunk = || self.access_state(|state| state.connections.export_chunk(&mut cursor, now)).flatten();
         std::iter::from_fn(export_chunk).map(Bytes::from).collect()
     }
@@ -133,17 +134,17 @@ impl ConnectionTable {
     }
 
     /// Returns whether a connection whose first packet had `header` and direction `origin` decides every packet with its
-    /// key. It does not if a SYN would replace it. `is_revoked` says whether the rules deny that first packet.
+    /// key, on any NIC. It does not if a SYN would replace it. `is_revoked` says whether the rules deny that first packet.
     pub fn has_connection(&self, origin: Direction, header: &PacketHeader, is_revoked: bool) -> bool {
         let PacketHeader { source, destination, protocol, source_port, destination_port } = *header;
         let addresses = [source, destination].map(to_bits);
         let key = FlowKey::new(origin, source.is_ipv6(), protocol, addresses, [source_port, destination_port]);
         let now = to_milliseconds(read_clock());
         let has_entry = |VmState { connections, .. }: &mut VmState| {
-            connections.find(&key, connections.hash_key(&key), now).is_some_and(|index| {
+            connections.find_on_all_nics(key).any(|index| {
                 let entry = connections.get(index);
                 let is_replaceable = entry.is_closed() || is_revoked && connections.is_replaceable(index, now);
-                entry.get_origin() == origin && !is_replaceable
+                entry.expiry > now && entry.get_origin() == origin && !is_replaceable
             })
         };
         self.access_state(has_entry).unwrap_or(false)

@@ -1,13 +1,14 @@
 //! One VM's entries: lookup, insertion, expiry and eviction. Times are milliseconds of the clock.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::task::Waker;
 
 use az::{Az, WrappingAs};
-use epochwall_policy::Direction;
+use epochwall_policy::{Direction, protocol};
 
 use super::bitmap::Bitmap;
-use super::entry::{EGRESS_ORIGIN, EXPORTED, Entry, EvictionClass, Timeouts};
+use super::entry::{EGRESS_ORIGIN, EXPORTED, Entry, EvictionClass, HAS_NIC, RESET, Timeouts};
 use super::entry_array::EntryArray;
 use super::index::HashIndex;
 use crate::ConnectionConfig;
@@ -41,10 +42,16 @@ pub(crate) struct ConnectionStore {
     evictable: [Bitmap; EvictionClass::COUNT],
     /// The entries that the next export must include.
     pub(super) changed: Bitmap,
-    /// Exported entries that were removed. Their copies expire later, and would keep their successors out of a full table.
+    /// Exported entries with a newer expiry or sequence number. The next export has them last, and they never hasten it.
+    pub(super) refreshed: Bitmap,
+    /// Exported entries that were removed. Their copies could outlive them, and fill the other table.
     pub(super) removed_keys: Vec<FlowKey>,
     /// Woken when the next export has become large.
     pub(super) export_waker: Option<Waker>,
+    /// Of every additional NIC that has had an entry.
+    nic_tags: BTreeSet<u32>,
+    /// Whether an entry without [`HAS_NIC`] has been imported.
+    pub(super) has_legacy_entries: bool,
     eviction_cursors: [u32; EvictionClass::COUNT],
     sweep_cursor: u32,
     next_full_sweep: u64,
@@ -67,6 +74,9 @@ impl ConnectionStore {
             timeouts: Timeouts::new(config),
             evictable: Default::default(),
             changed: Bitmap::default(),
+            refreshed: Bitmap::default(),
+            nic_tags: BTreeSet::new(),
+            has_legacy_entries: false,
             removed_keys: Vec::new(),
             export_waker: None,
             eviction_cursors: Default::default(),
@@ -131,6 +141,36 @@ impl ConnectionStore {
         self.index.find(hash, |index| self.get(index).key == *key)
     }
 
+    /// Returns the entries, also expired ones, that have `key` on any NIC.
+    pub(super) fn find_on_all_nics(&self, key: FlowKey) -> impl Iterator<Item = u32> {
+        let keys = [0].iter().chain(&self.nic_tags).map(move |&nic_tag| key.with_nic_tag(nic_tag));
+        keys.filter_map(|key| self.find_any(&key, self.hash_key(&key)))
+    }
+
+    /// Gives `key`, which has no unexpired entry, the entry of its connection from release 0.2, whose keys have no NIC.
+    #[inline(always)]
+    pub fn adopt_entry(&mut self, key: &FlowKey, now: u64) -> Option<u32> {
+        (self.has_legacy_entries && key.get_nic_tag() != 0).then(|| self.move_legacy_entry(*key, now))?
+    }
+
+    #[cold]
+    fn move_legacy_entry(&mut self, key: FlowKey, now: u64) -> Option<u32> {
+        let legacy_key = key.with_nic_tag(0);
+        let [hash, legacy_hash] = [key, legacy_key].map(|key| self.hash_key(&key));
+        let index = self.find(&legacy_key, legacy_hash, now).filter(|&index| self.get(index).flags & HAS_NIC == 0)?;
+        if let Some(expired_index) = self.find_any(&key, hash) {
+            self.remove(expired_index);
+        }
+        if self.get(index).flags & EXPORTED != 0 {
+            self.removed_keys.push(legacy_key);
+        }
+        self.index.remove(legacy_hash, index);
+        self.update_entry(index, |entry| entry.key.transport = key.transport);
+        self.index.insert(hash, index);
+        self.nic_tags.insert(key.get_nic_tag());
+        Some(index)
+    }
+
     /// Returns the end of the indexes that have ever had an entry.
     pub fn get_used_count(&self) -> u32 {
         self.used_count
@@ -149,10 +189,15 @@ impl ConnectionStore {
     /// Advances the connection's state for a forwarded packet.
     #[inline(always)]
     pub fn record_packet(&mut self, index: u32, flow: &Flow, direction: Direction, now: u64) {
-        let entry = self.get_mut(index);
-        let flags = entry.advance_state(flow, direction, now);
+        let entry = &mut self.entries[index as usize];
+        let previous_sequence = entry.next_sequence;
+        let flags = entry.advance_state(flow, direction, now, &self.timeouts);
         if flags != entry.flags {
             self.update_entry(index, |entry| entry.set_flags(flags));
+        } else if flags & RESET != 0 {
+            return;
+        } else if flags & EXPORTED != 0 && entry.next_sequence != previous_sequence {
+            self.refreshed.set(index, true);
         }
         self.restart_timeout(index, now);
     }
@@ -162,8 +207,8 @@ impl ConnectionStore {
         let entry = &mut self.entries[index as usize];
         let expiry = now + self.timeouts.get_timeout(entry);
         let previous_expiry = std::mem::replace(&mut entry.expiry, expiry);
-        if entry.flags & EXPORTED != 0 && expiry ^ previous_expiry > self.timeouts.get_expiry_slack(entry) {
-            self.changed.set(index, true);
+        if entry.flags & EXPORTED != 0 && expiry != previous_expiry {
+            self.refreshed.set(index, true);
         }
     }
 
@@ -200,19 +245,25 @@ impl ConnectionStore {
             }
             self.remove(index);
         }
-        let mut entry = Entry::new(flow.key, hash, if direction == Direction::Egress { EGRESS_ORIGIN } else { 0 });
+        let mut entry = Entry::new(flow.key, HAS_NIC | if direction == Direction::Egress { EGRESS_ORIGIN } else { 0 });
+        if flow.key.get_protocol() == protocol::TCP {
+            entry.start_handshake(flow, direction);
+        }
         entry.expiry = now + self.timeouts.get_timeout(&entry);
-        let index = self.insert(entry, now)?;
+        let index = self.insert(entry, hash, now)?;
         self.created_count += 1;
         Some(index)
     }
 
     /// The table must have no entry with the same key.
     #[inline(always)]
-    pub(super) fn insert(&mut self, entry: Entry, now: u64) -> Option<u32> {
+    pub(super) fn insert(&mut self, entry: Entry, hash: u32, now: u64) -> Option<u32> {
         let index = self.allocate(now)?;
         self.get_mut(index).replace_with(entry);
-        self.index.insert(entry.hash, index);
+        self.index.insert(hash, index);
+        if entry.key.get_nic_tag() != 0 {
+            self.nic_tags.insert(entry.key.get_nic_tag());
+        }
         self.set_evictable(index, true);
         self.changed.set(index, true);
         Some(index)
@@ -220,10 +271,11 @@ impl ConnectionStore {
 
     #[inline]
     pub(super) fn remove(&mut self, index: u32) {
+        self.index.remove(self.hash_key(&self.get(index).key), index);
         let entry = &mut self.entries[index as usize];
         entry.expiry = 0;
-        self.index.remove(entry.hash, index);
         if entry.flags & EXPORTED != 0 {
+            self.refreshed.set(index, false);
             self.removed_keys.push(entry.key);
         }
         self.changed.set(index, false);
@@ -250,6 +302,7 @@ impl ConnectionStore {
         self.reserve(index as usize + 1);
         self.entries.grow_to(index as usize + 1);
         self.changed.grow_to(index);
+        self.refreshed.grow_to(index);
         self.evictable.iter_mut().for_each(|set| set.grow_to(index));
         self.used_count += 1;
         index
@@ -262,7 +315,7 @@ impl ConnectionStore {
         if entry_count > self.index.get_capacity() {
             self.index = HashIndex::with_capacity(entry_count, entry_count > MAX_SMALL_PAGE_ENTRIES);
             for (entry, index) in self.entries.iter().zip(0..self.used_count).filter(|(entry, _)| entry.expiry != 0) {
-                self.index.insert(entry.hash, index);
+                self.index.insert(self.hash_key(&entry.key), index);
             }
         }
     }
@@ -292,7 +345,7 @@ impl ConnectionStore {
                 self.entries.get(index as usize + PREFETCH_DISTANCE..=index as usize + 2 * PREFETCH_DISTANCE)
             {
                 prefetch(latest_entry);
-                self.index.prefetch_bucket(later_entry.hash);
+                self.index.prefetch_bucket(self.hash_key(&later_entry.key));
             }
             self.eviction_cursors[class] = index + 1;
             self.evicted_count += 1;

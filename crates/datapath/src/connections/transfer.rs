@@ -3,6 +3,10 @@
 //! A chunk is a version byte and then records. A record is, in little-endian order: the key's transport word (48
 //! bits), the state flags (8), the expected TCP sequence number (32), the remaining milliseconds (32; zero removes the
 //! entry), and the local and remote addresses (32 or 128 each).
+//!
+//! A NIC record gives the NIC's tag of the records that follow it in its chunk. It has [`NIC_RECORD_KEY`], the tag as its
+//! sequence number, and flags of 1 if those connections are known to be that NIC's. Release 0.2 writes none, and reads
+//! one as the removal of an entry that cannot exist.
 
 use std::task::{Context, Poll};
 
@@ -10,7 +14,7 @@ use az::WrappingAs;
 use bytes::{Buf, BufMut};
 use epochwall_policy::protocol;
 
-use super::entry::{ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, STATE_FLAGS};
+use super::entry::{ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, HAS_NIC, STATE_FLAGS};
 use super::store::ConnectionStore;
 use crate::flow::FlowKey;
 
@@ -19,6 +23,8 @@ const MAX_CHUNK_LENGTH: usize = 64 * 1024;
 const TRANSPORT_LENGTH: usize = 6;
 const FIXED_LENGTH: usize = TRANSPORT_LENGTH + 9;
 const MAX_RECORD_LENGTH: usize = FIXED_LENGTH + 32;
+/// An echo of protocol 0.
+const NIC_RECORD_KEY: FlowKey = FlowKey { local: [0; 2], remote: [0; 2], transport: FlowKey::ECHO };
 /// The number of unexported changes that wakes the exporter. Fewer cost a handoff less than its one message does.
 const BACKLOG_THRESHOLD: usize = 128;
 
@@ -32,8 +38,13 @@ pub enum ImportError {
     TableFull { rejected_count: usize, limit: usize },
 }
 
+/// The next entry index of an export among the changed entries, and among the refreshed ones.
+pub(super) type ExportCursor = [u32; 2];
+
+#[derive(Clone, Copy)]
 pub(super) struct Record {
     key: FlowKey,
+    /// The state flags and [`HAS_NIC`].
     flags: u8,
     next_sequence: u32,
     remaining_time: u32,
@@ -45,8 +56,17 @@ impl Record {
         let remaining_time = u32::try_from(entry.expiry.checked_sub(now)?).ok().filter(|&time| time > 0)?;
         let Entry { key, flags, next_sequence, .. } = *entry;
         let is_ipv4 = [key.local, key.remote].iter().all(|&[low, high]| low >> 32 | high == 0);
-        let is_valid = key.transport < FlowKey::ECHO << 1 && (key.is_ipv6() || is_ipv4);
-        is_valid.then_some(Self { key, flags: flags & STATE_FLAGS, next_sequence, remaining_time })
+        (key.is_ipv6() || is_ipv4).then_some(Self { key, flags: flags & !EXPORTED, next_sequence, remaining_time })
+    }
+
+    /// `current_nic` is the tag, and whether it is known, that a reader of `chunk` assumes next.
+    #[inline]
+    fn append_to(&self, chunk: &mut Vec<u8>, current_nic: &mut (u32, bool)) {
+        let nic = (self.key.get_nic_tag(), self.flags & HAS_NIC != 0);
+        if std::mem::replace(current_nic, nic) != nic {
+            Self { key: NIC_RECORD_KEY, flags: nic.1.into(), next_sequence: nic.0, remaining_time: 0 }.encode(chunk);
+        }
+        Self { key: self.key.with_nic_tag(0), flags: self.flags & STATE_FLAGS, ..*self }.encode(chunk);
     }
 
     #[inline]
@@ -86,9 +106,15 @@ pub(super) fn decode_chunk(chunk: &[u8]) -> Result<Vec<Record>, ImportError> {
         return Err(ImportError::UnknownVersion(version));
     }
     let mut records = Vec::with_capacity(input.len() / (FIXED_LENGTH + 8));
+    let (mut nic_tag, mut nic_flag) = (0, 0);
     while !input.is_empty() {
         let offset = chunk.len() - input.len();
-        records.push(Record::decode(&mut input).ok_or(ImportError::Malformed(offset))?);
+        let record = Record::decode(&mut input).ok_or(ImportError::Malformed(offset))?;
+        if record.key == NIC_RECORD_KEY {
+            (nic_tag, nic_flag) = (record.next_sequence, if record.flags == 0 { 0 } else { HAS_NIC });
+        } else {
+            records.push(Record { key: record.key.with_nic_tag(nic_tag), flags: record.flags | nic_flag, ..record });
+        }
     }
     Ok(records)
 }
@@ -120,37 +146,42 @@ impl ConnectionStore {
         self.changed.fill(self.used_count);
     }
 
-    /// Encodes the removals, and the changed entries from index `cursor` on. Returns `None` when there are none.
-    pub(super) fn export_chunk(&mut self, cursor: &mut u32, now: u64) -> Option<Vec<u8>> {
-        let mut chunk = vec![FORMAT_VERSION];
-        while chunk.len() + MAX_RECORD_LENGTH <= MAX_CHUNK_LENGTH {
+    /// Encodes the removals, and the changed and refreshed entries from `cursor` on. Returns `None` when there are none.
+    pub(super) fn export_chunk(&mut self, cursor: &mut ExportCursor, now: u64) -> Option<Vec<u8>> {
+        let (mut chunk, mut current_nic) = (vec![FORMAT_VERSION], (0, false));
+        while chunk.len() + 2 * MAX_RECORD_LENGTH <= MAX_CHUNK_LENGTH {
             if let Some(key) = self.removed_keys.pop() {
                 match self.find_any(&key, self.hash_key(&key)) {
                     // A newer connection with the same key has its own record, which replaces the copy.
                     Some(index) => self.get_mut(index).flags |= EXPORTED,
-                    None => Record { key, flags: 0, next_sequence: 0, remaining_time: 0 }.encode(&mut chunk),
+                    None => Record { key, flags: HAS_NIC, next_sequence: 0, remaining_time: 0 }
+                        .append_to(&mut chunk, &mut current_nic),
                 }
                 continue;
             }
-            let Some(index) = self.changed.find_from(*cursor) else { break };
-            self.changed.set(index, false);
-            *cursor = index + 1;
+            let Some(index) = self.take_next_change(cursor) else { break };
             let entry = &mut self.entries[index as usize];
             if entry.expiry == 0 {
                 continue;
             }
             entry.flags |= EXPORTED;
-            let expiry = if entry.expiry > now { entry.expiry | self.timeouts.get_expiry_slack(entry) } else { now };
-            let remaining_time = u32::try_from(expiry - now).unwrap_or(u32::MAX);
-            Record {
-                key: entry.key,
-                flags: entry.flags & STATE_FLAGS,
-                next_sequence: entry.next_sequence,
-                remaining_time,
-            }
-            .encode(&mut chunk);
+            let remaining_time = u32::try_from(entry.expiry.saturating_sub(now)).unwrap_or(u32::MAX);
+            Record { key: entry.key, flags: entry.flags, next_sequence: entry.next_sequence, remaining_time }
+                .append_to(&mut chunk, &mut current_nic);
         }
         (chunk.len() > 1).then_some(chunk)
+    }
+
+    #[inline]
+    fn take_next_change(&mut self, cursor: &mut ExportCursor) -> Option<u32> {
+        let index = [&self.changed, &self.refreshed].into_iter().zip(cursor).find_map(|(set, start)| {
+            let index = set.find_from(*start);
+            *start = index.map_or(u32::MAX, |index| index + 1);
+            index
+        })?;
+        self.changed.set(index, false);
+        self.refreshed.set(index, false);
+        Some(index)
     }
 
     pub(super) fn import_records(&mut self, records: &[Record], now: u64) -> Result<(), ImportError> {
@@ -173,17 +204,24 @@ impl ConnectionStore {
     /// Returns `None` if the table is full.
     #[inline]
     fn merge_record(&mut self, record: &Record, hash: u32, now: u64) -> Option<()> {
-        let mut imported = Entry::new(record.key, hash, record.flags);
+        let mut imported = Entry::new(record.key, record.flags);
         // Other protocols keep a time there, which is of the exporter's clock.
         let is_tcp = record.key.get_protocol() == protocol::TCP;
         imported.next_sequence = if is_tcp { record.next_sequence } else { now.wrapping_as::<u32>() };
-        let longest_time = self.timeouts.get_timeout(&imported) + self.timeouts.get_expiry_slack(&imported);
-        imported.expiry = now + longest_time.min(record.remaining_time.into());
+        imported.acknowledged = imported.next_sequence;
+        imported.expiry = now + self.timeouts.get_timeout(&imported).min(record.remaining_time.into());
         let is_removal = record.remaining_time == 0;
-        let Some(index) = self.find_any(&record.key, hash) else {
-            return if is_removal { Some(()) } else { self.insert(imported, now).map(drop) };
+        let is_legacy = record.flags & HAS_NIC == 0;
+        self.has_legacy_entries |= is_legacy;
+        let index = match is_legacy && record.key.get_nic_tag() == 0 {
+            true => self.find_on_all_nics(record.key).next(),
+            false => self.find_any(&record.key, hash),
+        };
+        let Some(index) = index else {
+            return if is_removal { Some(()) } else { self.insert(imported, hash, now).map(drop) };
         };
         let entry = self.get_mut(index);
+        imported.key = entry.key;
         let has_local_traffic = entry.generation != 0 && entry.expiry > now;
         if is_removal {
             if !has_local_traffic {
@@ -199,6 +237,11 @@ impl ConnectionStore {
             if entry.get_origin() != imported.get_origin() {
                 flags = (flags ^ EGRESS_ORIGIN) | ANSWERED | ESTABLISHED;
                 entry.generation = 0;
+            }
+            let is_newer = entry.flags & ESTABLISHED == 0
+                || imported.next_sequence.wrapping_sub(entry.next_sequence).cast_signed() > 0;
+            if is_tcp && imported.flags & ESTABLISHED != 0 && is_newer {
+                (entry.next_sequence, entry.acknowledged) = (imported.next_sequence, imported.acknowledged);
             }
             self.update_entry(index, |entry| entry.set_flags(flags));
             self.restart_timeout(index, now);

@@ -22,12 +22,19 @@ pub(super) struct DatagramKey {
     /// IPv6 reassembles without regard to the protocol.
     ipv4_protocol: Option<u8>,
     direction: Direction,
+    nic_tag: u32,
 }
 
 impl DatagramKey {
-    pub fn new(datagram: &Datagram<'_>, fragment: &Fragment, direction: Direction) -> Self {
+    pub fn new(datagram: &Datagram<'_>, fragment: &Fragment, direction: Direction, nic_tag: u32) -> Self {
         let ipv4_protocol = (!datagram.is_ipv6).then_some(datagram.protocol);
-        Self { addresses: datagram.addresses, identification: fragment.identification, ipv4_protocol, direction }
+        Self {
+            addresses: datagram.addresses,
+            identification: fragment.identification,
+            ipv4_protocol,
+            direction,
+            nic_tag,
+        }
     }
 }
 

@@ -26,7 +26,7 @@ use policies::{PolicyTracker, Query};
 use tracking::Packet;
 
 use crate::connections::ConnectionStore;
-use crate::flow::orient_pair;
+use crate::flow::{compute_nic_tag, orient_pair};
 use crate::frame::{
     Content, Datagram, ETHER_TYPE_OFFSET, Fragment, Frame, ether_type, parse_flow, parse_frame, parse_quoted_key,
     virtio,
@@ -82,6 +82,8 @@ struct Context<'a> {
     direction: Direction,
     port_kind: PortKind,
     nic: Option<&'a str>,
+    /// Each NIC is on a network of its own, so this is part of every key.
+    nic_tag: u32,
     /// A reference, so that its cold calls do not force the other fields into memory.
     addresses: &'a AddressCheck<'a>,
     /// In milliseconds of the clock.
@@ -125,7 +127,8 @@ impl VmState {
             verdicts.fill(Verdict::Drop(DropReason::IdentityUndeclared));
             return;
         };
-        let context = Context { gate, direction, port_kind, nic, addresses: &AddressCheck::new(identity), now };
+        let (nic_tag, addresses) = (compute_nic_tag(nic), &AddressCheck::new(identity));
+        let context = Context { gate, direction, port_kind, nic, nic_tag, addresses, now };
         let Some(batch_limit) = self.policies.adopt_gate(gate, &mut self.connections) else {
             return verdicts.fill(Verdict::Drop(DropReason::GateClosed));
         };
@@ -220,7 +223,10 @@ impl VmState {
         if check.check_packet()? {
             return Ok(Verdict::Forward);
         }
-        let subject = flow.map(|flow| Subject { flow, quoted_key: parse_quoted_key(&datagram, direction) });
+        let subject = flow.map(|flow| Subject {
+            flow: flow.with_nic_tag(context.nic_tag),
+            quoted_key: parse_quoted_key(&datagram, direction).map(|key| key.with_nic_tag(context.nic_tag)),
+        });
         match (datagram.fragment, subject) {
             (Some(fragment), _) => {
                 *has_first_fragment |= subject.is_some();
@@ -238,7 +244,7 @@ impl VmState {
         fragment: &Fragment,
         subject: Option<Subject>,
     ) -> Result<Verdict, DropReason> {
-        let key = DatagramKey::new(datagram, fragment, context.direction);
+        let key = DatagramKey::new(datagram, fragment, context.direction, context.nic_tag);
         let generation = self.policies.get_generation();
         match (self.fragments.get_first(&key, context.now).copied(), subject) {
             (None, None) => Ok(Verdict::Hold),
@@ -362,7 +368,7 @@ fn add_datagram(
     if datagram.fragment.is_some() || may_be_control_message(&datagram) {
         return Ok(false);
     }
-    let flow = parse_flow(&datagram, context.direction)?;
+    let flow = parse_flow(&datagram, context.direction)?.with_nic_tag(context.nic_tag);
     let [local, _] = orient_pair(context.direction, datagram.addresses);
     context.addresses.check_packet_address(context.direction, local, datagram.is_ipv6, local_mac)?;
     packets.push(Packet { flow, hash: 0, frame_index });

@@ -30,6 +30,7 @@ impl VmState {
         let (mut deferred, mut stale, mut untracked) = (0u64, 0u64, 0u64);
         for (index, (packet, entry_index)) in packets.iter().zip(&mut entry_indexes).enumerate() {
             let found = self.connections.find_with_hint(&packet.flow.key, packet.hash, *entry_index, context.now);
+            let found = found.or_else(|| self.connections.adopt_entry(&packet.flow.key, context.now));
             let Some(found) = found.filter(|&found| !(packet.flow.can_open & self.connections.get(found).is_closed()))
             else {
                 untracked |= 1 << index;
@@ -156,6 +157,7 @@ impl VmState {
     /// Whether the table has a connection with `key` whose first packet the current rules allow.
     pub(super) fn is_connection_permitted(&mut self, context: &Context<'_>, key: &FlowKey) -> bool {
         let entry_index = self.connections.find(key, self.connections.hash_key(key), context.now);
+        let entry_index = entry_index.or_else(|| self.connections.adopt_entry(key, context.now));
         entry_index.is_some_and(|entry_index| self.is_entry_permitted(context, entry_index))
     }
 

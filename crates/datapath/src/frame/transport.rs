@@ -7,7 +7,7 @@ use super::network::{Datagram, parse_ipv4, parse_ipv6};
 use super::{read_u16, read_u32};
 use crate::DropReason;
 use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
-use crate::flow::{Flow, FlowKey, get_echo_types, reverse_direction};
+use crate::flow::{Flow, FlowKey, get_echo_types, orient_pair, reverse_direction};
 
 const TCP_HEADER_LENGTH: usize = 20;
 const SCTP_HEADER_LENGTH: usize = 12;
@@ -21,7 +21,7 @@ pub(crate) fn parse_flow(datagram: &Datagram<'_>, direction: Direction) -> Resul
     let is_fragment = datagram.fragment.is_some();
     let truncation = if is_fragment { DropReason::InvalidFragment } else { DropReason::Truncated };
     let (key, can_open) = parse_key(datagram, direction).ok_or(truncation)?;
-    let flow = Flow { key, remote_sequence: 0, sequence_length: 0, tcp_flags: 0, can_open };
+    let flow = Flow { key, remote_sequence: 0, local_sequence: 0, sequence_length: 0, tcp_flags: 0, can_open };
     match datagram.protocol {
         protocol::TCP => {
             let header = payload.first_chunk::<TCP_HEADER_LENGTH>().ok_or(truncation)?;
@@ -34,9 +34,16 @@ pub(crate) fn parse_flow(datagram: &Datagram<'_>, direction: Direction) -> Resul
             if tcp_flags == 0 || (tcp_flags & SYN != 0 && tcp_flags & (FIN | RST) != 0) {
                 return Err(DropReason::InvalidTcpFlags);
             }
-            let remote_sequence = read_u32(header, if direction == Direction::Ingress { 4 } else { 8 });
+            let [local_sequence, remote_sequence] = orient_pair(direction, [read_u32(header, 4), read_u32(header, 8)]);
             let sequence_length = (payload.len() - header_length).az::<u16>() + u16::from(tcp_flags & FIN != 0);
-            Ok(Flow { key, remote_sequence, sequence_length, tcp_flags, can_open: tcp_flags & (SYN | ACK) == SYN })
+            Ok(Flow {
+                key,
+                remote_sequence,
+                local_sequence,
+                sequence_length,
+                tcp_flags,
+                can_open: tcp_flags & (SYN | ACK) == SYN,
+            })
         }
         protocol::UDP if !is_fragment && usize::from(read_u16(payload, 4)) != payload.len() => {
             Err(DropReason::InconsistentLength)

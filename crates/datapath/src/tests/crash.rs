@@ -80,8 +80,9 @@ fn replace_entries(path: &Path) {
     let (mut store, start) = (ConnectionStore::new(&config, Some(path)), Instant::now());
     for number in (1..).take_while(|number| number % 4096 != 0 || start.elapsed() < Duration::from_secs(60)) {
         let key = FlowKey { local: [number; 2], remote: [number; 2], transport: number };
-        let flow = Flow { key, remote_sequence: 0, sequence_length: 0, tcp_flags: 0, can_open: true };
-        store.open(&flow, 0, Egress, number).unwrap();
+        let flow =
+            Flow { key, remote_sequence: 0, local_sequence: 0, sequence_length: 0, tcp_flags: 0, can_open: true };
+        store.open(&flow, store.hash_key(&key), Egress, number).unwrap();
     }
 }
 

@@ -18,6 +18,8 @@ use crate::verdict::Verdict;
 
 const IPV4: [&str; 2] = FAMILIES[0];
 const IPV4_RECORD_LENGTH: usize = 23;
+/// The version, and a record that names the primary NIC.
+const CHUNK_HEADER: [u8; 24] = [1, 0, 0, 0, 0, 0, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 
 #[test]
 fn outbound_connections_survive_two_migrations_under_ingress_default_deny() {
@@ -36,11 +38,11 @@ fn outbound_connections_survive_two_migrations_under_ingress_default_deny() {
         replies.iter().for_each(|reply| source.assert_forwarded(reply));
         target.import_chunks(&source.gate.connections.export_changes());
 
-        // Traffic on known connections is no change.
+        // Traffic that changes neither a sequence number nor an expiry is no change.
         replies.iter().for_each(|reply| source.assert_forwarded(reply));
         replies.push(source.connect(IPV4, Egress, [late_port, 443])[1].clone());
         let changes = source.gate.connections.export_changes();
-        assert_eq!(changes.concat().len(), 1 + IPV4_RECORD_LENGTH);
+        assert_eq!(changes.concat().len(), CHUNK_HEADER.len() + IPV4_RECORD_LENGTH);
         target.import_chunks(&changes);
         replies.iter().for_each(|reply| target.assert_forwarded(reply));
         source = target;
@@ -213,7 +215,10 @@ fn bad_chunks_are_refused_whole_and_a_full_table_reports_its_loss() {
     let (chunk, table) = (source.gate.connections.export_all().concat(), &target.gate.connections);
     assert_eq!(table.import(&[]), Err(ImportError::Malformed(0)));
     assert_eq!(table.import(&[&[2], &chunk[1..]].concat()), Err(ImportError::UnknownVersion(2)));
-    assert_eq!(table.import(&chunk[..chunk.len() - 1]), Err(ImportError::Malformed(1 + 2 * IPV4_RECORD_LENGTH)));
+    assert_eq!(
+        table.import(&chunk[..chunk.len() - 1]),
+        Err(ImportError::Malformed(CHUNK_HEADER.len() + 2 * IPV4_RECORD_LENGTH))
+    );
     assert_eq!(table.get_counters().connections, 0);
     for _ in 0..2 {
         assert_eq!(table.import(&chunk), Err(ImportError::TableFull { rejected_count: 1, limit: 2 }));
@@ -231,7 +236,8 @@ fn format_version_1_has_fixed_bytes() {
         let [mut source, mut target] = [(); 2].map(|()| TestVm::new(&[allow_port(Egress, 0)]));
         let [_, reply] = source.connect(FAMILIES[family], Egress, [40_000, 443]);
         let chunk = source.gate.connections.export_all().concat();
-        assert_eq!((&chunk[..12], &chunk[16..]), (before_time.as_slice(), addresses));
+        let record = chunk.strip_prefix(&CHUNK_HEADER).unwrap();
+        assert_eq!((&record[..11], &record[15..]), (&before_time[1..], addresses));
 
         // 65,536 ms remain.
         target.import_chunks(&[[&before_time, [0, 0, 1, 0].as_slice(), addresses].concat().into()]);
@@ -264,5 +270,35 @@ fn every_connection_of_a_released_agents_table_is_imported() {
         assert_eq!(vm.gate.connections.get_counters().connections, cases.len() as u64);
         vm.advance_seconds(*idle_time);
         vm.assert_forwarded(reply);
+    }
+}
+
+#[test]
+fn a_revoked_connection_yields_to_a_syn_on_time_after_any_number_of_moves() {
+    let mut vm = TestVm::new(&[allow_port(Egress, 0)]);
+    let [_, reply] = vm.connect(IPV4, Egress, [9, 443]);
+    for _ in 0..3 {
+        let target = TestVm::new(&[allow_port(Ingress, 0)]);
+        target.import_chunks(&vm.gate.connections.export_all());
+        vm = target;
+    }
+    vm.pipeline.update_time();
+    vm.assert_dropped(&reply.with_flags(SYN), ConnectionRevoked);
+    vm.advance_seconds(60);
+    vm.assert_forwarded(&reply.with_flags(SYN));
+}
+
+#[test]
+fn a_move_never_extends_an_idle_timeout() {
+    let mut vm = TestVm::new(&[allow_port(Egress, 0)]);
+    let datagram = Packet::create_udp(IPV4, Egress, [9, 53], 0);
+    // The flow's expiries have many different low bits.
+    for age in (0..2000).step_by(100) {
+        vm.pipeline.now = crate::read_clock() - std::time::Duration::from_millis(age);
+        vm.assert_forwarded(&datagram);
+        let chunk = vm.gate.connections.export_changes().concat();
+        let remaining_time = u32::from_le_bytes(chunk[CHUNK_HEADER.len() + 11..][..4].try_into().unwrap());
+        assert!(u64::from(remaining_time) <= 30_000 - age, "{remaining_time} ms remain after {age} ms");
+        vm.clear_state();
     }
 }

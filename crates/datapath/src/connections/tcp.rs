@@ -1,0 +1,127 @@
+//! The TCP states of an entry.
+//!
+//! The VM is trusted about its own socket. A remote segment changes the state only with a sequence or acknowledgement
+//! number that a blind sender does not know.
+
+use epochwall_policy::Direction;
+
+use super::entry::{ANSWERED, ESTABLISHED, Entry, HAS_NIC, LOCAL_FIN, REMOTE_FIN, RESET};
+use crate::flow::Flow;
+use crate::flow::tcp_flag::{ACK, FIN, RST, SYN};
+
+/// How far the sequence number of remote data or of a remote FIN may be from the expected one.
+const SEQUENCE_WINDOW: u32 = 1 << 16;
+/// In milliseconds. A segment of the VM that follows a reset sooner may have left before the reset arrived.
+const RESET_CROSSING_TIME: u64 = 1000;
+
+impl Entry {
+    /// Records a segment of an established connection.
+    #[inline(always)]
+    pub(super) fn advance_sequence(&mut self, flow: &Flow, direction: Direction) {
+        if direction == Direction::Ingress {
+            let end = flow.remote_sequence.wrapping_add(flow.sequence_length.into());
+            let is_next = end.wrapping_sub(self.next_sequence) <= SEQUENCE_WINDOW + u32::from(flow.sequence_length);
+            if is_next & (flow.sequence_length > 0) {
+                self.next_sequence = end;
+            }
+        } else if flow.tcp_flags & ACK != 0 {
+            // An acknowledgement that crosses newer data does not move `next_sequence` back.
+            let [lag, previous_lag] =
+                [flow.remote_sequence, self.acknowledged].map(|number| self.next_sequence.wrapping_sub(number));
+            if lag > previous_lag.saturating_add(SEQUENCE_WINDOW) {
+                self.next_sequence = flow.remote_sequence;
+            }
+            self.acknowledged = flow.remote_sequence;
+        }
+    }
+
+    /// Records any segment, and returns the `flags` that follow from it. `idle_time` is the time in milliseconds since
+    /// the timeout restarted, which in a reset connection only a change of `flags` does.
+    pub(super) fn advance_tcp_state(&mut self, flow: &Flow, direction: Direction, idle_time: u64) -> u8 {
+        let (is_local, mut flags) = (direction == Direction::Egress, self.flags);
+        if flow.tcp_flags & RST != 0 {
+            return if is_local || self.accepts_reset(flow) { flags | RESET } else { flags };
+        }
+        if is_local && idle_time >= RESET_CROSSING_TIME {
+            flags &= !RESET;
+        }
+        if is_local && flow.tcp_flags & SYN != 0 {
+            flags &= !(LOCAL_FIN | REMOTE_FIN);
+        }
+        if flags & ESTABLISHED == 0 {
+            flags = self.advance_handshake(flow, direction, flags);
+        }
+        let is_in_window = flags & ESTABLISHED != 0
+            && flow.remote_sequence.wrapping_sub(self.next_sequence).cast_signed().unsigned_abs() <= SEQUENCE_WINDOW;
+        if flow.tcp_flags & FIN != 0 && (is_local || is_in_window || flags & LOCAL_FIN != 0) {
+            flags |= if is_local { LOCAL_FIN } else { REMOTE_FIN };
+        }
+        if flags & ESTABLISHED != 0 {
+            self.advance_sequence(flow, direction);
+        }
+        flags
+    }
+
+    /// Records the SYN of a new entry.
+    #[inline]
+    pub(super) fn start_handshake(&mut self, flow: &Flow, direction: Direction) {
+        match direction {
+            Direction::Egress => self.next_sequence = compute_local_end(flow),
+            Direction::Ingress => self.acknowledged = flow.remote_sequence.wrapping_add(1),
+        }
+    }
+
+    /// Establishes the connection once the remote side has acknowledged the VM's sequence number, and the VM its.
+    fn advance_handshake(&mut self, flow: &Flow, direction: Direction, flags: u8) -> u8 {
+        let (is_outbound, has_syn) = (self.get_origin() == Direction::Egress, flow.tcp_flags & SYN != 0);
+        if direction == Direction::Egress {
+            let has_ack = flow.tcp_flags & ACK != 0;
+            if is_outbound && has_ack && flags & ANSWERED != 0 {
+                return self.establish_connection(flow, flags);
+            }
+            self.next_sequence = compute_local_end(flow);
+            if has_ack {
+                self.acknowledged = flow.remote_sequence;
+            }
+            return if is_outbound { flags } else { flags | ANSWERED };
+        }
+        // Release 0.2 kept no sequence number of the VM, so the first packet after its table's import needs none.
+        let is_legacy = flags & HAS_NIC == 0 && flow.tcp_flags & ACK != 0 && (is_outbound || flags & ANSWERED != 0);
+        if !is_legacy && !self.acknowledges_vm(flow) {
+            flags
+        } else if has_syn {
+            self.acknowledged = flow.remote_sequence.wrapping_add(1);
+            flags & !RESET | ANSWERED
+        } else {
+            self.establish_connection(flow, flags & !RESET | ANSWERED)
+        }
+    }
+
+    fn establish_connection(&mut self, flow: &Flow, flags: u8) -> u8 {
+        (self.next_sequence, self.acknowledged) = (flow.remote_sequence, flow.remote_sequence);
+        flags | ESTABLISHED
+    }
+
+    /// Whether a remote segment in the handshake acknowledges the VM's last segment, or all but its last number.
+    fn acknowledges_vm(&self, flow: &Flow) -> bool {
+        let has_vm_sent = self.get_origin() == Direction::Egress || self.flags & ANSWERED != 0;
+        has_vm_sent && flow.tcp_flags & ACK != 0 && self.next_sequence.wrapping_sub(flow.local_sequence) <= 1
+    }
+
+    /// A remote RST needs an exact sequence number (RFC 5961). Data may be between the port and the VM's socket, so
+    /// that is the VM's last acknowledgement, the end of the data that has passed, or the number of a FIN at that end.
+    fn accepts_reset(&self, flow: &Flow) -> bool {
+        if self.flags & ESTABLISHED == 0 {
+            let is_remote_known = self.get_origin() == Direction::Ingress || self.flags & ANSWERED != 0;
+            return self.acknowledges_vm(flow) || (is_remote_known && flow.remote_sequence == self.acknowledged);
+        }
+        flow.remote_sequence == self.acknowledged
+            || self.next_sequence.wrapping_sub(flow.remote_sequence) <= u32::from(self.flags & REMOTE_FIN != 0)
+    }
+}
+
+/// Returns the number that acknowledges all of an egress segment.
+#[inline]
+fn compute_local_end(flow: &Flow) -> u32 {
+    flow.local_sequence.wrapping_add(u32::from(flow.sequence_length) + u32::from(flow.tcp_flags & SYN != 0))
+}

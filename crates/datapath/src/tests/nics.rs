@@ -1,0 +1,99 @@
+//! NICs with one address are on different networks, and share no state.
+
+use epochwall_policy::Direction::{Egress, Ingress};
+use epochwall_policy::VmIdentity;
+
+use super::fixture::{TestVm, allow_port, create_id, create_identity};
+use super::frames::{FAMILIES, Packet};
+use crate::DropReason::*;
+use crate::flow::compute_nic_tag;
+use crate::verdict::Verdict;
+
+const IPV4: [&str; 2] = FAMILIES[0];
+const NICS: [Option<&str>; 3] = [None, Some("storage"), Some("backup")];
+const RECORD_LENGTH: usize = 23;
+
+fn create_vm() -> TestVm {
+    let mut vm = TestVm::new(&[allow_port(Egress, 443), allow_port(Ingress, 53)]);
+    let additional_nics = NICS.into_iter().flatten().map(|name| (create_id(name), create_identity())).collect();
+    vm.gate.identity = VmIdentity { primary_nic: create_identity(), additional_nics }.into();
+    vm.publish_gate();
+    vm
+}
+
+/// Opens one connection on each NIC, and returns their replies.
+fn connect_nics(vm: &mut TestVm) -> Vec<Packet> {
+    let connect_nic = |(port, nic)| {
+        vm.nic = nic;
+        vm.connect(IPV4, Egress, [port, 443])[1].clone()
+    };
+    (1..).zip(NICS).map(connect_nic).collect()
+}
+
+#[track_caller]
+fn assert_only_own_replies_pass(vm: &mut TestVm, replies: &[Packet]) {
+    for (nic, own_reply) in NICS.into_iter().zip(replies) {
+        vm.nic = nic;
+        vm.assert_forwarded(own_reply);
+    }
+    for (nic_index, nic) in NICS.into_iter().enumerate() {
+        vm.nic = nic;
+        for (index, reply) in replies.iter().enumerate() {
+            let error = Packet::create_icmp(IPV4, Ingress, 3, &[vec![0; 4], reply.to_reply().to_ip_bytes()].concat());
+            let expected = if index == nic_index { Verdict::Forward } else { Verdict::Drop(NoMatchingRule) };
+            assert_eq!([vm.send_packet(reply), vm.send_packet(&error)], [expected; 2]);
+        }
+    }
+}
+
+#[test]
+fn a_connection_admits_packets_only_on_its_nic_also_after_a_move_or_a_crash() {
+    let (directory, mut source) = (tempfile::tempdir().unwrap(), create_vm());
+    source.gate.connections.set_file_path(Some(directory.path().join("table")));
+    let replies = connect_nics(&mut source);
+    let [mut moved, mut restarted] = [(); 2].map(|()| create_vm());
+    moved.import_chunks(&source.gate.connections.export_all());
+    restarted.gate.connections.import_file(std::fs::File::open(directory.path().join("table")).unwrap()).unwrap();
+    for vm in [&mut source, &mut moved, &mut restarted] {
+        vm.nic = NICS[1];
+        vm.assert_dropped(&replies[0], NoMatchingRule);
+        assert_only_own_replies_pass(vm, &replies);
+    }
+}
+
+/// Release 0.2 accepts a record with 42 bits of key and 6 flags, and ignores the removal of an absent entry.
+#[test]
+fn connections_of_every_nic_pass_through_release_0_2() {
+    let mut source = create_vm();
+    let replies = connect_nics(&mut source);
+    let chunk = source.gate.connections.export_all().concat();
+    let records = chunk[1..].chunks(RECORD_LENGTH);
+    assert!(chunk[0] == 1 && records.clone().all(|record| record[5] < 4 && record[6] < 0x40));
+    let entries = records.filter(|record| record[11..15] != [0; 4]).flatten().copied();
+    let legacy_chunks = [[1].into_iter().chain(entries).collect()];
+
+    let [mut first, mut second] = [(); 2].map(|()| create_vm());
+    first.import_chunks(&legacy_chunks);
+    second.import_chunks(&first.gate.connections.export_all());
+    for vm in [&mut first, &mut second] {
+        assert_only_own_replies_pass(vm, &replies);
+        vm.import_chunks(&legacy_chunks);
+        assert_eq!(vm.gate.connections.get_counters().connections, 3);
+    }
+}
+
+#[test]
+fn a_first_fragment_admits_later_ones_only_on_its_nic() {
+    let (mut vm, datagram) = (create_vm(), Packet::create_udp(IPV4, Ingress, [9, 53], 40));
+    vm.assert_forwarded(&datagram.to_fragment(1, 0..16));
+    vm.nic = NICS[1];
+    assert_eq!(vm.send_packet(&datagram.to_fragment(1, 16..48)), Verdict::Hold);
+    vm.nic = None;
+    vm.assert_forwarded(&datagram.to_fragment(1, 16..48));
+}
+
+/// Different releases exchange tags. 0xe40c292c is the published FNV-1a hash of "a".
+#[test]
+fn the_tag_of_a_nic_is_fixed() {
+    assert_eq!([None, Some("a")].map(compute_nic_tag), [0, 0xe40c_292c % 0x3f_ffff + 1]);
+}

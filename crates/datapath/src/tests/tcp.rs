@@ -1,0 +1,121 @@
+//! The evidence that establishes and closes a TCP entry.
+
+use epochwall_policy::Direction::{self, Egress, Ingress};
+
+use super::fixture::{TestVm, allow_port};
+use super::frames::{FAMILIES, Packet};
+use crate::flow::tcp_flag::{ACK, RST, SYN};
+use crate::verdict::Verdict;
+
+/// The initial sequence numbers. The remote one wraps around.
+const LOCAL: u32 = 0x1234_5678;
+const REMOTE: u32 = u32::MAX - 50;
+
+/// The direction, the flags, the sequence and acknowledgement numbers from the initial ones, and the data length.
+type Segment = (Direction, u8, u32, u32, usize);
+
+const OUTBOUND: [Segment; 3] = [(Egress, SYN, 0, 0, 0), (Ingress, SYN | ACK, 0, 1, 0), (Egress, ACK, 1, 1, 0)];
+const INBOUND: [Segment; 3] = [(Ingress, SYN, 0, 0, 0), (Egress, SYN | ACK, 0, 1, 0), (Ingress, ACK, 1, 1, 0)];
+
+fn create_segment((direction, flags, sequence, acknowledgement, length): Segment) -> Packet {
+    let (ports, [own, other]) =
+        if direction == Egress { ([9, 443], [LOCAL, REMOTE]) } else { ([443, 9], [REMOTE, LOCAL]) };
+    let numbers = [own.wrapping_add(sequence), other.wrapping_add(acknowledgement)].map(u32::to_be_bytes).concat();
+    let mut packet = Packet::create_tcp(FAMILIES[0], direction, ports, flags).with_bytes(4, &numbers);
+    packet.payload.resize(20 + length, 0);
+    packet
+}
+
+/// Sends `segments`, of which the first opens the connection, and returns whether its entry outlasts a closed one. The
+/// VM moves before the segment at `move_index`, with a table that was staged after three segments or before its move.
+fn is_established(segments: &[Segment], move_index: Option<usize>) -> bool {
+    let rules = [allow_port(segments[0].0, 0)];
+    let (mut vm, mut target) = (TestVm::new(&rules), TestVm::new(&rules));
+    for (index, &segment) in segments.iter().enumerate() {
+        if move_index.is_some_and(|move_index| index == move_index || (index == 3 && index < move_index)) {
+            target.import_chunks(&vm.gate.connections.export_changes());
+        }
+        if move_index == Some(index) {
+            std::mem::swap(&mut vm, &mut target);
+        }
+        vm.assert_forwarded(&create_segment(segment));
+    }
+    vm.advance_seconds(3600);
+    vm.send_packet(&create_segment(segments[0]).to_reply().with_flags(ACK)) == Verdict::Forward
+}
+
+#[track_caller]
+fn assert_established_with_any_move(segments: &[Segment], expected: bool) {
+    for move_index in (1..segments.len()).map(Some).chain([None]) {
+        assert_eq!(is_established(segments, move_index), expected, "{segments:?}, move before {move_index:?}");
+    }
+}
+
+#[test]
+fn every_kind_of_handshake_establishes_its_entry() {
+    let simultaneous = [OUTBOUND[0], INBOUND[0], INBOUND[1], (Ingress, SYN | ACK, 0, 1, 0), (Egress, ACK, 1, 1, 0)];
+    let refused_fast_open =
+        [(Egress, SYN, 0, 0, 100), OUTBOUND[1], (Egress, ACK, 1, 1, 100), (Ingress, ACK, 1, 101, 0)];
+    let early_response =
+        [(Ingress, SYN, 0, 0, 10), (Egress, SYN | ACK, 0, 11, 0), (Egress, ACK, 1, 11, 50), (Ingress, ACK, 11, 51, 0)];
+    let after_forged_ack = [INBOUND[0], INBOUND[1], (Ingress, ACK, 1, 777, 0), (Egress, RST, 777, 0, 0), INBOUND[2]];
+    for segments in [&OUTBOUND[..], &INBOUND, &simultaneous, &refused_fast_open, &early_response, &after_forged_ack] {
+        assert_established_with_any_move(segments, true);
+    }
+}
+
+#[test]
+fn a_blind_sender_establishes_no_entry() {
+    let (zero, challenge) = (LOCAL.wrapping_neg(), (Egress, ACK, 1, 1, 0));
+    for guess in [zero, zero + 1, 2, u32::MAX, REMOTE.wrapping_sub(LOCAL).wrapping_add(1)] {
+        let forged = (Ingress, ACK, 1, guess, 0);
+        assert_established_with_any_move(&[INBOUND[0], forged, INBOUND[1], forged, challenge, forged], false);
+        // The VM's RST repeats the guess as its sequence number.
+        assert_established_with_any_move(&[INBOUND[0], INBOUND[1], forged, (Egress, RST, guess, 0, 0), forged], false);
+        let forged_reply = (Ingress, SYN | ACK, 0, guess, 0);
+        assert_established_with_any_move(&[OUTBOUND[0], forged_reply, INBOUND[0], INBOUND[1], challenge], false);
+    }
+}
+
+#[test]
+fn a_reset_that_the_vm_accepts_closes_its_entry() {
+    let data = |sequence| (Ingress, ACK, sequence, 1, 100);
+    let [reset, acknowledge] = [|number| (Ingress, RST, number, 0, 0), |number| (Egress, ACK, 1, number, 0)];
+    for ending in [
+        &[data(1), acknowledge(101), reset(101)][..],
+        // A request crosses the data.
+        &[data(1), (Egress, ACK, 1, 1, 10), reset(101)],
+        // The VM has lost the data.
+        &[data(1), acknowledge(1), acknowledge(1)],
+        // The VM has selectively acknowledged data after a gap.
+        &[data(101), acknowledge(1), reset(201)],
+        // A retransmission fills the gap, and more data follows.
+        &[data(101), data(1), data(201), acknowledge(201), data(301), reset(401)],
+        // Segments of the VM cross the reset.
+        &[data(1), reset(101), acknowledge(1), acknowledge(101)],
+    ] {
+        for handshake in [OUTBOUND, INBOUND] {
+            let segments = [&handshake[..], ending].concat();
+            if ending.iter().any(|segment| segment.1 == RST) {
+                assert_established_with_any_move(&segments, false);
+            } else {
+                assert_established_with_any_move(&segments, true);
+                assert!(!is_established(&[&segments[..], &[reset(1)]].concat(), None));
+            }
+        }
+    }
+    assert!(!is_established(&[OUTBOUND[0], OUTBOUND[1], reset(1), OUTBOUND[2]], None));
+}
+
+#[test]
+fn a_busy_connection_outlives_a_reset_that_the_vm_has_ignored() {
+    let mut vm = TestVm::new(&[allow_port(Egress, 0)]);
+    OUTBOUND.into_iter().for_each(|segment| vm.assert_forwarded(&create_segment(segment)));
+    vm.assert_forwarded(&create_segment((Ingress, RST, 1, 0, 0)));
+    for _ in 0..10 {
+        vm.pipeline.now += std::time::Duration::from_millis(100);
+        vm.assert_forwarded(&create_segment(OUTBOUND[2]));
+    }
+    vm.advance_seconds(3600);
+    vm.assert_forwarded(&create_segment(INBOUND[2]));
+}
