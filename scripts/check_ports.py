@@ -170,14 +170,16 @@ def check_additional_mac(cluster: Cluster, link: FilteredLink) -> None:
 
 
 def check_random_link_local_address(cluster: Cluster, link: FilteredLink) -> None:
-    """The client is a router that answers a solicitation by unicast."""
-    cluster.call_api("PATCH", f"vms/{VM_ID}", {"addresses": [*VM_ADDRESSES.values(), str(ADVERTISED_PREFIX)]})
+    """The client is a router that answers a solicitation by unicast. The guest's address is declared once it exists."""
     with link.client.create_socket(socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_ICMPV6) as router:
         router.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_UNICAST_HOPS, 255)
         router.settimeout(20)
         link.client.run_command("sysctl", "net.ipv6.conf.eth0.forwarding=1")
         link.vm.run_ip("address flush dev eth0 scope link")
         link.vm.run_command("sysctl", "net.ipv6.conf.eth0.accept_dad=1", "net.ipv6.conf.eth0.addr_gen_mode=3")
+        link_local_address = link.vm.run_command("ip", "-brief", "address", "show", "dev", "eth0", "scope", "link")
+        addresses = [*VM_ADDRESSES.values(), str(ADVERTISED_PREFIX), link_local_address.split()[2].partition("/")[0]]
+        cluster.call_api("PATCH", f"vms/{VM_ID}", {"addresses": addresses})
         messages = iter(lambda: router.recvfrom(1500), None)
         guest = next(source for data, source in messages if data[0] == ROUTER_SOLICITATION and "ff:fe" not in source[0])
         header = struct.pack("!B15x", ROUTER_ADVERTISEMENT)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A guest with an RFC 7217 link-local address can solicit a router and a DHCPv6 server."""
+"""A guest with an RFC 7217 link-local address can solicit a router and a DHCPv6 server, if and only if it is declared."""
 
 from packet_driver import *
 
@@ -13,16 +13,10 @@ FRAMES = {
 
 with start_cluster(host_count=1) as cluster:
     cluster.create_vm("web", "host-0", [EGRESS_RULE])
-    cluster.call_api(
-        "PUT",
-        "/v1/vms/web",
-        {
-            "tenant": "acme",
-            "policies": ["acme.web"],
-            "mac": "02:00:00:00:00:02",
-            "addresses": [VM_ADDRESS, "2001:db8::/64"],
-        },
-    )
-    verdicts = {name: get_verdict(cluster, "host-0", "web", frame, EGRESS) for name, frame in FRAMES.items()}
-failures = [f"{name} {verdict}" for name, verdict in verdicts.items() if verdict != "forwarded"]
-report_result(failures, f"{len(FRAMES) - len(failures)} of {len(FRAMES)} solicitations forwarded")
+    failures = []
+    for declared, expected in (([LINK_LOCAL_ADDRESS], "forwarded"), ([], "spoofed_address")):
+        addresses = [VM_ADDRESS, "2001:db8::/64", *declared]
+        cluster.call_api("PATCH", "/v1/vms/web", {"mac": "02:00:00:00:00:02", "addresses": addresses})
+        verdicts = {name: get_verdict(cluster, "host-0", "web", frame, EGRESS) for name, frame in FRAMES.items()}
+        failures += [f"{name} {verdict} with {declared=}" for name, verdict in verdicts.items() if verdict != expected]
+report_result(failures, f"{len(failures)} of {2 * len(FRAMES)} solicitations had a wrong verdict")

@@ -76,7 +76,7 @@ impl<'a> AddressCheck<'a> {
     fn is_shared_destination(&self, bits: u128, is_ipv6: bool, mac: [u8; 6]) -> bool {
         // The VM's subnet is unknown, but the broadcast address of any subnet ends in two ones.
         let is_broadcast = bits == u32::MAX.into() || (mac == BROADCAST_MAC && bits & 3 == 3);
-        to_address(bits, is_ipv6).is_multicast() || (!is_ipv6 && is_broadcast) || self.may_be_random_link_local(bits)
+        to_address(bits, is_ipv6).is_multicast() || (!is_ipv6 && is_broadcast)
     }
 
     #[inline(always)]

@@ -62,8 +62,12 @@ impl ControlCheck<'_> {
         if datagram.is_later_fragment() {
             return address_result.map(|()| false);
         }
-        // A guest that configures itself sends from `0.0.0.0`, `::`, or a link-local address of its own choice.
-        let is_provisional = self.is_egress() && (local == 0 || self.may_use_random_link_local(local));
+        // A guest that configures itself sends from `0.0.0.0` or `::`. Nothing proves that an undeclared link-local
+        // address is the guest's, so it serves only for MLD, which tells no node where that address is.
+        let is_listener_message = datagram.is_icmp()
+            && matches!(datagram.payload[0], LISTENER_REPORT | LISTENER_DONE | LISTENER_REPORT_V2)
+            && self.addresses.may_be_random_link_local(local);
+        let is_provisional = self.is_egress() && (local == 0 || is_listener_message);
         if !is_provisional {
             address_result?;
         }
@@ -75,8 +79,7 @@ impl ControlCheck<'_> {
         } else {
             !datagram.is_ipv6 && datagram.protocol == IGMP && self.is_membership_exempt()
         };
-        let is_dhcpv6_client = datagram.is_ipv6 && local != 0 && has_dhcp_port(datagram) && self.has_link_scope();
-        if is_exempt || is_dhcpv6_client { Ok(is_exempt) } else { address_result.map(|()| false) }
+        if is_exempt { Ok(true) } else { address_result.map(|()| false) }
     }
 
     fn is_egress(&self) -> bool {
@@ -89,14 +92,6 @@ impl ControlCheck<'_> {
 
     fn is_dhcp_server(&self, bits: u128) -> bool {
         self.addresses.identity.dhcp_servers.contains(&to_address(bits, self.datagram.is_ipv6))
-    }
-
-    fn is_router_or_server(&self, bits: u128) -> bool {
-        self.history.routers.contains(bits, self.now) || self.is_dhcp_server(bits)
-    }
-
-    fn may_use_random_link_local(&self, bits: u128) -> bool {
-        self.addresses.may_be_random_link_local(bits) && !self.is_router_or_server(bits)
     }
 
     fn check_dhcp(&mut self, has_own_address: bool) -> Result<bool, DropReason> {
@@ -146,9 +141,7 @@ impl ControlCheck<'_> {
             ROUTER_SOLICITATION..=NEIGHBOR_ADVERTISEMENT if self.datagram.fragment.is_some() => {
                 Err(DropReason::InvalidFragment)
             }
-            ROUTER_SOLICITATION..=NEIGHBOR_ADVERTISEMENT if self.is_egress() => {
-                self.check_own_discovery(has_own_address)
-            }
+            ROUTER_SOLICITATION..=NEIGHBOR_ADVERTISEMENT if self.is_egress() => self.check_own_discovery(),
             ROUTER_SOLICITATION..=NEIGHBOR_ADVERTISEMENT => Ok(self.accept_discovery()),
             _ => Ok(self.is_membership_exempt()),
         }
@@ -160,19 +153,11 @@ impl ControlCheck<'_> {
         hop_limit == u8::MAX && payload[1] == 0 && (payload[0] != ROUTER_ADVERTISEMENT || is_link_local(source))
     }
 
-    fn check_own_discovery(&self, has_own_address: bool) -> Result<bool, DropReason> {
-        let Datagram { payload, addresses: [source, destination], .. } = *self.datagram;
-        if let Some(target) = parse_discovery(payload, |mac| self.addresses.check_mac(mac))? {
-            // These messages write their receiver's neighbor cache. Nothing proves that a random link-local address is
-            // the guest's, so it may tell that only to routers and servers, and cannot pose as one.
-            let is_advertisement = payload[0] == NEIGHBOR_ADVERTISEMENT;
-            let is_for_router = self.is_router_or_server(if is_advertisement { destination } else { target });
-            if is_advertisement && !(is_for_router && self.may_use_random_link_local(target)) {
-                self.addresses.check_address(target, true)?;
-            }
-            if !(has_own_address || source == 0 || is_for_router) {
-                return Err(DropReason::SpoofedAddress);
-            }
+    fn check_own_discovery(&self) -> Result<bool, DropReason> {
+        let Datagram { payload, addresses: [_, destination], .. } = *self.datagram;
+        let target = parse_discovery(payload, |mac| self.addresses.check_mac(mac))?;
+        if let Some(target) = target.filter(|_| payload[0] == NEIGHBOR_ADVERTISEMENT) {
+            self.addresses.check_address(target, true)?;
         }
         Ok(self.has_discovery_header() && self.is_on_link(destination))
     }
@@ -183,9 +168,7 @@ impl ControlCheck<'_> {
         if !self.has_discovery_header() || parse_discovery(payload, |_| Ok(())).is_err() {
             return false;
         }
-        if payload[0] == ROUTER_ADVERTISEMENT {
-            self.history.routers.insert(source, self.now);
-        } else if source != 0 && !self.is_in_link_prefix(source) {
+        if source != 0 && !self.is_in_link_prefix(source) {
             self.history.neighbors.insert(source, self.now);
         }
         true

@@ -54,7 +54,6 @@ enum Variant {
     WellFormed,
     Malformed,
     KnownPeer,
-    RouterAsSource,
     BroadcastFrame,
 }
 
@@ -79,11 +78,7 @@ pub fn predict_verdict(
     let mut exceptions = Vec::new();
     for (variant, condition) in [
         (Variant::Malformed, "it is not a well-formed control message of the VM"),
-        (
-            Variant::KnownPeer,
-            "it answers a recent DHCP request, or goes to a router or neighbor that the port has seen",
-        ),
-        (Variant::RouterAsSource, "the port has seen a router with its source address"),
+        (Variant::KnownPeer, "it answers a recent DHCP request, or goes to a neighbor that the port has seen"),
         (Variant::BroadcastFrame, "it is a broadcast to the VM's subnet"),
     ] {
         if decide_variant(variant).get_drop_reason().is_none() != is_forwarded {
@@ -128,11 +123,8 @@ impl Sample<'_> {
         let history = &mut LinkHistory::default();
         if variant == Variant::KnownPeer {
             let [_, remote] = orient_pair(direction, datagram.addresses);
-            history.routers.insert(remote, 0);
             history.neighbors.insert(remote, 0);
             history.dhcp_requests.insert((reverse_direction(direction), 0), 0);
-        } else if variant == Variant::RouterAsSource {
-            history.routers.insert(datagram.addresses[0], 0);
         }
         let local_mac = if variant == Variant::BroadcastFrame { BROADCAST_MAC } else { self.get_mac() };
         let addresses = &AddressCheck::new(self.identity);

@@ -34,8 +34,6 @@ impl<K: PartialEq, const TIMEOUT_SECONDS: u64> RecentSet<K, TIMEOUT_SECONDS> {
 
 #[derive(Default)]
 pub(super) struct LinkHistory {
-    /// The senders of router advertisements, for the longest router lifetime of RFC 4861.
-    pub routers: RecentSet<u128, 9000>,
     /// The senders of neighbor discovery whose address does not show that they are on the link.
     pub neighbors: RecentSet<u128, 3600>,
     /// The direction and transaction id of exempt DHCPv4 requests.

@@ -103,8 +103,10 @@ fn create_advertisement(address: &'static str, destination: &'static str) -> Pac
 }
 
 #[test]
-fn a_guest_with_a_random_link_local_address_configures_itself_without_rules() {
+fn a_guest_with_a_declared_random_link_local_address_configures_itself_without_rules() {
     let mut vm = TestVm::new(&[]);
+    let addresses = vec![RANDOM_LINK_LOCAL.parse::<std::net::IpAddr>().unwrap().into()];
+    vm.set_identity(NicIdentity { addresses, ..create_identity() });
     vm.assert_forwarded(&create_neighbor_message(135, "::", RANDOM_LINK_LOCAL, VM_MAC));
     vm.assert_forwarded(&Packet::create_icmp([RANDOM_LINK_LOCAL, "ff02::16"], Egress, 143, &[0; 4]));
     vm.assert_forwarded(&Packet::create_icmp([RANDOM_LINK_LOCAL, "ff02::2"], Egress, 133, &[0; 4]));
@@ -130,28 +132,38 @@ fn each_nic_has_its_own_addresses_and_link_history() {
     vm.assert_forwarded(&primary);
     vm.assert_dropped(&storage, SpoofedAddress);
     vm.assert_frame_dropped(Egress, &replace_macs(&storage), SpoofedMac);
-    vm.assert_forwarded(&create_router_advertisement([RANDOM_LINK_LOCAL, ROUTER], Ingress));
-    vm.assert_forwarded(&create_advertisement(RANDOM_LINK_LOCAL, ROUTER));
+    let [own, neighbor] = FAMILIES[1];
+    vm.set_rules(&[]);
+    vm.assert_forwarded(&Packet { direction: Ingress, ..create_neighbor_message(135, neighbor, own, OTHER_MAC) });
+    vm.assert_forwarded(&create_advertisement(own, neighbor));
+    vm.set_rules(&[super::fixture::allow_port(Egress, 53)]);
 
     vm.nic = Some("storage");
     assert_eq!(vm.send_frame(Egress, &replace_macs(&storage)), Verdict::Forward);
     vm.assert_frame_dropped(Egress, &replace_macs(&primary), SpoofedAddress);
     vm.assert_dropped(&storage, SpoofedMac);
     vm.nic = Some("twin");
-    vm.assert_dropped(&create_advertisement(RANDOM_LINK_LOCAL, ROUTER), SpoofedAddress);
+    vm.assert_dropped(&create_advertisement(own, neighbor), NoMatchingRule);
     vm.nic = Some("missing");
     vm.assert_dropped(&primary, crate::DropReason::IdentityUndeclared);
 }
 
 #[test]
-fn a_random_link_local_address_serves_nothing_but_configuration() {
+fn an_undeclared_link_local_address_serves_nothing_but_mld() {
     let mut vm = TestVm::allow_everything();
     vm.assert_dropped(&create_advertisement(RANDOM_LINK_LOCAL, ROUTER), SpoofedAddress);
     for router in [ROUTER, "fe80::2"] {
         vm.assert_forwarded(&create_router_advertisement(["ff02::1", router], Ingress));
     }
     let create_solicitation = |source| Packet::create_icmp([source, "ff02::2"], Egress, 133, &[0; 4]);
+    let report = Packet::create_icmp([RANDOM_LINK_LOCAL, "ff02::16"], Egress, 143, &[0; 4]);
+    vm.assert_forwarded(&report);
     for packet in [
+        create_advertisement(RANDOM_LINK_LOCAL, ROUTER),
+        create_neighbor_message(135, RANDOM_LINK_LOCAL, ROUTER, VM_MAC),
+        create_solicitation(RANDOM_LINK_LOCAL),
+        Packet::create_udp([RANDOM_LINK_LOCAL, "ff02::1:2"], Egress, [546, 547], 4).with_bytes(8, &[1]),
+        Packet { source: "fe80::1", ..report.clone() },
         Packet::create_udp([RANDOM_LINK_LOCAL, ROUTER], Egress, [9, 53], 0),
         Packet::create_udp([RANDOM_LINK_LOCAL, FAMILIES[1][1]], Egress, [546, 547], 4).with_bytes(8, &[1]),
         Packet::create_icmp([RANDOM_LINK_LOCAL, ROUTER], Egress, 128, &[0; 4]),
@@ -167,5 +179,5 @@ fn a_random_link_local_address_serves_nothing_but_configuration() {
         vm.assert_dropped(&packet, SpoofedAddress);
     }
     vm.set_identity(NicIdentity { addresses: vec!["fe80::5/128".parse().unwrap()], ..create_identity() });
-    vm.assert_dropped(&create_solicitation(RANDOM_LINK_LOCAL), SpoofedAddress);
+    vm.assert_dropped(&report, SpoofedAddress);
 }

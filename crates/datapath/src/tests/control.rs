@@ -229,7 +229,7 @@ fn the_operator_can_let_a_guest_serve_dhcp_or_advertise_routers() {
     vm.set_identity(NicIdentity { advertises_routers: true, ..create_identity() });
     vm.assert_forwarded(&advertisement);
     vm.assert_dropped(&Packet { source: "fe80::1", ..advertisement.clone() }, SpoofedAddress);
-    vm.assert_dropped(&Packet { source: "fe80::1:2:3:4", ..advertisement.clone() }, GuestServerMessage);
+    vm.assert_dropped(&Packet { source: "fe80::1:2:3:4", ..advertisement.clone() }, SpoofedAddress);
     let with_other_mac = [&advertisement.payload[..], &[1, 1], &OTHER_MAC].concat();
     vm.assert_dropped(&Packet { payload: with_other_mac, ..advertisement }, SpoofedMac);
     vm.assert_dropped(&Packet::create_icmp([LINK_LOCAL, "fe80::77"], Egress, 137, &[0; 36]), DeniedByRule);
