@@ -38,7 +38,8 @@ pub(crate) struct Entry {
     pub key: FlowKey,
     /// In milliseconds of the clock. Zero marks a free entry.
     pub(super) expiry: u64,
-    /// The VM's last TCP acknowledgement number. No other process reads it.
+    /// The VM's last TCP acknowledgement number. For another protocol: 1 if the origin is uncertain. Release 0.2 kept
+    /// a hash here.
     pub(super) acknowledged: u32,
     /// The rule generation that decided `action` and `policy_position`. Zero if this host has not judged the entry.
     pub generation: u32,
@@ -136,6 +137,17 @@ impl Entry {
     #[inline(always)]
     pub fn get_origin(&self) -> Direction {
         if self.flags & EGRESS_ORIGIN == 0 { Direction::Ingress } else { Direction::Egress }
+    }
+
+    /// Whether the entry's first packet may have been a reply, in a flow whose entry has not arrived from another host.
+    #[inline(always)]
+    pub fn is_origin_uncertain(&self) -> bool {
+        self.key.get_protocol() != protocol::TCP && self.acknowledged == 1
+    }
+
+    /// The entry must not be TCP's.
+    pub(super) fn set_origin_uncertain(&mut self, is_uncertain: bool) {
+        self.acknowledged = is_uncertain.into();
     }
 
     #[inline(always)]

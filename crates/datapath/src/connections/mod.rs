@@ -10,6 +10,8 @@ mod transfer;
 
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 use std::{fmt, fs};
 
 use bytes::Bytes;
@@ -38,11 +40,13 @@ pub struct ConnectionTable {
     state: Mutex<Option<Box<VmState>>>,
     /// Locked after `state`.
     file_path: Mutex<Option<PathBuf>>,
+    /// In milliseconds of the clock. Until then, entries from another host are missing.
+    delivery_deadline: AtomicU64,
 }
 
 impl ConnectionTable {
     pub(crate) fn new(config: ConnectionConfig) -> Self {
-        Self { config, state: Mutex::new(None), file_path: Mutex::new(None) }
+        Self { config, state: Mutex::new(None), file_path: Mutex::new(None), delivery_deadline: AtomicU64::new(0) }
     }
 
     #[inline]
@@ -84,6 +88,24 @@ impl ConnectionTable {
     /// An imported connection is judged under this host's rules before any of its packets passes.
     pub fn import(&self, chunk: &[u8]) -> Result<(), ImportError> {
         self.import_records(&transfer::decode_chunk(chunk)?)
+    }
+
+    /// Says until when the VM's previous host may still deliver entries, or with `None` that all have been imported.
+    ///
+    /// Only TCP and ICMP echoes show which side has opened a flow. Another flow that starts before `deadline`, and that
+    /// the rules would let either side open, passes only while they allow both. Its record or `None` ends that.
+    pub fn set_delivery_deadline(&self, deadline: Option<Duration>) {
+        let milliseconds = deadline.map_or(0, |deadline| u64::try_from(deadline.as_millis()).unwrap_or(u64::MAX));
+        self.delivery_deadline.store(milliseconds, Ordering::Relaxed);
+        if deadline.is_none() {
+            self.access_state(|state| state.connections.confirm_origins());
+        }
+    }
+
+    /// The caller holds the table's lock.
+    #[inline]
+    pub(crate) fn is_incomplete(&self, now: u64) -> bool {
+        now < self.delivery_deadline.load(Ordering::Relaxed)
     }
 
     /// Keeps the entries in a file at `path`, which must be in a tmpfs, or moves the file there. `None` removes the file.

@@ -52,6 +52,8 @@ pub(crate) struct ConnectionStore {
     nic_tags: BTreeSet<u32>,
     /// Whether an entry without [`HAS_NIC`] has been imported.
     pub(super) has_legacy_entries: bool,
+    /// Whether any entry may have an uncertain origin.
+    pub(super) has_uncertain_origins: bool,
     eviction_cursors: [u32; EvictionClass::COUNT],
     sweep_cursor: u32,
     next_full_sweep: u64,
@@ -77,6 +79,7 @@ impl ConnectionStore {
             refreshed: Bitmap::default(),
             nic_tags: BTreeSet::new(),
             has_legacy_entries: false,
+            has_uncertain_origins: false,
             removed_keys: Vec::new(),
             export_waker: None,
             eviction_cursors: Default::default(),
@@ -380,6 +383,25 @@ impl ConnectionStore {
     pub fn evict_revoked_entry(&mut self, index: u32) {
         self.evicted_count += 1;
         self.remove(index);
+    }
+
+    pub fn mark_origin_uncertain(&mut self, index: u32) {
+        self.get_mut(index).set_origin_uncertain(true);
+        self.has_uncertain_origins = true;
+    }
+
+    /// Call this once the table is complete: its records have corrected every origin that was wrong.
+    pub(super) fn confirm_origins(&mut self) {
+        if std::mem::take(&mut self.has_uncertain_origins) {
+            for index in 0..self.used_count {
+                let entry = self.get_mut(index);
+                if entry.expiry != 0 && entry.is_origin_uncertain() {
+                    entry.set_origin_uncertain(false);
+                    entry.generation = 0;
+                    self.changed.set(index, true);
+                }
+            }
+        }
     }
 
     /// Makes every entry unjudged.

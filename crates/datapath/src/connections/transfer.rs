@@ -4,9 +4,9 @@
 //! bits), the state flags (8), the expected TCP sequence number (32), the remaining milliseconds (32; zero removes the
 //! entry), and the local and remote addresses (32 or 128 each).
 //!
-//! A NIC record gives the NIC's tag of the records that follow it in its chunk. It has [`NIC_RECORD_KEY`], the tag as its
-//! sequence number, and flags of 1 if those connections are known to be that NIC's. Release 0.2 writes none, and reads
-//! one as the removal of an entry that cannot exist.
+//! A context record applies to the records that follow it in its chunk. It has [`CONTEXT_KEY`], their NIC's tag as its
+//! sequence number, and the flags [`KNOWN_NIC`] and [`UNCERTAIN_ORIGIN`]. Release 0.2 writes none, and reads one as the
+//! removal of an entry that cannot exist.
 
 use std::task::{Context, Poll};
 
@@ -24,7 +24,9 @@ const TRANSPORT_LENGTH: usize = 6;
 const FIXED_LENGTH: usize = TRANSPORT_LENGTH + 9;
 const MAX_RECORD_LENGTH: usize = FIXED_LENGTH + 32;
 /// An echo of protocol 0.
-const NIC_RECORD_KEY: FlowKey = FlowKey { local: [0; 2], remote: [0; 2], transport: FlowKey::ECHO };
+const CONTEXT_KEY: FlowKey = FlowKey { local: [0; 2], remote: [0; 2], transport: FlowKey::ECHO };
+const KNOWN_NIC: u8 = 1;
+const UNCERTAIN_ORIGIN: u8 = 2;
 /// The number of unexported changes that wakes the exporter. Fewer cost a handoff less than its one message does.
 const BACKLOG_THRESHOLD: usize = 128;
 
@@ -48,23 +50,37 @@ pub(super) struct Record {
     flags: u8,
     next_sequence: u32,
     remaining_time: u32,
+    is_origin_uncertain: bool,
 }
 
 impl Record {
+    fn create_removal(key: FlowKey) -> Self {
+        Self { key, flags: HAS_NIC, next_sequence: 0, remaining_time: 0, is_origin_uncertain: false }
+    }
+
+    #[inline]
+    fn new(entry: &Entry, remaining_time: u32) -> Self {
+        let Entry { key, flags, next_sequence, .. } = *entry;
+        let is_origin_uncertain = flags & HAS_NIC != 0 && entry.is_origin_uncertain();
+        Self { key, flags: flags & !EXPORTED, next_sequence, remaining_time, is_origin_uncertain }
+    }
+
     /// Takes an entry of another process, without its verdict. Returns `None` if it is free, expired or invalid.
     pub fn from_entry(entry: &Entry, now: u64) -> Option<Self> {
         let remaining_time = u32::try_from(entry.expiry.checked_sub(now)?).ok().filter(|&time| time > 0)?;
-        let Entry { key, flags, next_sequence, .. } = *entry;
+        let key = entry.key;
         let is_ipv4 = [key.local, key.remote].iter().all(|&[low, high]| low >> 32 | high == 0);
-        (key.is_ipv6() || is_ipv4).then_some(Self { key, flags: flags & !EXPORTED, next_sequence, remaining_time })
+        (key.is_ipv6() || is_ipv4).then(|| Self::new(entry, remaining_time))
     }
 
-    /// `current_nic` is the tag, and whether it is known, that a reader of `chunk` assumes next.
+    /// `context` is the tag and the flags of the last context record in `chunk`, or zeros.
     #[inline]
-    fn append_to(&self, chunk: &mut Vec<u8>, current_nic: &mut (u32, bool)) {
-        let nic = (self.key.get_nic_tag(), self.flags & HAS_NIC != 0);
-        if std::mem::replace(current_nic, nic) != nic {
-            Self { key: NIC_RECORD_KEY, flags: nic.1.into(), next_sequence: nic.0, remaining_time: 0 }.encode(chunk);
+    fn append_to(&self, chunk: &mut Vec<u8>, context: &mut (u32, u8)) {
+        let flags =
+            u8::from(self.flags & HAS_NIC != 0) * KNOWN_NIC + u8::from(self.is_origin_uncertain) * UNCERTAIN_ORIGIN;
+        let nic_tag = self.key.get_nic_tag();
+        if std::mem::replace(context, (nic_tag, flags)) != (nic_tag, flags) {
+            Self { flags, next_sequence: nic_tag, ..Self::create_removal(CONTEXT_KEY) }.encode(chunk);
         }
         Self { key: self.key.with_nic_tag(0), flags: self.flags & STATE_FLAGS, ..*self }.encode(chunk);
     }
@@ -96,7 +112,7 @@ impl Record {
         };
         let key = FlowKey { local: decode_address()?, remote: decode_address()?, transport };
         let is_valid = flags & !STATE_FLAGS == 0 && transport < FlowKey::ECHO << 1;
-        is_valid.then_some(Self { key, flags, next_sequence, remaining_time })
+        is_valid.then_some(Self { key, flags, next_sequence, remaining_time, is_origin_uncertain: false })
     }
 }
 
@@ -106,14 +122,19 @@ pub(super) fn decode_chunk(chunk: &[u8]) -> Result<Vec<Record>, ImportError> {
         return Err(ImportError::UnknownVersion(version));
     }
     let mut records = Vec::with_capacity(input.len() / (FIXED_LENGTH + 8));
-    let (mut nic_tag, mut nic_flag) = (0, 0);
+    let (mut nic_tag, mut context_flags) = (0, 0);
     while !input.is_empty() {
         let offset = chunk.len() - input.len();
         let record = Record::decode(&mut input).ok_or(ImportError::Malformed(offset))?;
-        if record.key == NIC_RECORD_KEY {
-            (nic_tag, nic_flag) = (record.next_sequence, if record.flags == 0 { 0 } else { HAS_NIC });
+        if record.key == CONTEXT_KEY {
+            (nic_tag, context_flags) = (record.next_sequence, record.flags);
         } else {
-            records.push(Record { key: record.key.with_nic_tag(nic_tag), flags: record.flags | nic_flag, ..record });
+            records.push(Record {
+                key: record.key.with_nic_tag(nic_tag),
+                flags: record.flags | if context_flags & KNOWN_NIC == 0 { 0 } else { HAS_NIC },
+                is_origin_uncertain: context_flags & UNCERTAIN_ORIGIN != 0,
+                ..record
+            });
         }
     }
     Ok(records)
@@ -148,14 +169,13 @@ impl ConnectionStore {
 
     /// Encodes the removals, and the changed and refreshed entries from `cursor` on. Returns `None` when there are none.
     pub(super) fn export_chunk(&mut self, cursor: &mut ExportCursor, now: u64) -> Option<Vec<u8>> {
-        let (mut chunk, mut current_nic) = (vec![FORMAT_VERSION], (0, false));
+        let (mut chunk, mut context) = (vec![FORMAT_VERSION], (0, 0));
         while chunk.len() + 2 * MAX_RECORD_LENGTH <= MAX_CHUNK_LENGTH {
             if let Some(key) = self.removed_keys.pop() {
                 match self.find_any(&key, self.hash_key(&key)) {
                     // A newer connection with the same key has its own record, which replaces the copy.
                     Some(index) => self.get_mut(index).flags |= EXPORTED,
-                    None => Record { key, flags: HAS_NIC, next_sequence: 0, remaining_time: 0 }
-                        .append_to(&mut chunk, &mut current_nic),
+                    None => Record::create_removal(key).append_to(&mut chunk, &mut context),
                 }
                 continue;
             }
@@ -166,8 +186,7 @@ impl ConnectionStore {
             }
             entry.flags |= EXPORTED;
             let remaining_time = u32::try_from(entry.expiry.saturating_sub(now)).unwrap_or(u32::MAX);
-            Record { key: entry.key, flags: entry.flags, next_sequence: entry.next_sequence, remaining_time }
-                .append_to(&mut chunk, &mut current_nic);
+            Record::new(entry, remaining_time).append_to(&mut chunk, &mut context);
         }
         (chunk.len() > 1).then_some(chunk)
     }
@@ -208,7 +227,8 @@ impl ConnectionStore {
         // Other protocols keep a time there, which is of the exporter's clock.
         let is_tcp = record.key.get_protocol() == protocol::TCP;
         imported.next_sequence = if is_tcp { record.next_sequence } else { now.wrapping_as::<u32>() };
-        imported.acknowledged = imported.next_sequence;
+        imported.acknowledged = if is_tcp { record.next_sequence } else { record.is_origin_uncertain.into() };
+        self.has_uncertain_origins |= record.is_origin_uncertain;
         imported.expiry = now + self.timeouts.get_timeout(&imported).min(record.remaining_time.into());
         let is_removal = record.remaining_time == 0;
         let is_legacy = record.flags & HAS_NIC == 0;
@@ -236,6 +256,10 @@ impl ConnectionStore {
             let mut flags = entry.flags | imported.flags & (ANSWERED | ESTABLISHED);
             if entry.get_origin() != imported.get_origin() {
                 flags = (flags ^ EGRESS_ORIGIN) | ANSWERED | ESTABLISHED;
+                entry.generation = 0;
+            }
+            if entry.is_origin_uncertain() && !record.is_origin_uncertain {
+                entry.set_origin_uncertain(false);
                 entry.generation = 0;
             }
             let is_newer = entry.flags & ESTABLISHED == 0

@@ -248,6 +248,11 @@ impl PolicyTracker {
         entry.policy_position = if action == Action::Allow { query.policy_position } else { NO_POLICY };
     }
 
+    /// Makes a stamped entry current only in this generation, with `action`.
+    pub(super) fn override_entry(entry: &mut Entry, action: Action) {
+        (entry.action, entry.policy_position) = (action as u8, NO_POLICY);
+    }
+
     /// Resolves at most [`BATCH_SIZE`] queries under the adopted gate. No result is `pass`.
     pub(super) fn classify(&self, gate: &Gate, queries: &mut [Query<'_>]) -> Vec<PassHit> {
         let mut passes = Vec::new();

@@ -2,12 +2,12 @@
 //! misses overlap.
 
 use arrayvec::ArrayVec;
-use epochwall_policy::Action;
+use epochwall_policy::{Action, protocol};
 
-use super::policies::Query;
+use super::policies::{PolicyTracker, Query};
 use super::{BATCH_SIZE, Context, VmState};
 use crate::DropReason;
-use crate::flow::{Flow, FlowKey};
+use crate::flow::{Flow, FlowKey, reverse_direction};
 use crate::mask::{iter_bits, select_bits};
 use crate::verdict::Verdict;
 
@@ -97,7 +97,33 @@ impl VmState {
             iter_bits(uncertain).zip(repeated).for_each(|(index, query)| queries[index] = query);
         }
         for (query, &entry_index) in queries.iter().zip(&entry_indexes) {
-            self.policies.stamp_entry(entry_index, self.connections.get_mut(entry_index), query);
+            let entry = self.connections.get_mut(entry_index);
+            self.policies.stamp_entry(entry_index, entry, query);
+            if entry.is_origin_uncertain() && entry.has_action(Action::Allow) {
+                let action = self.classify_reverse(context, entry_index);
+                PolicyTracker::override_entry(self.connections.get_mut(entry_index), action);
+            }
+        }
+    }
+
+    /// Returns the verdict that an entry would have if the other side had opened it.
+    #[cold]
+    fn classify_reverse(&self, context: &Context<'_>, entry_index: u32) -> Action {
+        let entry = self.connections.get(entry_index);
+        let mut queries = [Query::new(&entry.key, reverse_direction(entry.get_origin()))];
+        self.policies.classify(context.gate, &mut queries);
+        queries[0].get_entry_action()
+    }
+
+    /// The first packet of a new entry may be a reply in a flow whose entry is still on another host. The revocation of
+    /// that flow's rule must cut this entry too.
+    #[cold]
+    fn check_origin(&mut self, context: &Context<'_>, entry_index: u32) {
+        let key = self.connections.get(entry_index).key;
+        let shows_origin = key.get_protocol() == protocol::TCP || key.transport & FlowKey::ECHO != 0;
+        if !shows_origin && self.classify_reverse(context, entry_index) == Action::Allow {
+            self.connections.mark_origin_uncertain(entry_index);
+            PolicyTracker::override_entry(self.connections.get_mut(entry_index), Action::Allow);
         }
     }
 
@@ -129,6 +155,9 @@ impl VmState {
                 Some(Action::Allow) if flow.can_open => match self.open_connection(context, flow, *hash) {
                     Some(entry_index) => {
                         self.policies.stamp_entry(entry_index, self.connections.get_mut(entry_index), query);
+                        if gate.connections.is_incomplete(now) {
+                            self.check_origin(context, entry_index);
+                        }
                         Verdict::Forward
                     }
                     None => Verdict::Drop(DropReason::TableFull),

@@ -18,7 +18,7 @@ use crate::verdict::Verdict;
 
 const IPV4: [&str; 2] = FAMILIES[0];
 const IPV4_RECORD_LENGTH: usize = 23;
-/// The version, and a record that names the primary NIC.
+/// The version, and a context record for the primary NIC.
 const CHUNK_HEADER: [u8; 24] = [1, 0, 0, 0, 0, 0, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 
 #[test]
@@ -300,5 +300,30 @@ fn a_move_never_extends_an_idle_timeout() {
         let remaining_time = u32::from_le_bytes(chunk[CHUNK_HEADER.len() + 11..][..4].try_into().unwrap());
         assert!(u64::from(remaining_time) <= 30_000 - age, "{remaining_time} ms remain after {age} ms");
         vm.clear_state();
+    }
+}
+
+#[test]
+fn a_flow_that_either_side_may_have_opened_on_the_source_needs_both_rules_until_the_table_arrives() {
+    let rules = [allow_port(Ingress, 53), allow_port(Egress, 0)];
+    let request = Packet::create_udp(IPV4, Ingress, [9, 53], 0);
+    let own_request = Packet::create_udp(IPV4, Egress, [9, 53], 0);
+    let (directory, mut target) = (tempfile::tempdir().unwrap(), TestVm::new(&rules));
+    target.gate.connections.set_file_path(Some(directory.path().join("table")));
+    target.gate.connections.set_delivery_deadline(Some(std::time::Duration::MAX));
+    target.assert_forwarded(&request.to_reply());
+    target.assert_forwarded(&own_request);
+    let [mut successor, mut restarted] = [(); 2].map(|()| TestVm::new(&rules));
+    successor.import_chunks(&target.gate.connections.export_all());
+    restarted.gate.connections.import_file(std::fs::File::open(directory.path().join("table")).unwrap()).unwrap();
+    for vm in [&mut target, &mut successor, &mut restarted] {
+        vm.assert_forwarded(&request);
+        vm.apply_delta(0, &rules[..1], &[]);
+        vm.assert_dropped(&request, ConnectionRevoked);
+        vm.assert_dropped(&request.to_reply(), ConnectionRevoked);
+        vm.assert_forwarded(&own_request.to_reply());
+        // The complete table lacks the flow, so the VM has opened it.
+        vm.gate.connections.set_delivery_deadline(None);
+        vm.assert_forwarded(&request);
     }
 }
