@@ -12,4 +12,5 @@ one current list is enough. The first start of a cluster of several voters is ex
 
 **Tests.** `recovery_waits_for_a_voter_that_only_the_configuration_of_one_node_names`. Case: `recovery_ignores_added_voters`.
 
-**Cost.** Availability: a spare or removed address in `--stores` blocks the recovery from a power loss until the operator deletes it. The log names the address and the node that lists it.
+**Cost.** Availability: a spare or removed address in `--stores` blocks the recovery from a power loss until the operator deletes it. The log names the address and the node that lists it,
+and a running node warns of such an address every minute.

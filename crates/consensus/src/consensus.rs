@@ -15,6 +15,7 @@ use tokio::sync::{MutexGuard, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use crate::configuration_check::run_configuration_checks;
 use crate::machine::Applier;
 use crate::metrics::Metrics;
 use crate::network::{Connector, RAFT_SERVICE, Request, call_peer, serve_link};
@@ -308,6 +309,7 @@ async fn run_tasks(
     tasks.spawn(maintenance::run_leader_checks(Arc::clone(node)));
     tasks.spawn(run_read_index_requests(Arc::clone(node), read_index_requests));
     tasks.spawn(run_first_read_barrier(Arc::clone(node), read_index_sender));
+    tasks.spawn(run_configuration_checks(Arc::clone(node)));
     tasks.spawn(run_detached_proposals(Arc::clone(node), detached_proposals));
     tokio::select! {
         biased;

@@ -9,6 +9,7 @@
 mod admission;
 mod commit_monitor;
 mod config;
+mod configuration_check;
 mod consensus;
 mod elections;
 mod error;

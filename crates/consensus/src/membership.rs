@@ -80,7 +80,28 @@ impl Node {
         Ok(true)
     }
 
+    /// A refusal leaves no new learner behind.
     pub async fn add_voter(&self, name: &Id) -> Result<(), MembershipError> {
+        let instance = self.get_leading_instance().ok_or(MembershipError::NotLeader)?;
+        let was_learner = !list_learner_ids(&instance, name).is_empty();
+        let outcome = self.promote_applicant(name).await;
+        match outcome {
+            _ if was_learner || list_learner_ids(&instance, name).is_empty() => outcome,
+            // It keeps catching up, or a snapshot that takes longer than one call would never arrive.
+            Err(MembershipError::Lagging(_)) => Err(MembershipError::OutcomeUnknown),
+            Err(
+                MembershipError::UnknownNode(_)
+                | MembershipError::UnlistedNode { .. }
+                | MembershipError::UnknownConfiguration,
+            ) => {
+                let _guard = self.membership_state.change_lock.lock().await;
+                commit_change(&instance, Change::RemoveNodes(list_learner_ids(&instance, name))).await.and(outcome)
+            }
+            _ => outcome,
+        }
+    }
+
+    async fn promote_applicant(&self, name: &Id) -> Result<(), MembershipError> {
         let (start, mut checked_peer) = (Instant::now(), None);
         loop {
             let instance = self.get_leading_instance().ok_or(MembershipError::NotLeader)?;

@@ -18,6 +18,7 @@ use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 
 use crate::certificates::RenewalIssuer;
 use crate::renewal::CertificateStatus;
+use crate::revocation::LinkRegistry;
 use crate::verifier::ChainVerifier;
 use crate::{Identity, TransportConfig, TransportError};
 
@@ -135,6 +136,7 @@ fn read_file_stamps(config: &TransportConfig) -> FileStamps {
 pub(crate) struct CredentialStore {
     config: TransportConfig,
     state: Mutex<StoreState>,
+    registry: LinkRegistry,
 }
 
 struct StoreState {
@@ -146,11 +148,11 @@ struct StoreState {
 }
 
 impl CredentialStore {
-    pub(crate) fn load(config: &TransportConfig) -> Result<Self, TransportError> {
+    pub(crate) fn load(config: &TransportConfig, registry: LinkRegistry) -> Result<Self, TransportError> {
         let loaded_stamps = read_file_stamps(config);
         let credentials = Arc::new(Credentials::load(config)?);
         let state = Mutex::new(StoreState { credentials, loaded_stamps, rejected_stamps: None });
-        Ok(Self { config: config.clone(), state })
+        Ok(Self { config: config.clone(), state, registry })
     }
 
     pub(crate) fn get_renewal_file(&self) -> PathBuf {
@@ -169,6 +171,9 @@ impl CredentialStore {
             match self.load_replacement(&state.credentials.identity) {
                 Ok(credentials) => {
                     tracing::info!(serial = credentials.identity.serial, "reloaded the TLS credentials");
+                    if credentials.identity.serial != state.credentials.identity.serial {
+                        self.registry.record_rotation(&credentials.identity.serial);
+                    }
                     state.credentials = Arc::new(credentials);
                     state.loaded_stamps = stamps;
                 }

@@ -83,11 +83,13 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    /// Loads and verifies the credentials. Files replaced later take effect for new connections.
+    /// Loads and verifies the credentials. Files replaced later take effect for new connections, and a new serial number
+    /// closes the earlier ones.
     pub fn new(config: &TransportConfig) -> Result<Self, TransportError> {
+        let registry = LinkRegistry::load(config.get_renewal_file().with_extension("revoked"))?;
         Ok(Self {
-            credentials: Arc::new(CredentialStore::load(config)?),
-            registry: LinkRegistry::load(config.get_renewal_file().with_extension("revoked"))?,
+            credentials: Arc::new(CredentialStore::load(config, registry.clone())?),
+            registry,
             service_runtimes: Arc::default(),
             source_address: config.source_address,
         })

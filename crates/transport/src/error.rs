@@ -32,6 +32,8 @@ pub enum TransportError {
     RoleRefused(&'static str),
     #[error("the server refused this node's certificate because it is revoked")]
     CertificateRevoked,
+    #[error("the link used a certificate of this node that has been rotated")]
+    CertificateRotated,
     #[error("a message of at least {size} bytes exceeds the limit of {limit} bytes")]
     MessageTooLarge { size: usize, limit: usize },
     #[error("the send queue would hold {size} bytes, over its limit of {limit} bytes")]

@@ -28,11 +28,12 @@ pub(crate) async fn run_client_handshake(
     service: Service,
     expected: &ExpectedPeer,
 ) -> Result<Link, TransportError> {
-    let config = Arc::clone(&endpoint.credentials.get_current().client_config);
+    let credentials = endpoint.credentials.get_current();
+    let config = Arc::clone(&credentials.client_config);
     // The verifier ignores the name; an IP address keeps it out of the ClientHello.
     let server_name = ServerName::from(stream.peer_addr()?.ip());
     let side = Side::Client(UnbufferedClientConnection::new_with_alpn(config, server_name, vec![service.name.into()])?);
-    let mut handshake = Handshake::new(stream, side);
+    let mut handshake = Handshake::new(stream, side, &credentials.identity);
     handshake.start_client().await?;
     while handshake.session.is_handshaking() {
         handshake.process_input().await?;
@@ -60,9 +61,11 @@ pub(crate) async fn run_server_handshake(
     services: &[Service],
     compute_permits: &Semaphore,
 ) -> Result<Link, TransportError> {
-    let mut config = endpoint.credentials.get_current().server_config.clone();
+    let credentials = endpoint.credentials.get_current();
+    let mut config = credentials.server_config.clone();
     config.alpn_protocols = services.iter().map(|service| service.name.into()).collect();
-    let mut handshake = Handshake::new(stream, Side::Server(UnbufferedServerConnection::new(Arc::new(config))?));
+    let mut handshake =
+        Handshake::new(stream, Side::Server(UnbufferedServerConnection::new(Arc::new(config))?), &credentials.identity);
     let mut is_first_step = true;
     while handshake.session.is_handshaking() {
         // Peeking rules out spurious readiness, so the permit is not held while a stalled client is awaited.
@@ -98,6 +101,7 @@ pub(crate) async fn run_server_handshake(
 struct Handshake {
     stream: TcpStream,
     session: Session,
+    own_serial: String,
     /// Records not yet written.
     output: Vec<u8>,
     /// Application data of the last read.
@@ -105,8 +109,14 @@ struct Handshake {
 }
 
 impl Handshake {
-    fn new(stream: TcpStream, side: Side) -> Self {
-        Self { stream, session: Session::new(side), output: Vec::new(), plaintext: Vec::new() }
+    fn new(stream: TcpStream, side: Side, own_identity: &Identity) -> Self {
+        Self {
+            stream,
+            session: Session::new(side),
+            own_serial: own_identity.serial.clone(),
+            output: Vec::new(),
+            plaintext: Vec::new(),
+        }
     }
 
     async fn start_client(&mut self) -> Result<(), TransportError> {
@@ -159,7 +169,7 @@ impl Handshake {
         let runtime_guard = runtime.as_ref().map(|(_, runtime)| runtime.enter());
         let stream = if runtime_guard.is_some() { TcpStream::from_std(self.stream.into_std()?)? } else { self.stream };
         let connection = Arc::new(Connection::new(stream, self.session, outgoing_message_limit));
-        let registration = endpoint.registry.register_link(&peer, &connection)?;
+        let registration = endpoint.registry.register_link(&self.own_serial, &peer, &connection)?;
         let receiver = Receiver::new(Arc::clone(&connection), inbox, registration);
         Ok(Link {
             peer,

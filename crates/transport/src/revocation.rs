@@ -24,6 +24,8 @@ struct State {
     /// Only grows, because lists of different ages arrive in any order.
     revoked_serials: BTreeSet<String>,
     provisional_serials: HashSet<String>,
+    /// This node's serial number on every link, once its certificate has been rotated.
+    rotated_serial: Option<String>,
     /// Holds `revoked_serials`, one per line.
     path: PathBuf,
     /// Whether a thread is writing the file.
@@ -59,11 +61,15 @@ impl LinkRegistry {
 
     pub(crate) fn register_link(
         &self,
+        own_serial: &str,
         peer: &Identity,
         connection: &Arc<Connection>,
     ) -> Result<Registration, TransportError> {
         let mut state = self.0.lock();
         state.check_peer(peer)?;
+        if state.rotated_serial.as_ref().is_some_and(|serial| serial != own_serial) {
+            return Err(TransportError::CertificateRotated);
+        }
         let key = state.next_key;
         state.next_key += 1;
         state.links.insert(key, (peer.clone(), Arc::clone(connection)));
@@ -85,6 +91,13 @@ impl LinkRegistry {
             let thread = thread::Builder::new().name("revocations".to_owned()).spawn(move || save_serials(&registry));
             state.is_saving = thread.inspect_err(|error| tracing::warn!(%error, "cannot save the revocations")).is_ok();
         }
+    }
+
+    /// Closes every link. Peers know a link by the serial number of its handshake, so a revocation of `own_serial` would miss it.
+    pub(crate) fn record_rotation(&self, own_serial: &str) {
+        let mut state = self.0.lock();
+        state.rotated_serial = Some(own_serial.to_owned());
+        state.links.values().for_each(|(_, connection)| drop(connection.close(TransportError::CertificateRotated)));
     }
 
     pub(crate) fn set_provisional_serials(&self, serials: HashSet<String>) {

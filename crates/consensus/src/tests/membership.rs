@@ -91,3 +91,20 @@ async fn a_leader_finishes_an_abandoned_joint_change() {
     instance.raft.append_membership(joint, EntryPayload::Blank, []).await.unwrap();
     wait_until("store 2 is removed", || list_voter_names(&cluster, 1) == ["store-0", "store-1"]).await;
 }
+
+#[tokio::test]
+async fn a_refused_addition_leaves_no_learner() {
+    let mut cluster = Cluster::create(1, 2).await;
+    cluster.start_stores([0, 1]).await;
+    cluster.check_histories(&[0]).await;
+    cluster.block_connections(&[0], &[1]);
+    wait_until("store 1 asks to join", || cluster.get_raft_id(1).is_some()).await;
+    let (leader, id) = (cluster.get_consensus(0).clone(), cluster.stores[1].id.clone());
+    let stop_learner = async {
+        wait_until("store 1 is a learner", || cluster.get_status(0).members.len() == 2).await;
+        cluster.kill_stores([1]).await;
+    };
+    let (outcome, ()) = tokio::join!(leader.add_voter(&id), stop_learner);
+    assert_eq!(outcome, Err(MembershipError::UnknownNode(id)));
+    assert_eq!(leader.node.storage.get_membership().unwrap().nodes().count(), 1);
+}

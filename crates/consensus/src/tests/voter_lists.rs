@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::cluster::Cluster;
 use super::{History, check_concurrently, wait_until};
+use crate::configuration_check::{Mismatch, find_mismatch};
 use crate::membership::change_voters;
 use crate::types::Membership;
 use crate::{MembershipError, StateMachine, create_cluster};
@@ -158,4 +159,17 @@ async fn an_empty_node_that_reaches_two_leaders_joins_neither() {
     cluster.start_stores([2]).await;
     cluster.assert_unavailable(&[2]).await;
     assert_eq!(cluster.get_consensus(2).node.storage.get_cluster_id(), None);
+}
+
+#[tokio::test]
+async fn a_running_node_notices_a_spare_address_and_an_unlisted_voter() {
+    let mut cluster = Cluster::create(3, 4).await;
+    cluster.stores[0].listed_indexes = vec![1, 3];
+    cluster.stores[1].listed_indexes = vec![0, 1, 2];
+    cluster.start_stores(0..3).await;
+    cluster.wait_until_converged().await;
+    let unused_addresses = vec![cluster.stores[3].proxy.address.to_string()];
+    let expected = Mismatch { unused_addresses, unlisted_voters: vec!["store-2".to_owned()] };
+    assert_eq!(find_mismatch(&cluster.get_consensus(0).node).await, expected);
+    assert_eq!(find_mismatch(&cluster.get_consensus(1).node).await, Mismatch::default());
 }

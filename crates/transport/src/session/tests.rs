@@ -9,7 +9,7 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{SupportedCipherSuite, Tls13CipherSuite};
 
 use super::*;
-use crate::credentials::{CredentialStore, read_certificates};
+use crate::credentials::read_certificates;
 
 /// A session with the bytes that it has sent and its peer has not read, and the plaintext that it has received.
 struct Peer {
@@ -40,7 +40,7 @@ fn create_connected_peers(segment_bytes: usize) -> [Peer; 2] {
         CertificateRequest::new(clap::ValueEnum::from_str("store", false).unwrap(), "store-0".parse().unwrap());
     Authority::create(directory.path()).unwrap().issue_files(&request, directory.path()).unwrap();
     let config = crate::TransportConfig::from_directory(directory.path(), "store-0");
-    let client_config = Arc::clone(&CredentialStore::load(&config).unwrap().get_loaded().client_config);
+    let client_config = Arc::clone(&crate::Endpoint::new(&config).unwrap().credentials.get_loaded().client_config);
     let mut provider = CryptoProvider::clone(client_config.crypto_provider());
     let suite = provider.cipher_suites[0].tls13().unwrap();
     let common = CipherSuiteCommon { confidentiality_limit: 5, ..suite.common };

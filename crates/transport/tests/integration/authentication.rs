@@ -116,6 +116,7 @@ async fn the_authority_is_rotated_without_a_restart() {
 
     write_bundle(&config.ca_file, &[&old, &new]);
     connect_to_store(&new_agent, &listener).await.unwrap();
+    assert_link_delivers(&first_client, &mut first_server).await;
     let request = CertificateRequest::new(Role::Store, "store-0".parse().unwrap());
     new.authority.issue_files(&request, old.directory.path()).unwrap();
     let serial = connect_to_store(&old_agent, &listener).await.unwrap().peer.serial;
@@ -125,7 +126,7 @@ async fn the_authority_is_rotated_without_a_restart() {
     write_bundle(&config.ca_file, &[&new]);
     assert!(connect_to_store(&old_agent, &listener).await.is_err());
     connect_to_store(&new_agent, &listener).await.unwrap();
-    assert_link_delivers(&first_client, &mut first_server).await;
+    assert!(first_server.sender.is_closed());
 }
 
 #[tokio::test]

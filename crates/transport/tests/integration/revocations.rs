@@ -42,3 +42,21 @@ async fn a_provisional_revocation_can_be_withdrawn() {
     store.set_provisional_serials([].into());
     connect_to_store(&agent, &listener).await.unwrap();
 }
+
+#[tokio::test]
+async fn no_link_outlasts_the_revocation_of_a_rotated_certificate() {
+    let fixture = Fixture::new();
+    let (store, mut listener) = fixture.start_store(&[SERVICE]).await;
+    let agent = fixture.create_endpoint(Role::Agent, "host-0");
+    let old_link = connect_to_store(&agent, &listener).await.unwrap();
+    let mut old_server_link = listener.accept().await;
+
+    fixture.issue_files(Role::Agent, "host-0");
+    let _new_link = connect_to_store(&agent, &listener).await.unwrap();
+    let mut new_server_link = listener.accept().await;
+    assert!(old_link.sender.is_closed());
+    store.set_revoked_serials([agent.get_identity().serial].into());
+    for link in [&mut old_server_link, &mut new_server_link] {
+        assert!(run_with_timeout(link.receiver.receive::<()>()).await.is_err());
+    }
+}
