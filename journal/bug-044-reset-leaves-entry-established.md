@@ -6,7 +6,7 @@
 
 **Cause.** The entry had one expected sequence number. A segment of the VM that crossed newer data moved it back, it stopped at a gap, and a change of it was never exported. Any segment of the VM undid a reset, also one that had only crossed it.
 
-**Fix.** An entry keeps the VM's last acknowledgement and the end of the remote data, and a RST matches either. That end follows data across gaps of up to 64 KiB. A segment of the VM undoes a reset only after 1 s. An exported entry is exported again after each packet that changes it, and a late record advances the number. The second number replaces the entry's stored hash, so the size and both formats are unchanged.
+**Fix.** An entry keeps the VM's last acknowledgement and the end of the remote data, and a RST matches either. That end follows data across gaps of up to 64 KiB. A segment of the VM undoes a reset only after 1 s. An exported entry is exported again when that end changes, and a late record advances the number. The second number replaces the entry's stored hash, so the size and both formats are unchanged.
 
 After a gap of over 64 KiB the end is known again only once the VM has acknowledged close to it. A RST before that is missed, unless the peer repeats it in answer to a segment of the VM.
 
@@ -14,4 +14,4 @@ After a gap of over 64 KiB the end is known again only once the VM has acknowled
 
 **Cases.** `remote_reset_leaves_entry_established`, `migration_keeps_stale_tcp_sequence`, both with Linux at each end.
 
-**Cost.** A few more instructions for each tracked packet, and one hash for each removal. During a staging, each active connection is sent every 100 ms, and the handoff and a takeover's pause carry those that were active since the previous export: 23 or 47 bytes each.
+**Cost.** A few more instructions for each tracked packet, and one hash for each removal. During a staging, each TCP connection that receives data is sent every 100 ms, and the handoff and a takeover's pause carry those that received data since the previous export: 23 or 47 bytes each. Exporting and importing 32,768 took 3.6 ms in a test build on a busy machine.

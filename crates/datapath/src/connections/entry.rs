@@ -30,6 +30,8 @@ pub(super) const HAS_NIC: u8 = 0x80;
 
 /// In milliseconds. Shorter exchanges, such as DNS queries, are not streams.
 const STREAM_DELAY: i32 = 2000;
+/// In milliseconds.
+const MAX_EXPIRY_SLACK: u64 = 1000;
 
 /// One cache line. A later process may read it from a file, so [`super::TABLE_FILE_VERSION`] covers its layout.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -108,9 +110,16 @@ impl Timeouts {
         entry.key.get_protocol() == protocol::TCP && self.get_idle_time(entry, now) >= closed_timeout
     }
 
+    /// Returns the milliseconds that an active, exported entry adds to its expiry, so that its packets meanwhile need no
+    /// further export.
+    #[inline(always)]
+    pub fn get_expiry_slack(&self, entry: &Entry) -> u64 {
+        (self.get_timeout(entry) / 16).min(MAX_EXPIRY_SLACK)
+    }
+
     /// Returns the milliseconds since the timeout of `entry` restarted.
     #[inline]
-    fn get_idle_time(&self, entry: &Entry, now: u64) -> u64 {
+    pub fn get_idle_time(&self, entry: &Entry, now: u64) -> u64 {
         (now + self.get_timeout(entry)).saturating_sub(entry.expiry)
     }
 }
@@ -159,6 +168,12 @@ impl Entry {
     #[inline(always)]
     pub fn is_closed(&self) -> bool {
         self.flags & (LOCAL_FIN | REMOTE_FIN | RESET) >= LOCAL_FIN | REMOTE_FIN
+    }
+
+    /// Whether the last search of the policies allowed the first packet.
+    #[inline]
+    pub(super) fn is_permitted(&self) -> bool {
+        self.generation != 0 && self.has_action(Action::Allow)
     }
 
     /// Whether the last search of the policies denied the first packet.

@@ -196,23 +196,28 @@ impl ConnectionStore {
         let previous_sequence = entry.next_sequence;
         let flags = entry.advance_state(flow, direction, now, &self.timeouts);
         if flags != entry.flags {
-            self.update_entry(index, |entry| entry.set_flags(flags));
-        } else if flags & RESET != 0 {
-            return;
-        } else if flags & EXPORTED != 0 && entry.next_sequence != previous_sequence {
+            self.change_flags(index, flags, now);
+        } else if flags & (RESET | EXPORTED) == 0 {
+            entry.expiry = now + self.timeouts.get_timeout(entry);
+        } else if flags & RESET == 0 {
+            let expiry = now + self.timeouts.get_timeout(entry);
+            if expiry > entry.expiry {
+                entry.expiry = expiry + self.timeouts.get_expiry_slack(entry);
+            } else if entry.next_sequence == previous_sequence || entry.key.get_protocol() != protocol::TCP {
+                return;
+            }
             self.refreshed.set(index, true);
         }
-        self.restart_timeout(index, now);
     }
 
-    #[inline(always)]
-    pub(super) fn restart_timeout(&mut self, index: u32, now: u64) {
-        let entry = &mut self.entries[index as usize];
-        let expiry = now + self.timeouts.get_timeout(entry);
-        let previous_expiry = std::mem::replace(&mut entry.expiry, expiry);
-        if entry.flags & EXPORTED != 0 && expiry != previous_expiry {
-            self.refreshed.set(index, true);
-        }
+    /// Also restarts the timeout.
+    #[inline]
+    pub(super) fn change_flags(&mut self, index: u32, flags: u8, now: u64) {
+        let timeouts = self.timeouts;
+        self.update_entry(index, |entry| {
+            entry.set_flags(flags);
+            entry.expiry = now + timeouts.get_timeout(entry);
+        });
     }
 
     /// Every change of an entry's state flags goes through here.

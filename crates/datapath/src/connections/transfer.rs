@@ -14,7 +14,7 @@ use az::WrappingAs;
 use bytes::{Buf, BufMut};
 use epochwall_policy::protocol;
 
-use super::entry::{ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, HAS_NIC, STATE_FLAGS};
+use super::entry::{ANSWERED, EGRESS_ORIGIN, ESTABLISHED, EXPORTED, Entry, HAS_NIC, RESET, STATE_FLAGS};
 use super::store::ConnectionStore;
 use crate::flow::FlowKey;
 
@@ -184,6 +184,12 @@ impl ConnectionStore {
             if entry.expiry == 0 {
                 continue;
             }
+            // Only an entry that has forwarded here gets slack, so that repeated moves add none.
+            let (slack, has_forwarded) = (self.timeouts.get_expiry_slack(entry), entry.is_permitted());
+            if entry.flags & (EXPORTED | RESET) == 0 && has_forwarded && self.timeouts.get_idle_time(entry, now) < slack
+            {
+                entry.expiry += slack;
+            }
             entry.flags |= EXPORTED;
             let remaining_time = u32::try_from(entry.expiry.saturating_sub(now)).unwrap_or(u32::MAX);
             Record::new(entry, remaining_time).append_to(&mut chunk, &mut context);
@@ -229,7 +235,8 @@ impl ConnectionStore {
         imported.next_sequence = if is_tcp { record.next_sequence } else { now.wrapping_as::<u32>() };
         imported.acknowledged = if is_tcp { record.next_sequence } else { record.is_origin_uncertain.into() };
         self.has_uncertain_origins |= record.is_origin_uncertain;
-        imported.expiry = now + self.timeouts.get_timeout(&imported).min(record.remaining_time.into());
+        let longest_time = self.timeouts.get_timeout(&imported) + self.timeouts.get_expiry_slack(&imported);
+        imported.expiry = now + longest_time.min(record.remaining_time.into());
         let is_removal = record.remaining_time == 0;
         let is_legacy = record.flags & HAS_NIC == 0;
         self.has_legacy_entries |= is_legacy;
@@ -267,8 +274,7 @@ impl ConnectionStore {
             if is_tcp && imported.flags & ESTABLISHED != 0 && is_newer {
                 (entry.next_sequence, entry.acknowledged) = (imported.next_sequence, imported.acknowledged);
             }
-            self.update_entry(index, |entry| entry.set_flags(flags));
-            self.restart_timeout(index, now);
+            self.change_flags(index, flags, now);
         }
         Some(())
     }

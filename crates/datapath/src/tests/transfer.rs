@@ -38,7 +38,7 @@ fn outbound_connections_survive_two_migrations_under_ingress_default_deny() {
         replies.iter().for_each(|reply| source.assert_forwarded(reply));
         target.import_chunks(&source.gate.connections.export_changes());
 
-        // Traffic that changes neither a sequence number nor an expiry is no change.
+        // Traffic without data on known connections is no change.
         replies.iter().for_each(|reply| source.assert_forwarded(reply));
         replies.push(source.connect(IPV4, Egress, [late_port, 443])[1].clone());
         let changes = source.gate.connections.export_changes();
@@ -284,23 +284,39 @@ fn a_revoked_connection_yields_to_a_syn_on_time_after_any_number_of_moves() {
     }
     vm.pipeline.update_time();
     vm.assert_dropped(&reply.with_flags(SYN), ConnectionRevoked);
-    vm.advance_seconds(60);
+    vm.advance_seconds(61);
     vm.assert_forwarded(&reply.with_flags(SYN));
 }
 
 #[test]
-fn a_move_never_extends_an_idle_timeout() {
-    let mut vm = TestVm::new(&[allow_port(Egress, 0)]);
+fn moves_extend_an_idle_timeout_once_by_at_most_a_second() {
     let datagram = Packet::create_udp(IPV4, Egress, [9, 53], 0);
+    let read_remaining_time = |chunk: &[u8]| u64::from(u32::from_le_bytes(chunk[35..39].try_into().unwrap()));
     // The flow's expiries have many different low bits.
     for age in (0..2000).step_by(100) {
-        vm.pipeline.now = crate::read_clock() - std::time::Duration::from_millis(age);
+        let mut vm = TestVm::new(&[allow_port(Egress, 0)]);
+        vm.pipeline.now -= std::time::Duration::from_millis(age);
         vm.assert_forwarded(&datagram);
-        let chunk = vm.gate.connections.export_changes().concat();
-        let remaining_time = u32::from_le_bytes(chunk[CHUNK_HEADER.len() + 11..][..4].try_into().unwrap());
-        assert!(u64::from(remaining_time) <= 30_000 - age, "{remaining_time} ms remain after {age} ms");
-        vm.clear_state();
+        let mut limit = 31_000 - age;
+        for _ in 0..3 {
+            let chunks = vm.gate.connections.export_all();
+            assert!(read_remaining_time(&chunks[0]) <= limit, "the flow is {age} ms old");
+            limit = read_remaining_time(&chunks[0]);
+            vm = TestVm::new(&[]);
+            vm.import_chunks(&chunks);
+        }
     }
+}
+
+#[test]
+fn a_busy_flow_is_exported_about_once_a_second() {
+    let (mut vm, datagram) = (TestVm::new(&[allow_port(Egress, 0)]), Packet::create_udp(IPV4, Egress, [9, 53], 0));
+    let is_exported = |_: &u32| {
+        vm.pipeline.now += std::time::Duration::from_millis(100);
+        vm.assert_forwarded(&datagram);
+        !vm.gate.connections.export_changes().is_empty()
+    };
+    assert!((4..=6).contains(&(0..50).filter(is_exported).count()));
 }
 
 #[test]
