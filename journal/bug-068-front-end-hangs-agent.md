@@ -12,4 +12,4 @@
 
 **Cases.** `vhost_user_request_hangs_agent` with both requests, `truncated_memory_blocks_takeover`.
 
-**Cost.** An interrupt is an `io_submit` instead of a `write`; a polling driver gets none. vhost-user ports need `CONFIG_AIO` and an eventfd as the call descriptor.
+**Cost.** An interrupt is an `io_submit` instead of a `write`: 0.84 µs against 0.29 µs in a C loop. A polling driver gets none. The kernel frees the context when the process exits, which took 60 to 67 ms on a busy machine, and delays the next start of an agent with vhost-user ports after a stop or a crash. vhost-user ports need `CONFIG_AIO` and an eventfd as the call descriptor.

@@ -1,6 +1,6 @@
 //! One VM's entries: lookup, insertion, expiry and eviction. Times are milliseconds of the clock.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::Path;
 use std::task::Waker;
 
@@ -46,6 +46,8 @@ pub(crate) struct ConnectionStore {
     pub(super) refreshed: Bitmap,
     /// Exported entries that were removed. Their copies could outlive them, and fill the other table.
     pub(super) removed_keys: Vec<FlowKey>,
+    /// The latest exported removals of TCP entries, oldest first. A link that has failed may have lost them.
+    pub(super) exported_removals: VecDeque<FlowKey>,
     /// Woken when the next export has become large.
     pub(super) export_waker: Option<Waker>,
     /// Of every additional NIC that has had an entry.
@@ -81,6 +83,7 @@ impl ConnectionStore {
             has_legacy_entries: false,
             has_uncertain_origins: false,
             removed_keys: Vec::new(),
+            exported_removals: VecDeque::new(),
             export_waker: None,
             eviction_cursors: Default::default(),
             sweep_cursor: 0,

@@ -27,6 +27,8 @@ const MAX_RECORD_LENGTH: usize = FIXED_LENGTH + 32;
 const CONTEXT_KEY: FlowKey = FlowKey { local: [0; 2], remote: [0; 2], transport: FlowKey::ECHO };
 const KNOWN_NIC: u8 = 1;
 const UNCERTAIN_ORIGIN: u8 = 2;
+/// Bounds the memory of the removals that a repeated copy includes. Other protocols' copies expire within minutes.
+const MAX_EXPORTED_REMOVALS: usize = 65_536;
 /// The number of unexported changes that wakes the exporter. Fewer cost a handoff less than its one message does.
 const BACKLOG_THRESHOLD: usize = 128;
 
@@ -162,9 +164,19 @@ impl ConnectionStore {
         }
     }
 
-    /// Makes the following chunks include every entry.
+    /// Makes the following chunks include every entry, and the latest removals again.
     pub(super) fn mark_all_changed(&mut self) {
         self.changed.fill(self.used_count);
+        self.removed_keys.extend(std::mem::take(&mut self.exported_removals).into_iter().rev());
+    }
+
+    fn remember_removal(&mut self, key: FlowKey) {
+        if key.get_protocol() == protocol::TCP {
+            if self.exported_removals.len() == MAX_EXPORTED_REMOVALS {
+                self.exported_removals.pop_front();
+            }
+            self.exported_removals.push_back(key);
+        }
     }
 
     /// Encodes the removals, and the changed and refreshed entries from `cursor` on. Returns `None` when there are none.
@@ -175,7 +187,10 @@ impl ConnectionStore {
                 match self.find_any(&key, self.hash_key(&key)) {
                     // A newer connection with the same key has its own record, which replaces the copy.
                     Some(index) => self.get_mut(index).flags |= EXPORTED,
-                    None => Record::create_removal(key).append_to(&mut chunk, &mut context),
+                    None => {
+                        Record::create_removal(key).append_to(&mut chunk, &mut context);
+                        self.remember_removal(key);
+                    }
                 }
                 continue;
             }

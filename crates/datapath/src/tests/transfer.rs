@@ -343,3 +343,17 @@ fn a_flow_that_either_side_may_have_opened_on_the_source_needs_both_rules_until_
         vm.assert_forwarded(&request);
     }
 }
+
+#[test]
+fn a_repeated_copy_removes_a_connection_whose_end_a_failed_link_has_lost() {
+    let rules = [allow_port(Egress, 0)];
+    let (mut source, mut target) = (TestVm::with_limit(&rules, 1), TestVm::new(&rules));
+    let [segment, reply] = source.connect(IPV4, Egress, [1, 443]);
+    target.import_chunks(&source.gate.connections.export_all());
+    source.assert_forwarded(&segment.with_flags(RST));
+    let [_, next_reply] = source.connect(IPV4, Egress, [2, 443]);
+    drop([source.gate.connections.export_changes(), source.gate.connections.export_all()]);
+    target.import_chunks(&source.gate.connections.export_all());
+    target.assert_dropped(&reply, NoMatchingRule);
+    target.assert_forwarded(&next_reply);
+}
