@@ -187,6 +187,7 @@ impl AgentCore {
     /// The table replaces any file that it was restored from.
     pub(crate) fn label_table(&mut self, vm: Id, label: TableLabel) {
         let (Some(table), files) = (self.tables.get(&vm), &mut self.table_files) else { return };
+        table.set_delivery_deadline(label.get_delivery_deadline());
         let old_path = files.get_labeled_path(&vm);
         files.labels.insert(vm.clone(), label);
         let Some(path) = files.get_labeled_path(&vm) else { return };

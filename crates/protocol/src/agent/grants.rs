@@ -64,6 +64,13 @@ pub(super) struct Predecessors {
     hosts: BTreeMap<Id, Option<Time>>,
 }
 
+impl Predecessors {
+    /// Returns the time until which one of the hosts may deliver its table, or `None` if all have done so.
+    pub fn get_delivery_deadline(&self) -> Option<Time> {
+        self.hosts.values().map(|deadline| deadline.unwrap_or(Time::MAX)).max()
+    }
+}
+
 /// The move of a VM from this host to the holder of `epoch`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Transfer {

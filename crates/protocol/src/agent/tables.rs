@@ -39,6 +39,11 @@ impl TableLabel {
     pub fn new(history: HistoryId, epoch: Epoch) -> Self {
         Self { history, epoch, ..Self::default() }
     }
+
+    /// Returns the time until which the table may lack entries of the VM's previous host, or `None` if it is complete.
+    pub fn get_delivery_deadline(&self) -> Option<Time> {
+        self.predecessors.get_delivery_deadline()
+    }
 }
 
 /// A handoff that its target has not confirmed.

@@ -109,6 +109,11 @@ impl Cluster {
         self.agents[&node].process.as_ref().map(|process| &process.agent)
     }
 
+    /// Returns the last label that the node's agent has given the table of `vm`.
+    pub fn get_table_label(&self, node: NodeId, vm: &str) -> &TableLabel {
+        &self.agents[&node].table_labels[vm]
+    }
+
     /// Returns whether the host has no process, and no session that a successor could resume.
     pub fn is_host_stopped(&self, host: NodeId) -> bool {
         let machines = [host, host + self.config.host_count].map(|node| &self.agents[&node]);

@@ -126,3 +126,15 @@ fn unconfirmed_table_is_kept_for_a_vm_that_returns() {
         scenario.restart_node(source, Exit::Upgrade);
     });
 }
+
+#[test]
+fn table_is_labeled_incomplete_until_the_late_handoff_arrives() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        lose_handoff(scenario);
+        assert!(scenario.get_table_label(target, "vm").get_delivery_deadline() > Some(TABLE_DELIVERY_TIMEOUT));
+        scenario.restart_node(source, Exit::Upgrade);
+        scenario.wait(millis(100));
+        assert_eq!(scenario.get_table_label(target, "vm").get_delivery_deadline(), None);
+    });
+}
