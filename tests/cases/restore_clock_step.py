@@ -25,8 +25,10 @@ with Cluster() as cluster:
     cluster.wait_until_ready()
     first_epoch = cluster.send_probe("host-0", "web", 22)[1]
 
-    cluster.restore_backup(backup_file)
-    outage_seconds = wait_until(lambda: cluster.is_forwarded("host-0", "web", 22), TIMEOUT_SECONDS)
+    cluster.restore_backup(backup_file, "--confirm-stopped")
+    # The old history's lease lasts a few more seconds.
+    has_new_epoch = lambda: cluster.send_probe("host-0", "web", 22)[1] > first_epoch
+    outage_seconds = wait_until(lambda: has_new_epoch() and cluster.is_forwarded("host-0", "web", 22), TIMEOUT_SECONDS)
     print("live hosts:", cluster.get_status().get("live_host_count"), "of", len(cluster.hosts))
     cluster.stop_nodes("host-0")
     cluster.start_nodes("host-0")

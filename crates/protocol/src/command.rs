@@ -331,6 +331,10 @@ pub enum Command {
         target: Id,
         expected_epoch: Epoch,
     },
+    /// Moves a restored history that has never served to the id `history`, which exceeds what other nodes hold.
+    RestartHistory {
+        history: crate::HistoryId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

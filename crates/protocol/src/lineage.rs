@@ -27,6 +27,15 @@ pub fn get_era(term: Term) -> Era {
     term / TERMS_PER_ERA
 }
 
+/// The least jump in revisions while the clock is behind them: 100 years at 300 changes per second.
+pub const REVISION_JUMP: u64 = 1 << 40;
+
+/// Returns an id beyond every revision of the history that has reached `known_revision`. Two restores of one backup must not
+/// get the same id, so they differ in `unix_time_us`.
+pub fn choose_later_history(known_revision: Revision, unix_time_us: u64) -> HistoryId {
+    known_revision.saturating_add(REVISION_JUMP + unix_time_us % REVISION_JUMP)
+}
+
 /// An era, or with [`TERM_FLAG`] a term, which implies its era.
 pub type EraField = u64;
 

@@ -11,7 +11,7 @@ use az::SaturatingAs;
 use epochwall_consensus::{CommittedEntry, StateMachine};
 use epochwall_policy::Id;
 use epochwall_protocol::lease::{LeaseCommand, SetId, SetKind, SetStatus};
-use epochwall_protocol::lineage::{Continuity, Proof};
+use epochwall_protocol::lineage::{Continuity, Proof, choose_later_history};
 use epochwall_protocol::state::{State, Tables};
 use epochwall_protocol::{HistoryId, Time};
 use parking_lot::Mutex;
@@ -20,8 +20,6 @@ use crate::{Store, StoreError};
 
 const _: () = assert!(epochwall_consensus::TERMS_PER_ERA == epochwall_protocol::lineage::TERMS_PER_ERA);
 
-/// The least jump in revisions while the clock is behind them: 100 years at 300 changes per second.
-const REVISION_JUMP: u64 = 1 << 40;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 fn read_unix_time_us() -> u64 {
@@ -64,14 +62,14 @@ pub fn restore_tables(tables: Tables, options: &RestoreOptions) -> anyhow::Resul
     if let Some(lease) = options.lease {
         tables.leases.apply(history, &LeaseCommand::SetLease(lease));
     }
-    if let Some(set) = tables.leases.find_unlisted_set().map(|set| set.id).filter(|_| options.is_stop_confirmed) {
-        tables.leases.apply(history, &LeaseCommand::AttestStopped { set });
+    if options.is_stop_confirmed {
+        tables.leases.attest_unlisted_set();
     }
     Ok(tables)
 }
 
 /// No history commits a million entries per second, so a correct time in microseconds exceeds every earlier revision.
-/// If a wrong one goes unnoticed here, an agent, relay or witness proves it to the new leader, which stops.
+/// If a wrong one goes unnoticed here, an agent, relay or witness proves it to the new leader.
 fn choose_history_id(tables: &Tables, unix_time_us: u64) -> HistoryId {
     let mut known_revision = tables.history.max(tables.revision);
     if let Continuity::Stopped(Proof { position, .. }) = &tables.lineage.continuity {
@@ -79,8 +77,7 @@ fn choose_history_id(tables: &Tables, unix_time_us: u64) -> HistoryId {
     }
     match unix_time_us > known_revision {
         true => unix_time_us,
-        // Two restores of one backup must not get the same id.
-        false => known_revision + REVISION_JUMP + unix_time_us % REVISION_JUMP,
+        false => choose_later_history(known_revision, unix_time_us),
     }
 }
 
@@ -170,7 +167,7 @@ impl StateMachine for OfflineMachine {
 #[cfg(test)]
 mod tests {
     use epochwall_protocol::lease::Member;
-    use epochwall_protocol::lineage::Position;
+    use epochwall_protocol::lineage::{Position, REVISION_JUMP};
 
     use super::*;
 

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 
 const NAME_LIFETIME: Duration = Duration::from_secs(30);
+/// The lifetime of a failed resolution, and of a name whose witness has not answered: it may have moved.
 const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the time that a flood of datagrams takes from the caller's other work.
 const RECEIVE_LIMIT: usize = 1024;
@@ -23,6 +24,9 @@ struct Name {
     /// They stay in use while resolution fails, so that leases outlive the name servers.
     addresses: Vec<SocketAddr>,
     refresh_at: Option<Instant>,
+    resolved_at: Option<Instant>,
+    /// No datagram has come from `addresses` since the last one to them.
+    is_unanswered: bool,
     is_resolving: bool,
     /// The latest datagram, while the name has no address.
     pending_datagram: Option<Vec<u8>>,
@@ -68,6 +72,9 @@ impl LeaseSocket {
         let name = names.entry(address.to_owned()).or_default();
         name.pending_datagram = name.addresses.is_empty().then(|| datagram.to_vec());
         self.0.send_datagram(&name.addresses, datagram);
+        if std::mem::replace(&mut name.is_unanswered, true) {
+            name.refresh_at = name.resolved_at.map(|time| time + RESOLUTION_RETRY_DELAY);
+        }
         self.refresh_name(address, name);
     }
 
@@ -75,7 +82,14 @@ impl LeaseSocket {
     pub fn receive_all(&self, mut handle: impl FnMut(&[u8])) {
         let mut buffer = [0; DATAGRAM_BYTES + 1];
         for _ in 0..RECEIVE_LIMIT {
-            let Ok(length) = self.0.socket.recv(&mut buffer) else { return };
+            let Ok((length, source)) = self.0.socket.recv_from(&mut buffer) else { return };
+            let is_source =
+                |address: &SocketAddr| (address.ip(), address.port()) == (source.ip().to_canonical(), source.port());
+            self.0
+                .names
+                .lock()
+                .values_mut()
+                .for_each(|name| name.is_unanswered &= !name.addresses.iter().any(is_source));
             handle(&buffer[..length]);
         }
     }
@@ -105,6 +119,7 @@ impl Inner {
         let mut names = self.names.lock();
         let Some(name) = names.get_mut(address) else { return };
         name.is_resolving = false;
+        name.resolved_at = Some(Instant::now());
         name.refresh_at = Some(Instant::now() + if result.is_ok() { NAME_LIFETIME } else { RESOLUTION_RETRY_DELAY });
         match result {
             // The witness may listen on only one IP version. It ignores the second copy of a request.
@@ -142,4 +157,37 @@ fn bind_socket(address: IpAddr) -> io::Result<UdpSocket> {
     }
     socket.bind(&address.into())?;
     Ok(socket.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_resolved_again_once_its_witness_does_not_answer() {
+        for is_answered in [true, false] {
+            let witness = UdpSocket::bind("127.0.0.1:0").unwrap();
+            let socket = LeaseSocket::new(None).unwrap();
+            let name = Name {
+                addresses: vec![witness.local_addr().unwrap()],
+                refresh_at: Some(Instant::now() + 100 * NAME_LIFETIME),
+                resolved_at: Instant::now().checked_sub(RESOLUTION_RETRY_DELAY),
+                ..Name::default()
+            };
+            let resolved_at = name.resolved_at;
+            socket.0.names.lock().insert("localhost:1".into(), name);
+            socket.send("localhost:1", b"request");
+            let (_, agent) = witness.recv_from(&mut [0; 8]).unwrap();
+            if is_answered {
+                witness.send_to(b"reply", agent).unwrap();
+                let mut reply_count = 0;
+                while reply_count == 0 {
+                    socket.receive_all(|_| reply_count += 1);
+                }
+            }
+            socket.send("localhost:1", b"request");
+            let name = &socket.0.names.lock()["localhost:1"];
+            assert_eq!(name.is_resolving || name.resolved_at != resolved_at, !is_answered);
+        }
+    }
 }

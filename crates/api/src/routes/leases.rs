@@ -54,6 +54,8 @@ pub async fn fence_witness_set(
     let find_result = |state: &State| Ok(idempotency.and_then(|idempotency| state.find_repeated_result(idempotency)));
     let is_repeat = matches!(call.read_state(find_result).await?, Some(Ok(_)));
     let store = &call.api.store;
+    // A new leader takes every witness for unhealthy until its status has arrived.
+    tokio::time::sleep(store.read_leader(|leader, _, now| leader.get_witness_wait(now))?).await;
     let (settings, is_attestable, history) = store.read_leader(|leader, state, now| {
         (describe_leases(state, &leader.list_witnesses(state, now)), leader.is_attestable(state, id), state.history)
     })?;

@@ -22,7 +22,11 @@ const BACKUP_PATH: &str = "/v1/cluster/backup";
 
 pub async fn wait_for_service(Extension(call): CallExtension, request: Request, next: Next) -> Result<Response> {
     let is_backup = call.uri.path() == BACKUP_PATH;
-    let is_exempt = !is_backup && EXEMPT_PATH_PREFIXES.iter().any(|prefix| call.uri.path().starts_with(prefix));
+    // The next leader would not wait for a removed host, which may hold VMs that the log lacks.
+    let host = call.uri.path().strip_prefix("/v1/hosts/");
+    let is_host_removal = request.method() == Method::DELETE && host.is_some_and(|host| !host.contains('/'));
+    let is_exempt =
+        !is_backup && !is_host_removal && EXEMPT_PATH_PREFIXES.iter().any(|prefix| call.uri.path().starts_with(prefix));
     let get_suspension = || call.api.store.read_leader(|leader, _, _| leader.get_suspension().cloned());
     if !is_exempt && !matches!(get_suspension(), Ok(None)) {
         // A new leader may not have applied its log yet, and a deposed one takes a later era for a loss.

@@ -116,6 +116,7 @@ impl ClusterCommand {
 
 /// Replaces `path` only with a complete, synced backup that only its owner can read.
 async fn save_backup(context: &Context, path: &Path) -> Result<u64> {
+    let path = &resolve_backup_path(path)?;
     let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let temporary = tempfile::NamedTempFile::new_in(directory)
         .with_context(|| format!("cannot create a file in {}", directory.display()))?;
@@ -128,4 +129,19 @@ async fn save_backup(context: &Context, path: &Path) -> Result<u64> {
         .with_context(|| format!("cannot write {}", path.display()))?;
     std::fs::File::open(directory)?.sync_all()?;
     Ok(size_bytes)
+}
+
+/// Follows symbolic links, whose last target need not exist, because a rename would replace the link itself.
+fn resolve_backup_path(path: &Path) -> Result<PathBuf> {
+    match path.metadata() {
+        Ok(metadata) => anyhow::ensure!(metadata.is_file(), "{} is not a regular file", path.display()),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+        Err(error) => return Err(error).with_context(|| format!("cannot write {}", path.display())),
+    }
+    let mut path = path.to_owned();
+    while let Ok(target) = path.read_link() {
+        path.pop();
+        path.push(target);
+    }
+    Ok(path)
 }

@@ -12,7 +12,7 @@ use epochwall_agent::{
     AgentNode, AgentNodeConfig, DirectoryLock, SERVICES, TAKE_OVER_VARIABLE, Takeover, read_namespace_offset,
 };
 use epochwall_datapath::{DatapathConfig, DropReason};
-use epochwall_transport::renewal::run_renewals;
+use epochwall_transport::renewal::run_agent_renewals;
 use epochwall_transport::{Endpoint, Role};
 
 use super::monitoring::{MetricWriter, create_renderer, serve_monitoring};
@@ -51,11 +51,15 @@ pub fn run_agent(arguments: AgentArgs) -> Result<()> {
         let endpoint = arguments.common.create_endpoint(Role::Agent, Some(&arguments.data_directory))?;
         let (agent, has_taken_over) = arguments.start_agent(endpoint.clone()).await?;
         let (renewed, seeds) = (agent.clone(), arguments.relays.clone());
-        tokio::spawn(run_renewals(endpoint.clone(), move || {
+        let reported = agent.clone();
+        let get_session =
+            move || reported.read(|agent, _| agent.get_session_terms().map(|terms| (terms.history, terms.host)));
+        let list_addresses = move || {
             renewed.read(|agent, _| {
                 agent.get_directory().relays.iter().map(|relay| &relay.address).chain(&seeds).cloned().collect()
             })
-        }));
+        };
+        tokio::spawn(run_agent_renewals(endpoint.clone(), list_addresses, get_session));
         let (monitored, metrics_address) = (agent.clone(), arguments.common.metrics_listen);
         let start_monitoring = move || {
             let (measured, checked) = (monitored.clone(), monitored.clone());

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use epochwall_policy::Id;
 use epochwall_protocol::lease::{DEFAULT_LEASE, MAX_LEASE};
+use epochwall_protocol::lineage::Continuity;
 use epochwall_protocol::state::{State, Tables, TokenRole};
 use epochwall_store::{RestoreOptions, create_tables, read_stopped_node, restore_tables};
 
@@ -123,7 +124,17 @@ fn load_tables(arguments: &InitArgs) -> Result<Tables> {
             let read_backup = || anyhow::Ok(Tables::read_snapshot(&mut File::open(path)?)?);
             read_backup().with_context(|| format!("cannot read the backup {}", path.display()))?
         }
-        (_, Some(directory)) => read_stopped_node(directory, arguments.accept_damaged_log)?,
+        (_, Some(directory)) => {
+            let tables = read_stopped_node(directory, arguments.accept_damaged_log)?;
+            if !matches!(tables.lineage.continuity, Continuity::Stopped(_)) {
+                eprintln!(
+                    "The source ends at revision {}, and does not record that its store has stopped. Another voter may \
+                     hold later writes: keep every old data directory until you have compared them.",
+                    tables.revision
+                );
+            }
+            tables
+        }
         (None, None) => {
             let mut tables = create_tables(lease.unwrap_or(DEFAULT_LEASE));
             let max_lease = max_lease.unwrap_or(tables.leases.get_max_lease());

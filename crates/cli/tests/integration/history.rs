@@ -171,6 +171,60 @@ fn a_relay_proves_the_loss_of_a_write_that_reached_no_host() {
 }
 
 #[test]
+fn a_new_leader_refuses_to_fence_running_witnesses() {
+    let cluster = start_cluster(3, 3);
+    let operator = cluster.get_operator();
+    let sets = operator.get("/v1/cluster")["lease"]["witness_sets"].clone();
+    let set = &sets.as_array().unwrap().iter().find(|set| set["kind"] == "dedicated").unwrap()["id"];
+    for store in STORES {
+        operator.send("PUT /v1/cluster/leader", json!({"leader": store})).expect(200);
+        operator
+            .send(&format!("POST /v1/cluster/witness-sets/{set}/fence"), Value::Null)
+            .expect_problem(409, "are running");
+    }
+}
+
+#[test]
+fn a_host_reports_its_certificate_to_a_restored_store() {
+    let cluster = start_cluster(1, 0);
+    let operator = cluster.get_operator();
+    let find_serial = || {
+        let page = operator.get("/v1/certificates");
+        page["items"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|item| item["node"] == "agent/host-0")
+            .map(|item| item["serial"].clone())
+    };
+    wait_until("the host has reported", || find_serial().is_some());
+    let old_serial = find_serial();
+    operator.run("cluster backup backup").expect(0, "wrote");
+    operator
+        .run("certificate rotate --authority-directory certificates --output-directory certificates host-0")
+        .expect(0, "");
+    cluster.kill_node("store-0").unwrap();
+    restore_backup(&cluster, "restored", "--confirm-stopped");
+    start_store_from(&cluster, "restored");
+    wait_for_restore(&cluster);
+    wait_until("the host has reported its new certificate", || find_serial() != old_serial);
+}
+
+#[test]
+fn a_backup_writes_through_a_symbolic_link_and_replaces_only_a_regular_file() {
+    let cluster = start_cluster(1, 0);
+    let (directory, operator) = (cluster.get_directory(), cluster.get_operator());
+    fs::create_dir(directory.join("volume")).unwrap();
+    std::os::unix::fs::symlink("volume/backup", directory.join("link")).unwrap();
+    for _ in ["the target is missing", "it exists"] {
+        operator.run("cluster backup link").expect(0, "wrote");
+        assert!(directory.join("link").is_symlink() && directory.join("volume/backup").is_file());
+    }
+    let _listener = std::os::unix::net::UnixListener::bind(directory.join("socket")).unwrap();
+    operator.run("cluster backup socket").expect(1, "not a regular file");
+}
+
+#[test]
 fn a_restore_is_refused_while_an_old_store_node_runs() {
     let cluster = start_cluster(3, 0);
     cluster.get_operator().run("cluster backup backup").expect(0, "wrote");
@@ -252,6 +306,7 @@ fn a_restore_waits_for_hosts_whose_lease_is_longer_than_its_backups() {
     assert_eq!(operator.get("/v1/vms/acme-vm")["host"], "host-0");
     let revoke = |query| operator.send(&format!("PUT /v1/policies/acme.web{query}"), json!({"rules": []}));
     revoke("?timeout_ms=7000").expect_problem(503, "fence-witnesses");
+    operator.send("DELETE /v1/hosts/host-1?timeout_ms=500", Value::Null).expect_problem(503, "fence-witnesses");
     ["host-0", "host-1"].iter().for_each(|host| cluster.resume_node(host).unwrap());
     wait_for_restore(&cluster);
     revoke("").expect(200);
@@ -303,24 +358,19 @@ fn a_restore_reads_the_records_of_restarted_nodes_despite_an_attestation_and_nee
 
 /// Starting two restores in reverse order is equivalent to stepping the wall clock back between them.
 #[test]
-fn a_restore_with_an_earlier_history_id_stops_and_the_next_raises_the_epochs() {
+fn a_restore_with_an_earlier_history_id_raises_the_epochs_by_itself() {
     let cluster = start_cluster(1, 0);
     cluster.get_operator().run("cluster backup backup").expect(0, "wrote");
     let first_epoch = wait_for_later_epoch(&cluster, 0);
     cluster.kill_node("store-0").unwrap();
-    ["earlier", "later"].iter().for_each(|directory| restore_backup(&cluster, directory, ""));
+    restore_backup(&cluster, "earlier", "--confirm-stopped");
+    restore_backup(&cluster, "later", "");
     start_store_from(&cluster, "later");
     attest_suspension(&cluster.get_operator(), "cannot know every witness");
     let later_epoch = wait_for_later_epoch(&cluster, first_epoch);
 
     cluster.kill_node("store-0").unwrap();
     start_store_from(&cluster, "earlier");
-    wait_for_suspension(&cluster, "--from-data-directory");
-
-    cluster.kill_node("store-0").unwrap();
-    restore_store(&cluster, "restored", "--from-data-directory data/store-0 --confirm-stopped")
-        .expect(0, "Created history");
-    start_store_from(&cluster, "restored");
     wait_for_restore(&cluster);
     wait_for_later_epoch(&cluster, later_epoch);
     revoke_rules(&cluster);

@@ -125,6 +125,10 @@ impl<I: RuleIndex> Agent<I> {
         self.session.is_some()
     }
 
+    pub fn get_session_terms(&self) -> Option<&crate::lease::SessionTerms> {
+        self.get_renewer().map(Renewer::get_terms)
+    }
+
     pub fn has_lease(&self, now: Time) -> bool {
         now < self.get_lease_deadline()
     }

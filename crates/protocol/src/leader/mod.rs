@@ -190,6 +190,11 @@ impl Leader {
         self.verification.is_attestable(state, set)
     }
 
+    /// See [`Fencer::get_witness_wait`](crate::lease::Fencer::get_witness_wait).
+    pub fn get_witness_wait(&self, now: Time) -> std::time::Duration {
+        self.fencing.fencer.get_witness_wait(now)
+    }
+
     /// Records that every voter has stored the log through `revision`. No dedicated witness set is installed without this.
     pub fn record_stored_revision(&mut self, revision: Revision) {
         self.fencing.stored_revision = self.fencing.stored_revision.max(revision);

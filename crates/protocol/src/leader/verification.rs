@@ -7,19 +7,25 @@
 //! The log may also lack a witness set, which no fence can then cover. [`UnlistedSets`] decides that part.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use epochwall_policy::Id;
 
 use super::acknowledgements::Acknowledgements;
 use super::proposals::ProposalTimer;
 use super::unlisted_sets::UnlistedSets;
-use crate::command::Command;
+use crate::command::{Command, LEVEL_3};
 use crate::lease::{LeaseCommand, Member, SetId, SetKind, SetStatus, WitnessSet, WitnessStatus, WitnessView};
-use crate::lineage::{Continuity, Position, Proof};
+use crate::lineage::{Continuity, Position, Proof, choose_later_history};
 use crate::messages::AbandonedSession;
 use crate::state::State;
-use crate::{HostIndex, Time, add_drift_margin};
+use crate::{HistoryId, HostIndex, Time, add_drift_margin};
 
+/// For this long, a restore's first leader takes a later history for a wall clock that was behind at `store init`. After that,
+/// or under another leader, a newer restore may have replaced this one.
+const RESTART_WINDOW: Duration = Duration::from_secs(30);
+/// Revisions must stay exact in JSON, whatever a host claims.
+const MAX_RESTARTED_HISTORY: HistoryId = 1 << 52;
 /// The greatest number of hosts that a [`Suspension`] names.
 pub(super) const NAMED_HOST_LIMIT: usize = 5;
 
@@ -76,6 +82,7 @@ fn join_ids(ids: &[Id]) -> String {
 #[derive(Clone, Debug)]
 pub(crate) struct Verification {
     started_at: Time,
+    is_first_leader: bool,
     /// When each witness, by its id and address, first reported a table of this era.
     witnesses: BTreeMap<(Id, String), Time>,
     unlisted_sets: UnlistedSets,
@@ -97,6 +104,7 @@ impl Verification {
         let mut verification = Self {
             unlisted_sets: UnlistedSets::new(state, now),
             started_at: now,
+            is_first_leader: !state.leases.has_registrations(),
             witnesses: BTreeMap::new(),
             lease_end: now,
             earlier_store: None,
@@ -236,7 +244,10 @@ impl Verification {
         self.suspension = self.find_suspension(state, acknowledgements, unlisted_suspension, now);
         match (&self.suspension, &state.lineage.continuity) {
             (_, Continuity::Stopped(_)) => None,
-            (Some(Suspension::Stopping(proof)), _) => Some(Command::StopHistory { proof: proof.clone() }),
+            (Some(Suspension::Stopping(proof)), _) => match self.plan_restart(state, proof.position, now) {
+                Some(history) => (state.feature_level >= LEVEL_3).then_some(Command::RestartHistory { history }),
+                None => Some(Command::StopHistory { proof: proof.clone() }),
+            },
             (Some(_), _) => fenced_set.map(|set| Command::Lease(LeaseCommand::RetireSet { set: set.id })),
             (None, Continuity::Verified) => None,
             (None, _) => {
@@ -244,6 +255,15 @@ impl Verification {
                 Some(Command::VerifyHistory { era: state.lineage.get_era() })
             }
         }
+    }
+
+    /// Returns the id under which a restore that is still starting can go on, although `position` is beyond its own.
+    fn plan_restart(&self, state: &State, position: Position, now: Time) -> Option<HistoryId> {
+        let is_starting = self.is_first_leader
+            && now < self.started_at + RESTART_WINDOW
+            && state.lineage.continuity == Continuity::Restored;
+        let history = choose_later_history(position.history.max(position.revision), state.history);
+        (is_starting && position.history != state.history && history <= MAX_RESTARTED_HISTORY).then_some(history)
     }
 
     fn find_suspension(

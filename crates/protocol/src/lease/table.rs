@@ -284,6 +284,18 @@ impl LeaseTable {
         self.edit_settings(self.revision).max_lease = max_lease;
     }
 
+    /// Records an operator's attestation of a restore. Call this only before the history's first entry.
+    pub fn attest_unlisted_set(&mut self) {
+        if let Some(set) = self.find_unlisted_set().map(|set| set.id) {
+            self.apply(self.revision, &LeaseCommand::AttestStopped { set });
+        }
+    }
+
+    /// Returns whether a leader of this history has heard from a witness.
+    pub fn has_registrations(&self) -> bool {
+        !self.settings.registrations.is_empty()
+    }
+
     pub fn has_secret(&self) -> bool {
         self.secret.is_some()
     }

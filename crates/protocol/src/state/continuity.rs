@@ -4,8 +4,9 @@ use az::Az;
 
 use super::{State, Tables};
 use crate::command::{LEVEL_3, Outcome, Refusal};
+use crate::lease::SetStatus;
 use crate::lineage::{Continuity, Era, Position, Proof};
-use crate::{HostIndex, Term};
+use crate::{HistoryId, HostIndex, Term};
 
 impl Tables {
     pub fn get_position(&self) -> Position {
@@ -54,6 +55,21 @@ impl State {
         }
         self.tables.lineage.continuity = Continuity::Stopped(proof);
         self.publish_lineage();
+        self.accept()
+    }
+
+    /// No host has had a session of this history, so it can begin again as if `store init` had chosen `history`.
+    pub(super) fn restart_history(&mut self, term: Term, history: HistoryId) -> Result<Outcome, Refusal> {
+        if self.lineage.continuity != Continuity::Restored || history <= self.revision {
+            return Err(Refusal::Void);
+        }
+        let mut tables = self.clone().start_history(history);
+        tables.restore = self.restore.clone();
+        if self.leases.find_unlisted_set().is_some_and(|set| set.status == SetStatus::Stopped) {
+            tables.leases.attest_unlisted_set();
+        }
+        *self = tables.into();
+        let _ = self.apply(term, None);
         self.accept()
     }
 

@@ -329,6 +329,7 @@ impl State {
             Command::RetireGrant { vm, epoch, handoff } => return self.retire_grant(vm, epoch, handoff),
             Command::Acknowledge { through, except } => return self.acknowledge_changes(through, &except),
             Command::VerifyHistory { era } => return self.verify_history(era),
+            Command::RestartHistory { history } => return self.restart_history(term, history),
             Command::StopHistory { proof } => return self.stop_history(proof),
             Command::PrepareUpload { upload } => return self.prepare_upload(upload),
             Command::PrepareAttachment { dependent, dependencies } => {

@@ -175,8 +175,12 @@ impl StoreNode {
             self.stop_leading();
         }
         let replica = self.replica.as_mut().expect("a snapshot is restored before any entry is applied");
-        let lease_revision = replica.state.leases.get_revision();
+        let (history, lease_revision) = (replica.state.history, replica.state.leases.get_revision());
         let (result, changed) = replica.state.apply(term, request);
+        if replica.state.history != history {
+            replica.effects = EffectLog::new(&replica.state, self.effect_log_limit_bytes);
+            self.actions.extend(self.leader.take().map(|_| StoreAction::CancelWatches));
+        }
         replica.effects.record_entry(&replica.state, &changed);
         if let Some(leader) = &mut self.leader {
             leader.handle_applied(replica, &changed, now);

@@ -77,8 +77,8 @@ impl Cluster {
         let mut tables = State::from(tables).start_history(history);
         tables.leases.set_max_lease(lease.max(tables.leases.get_max_lease()));
         tables.leases.apply(history, &LeaseCommand::SetLease(lease));
-        if let Some(set) = tables.leases.find_unlisted_set().map(|set| set.id).filter(|_| is_attested) {
-            tables.leases.apply(history, &LeaseCommand::AttestStopped { set });
+        if is_attested {
+            tables.leases.attest_unlisted_set();
         }
         self.trace(0, format_args!("RESTORE {tables:?}"));
         self.count("restores");

@@ -18,7 +18,10 @@ const MIN_SPREAD: Duration = Duration::from_millis(200);
 /// The first spread of the other roles, which have few nodes.
 const SERVER_SPREAD: Duration = Duration::from_secs(2);
 /// A restored store has old records, so a node repeats its report.
-const REPORT_INTERVAL: Duration = Duration::from_secs(86_400);
+const AGENT_REPORT_INTERVAL: Duration = Duration::from_secs(86_400);
+const SERVER_REPORT_INTERVAL: Duration = Duration::from_secs(30);
+/// Spaces the agents' reports to a new history as [`MAX_SPREAD`] does, and takes less time in a smaller fleet.
+const REPORT_DELAY_PER_HOST: Duration = Duration::from_millis(20);
 /// Bounds the time until a replaced file or a step of the wall clock is noticed.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The number of addresses that one attempt tries.
@@ -26,7 +29,17 @@ const MAX_ADDRESS_COUNT: usize = 16;
 
 /// Never returns. `list_addresses` returns relays or store nodes.
 pub async fn run_renewals(endpoint: Endpoint, list_addresses: impl Fn() -> Vec<String>) {
+    run_agent_renewals(endpoint, list_addresses, || None).await;
+}
+
+/// Like [`run_renewals`], and also reports to each new history. `get_session` returns the history and the host's index in it.
+pub async fn run_agent_renewals(
+    endpoint: Endpoint,
+    list_addresses: impl Fn() -> Vec<String>,
+    get_session: impl Fn() -> Option<(u64, u32)>,
+) {
     let mut leader_address = None;
+    let mut known_history = None;
     let mut is_reported = false;
     loop {
         let status = endpoint.get_certificate_status();
@@ -34,16 +47,23 @@ pub async fn run_renewals(endpoint: Endpoint, list_addresses: impl Fn() -> Vec<S
         let format_expiry = || humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + status.expiry).to_string();
         tracing::info!(serial = status.serial, not_after = format_expiry(), "using a certificate");
         let is_agent = endpoint.get_identity().role == Role::Agent;
+        let report_interval = if is_agent { AGENT_REPORT_INTERVAL } else { SERVER_REPORT_INTERVAL };
         let get_first_spread = || {
             let spread = compute_spread(&status, read_unix_time());
             if is_agent { spread } else { spread.min(SERVER_SPREAD) }
         };
         let mut backoff = Backoff::new(get_first_spread(), MAX_SPREAD);
         let mut attempt_time = Instant::now() + get_first_spread().mul_f64(rand::random());
-        let mut report_time = Instant::now() + if is_reported { REPORT_INTERVAL } else { Duration::ZERO };
+        let mut report_time = Instant::now() + if is_reported { report_interval } else { Duration::ZERO };
         is_reported = false;
         while endpoint.get_certificate_status() == status {
             let (now, unix_time) = (Instant::now(), read_unix_time());
+            if let Some((history, host_index)) = get_session()
+                && known_history.replace(history) != Some(history)
+            {
+                report_time = report_time.min(now + REPORT_DELAY_PER_HOST * host_index);
+                attempt_time = attempt_time.min(now + REPORT_DELAY_PER_HOST * host_index);
+            }
             let is_due = unix_time >= renewal_time;
             if now < attempt_time || (!is_due && now < report_time) {
                 sleep(
@@ -58,7 +78,7 @@ pub async fn run_renewals(endpoint: Endpoint, list_addresses: impl Fn() -> Vec<S
             match contact_leader(&endpoint, is_due, &mut leader_address, list_addresses()).await {
                 Ok(()) => {
                     is_reported = is_due;
-                    report_time = now + REPORT_INTERVAL.mul_f64(rand::random_range(0.5..1.0));
+                    report_time = now + report_interval.mul_f64(rand::random_range(0.5..1.0));
                     backoff.reset();
                 }
                 Err(error) if is_due => {

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
-pub use self::client::run_renewals;
+pub use self::client::{run_agent_renewals, run_renewals};
 pub(crate) use self::status::Validity;
 pub use self::status::{CertificateStatus, read_unix_time};
 use crate::identity::parse_certificate;

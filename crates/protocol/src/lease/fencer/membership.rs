@@ -106,6 +106,11 @@ impl Membership {
         }
     }
 
+    /// Returns the time until every running witness has reported to this leader.
+    pub fn get_status_wait(&self, now: Time) -> Duration {
+        (self.started_at + STATUS_TIMEOUT).saturating_sub(now)
+    }
+
     pub fn remove_link(&mut self, link: LinkId) {
         self.peers.remove(&link);
     }
@@ -235,8 +240,7 @@ impl Membership {
             |member: &&Member| self.missing_since.get(&member.id).is_none_or(|&since| now < since + REPLACEMENT_DELAY);
         let retained: Vec<_> = current.iter().filter(is_retained).cloned().collect();
         let members = choose_members(candidates.into_values().collect(), &retained, limit);
-        // The witnesses take a moment to report to a new leader.
-        let has_heard_all = current.is_empty() || now >= self.started_at + STATUS_TIMEOUT;
+        let has_heard_all = current.is_empty() || self.get_status_wait(now).is_zero();
         let is_unusable = !current.is_empty() && retained.len() <= current.len() / 2;
         if !members.is_empty() && !can_install(&members) {
             return (has_heard_all && is_unusable).then(Vec::new);

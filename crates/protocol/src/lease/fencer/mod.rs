@@ -299,6 +299,11 @@ impl Fencer {
         self.membership.list_witnesses(table, now)
     }
 
+    /// Returns the time until [`Self::list_witnesses`] can tell a stopped witness from one that has yet to report.
+    pub fn get_witness_wait(&self, now: Time) -> Duration {
+        self.membership.get_status_wait(now)
+    }
+
     fn update_tags(&mut self, table: &LeaseTable) {
         let members = table.list_sets().iter().map(|set| &set.members);
         if !members.clone().eq(&self.sets.0) {

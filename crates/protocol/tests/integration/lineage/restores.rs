@@ -181,11 +181,39 @@ fn a_restore_waits_while_a_relay_reaches_an_earlier_store() {
 }
 
 #[test]
-fn a_restore_stops_if_its_revisions_were_issued_before() {
+fn a_restore_stops_if_its_revisions_were_issued_before_and_a_newer_restore_may_have_replaced_it() {
     for (history, revision) in [(2000, 2000), (900, 1000)] {
+        for is_reelected in [false, true] {
+            let (mut world, _) = restore_world();
+            world.run_for(if is_reelected { LEASE } else { MAX_RAISED_LEASE });
+            if is_reelected {
+                world.elect(world.get_state().clone(), RECOVERY_TERM + 1);
+            }
+            world.send_event(1, build_abandoned_event(Position { history, era: 0, revision, term: 0 }, LEASE));
+            world.run_for(2 * MAX_RAISED_LEASE);
+            assert!(world.is_stopped() && !world.is_watch_resolved);
+        }
+    }
+}
+
+#[test]
+fn a_restore_that_is_starting_moves_beyond_revisions_that_were_issued_before() {
+    for (history, revision, is_moved) in [(2000, 2000, true), (900, 1000, true), (2000, u64::MAX, false)] {
         let (mut world, _) = restore_world();
+        let backup_revision = world.get_state().restore.as_ref().unwrap().backup_revision;
         world.send_event(1, build_abandoned_event(Position { history, era: 0, revision, term: 0 }, LEASE));
-        world.run_for(2 * MAX_RAISED_LEASE);
-        assert!(world.is_stopped() && !world.is_watch_resolved);
+        world.run_for(LEASE);
+        assert_eq!(world.is_stopped(), !is_moved);
+        if is_moved {
+            let state = world.get_state().clone();
+            assert!(state.vms["vm"].latest_epoch > revision && state.history > revision);
+            assert_eq!(state.restore.as_ref().unwrap().backup_revision, backup_revision);
+            world.elect(state, RECOVERY_TERM + 1);
+            world.request_sessions(0..3);
+            world.run_for(MAX_RAISED_LEASE);
+            assert!(!world.is_watch_resolved);
+            world.run_for(LEASE / 5);
+            assert!(world.is_watch_resolved);
+        }
     }
 }

@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""Trigger: a host's certificate is rotated after a backup, and the backup is restored. The operator then revokes the serial that
+`cluster certificates` lists for that host.
+Expected: the list has "each node's serial", and the revoked host stops forwarding (I12).
+Got: it lists the replaced serial until the agent's next daily report, so the host keeps forwarding.
+Control: the backup is taken after the rotation.
+"""
+
+import time
+
+from fault_driver import build_rule, wait_until
+from operator_driver import OperatorCluster, run_script
+
+
+def list_serials(cluster):
+    return [
+        item["serial"]
+        for item in cluster.call_api("GET", "/v1/certificates")["items"]
+        if item["node"] == "agent/host-0"
+    ]
+
+
+def rotate_certificate(cluster, validity):
+    cluster.run_command(
+        "certificate",
+        "rotate",
+        "--authority-directory",
+        cluster.authority,
+        "--output-directory",
+        cluster.certificates,
+        "--validity",
+        validity,
+        "host-0",
+    )
+    serial = cluster.get_serial("host-0")
+    if wait_until(lambda: list_serials(cluster) == [serial], 30) is None:
+        raise RuntimeError("host-0 did not report its certificate within 30 s")
+
+
+def check_revocation(is_control):
+    with OperatorCluster(witness_count=0, relay_count=0, host_count=1) as cluster:
+        cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
+        rotate_certificate(cluster, "60s")
+        backup_file = cluster.take_backup("backup")
+        # Its first renewal, which is also a report, is due after 60 s or more.
+        rotate_certificate(cluster, "180s")
+        cluster.restore_backup(cluster.take_backup("backup") if is_control else backup_file)
+        cluster.wait_until_ready()
+        time.sleep(5)
+        [listed_serial] = list_serials(cluster)
+        print(f"listed: {listed_serial}; in use: {cluster.get_serial('host-0')}")
+        cluster.run_client("cluster", "revoke-certificate", listed_serial)
+        is_forwarding = cluster.measure_forwarding("host-0", "web", 1000, 4 * cluster.lease) == 4 * cluster.lease
+        return ["the host forwards 4 leases after the revocation of its listed serial"] * is_forwarding
+
+
+run_script(check_revocation)
