@@ -1,11 +1,18 @@
 //! Only one process acts for a host, and a session that has ended gets no further lease.
 
+use epochwall_protocol::Epoch;
 use epochwall_protocol::agent::{ReleaseError, TransferAdmission};
 use epochwall_protocol::state::Decision::{Abort, Cutover};
 use epochwall_simulation::cluster::{Config, Exit, Fault};
 use epochwall_simulation::workload::parse_id;
 
 use crate::scenario::*;
+
+fn admit_source(scenario: &Scenario, epoch: Epoch) -> TransferAdmission {
+    let (sender, history) = (scenario.get_identity(scenario.source), scenario.get_state().history);
+    let agent = scenario.find_agent(scenario.target).unwrap();
+    agent.admit_sender(sender, history, &parse_id("vm"), epoch, scenario.read_clock(scenario.target))
+}
 
 #[test]
 fn stopping_agent_is_not_resumable() {
@@ -26,8 +33,11 @@ fn successor_of_a_stopping_source_does_not_reopen_the_released_epoch() {
         scenario.release(source, epoch);
         scenario.wait_for_gate(millis(5), target);
         scenario.restart_node(source, Exit::UpgradeWhileStopping);
+        // A recovery, here of the whole log, makes the leader send each host its whole state.
+        let backup = scenario.take_backup();
+        scenario.lose_disks(backup);
         scenario.repair_all();
-        scenario.wait(LEASE * 2);
+        scenario.wait(LEASE * 4);
         assert_eq!(find_host(scenario, "vm"), Some(target));
         scenario.finish(epoch, Cutover);
     });
@@ -82,10 +92,35 @@ fn target_admits_a_late_table_after_a_takeover() {
         scenario.finish(epoch, Cutover);
         scenario.wait_for_gate(millis(500), target);
         scenario.restart_node(target, Exit::Upgrade);
-        let (sender, history) = (scenario.get_identity(source), scenario.get_state().history);
-        let agent = scenario.find_agent(target).unwrap();
-        let admission = agent.admit_sender(sender, history, &parse_id("vm"), epoch, scenario.read_clock(target));
-        assert_eq!(admission, TransferAdmission::Accepted);
+        assert_eq!(admit_source(scenario, epoch), TransferAdmission::Accepted);
+    });
+}
+
+#[test]
+fn takeovers_after_a_handoff_keep_the_source_closed_and_end_its_admission() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        scenario.release(source, epoch);
+        scenario.wait(millis(100));
+        [source, target].into_iter().for_each(|host| scenario.restart_node(host, Exit::Upgrade));
+        scenario.wait(millis(100));
+        assert_eq!(find_host(scenario, "vm"), Some(target));
+        scenario.finish(epoch, Cutover);
+        scenario.wait(millis(500));
+        assert_eq!(admit_source(scenario, epoch), TransferAdmission::Refused);
+    });
+}
+
+#[test]
+fn agent_that_hears_only_its_witnesses_gives_up_a_session_that_has_ended() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, relays) = (scenario.source, scenario.list_relays());
+        let session = scenario.find_agent(source).unwrap().get_session_key().unwrap().id;
+        scenario.block_senders(relays, source);
+        scenario.force_expiry(source);
+        scenario.wait(LEASE);
+        assert_ne!(scenario.find_agent(source).unwrap().get_session_key().map(|key| key.id), Some(session));
     });
 }
 
