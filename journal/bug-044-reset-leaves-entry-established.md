@@ -12,6 +12,6 @@ After a gap of over 64 KiB the end is known again only once the VM has acknowled
 
 **Tests.** `a_reset_that_the_vm_accepts_closes_its_entry`, with a move before each segment; `a_busy_connection_outlives_a_reset_that_the_vm_has_ignored`.
 
-**Cases.** `remote_reset_leaves_entry_established`, `migration_keeps_stale_tcp_sequence`, both with Linux at each end.
+**Cases.** `remote_reset_leaves_entry_established`, `migration_keeps_stale_tcp_sequence`, and the new `lossy_resets_close_entries`, all with Linux at each end. With 4% loss, release 0.2 kept 6 of 98 reset connections, and this one none of 383.
 
 **Cost.** A few more instructions for each tracked packet, and one hash for each removal. During a staging, each TCP connection that receives data is sent every 100 ms, and the handoff and a takeover's pause carry those that received data since the previous export: 23 or 47 bytes each. Exporting and importing 32,768 took 3.6 ms in a test build on a busy machine.
