@@ -5,7 +5,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::ptr::{self, NonNull};
 use std::sync::LazyLock;
@@ -57,6 +57,14 @@ impl EntryArray {
         let mut array = Self { reservation, start, length, prepared_size: 0, file };
         array.grow_to(1);
         array
+    }
+
+    /// Empties the file if a directory still has it. No entry may be accessed afterwards.
+    pub fn clear_linked_file(&mut self) -> io::Result<()> {
+        match &self.file {
+            Some(file) if file.metadata()?.nlink() > 0 => file.set_len(0),
+            _ => Ok(()),
+        }
     }
 
     /// Prepares the memory of the first `entry_count` entries, which is at most one more than before.

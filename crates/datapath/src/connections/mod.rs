@@ -190,6 +190,17 @@ impl ConnectionTable {
     }
 }
 
+impl Drop for ConnectionTable {
+    /// A file that could not be renamed or removed must not give a later process connections that have since ended.
+    fn drop(&mut self) {
+        if let (None, Some(state)) = (self.file_path.get_mut(), self.state.get_mut())
+            && let Err(error) = state.connections.entries.clear_linked_file()
+        {
+            tracing::warn!(%error, "cannot empty the file of a dropped connection table");
+        }
+    }
+}
+
 impl fmt::Debug for ConnectionTable {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("ConnectionTable").finish_non_exhaustive()

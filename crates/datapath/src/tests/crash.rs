@@ -116,3 +116,21 @@ fn a_process_that_stops_at_any_instruction_leaves_no_torn_entry() {
         assert_eq!((&entry[..EXPIRY_WORD], entry[EXPIRY_WORD]), (&[entry[0]; 5][..], entry[0] + timeout));
     }
 }
+
+#[test]
+fn a_dropped_table_empties_a_file_that_it_should_have_removed_and_keeps_any_other() {
+    for is_released in [false, true] {
+        let (directory, mut vm) = (tempfile::tempdir().unwrap(), TestVm::new(&[allow_port(Egress, 443)]));
+        let path = directory.path().join("table");
+        vm.gate.connections.set_file_path(Some(path.clone()));
+        vm.connect(FAMILIES[0], Egress, [9, 443]);
+        if is_released {
+            vm.gate.connections.set_file_path(Some("/nonexistent/table".into()));
+            vm.gate.connections.set_file_path(None);
+        }
+        drop(vm);
+        let restarted = TestVm::new(&[]);
+        restarted.gate.connections.import_file(File::open(path).unwrap()).unwrap();
+        assert_eq!(restarted.gate.connections.get_counters().connections, u64::from(!is_released));
+    }
+}
