@@ -175,7 +175,9 @@ class Benchmark:
         except OSError:
             return False
         hosts = json.loads(content)["items"] if status == 200 else []
-        return sum(bool(host["applied_revision"]) and not host["closed_gate_count"] for host in hosts) == self.host_count
+        return (
+            sum(bool(host["applied_revision"]) and not host["closed_gate_count"] for host in hosts) == self.host_count
+        )
 
     def measure_reconciliation(self, count: int) -> None:
         backup = self.cluster.directory / "backup"
@@ -186,10 +188,15 @@ class Benchmark:
             with self.measure_step("cluster reconcile --dry-run"):
                 summary = self.run_command("cluster", "reconcile", "--dry-run").splitlines()[-1]
             check_condition(
-                summary == f"{count} created, {count} moved, 0 changed, {count} deleted; 0 blocked", summary
+                summary == f"{count} created, {count} moved, 0 changed, {count} deleted; {count} blocked", summary
             )
             with self.measure_step(f"cluster reconcile, {3 * count} VMs"):
-                self.run_command("cluster", "reconcile", answer="yes\n")
+                plan = json.loads(self.run_command("cluster", "reconcile", "--dry-run", "--json"))
+                for difference in plan["differences"]:
+                    difference["blocked_reason"] = None
+                plan_file = self.cluster.directory / "plan.json"
+                plan_file.write_text(json.dumps(plan))
+                self.run_command("cluster", "reconcile", "--plan", plan_file)
             check_condition(not self.connect().call("GET", "/v1/reconciliation")["differences"], "differences remain")
 
 

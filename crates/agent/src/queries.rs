@@ -44,8 +44,12 @@ impl AgentNode {
                 Box::new(move || encode(&sample.map(TrafficSample::describe_traffic)))
             }
             HostQuery::Inventory { history, backup_revision } => {
-                let view = core.agent.find_final_view(history);
-                Box::new(move || encode(&view.map(|view| view.build_inventory(backup_revision))))
+                let view = core.agent.list_final_views(0..history).pop();
+                Box::new(move || encode(&view.map(|view| view.build_inventory().into_released(backup_revision))))
+            }
+            HostQuery::Inventories { first, history } => {
+                let views = core.agent.list_final_views(first..history);
+                Box::new(move || encode(&Some(Vec::from_iter(views.iter().map(|view| view.build_inventory())))))
             }
             HostQuery::Connection { vm, epoch, origin, header, is_revoked } => {
                 let status = core.agent.find_vm_status(&vm, read_lease_clock()).filter(|status| status.epoch == epoch);

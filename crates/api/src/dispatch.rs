@@ -11,7 +11,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use epochwall_client::types::ChangeState;
-use epochwall_client::{FAILOVER_HEADER, IDEMPOTENCY_KEY_HEADER, PREDECESSOR_HEADER};
+use epochwall_client::{FAILOVER_HEADER, IDEMPOTENCY_KEY_HEADER, PREDECESSOR_HEADER, REPLACEMENT_HEADER};
 use epochwall_consensus::Status;
 use http_body_util::{BodyExt, Full};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -134,6 +134,9 @@ async fn forward_call(call: &Call, request: &Parts, leader_url: &str, term: u64)
     builder = builder.header(AUTHORIZATION, &request.headers[AUTHORIZATION]);
     if let Some(key) = &call.parameters.idempotency_key {
         builder = builder.header(IDEMPOTENCY_KEY_HEADER, &key.0);
+    }
+    if call.parameters.is_replacement {
+        builder = builder.header(REPLACEMENT_HEADER, "true");
     }
     if let Some(key) = &call.parameters.predecessor_key {
         builder = builder.header(PREDECESSOR_HEADER, &key.0);

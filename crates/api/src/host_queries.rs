@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::error::{ApiError, Result};
 
-const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A link is kept so that repeated queries cost the host no handshake.
 const IDLE_LINK_LIMIT: usize = 256;
 const TENANT_QUERIES_PER_SECOND: u32 = 20;

@@ -7,7 +7,9 @@ use axum::http::header::{IF_MATCH, IF_NONE_MATCH};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue};
 use epochwall_client::types::{Page, PageQuery};
-use epochwall_client::{DEFAULT_TIMEOUT_MS, IDEMPOTENCY_KEY_HEADER, MAX_PAGE_SIZE, MAX_TIMEOUT_MS, PREDECESSOR_HEADER};
+use epochwall_client::{
+    DEFAULT_TIMEOUT_MS, IDEMPOTENCY_KEY_HEADER, MAX_PAGE_SIZE, MAX_TIMEOUT_MS, PREDECESSOR_HEADER, REPLACEMENT_HEADER,
+};
 use epochwall_policy::Id;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -77,6 +79,8 @@ pub struct CommonParameters {
     pub should_wait: bool,
     pub takes_body: bool,
     pub expected_version: Option<ExpectedVersion>,
+    /// See [`REPLACEMENT_HEADER`].
+    pub is_replacement: bool,
     /// Set for every write. It is generated if the caller sent none, so that a leader change can be retried.
     pub idempotency_key: Option<IdempotencyKey>,
     pub predecessor_key: Option<PredecessorKey>,
@@ -123,6 +127,8 @@ impl CommonParameters {
             timeout: Duration::from_millis(timeout_ms),
             should_wait,
             takes_body: operation.takes_body,
+            is_replacement: expected_version.is_some()
+                && request.headers.get(REPLACEMENT_HEADER).is_some_and(|value| value == "true"),
             expected_version,
             idempotency_key,
             predecessor_key,

@@ -17,7 +17,11 @@ use crate::write::{Attempt, LogResult};
 impl Call {
     pub async fn commit_write<C: Uploadable>(&self, id: &Id, write: Write<C>) -> Result<Outcome> {
         let attempt = self.begin_attempt().await?;
-        let result = match attempt.find_repeated_result()? {
+        let repeated_result = attempt.find_repeated_result()?;
+        // A repeat may stem from before the restore.
+        let is_replacement =
+            (matches!(write, Write::Put(_)) || self.parameters.is_replacement) && repeated_result.is_none();
+        let result = match repeated_result {
             Some(result) => result,
             None => attempt.run_until_deadline(self.submit_write(&attempt, id, write)).await??,
         };
@@ -27,9 +31,18 @@ impl Call {
             }
             // Only a change of term frees an upload that is in use.
             Err(StoreError::Refused(Refusal::UploadIncomplete)) => return Err(ApiError::no_leader()),
+            Ok(_) if is_replacement => self.record_replacement(C::qualify_id(id.clone())).await,
             _ => {}
         }
         attempt.finish(result)
+    }
+
+    /// If this fails, reconciliation goes on naming `id` as outdated.
+    async fn record_replacement(&self, id: DependencyId) {
+        if self.api.store.read_state(|state| state.needs_replacement_record(&id)) == Some(true) {
+            let submission = self.api.store.submit(Command::RecordReplacement { id }.into(), || ());
+            let _ = tokio::time::timeout_at(self.deadline, submission).await;
+        }
     }
 
     async fn submit_write<C: Uploadable>(&self, attempt: &Attempt<'_>, id: &Id, write: Write<C>) -> Result<LogResult> {

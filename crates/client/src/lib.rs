@@ -26,6 +26,8 @@ pub const ISOLATED_HEADER: &str = "epochwall-isolated";
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// The request header that makes a write take effect only after the write with this idempotency key has.
 pub const PREDECESSOR_HEADER: &str = "epochwall-after";
+/// The request header by which a conditional patch says that its author decided the whole result, as in a `PUT`.
+pub const REPLACEMENT_HEADER: &str = "epochwall-replacement";
 /// The request header by which a client says that it repeats a 503 on another node. The server then answers 503 as soon
 /// as it lacks a leader, with `state` set if the write may have taken effect, instead of retrying until the timeout.
 pub const FAILOVER_HEADER: &str = "epochwall-failover";

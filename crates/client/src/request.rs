@@ -46,6 +46,8 @@ pub struct WriteOptions {
     pub timeout: Option<Duration>,
     /// The write is refused unless the policy or VM has this version. 0 means that it must not exist.
     pub if_match: Option<u64>,
+    /// A patch with `if_match` stands for a replacement, which settles a policy or set that a restore has outdated.
+    pub is_replacement: bool,
     /// Defaults to a random key. Repeating a `wait: false` call with its key and `wait: true` awaits its completion.
     pub idempotency_key: Option<String>,
     /// The idempotency key of a write by the same token, which need not have been answered or even sent. This write is
@@ -62,6 +64,7 @@ impl Default for WriteOptions {
             wait: true,
             timeout: None,
             if_match: None,
+            is_replacement: false,
             idempotency_key: None,
             predecessor_key: None,
             server_timing: None,
@@ -220,6 +223,9 @@ impl Client {
         }
         if let Some(version) = options.if_match {
             headers.insert(IF_MATCH, format!("\"{version}\"").try_into().map_err(describe_configuration_error)?);
+        }
+        if options.is_replacement {
+            headers.insert(crate::REPLACEMENT_HEADER, HeaderValue::from_static("true"));
         }
         if body.is_some() {
             headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));

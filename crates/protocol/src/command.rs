@@ -335,6 +335,10 @@ pub enum Command {
     RestartHistory {
         history: crate::HistoryId,
     },
+    /// After a restore, follows an upload or a patch whose author decided the whole content of `id`.
+    RecordReplacement {
+        id: DependencyId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -157,6 +157,15 @@ impl Lineage {
         self.ends.revisions.iter().find(|&&(_, last)| revision <= last).map_or(self.era, |&(era, _)| era)
     }
 
+    /// Returns the last revision of `era`, unless it is the current era or not one of this log.
+    pub fn find_era_end(&self, era: Era) -> Option<Revision> {
+        self.ends.revisions.iter().find(|&&(other, _)| other == era).map(|&(_, last)| last)
+    }
+
+    pub fn get_serving_era(&self) -> Era {
+        self.serving_era
+    }
+
     /// Returns the term of the last entry, or 0 if it is not recorded.
     pub fn get_term(&self) -> Term {
         self.find_last_term(self.era).unwrap_or(0)

@@ -1,13 +1,16 @@
 //! Compares restored tables with the hosts' inventories. The result is a proposal for an operator, and changes nothing.
+//!
+//! A difference has no obstacle only if a host shows a write that the backup lacks, and nothing can have replaced that
+//! write. Any other difference is listed with an obstacle, unless a request has decided it since the restore.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use epochwall_policy::Id;
 use smallvec::SmallVec;
 
-use crate::HostIndex;
-use crate::messages::{Inventory, InventoryVm};
-use crate::state::{DependencyId, Restore, Tables, Vm, VmSpec};
+use crate::messages::{HistoryInventory, InventoryVm};
+use crate::state::{DependencyId, Restore, RestoreSource, Tables, Vm, VmSpec};
+use crate::{HistoryId, HostIndex, Revision};
 
 /// How a VM differed from the backup when the old history ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,98 +38,246 @@ pub enum DifferenceKind {
 pub enum Obstacle {
     #[error("host {0} claims it too; find out where it runs, and use `vm create` or `vm place`")]
     RivalHost(Id),
-    #[error("it was migrating to this host; find out where it runs, and use `vm create` or `vm place`")]
+    #[error("it was migrating to or from this host; find out where it runs, and use `vm create` or `vm place`")]
     UnfinishedMigration,
     #[error("its policy {0} does not exist; apply that first")]
     MissingPolicy(Id),
     #[error("its host is cordoned; uncordon that first")]
     CordonedHost,
-    #[error("it may have moved to a host that did not report")]
-    UnreportedHosts,
-    #[error("it was changed after the restore; use `vm place` if it exists, and otherwise `vm delete`")]
+    #[error("no host reports it, but it may have been moving; use `vm place` if it exists, and otherwise `vm delete`")]
+    Unclaimed,
+    #[error("other fields were written after the restore; set these with `vm update`, to either value")]
     ChangedSinceRestore,
+    #[error("the store was restored more than once, so this may be outdated; confirm it in a plan, or write the VM")]
+    RepeatedRestore,
+    #[error("the store's record may be newer than the host's; confirm it in a plan, or write the VM")]
+    UnknownOrder,
 }
-
-type Claim<'a> = (HostIndex, &'a InventoryVm);
 
 pub struct Comparison<'a> {
     pub tables: &'a Tables,
     pub restore: &'a Restore,
-    pub inventories: &'a BTreeMap<HostIndex, Inventory>,
-    /// No VM can be on a host that `inventories` lacks, unless the backup places it there.
-    pub is_complete: bool,
+    pub inventories: &'a BTreeMap<HostIndex, Vec<HistoryInventory>>,
 }
 
-impl Comparison<'_> {
-    /// Returns the differences in id order.
-    pub fn list_differences(&self) -> Vec<Difference> {
-        let mut claims: HashMap<&Id, SmallVec<[Claim; 1]>> = HashMap::with_capacity(self.tables.vms.len());
-        for (&host, inventory) in self.inventories {
-            inventory.vms.iter().for_each(|vm| claims.entry(&vm.id).or_default().push((host, vm)));
-        }
-        let mut differences = Vec::new();
-        for (id, vm) in &self.tables.vms {
-            let mut claims = claims.remove(id).unwrap_or_default();
-            claims.retain(|(host, claim)| claim.epoch > self.restore.backup_revision || names_host(vm, *host));
-            if !vm.is_deleted && !self.restore.deleted_vms.contains(id) {
-                differences.extend(self.compare_vm(id, vm, &claims));
-            }
-        }
-        for (id, mut claims) in claims.into_iter().filter(|(id, _)| !self.restore.deleted_vms.contains(*id)) {
-            // A host that was cut off before the backup may still hold a VM that was deleted before it.
-            claims.retain(|(_, claim)| claim.epoch > self.restore.backup_revision && claim.spec.is_some());
-            if let Some(((host, claim), obstacle)) = self.select_claim(&claims) {
-                differences.push(self.propose(id, DifferenceKind::Created, host, claim.spec.as_deref(), obstacle));
-            }
-        }
-        differences.sort_unstable_by(|left, right| left.vm.cmp(&right.vm));
-        differences
+/// One host's inventory of one history, related to the log that was restored.
+#[derive(Clone, Copy)]
+struct HostReport<'a> {
+    host: HostIndex,
+    inventory: &'a HistoryInventory,
+    /// `None` for a history that was started and replaced without becoming the source of a restore.
+    source: Option<&'a RestoreSource>,
+    /// The host has seen entries that the restored log lacks.
+    has_lost_entries: bool,
+    /// Each later entry of the host is lost. Earlier ones may be too, if the source had entries that never committed.
+    shared_revision: Revision,
+    /// The host's lost entries are known to follow every acknowledged entry of the source.
+    is_ordered: bool,
+}
+
+impl HostReport<'_> {
+    /// Returns whether the host's record of `version` is compared with the store's.
+    fn may_be_lost(&self, version: Revision) -> bool {
+        // Without a source, lower versions stem from the backup that started the history, which may be an older one.
+        self.has_lost_entries && (self.source.is_some() || version > self.shared_revision)
     }
 
-    /// Lists the policies and address sets that a host had in a version which is lost, and which nobody has written since.
-    pub fn list_outdated_dependencies(&self) -> BTreeSet<&DependencyId> {
-        let changed = self.inventories.values().flat_map(|inventory| &inventory.changed_dependencies);
-        let changed: BTreeSet<_> = changed.filter(|id| !matches!(id, DependencyId::Group { .. })).collect();
-        changed.into_iter().filter(|id| self.tables.get_version(id) <= self.restore.backup_revision).collect()
+    fn check_order(&self, version: Revision) -> Option<Obstacle> {
+        (!self.is_ordered || version <= self.shared_revision).then_some(Obstacle::UnknownOrder)
+    }
+}
+
+type Claim<'a> = (&'a HostReport<'a>, &'a InventoryVm);
+
+impl<'a> Comparison<'a> {
+    /// Returns the differences in id order.
+    pub fn list_differences(&self) -> Vec<Difference> {
+        let histories = self.group_reports();
+        let mut differences = BTreeMap::new();
+        for (index, (&history, reports)) in histories.iter().enumerate() {
+            let is_repeated = index + 1 < histories.len() || reports[0].source.is_none();
+            for mut difference in self.compare_history(history, reports) {
+                if is_repeated {
+                    difference.obstacle = difference.obstacle.or(Some(Obstacle::RepeatedRestore));
+                }
+                // A later history may lack a VM, or part of its record, only because its own backup did.
+                let earlier: Option<Difference> = differences.remove(&difference.vm);
+                let merged = earlier.map_or_else(|| difference.clone(), |earlier| earlier.merge(&difference));
+                differences.insert(difference.vm, merged);
+            }
+        }
+        differences.into_values().collect()
+    }
+
+    /// Lists the policies and address sets that a host had in a version which is lost, and which nobody has replaced since.
+    pub fn list_outdated_dependencies(&self) -> BTreeSet<&'a DependencyId> {
+        let mut outdated = BTreeSet::new();
+        for (history, reports) in self.group_reports() {
+            let is_answered = |id| self.tables.answers.dependencies.get(id) > Some(&self.find_end(history));
+            for report in reports {
+                let is_lost = |id, version| {
+                    report.may_be_lost(version) && (version > report.shared_revision || self.lacks_version(id, version))
+                };
+                let versions = report.inventory.versions.iter();
+                let lost = versions.filter(|(id, version)| is_lost(id, *version) && !is_answered(id));
+                outdated.extend(lost.map(|(id, _)| id).filter(|id| !matches!(id, DependencyId::Group { .. })));
+            }
+        }
+        outdated
     }
 
     /// Like [`Self::list_outdated_dependencies`], for the list of fleet policies.
     pub fn are_fleet_policies_outdated(&self) -> bool {
-        self.tables.fleet.version <= self.restore.backup_revision
-            && self.inventories.values().any(|inventory| inventory.fleet_version > self.restore.backup_revision)
+        let is_lost = |report: &HostReport| {
+            let version = report.inventory.fleet_version;
+            report.may_be_lost(version) && version > report.shared_revision.min(self.tables.fleet.version)
+        };
+        self.group_reports().into_iter().any(|(history, reports)| {
+            self.tables.answers.fleet <= Some(self.find_end(history)) && reports.iter().any(is_lost)
+        })
     }
 
-    fn compare_vm(&self, id: &Id, vm: &Vm, claims: &[Claim]) -> Option<Difference> {
-        let is_movable = self.tables.has_restored_placement(vm);
+    /// Returns whether the retained versions of `id` show that it never had `version`.
+    fn lacks_version(&self, id: &DependencyId, version: Revision) -> bool {
+        let versions: SmallVec<[Revision; 4]> = match id {
+            DependencyId::Policy(id) => {
+                let history = self.tables.policies.get(id).into_iter().flat_map(|policy| &policy.history);
+                history.map(|entry| entry.version).collect()
+            }
+            _ => {
+                let addresses = self.tables.find_addresses(id);
+                addresses.iter().flat_map(|addresses| &addresses.history).map(|entry| entry.version).collect()
+            }
+        };
+        versions.first().is_some_and(|&oldest| oldest < version) && !versions.contains(&version)
+    }
+
+    fn find_source(&self, history: HistoryId) -> Option<&'a RestoreSource> {
+        self.tables.restore_sources.iter().find(|source| source.history == history)
+    }
+
+    /// Returns the revision above which an answer is later than everything that the hosts held in `history`.
+    fn find_end(&self, history: HistoryId) -> Revision {
+        self.find_source(history).map_or(history, |source| source.revision)
+    }
+
+    fn group_reports(&self) -> BTreeMap<HistoryId, Vec<HostReport<'a>>> {
+        let mut histories: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (&host, inventories) in self.inventories {
+            for inventory in inventories {
+                let position = inventory.position;
+                let source = self.find_source(position.history);
+                let report = HostReport {
+                    host,
+                    inventory,
+                    source,
+                    has_lost_entries: source.is_none_or(|source| !source.contains_position(position)),
+                    shared_revision: source.map_or(position.history, |source| source.find_shared_revision(position)),
+                    is_ordered: inventory.is_exact && source.is_none_or(|source| source.precedes_position(position)),
+                };
+                histories.entry(position.history).or_default().push(report);
+            }
+        }
+        histories
+    }
+
+    fn compare_history(&self, history: HistoryId, reports: &[HostReport]) -> Vec<Difference> {
+        let end = self.find_end(history);
+        let mut claims: HashMap<&Id, SmallVec<[Claim; 1]>> = HashMap::with_capacity(self.tables.vms.len());
+        for report in reports {
+            report.inventory.vms.iter().for_each(|vm| claims.entry(&vm.id).or_default().push((report, vm)));
+        }
+        let is_deleted =
+            |id: &Id| self.restore.deleted_vms.contains(id) || self.tables.get_vm_answers(id).deletion > end;
+        let mut differences = Vec::new();
+        for (id, vm) in &self.tables.vms {
+            let claims = claims.remove(id).unwrap_or_default();
+            if !vm.is_deleted && !is_deleted(id) {
+                differences.extend(self.compare_vm(id, vm, &claims, reports, end));
+            }
+        }
+        for (id, mut claims) in claims.into_iter().filter(|(id, _)| !is_deleted(id)) {
+            // A host that was cut off before the backup may still hold a VM that was deleted before it.
+            claims.retain(|(report, claim)| report.may_be_lost(claim.epoch) || has_lost_spec(report, claim));
+            if let Some(((report, claim), obstacle)) = self.select_claim(&claims) {
+                let spec = claim.spec.as_deref().cloned();
+                let obstacle = obstacle.or(report.check_order(claim.epoch));
+                let obstacle = obstacle.or(spec.is_none().then_some(Obstacle::UnknownOrder));
+                differences.push(self.propose(id, DifferenceKind::Created, report.host, spec, obstacle));
+            }
+        }
+        differences
+    }
+
+    /// `reports` is in host order.
+    fn compare_vm(
+        &self,
+        id: &Id,
+        vm: &Vm,
+        all_claims: &[Claim],
+        reports: &[HostReport],
+        end: Revision,
+    ) -> Option<Difference> {
+        let is_movable = self.tables.has_restored_placement(vm) && self.tables.get_vm_answers(id).placement <= end;
         // The source of a restored migration has no grant until its new session opens.
-        let source = || vm.migration.as_ref().filter(|migration| migration.result.is_none()).map(|open| open.source);
+        let source = || vm.get_undecided_migration().map(|migration| migration.source);
         let restored_host = vm.get_placement().map(|grant| grant.host).or_else(source);
-        let Some(((host, claim), obstacle)) = self.select_claim(claims) else {
-            let has_lost_vm = self.inventories.get(&restored_host?)?.revision > self.restore.backup_revision;
-            let obstacle = (!self.is_complete)
-                .then_some(Obstacle::UnreportedHosts)
-                .or((!self.tables.has_restored_spec(vm)).then_some(Obstacle::ChangedSinceRestore));
+        let restored_report = restored_host
+            .and_then(|host| reports.binary_search_by_key(&host, |report| report.host).ok())
+            .map(|index| &reports[index]);
+        let is_current = |(report, claim): &&Claim| report.may_be_lost(claim.epoch) || names_host(vm, report.host);
+        let claims: SmallVec<[Claim; 1]> = all_claims.iter().filter(is_current).copied().collect();
+        let change = self.compare_spec(id, vm, all_claims, end);
+        let Some(((report, claim), obstacle)) = self.select_claim(&claims) else {
+            // Without a source, an older backup explains why another host held the VM.
+            let has_left = restored_report
+                .is_some_and(|report| report.has_lost_entries && (report.source.is_some() || all_claims.is_empty()));
+            let obstacle = Some(Obstacle::Unclaimed);
             let deletion =
                 Difference { vm: id.clone(), kind: DifferenceKind::Deleted, host: None, spec: None, obstacle };
-            return (is_movable && has_lost_vm).then_some(deletion);
+            return if is_movable && has_left { Some(deletion) } else { change };
         };
-        let spec = claim.spec.as_deref().filter(|spec| self.tables.has_restored_spec(vm) && **spec != vm.spec);
-        if restored_host == Some(host) {
-            return spec.map(|spec| self.propose(id, DifferenceKind::Changed, host, Some(spec), obstacle));
+        let is_moved = if restored_host == Some(report.host) {
+            // The host has released the VM in a migration whose target has not reported.
+            !claim.is_running && report.has_lost_entries && source().is_none()
+        } else {
+            // A staged target alone says nothing if the source has not reported.
+            claim.is_running || restored_host.is_none() || restored_report.is_some()
+        };
+        // Only the host that runs the VM can change it unconfirmed.
+        let spec_obstacle = change.as_ref().and_then(|change| {
+            change.obstacle.clone().or((change.host != Some(report.host)).then_some(Obstacle::UnknownOrder))
+        });
+        if is_movable && is_moved {
+            let obstacle =
+                obstacle.or(spec_obstacle).or(report.check_order(claim.epoch).filter(|_| source().is_none()));
+            let obstacle = obstacle.or((!report.is_ordered).then_some(Obstacle::UnknownOrder));
+            return Some(self.propose(id, DifferenceKind::Moved, report.host, change.and_then(|it| it.spec), obstacle));
         }
-        // A staged target alone says nothing if the source has not reported.
-        let has_left = claim.is_running || restored_host.is_none_or(|host| self.inventories.contains_key(&host));
-        (is_movable && has_left).then(|| self.propose(id, DifferenceKind::Moved, host, spec, obstacle))
+        change.map(|change| Difference { obstacle: obstacle.or(spec_obstacle), ..change })
+    }
+
+    /// Compares the newest lost specification with the fields that no request has written since revision `end`.
+    fn compare_spec(&self, id: &Id, vm: &Vm, claims: &[Claim], end: Revision) -> Option<Difference> {
+        let lost_claims = claims.iter().filter(|(report, claim)| has_lost_spec(report, claim));
+        let (report, claim) =
+            lost_claims.max_by_key(|(_, claim)| (claim.spec_version, claim.is_running, claim.epoch))?;
+        let answered_fields = self.tables.list_answered_fields(id, vm, end);
+        let spec = claim.spec.as_deref()?.clone().copy_fields(&vm.spec, answered_fields);
+        // A lost tenant or address may not suit the fields that were written without knowledge of it.
+        let obstacle = answered_fields.contains(&true).then_some(Obstacle::ChangedSinceRestore);
+        let obstacle = obstacle.or(report.check_order(claim.spec_version));
+        (spec != vm.spec).then(|| self.propose(id, DifferenceKind::Changed, report.host, Some(spec), obstacle))
     }
 
     /// Prefers a running VM, and then the newest epoch.
-    fn select_claim<'a>(&self, claims: &[Claim<'a>]) -> Option<(Claim<'a>, Option<Obstacle>)> {
-        let &(host, claim) = claims.iter().max_by_key(|(_, claim)| (claim.is_running, claim.epoch))?;
-        let obstacle = match claims.iter().find(|(other, rival)| *other != host && rival.is_running) {
-            Some(&(rival, _)) => Some(Obstacle::RivalHost(self.tables.get_host(rival).id.clone())),
+    fn select_claim<'b>(&self, claims: &[Claim<'b>]) -> Option<(Claim<'b>, Option<Obstacle>)> {
+        let &(report, claim) = claims.iter().max_by_key(|(_, claim)| (claim.is_running, claim.epoch))?;
+        let obstacle = match claims.iter().find(|(other, rival)| other.host != report.host && rival.is_running) {
+            Some((other, _)) => Some(Obstacle::RivalHost(self.tables.get_host(other.host).id.clone())),
             None => (!claim.is_running).then_some(Obstacle::UnfinishedMigration),
         };
-        Some(((host, claim), obstacle))
+        Some(((report, claim), obstacle))
     }
 
     fn propose(
@@ -134,17 +285,32 @@ impl Comparison<'_> {
         id: &Id,
         kind: DifferenceKind,
         host: HostIndex,
-        spec: Option<&VmSpec>,
+        spec: Option<VmSpec>,
         obstacle: Option<Obstacle>,
     ) -> Difference {
-        let mut policies = spec.into_iter().flat_map(VmSpec::list_policies);
-        let missing_policy = policies.find(|policy| !self.tables.policies.contains_key(*policy));
+        let missing_policy =
+            spec.iter().flat_map(VmSpec::list_policies).find(|id| !self.tables.policies.contains_key(*id));
         let is_cordoned = kind != DifferenceKind::Changed && self.tables.cordoned_hosts.contains(&host);
         let obstacle = obstacle
             .or(missing_policy.cloned().map(Obstacle::MissingPolicy))
             .or(is_cordoned.then_some(Obstacle::CordonedHost));
-        Difference { vm: id.clone(), kind, host: Some(host), spec: spec.cloned(), obstacle }
+        Difference { vm: id.clone(), kind, host: Some(host), spec, obstacle }
     }
+}
+
+impl Difference {
+    /// Combines this with the difference of a `later` history, which decides wherever it says anything.
+    fn merge(self, later: &Self) -> Self {
+        match (self.kind, later.kind) {
+            (_, DifferenceKind::Deleted) => Self { obstacle: later.obstacle.clone(), ..self },
+            (DifferenceKind::Moved, DifferenceKind::Changed) => Self { spec: later.spec.clone(), ..self },
+            _ => Self { spec: later.spec.clone().or(self.spec), ..later.clone() },
+        }
+    }
+}
+
+fn has_lost_spec(report: &HostReport, claim: &InventoryVm) -> bool {
+    claim.spec.is_some() && report.may_be_lost(claim.spec_version)
 }
 
 /// Returns whether a grant from before the backup can still have been valid on `host`.

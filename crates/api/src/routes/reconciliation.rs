@@ -3,6 +3,7 @@
 pub mod apply;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use axum::Extension;
 use axum::http::StatusCode;
@@ -12,14 +13,15 @@ use epochwall_client::types::{
 };
 use epochwall_protocol::HostIndex;
 use epochwall_protocol::command::Refusal;
-use epochwall_protocol::messages::{HostQuery, Inventory};
+use epochwall_protocol::messages::{HistoryInventory, HostQuery};
 use epochwall_protocol::reconciliation::{self, Comparison, Difference};
-use epochwall_protocol::state::{self, DependencyId, Restore, Tables};
+use epochwall_protocol::state::{self, DependencyId, Host, Restore, RestoreSource, Tables};
 use futures_util::{StreamExt, stream};
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 use crate::call::{Call, CallExtension, encode_json};
 use crate::error::{ApiError, Result};
+use crate::host_queries::{HostQueries, QUERY_TIMEOUT};
 use crate::parameters::parse_query;
 
 /// Each silent host holds one of these until its timeout.
@@ -30,14 +32,14 @@ const CONCURRENT_QUERY_LIMIT: usize = 512;
     responses((status = 200, description = "The differences.", body = ReconciliationPlan)))]
 pub async fn plan_reconciliation(Extension(call): CallExtension) -> Result<Response> {
     call.caller.require_operator()?;
-    let query: ReconciliationQuery = parse_query(call.get_query())?;
+    // Its one parameter no longer changes the plan.
+    let _: ReconciliationQuery = parse_query(call.get_query())?;
     let (inventories, unreported_hosts) = collect_inventories(&call).await?;
     // Asking the hosts may have taken seconds.
     let tables = call.read_tables().await?;
     call.run_blocking(move || {
         let restore = require_restore(&tables)?;
-        let is_complete = unreported_hosts.is_empty() || query.ignore_unreported_hosts == Some(true);
-        let comparison = Comparison { tables: &tables, restore, inventories: &inventories, is_complete };
+        let comparison = Comparison { tables: &tables, restore, inventories: &inventories };
         let differences = comparison.list_differences().into_iter();
         let mut plan = ReconciliationPlan {
             history_id: tables.history,
@@ -64,16 +66,15 @@ pub fn require_restore(tables: &Tables) -> Result<&Restore> {
     Ok(tables.restore.as_ref().ok_or(Refusal::NotRestored)?)
 }
 
-async fn collect_inventories(call: &Call) -> Result<(BTreeMap<HostIndex, Inventory>, Vec<UnreportedHost>)> {
-    let tables = call.read_tables().await?;
-    let query =
-        HostQuery::Inventory { history: tables.history, backup_revision: require_restore(&tables)?.backup_revision };
+async fn collect_inventories(call: &Call) -> Result<(BTreeMap<HostIndex, Vec<HistoryInventory>>, Vec<UnreportedHost>)> {
+    let tables = Arc::new(call.read_tables().await?);
+    require_restore(&tables)?;
     let hosts: Vec<_> = (0..).zip(tables.hosts.iter().cloned()).filter(|(_, host)| !host.is_removed).collect();
     let mut answers = stream::iter(hosts)
         .map(|(index, host): (HostIndex, _)| {
-            let (api, query) = (call.api.clone(), query.clone());
+            let (api, tables) = (call.api.clone(), tables.clone());
             // Tasks spread the handshakes over the threads.
-            tokio::spawn(async move { (index, api.host_queries.query_host::<Inventory>(&host, &query).await) })
+            tokio::spawn(async move { (index, query_inventories(&api.host_queries, &tables, &host).await) })
         })
         .buffer_unordered(CONCURRENT_QUERY_LIMIT);
     let (mut inventories, mut unreported_hosts) = (BTreeMap::new(), Vec::new());
@@ -82,17 +83,47 @@ async fn collect_inventories(call: &Call) -> Result<(BTreeMap<HostIndex, Invento
         let (index, answer) =
             answer.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", error))?;
         let reason = match answer {
-            Ok(Some(inventory)) => {
-                inventories.insert(index, inventory);
-                continue;
+            Ok(host_inventories) => {
+                let source_history = tables.restore_sources.last().map(|source| source.history);
+                let is_of_source = |inventory: &HistoryInventory| {
+                    source_history.is_none_or(|history| inventory.position.history == history)
+                };
+                let has_reported = host_inventories.iter().any(is_of_source);
+                inventories.insert(index, host_inventories);
+                if has_reported {
+                    continue;
+                }
+                "its agent has started since the backup's history ended, or has not yet heard of the restore".to_owned()
             }
-            Ok(None) => "its agent has started since the restore, or has not yet heard of it".to_owned(),
             Err(error) => format!("it does not answer at {}: {error:#}", tables.get_host(index).handoff_address),
         };
         unreported_hosts.push(UnreportedHost { host: tables.get_host(index).id.clone(), reason });
     }
     unreported_hosts.sort_by(|left, right| left.host.cmp(&right.host));
     Ok((inventories, unreported_hosts))
+}
+
+async fn query_inventories(
+    queries: &HostQueries,
+    tables: &Tables,
+    host: &Host,
+) -> anyhow::Result<Vec<HistoryInventory>> {
+    let (history, started_at) = (tables.history, Instant::now());
+    if let Some(first) = tables.restore_sources.front() {
+        match queries.query_host(host, &HostQuery::Inventories { first: first.history, history }).await {
+            // An agent of release 0.2 closes the link.
+            Err(_) if started_at.elapsed() < QUERY_TIMEOUT => {}
+            result => return Ok(result?.unwrap_or_default()),
+        }
+    }
+    let source = tables.restore_sources.last();
+    let backup_revision = tables.restore.as_ref().map_or(0, |restore| restore.backup_revision);
+    let source_history = source.map_or(backup_revision, |source| source.history);
+    let backup_revision = source.map_or(backup_revision, RestoreSource::find_served_revision);
+    let inventory = queries.query_host(host, &HostQuery::Inventory { history, backup_revision }).await?;
+    Ok(Vec::from_iter(
+        inventory.map(|inventory| HistoryInventory::from_released(inventory, source_history, backup_revision)),
+    ))
 }
 
 fn describe_difference(tables: &Tables, Difference { vm, kind, host, spec, obstacle }: Difference) -> VmDifference {

@@ -113,8 +113,11 @@ impl ApplyArgs {
         content: &C,
     ) -> Result<()> {
         let exists = current.version > 0;
-        let write =
-            async |plan: &C::Plan, options: &WriteOptions| content.write(&context.client, plan, exists, options).await;
+        let write = async |plan: &C::Plan, options: &WriteOptions| {
+            content
+                .write(&context.client, plan, exists, &WriteOptions { is_replacement: true, ..options.clone() })
+                .await
+        };
         self.apply_plan::<C>(context, id, content.plan_change(id, &current), current.version, write).await
     }
 

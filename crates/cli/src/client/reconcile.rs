@@ -21,27 +21,27 @@ pub struct ReconcileArgs {
     #[arg(long)]
     dry_run: bool,
     /// Apply exactly this plan from --dry-run --json, which you may edit, instead of asking the hosts and then you
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["dry_run", "ignore_unreported_hosts"])]
+    #[arg(long, value_name = "FILE", conflicts_with = "dry_run")]
     plan: Option<PathBuf>,
-    /// Assert that no VM has moved to a host that does not report, so that a VM which left its host counts as deleted
+    /// Assert that you have checked the VMs of each host that does not report, so that it is no reason to exit with 1
     #[arg(long)]
     ignore_unreported_hosts: bool,
 }
 
 impl ReconcileArgs {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let plan = if let Some(path) = &self.plan {
+        let plan: ReconciliationPlan = if let Some(path) = &self.plan {
             let read_plan = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
             read_plan().with_context(|| format!("cannot read {}", path.display()))?
         } else {
-            let query = ReconciliationQuery { ignore_unreported_hosts: Some(self.ignore_unreported_hosts) };
-            let plan = context.client.plan_reconciliation(&query).await?;
+            let plan = context.client.plan_reconciliation(&ReconciliationQuery::default()).await?;
             if self.dry_run {
                 return context.print(&plan, format_plan);
             }
             confirm_plan(&plan)?;
             plan
         };
+        let mut remainders = list_remainders(&plan, self.ignore_unreported_hosts);
         let (differences, blocked): (Vec<_>, Vec<_>) =
             plan.differences.into_iter().partition(|difference| difference.blocked_reason.is_none());
         let mut total = ReconciliationResult::default();
@@ -57,12 +57,27 @@ impl ReconcileArgs {
             Vec::from_iter(failures.map(|line| escape_control_characters(&line)).chain([summary])).join("\n")
         })?;
         let (failure_count, blocked_count) = (total.failures.len(), blocked.len());
-        ensure!(
-            failure_count + blocked_count == 0,
-            "some VMs are not reconciled: {failure_count} failed, {blocked_count} blocked; see --dry-run"
-        );
+        if failure_count + blocked_count > 0 {
+            remainders
+                .insert(0, format!("some VMs are not reconciled: {failure_count} failed, {blocked_count} blocked"));
+        }
+        ensure!(remainders.is_empty(), "{}; see --dry-run", remainders.join("; "));
         Ok(())
     }
+}
+
+/// Describes what `plan` names but cannot apply, apart from blocked VMs.
+fn list_remainders(plan: &ReconciliationPlan, ignores_unreported_hosts: bool) -> Vec<String> {
+    let has_outdated_rules = !plan.outdated_policies.is_empty() || !plan.outdated_address_sets.is_empty();
+    let remainders = [
+        (has_outdated_rules, "some policies or address sets have lost changes, and must be replaced as a whole"),
+        (plan.are_fleet_policies_outdated, "the list of fleet policies has lost a change, and must be set again"),
+        (
+            !plan.unreported_hosts.is_empty() && !ignores_unreported_hosts,
+            "some hosts did not report, so check their VMs and pass --ignore-unreported-hosts",
+        ),
+    ];
+    remainders.into_iter().filter(|(is_present, _)| *is_present).map(|(_, text)| text.to_owned()).collect()
 }
 
 /// A host can claim anything, so no option skips this for a plan that the operator has not seen.

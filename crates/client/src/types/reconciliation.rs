@@ -13,7 +13,7 @@ pub const MAX_DIFFERENCE_COUNT: usize = 10_000;
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct ReconciliationQuery {
-    /// Asserts that no VM has moved to a host that does not report, so that a VM which left its host counts as deleted.
+    /// Has no effect: a VM that no host reports is always blocked.
     pub ignore_unreported_hosts: Option<bool>,
 }
 
@@ -22,9 +22,9 @@ pub struct ReconciliationQuery {
 pub struct ReconciliationPlan {
     pub history_id: u64,
     pub backup_revision: u64,
-    /// In id order. Omits what a request has changed since the restore.
+    /// In id order. Omits what a request has decided since the restore.
     pub differences: Vec<VmDifference>,
-    /// The policies that had later rules than the backup's, and have not been written since. Hosts know only attached ones.
+    /// The policies that had later rules than the backup's, and have not been replaced since. Hosts know only attached ones.
     pub outdated_policies: Vec<Id>,
     pub outdated_address_sets: Vec<Id>,
     /// The list of fleet policies changed after the backup, and has not been written since.

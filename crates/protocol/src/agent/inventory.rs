@@ -2,28 +2,32 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use epochwall_policy::Id;
+use serde::{Deserialize, Serialize};
 
 use super::{Agent, RuleIndex};
-use crate::messages::{Inventory, InventoryVm, VmView};
-use crate::state::{DependencyId, GrantState, VmSpec};
+use crate::lineage::Position;
+use crate::messages::{HistoryInventory, InventoryVm, VmView};
+use crate::state::{DependencyId, GrantState, SOURCE_LIMIT, VmSpec};
 use crate::{HistoryId, Revision};
 
-/// The current history, whose sessions can also end, and the one before it.
-const HISTORY_LIMIT: usize = 2;
+/// The current history, whose sessions can also end, and those before it.
+const HISTORY_LIMIT: usize = SOURCE_LIMIT + 1;
 
 /// The agent's view at the end of a session.
+#[derive(Serialize, Deserialize)]
 pub struct FinalView {
-    revision: Revision,
+    position: Position,
     /// Each VM with its view, and whether this host had the right to forward for it.
     vms: Vec<(Id, VmView, bool)>,
     versions: Vec<(DependencyId, Revision)>,
     fleet_version: Revision,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct FinalViews(BTreeMap<HistoryId, Arc<FinalView>>);
 
 /// The views decide nothing, so they must not distinguish the states of a model check, which hashes this output.
@@ -36,10 +40,12 @@ impl fmt::Debug for FinalViews {
 impl<I: RuleIndex> Agent<I> {
     /// Call this before the session's VMs are discarded.
     pub(super) fn record_final_view(&mut self) {
-        let Some(position) = self.get_position() else { return };
+        // Until the leader's first state, a session from release 0.1 has no renewer, and its views lack their tenants.
+        let Some(session) = self.session.as_ref().filter(|session| session.renewer.is_some()) else { return };
+        let position = session.get_position();
         let vms = self.vms.iter().map(|(id, vm)| (id.clone(), vm.view.clone(), vm.grants.permitted_epoch.is_some()));
         let view = FinalView {
-            revision: position.revision,
+            position,
             vms: vms.collect(),
             versions: self.cache.list_announced_versions(),
             fleet_version: self.vms.graph.fleet.version,
@@ -51,28 +57,34 @@ impl<I: RuleIndex> Agent<I> {
         }
     }
 
-    /// Returns the view at the end of the last session before `history`.
-    pub fn find_final_view(&self, history: HistoryId) -> Option<Arc<FinalView>> {
-        self.final_views.0.range(..history).next_back().map(|(_, view)| view.clone())
+    /// Returns the view at the end of the last session of each of `histories`, oldest first. Returns none while a session
+    /// of one of them continues, because its final view will replace the recorded one.
+    pub fn list_final_views(&self, histories: Range<HistoryId>) -> Vec<Arc<FinalView>> {
+        if self.get_session_key().is_some_and(|key| key.history < histories.end) {
+            return Vec::new();
+        }
+        let views = self.final_views.0.iter().filter(|(history, _)| histories.contains(history));
+        views.map(|(_, view)| view.clone()).collect()
     }
 }
 
 impl FinalView {
-    pub fn build_inventory(&self, backup_revision: Revision) -> Inventory {
+    pub fn build_inventory(&self) -> HistoryInventory {
         let describe_vm = |(id, view, is_permitted): &(Id, VmView, bool)| {
             let grant = view.get_newest_own_grant().filter(|grant| grant.state != GrantState::Revoked)?;
             Some(InventoryVm {
                 id: id.clone(),
                 epoch: grant.epoch,
                 is_running: *is_permitted || grant.state == GrantState::Pending,
-                spec: (view.spec_version > backup_revision).then(|| Box::new(build_spec(view))),
+                spec_version: view.spec_version,
+                spec: Some(Box::new(build_spec(view))),
             })
         };
-        let changed_dependencies = self.versions.iter().filter(|(_, version)| *version > backup_revision);
-        Inventory {
-            revision: self.revision,
+        HistoryInventory {
+            position: self.position,
+            is_exact: true,
             vms: self.vms.iter().filter_map(describe_vm).collect(),
-            changed_dependencies: changed_dependencies.map(|(id, _)| id.clone()).collect(),
+            versions: self.versions.clone(),
             fleet_version: self.fleet_version,
         }
     }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::cache::DependencyUpdate;
 use super::grants::{GrantTracker, Predecessors, Transfer};
 use super::hosted_vms::{DependencyGraph, HostedVm};
+use super::inventory::FinalViews;
 use super::report::OutageMeter;
 use super::session::{Secrets, Session};
 use super::tables::{ConnectionTableRecord, TableState};
@@ -50,6 +51,7 @@ pub struct SavedAdditions {
     relay_addresses: Vec<String>,
     /// The term of the session's position.
     term: Term,
+    final_views: FinalViews,
 }
 
 impl SavedAgent {
@@ -177,6 +179,7 @@ impl<I: RuleIndex> Agent<I> {
                     .map(|(id, record)| (id.clone(), record.state.clone()))
                     .collect(),
                 term: self.get_position().map_or(0, |position| position.term),
+                final_views: self.final_views.clone(),
                 relay_addresses: self.uplinks.list_working_addresses(self.outage.get_measurement_time()),
             }),
         }
@@ -211,7 +214,7 @@ impl<I: RuleIndex> Agent<I> {
                 agent.replace_session();
             }
         }
-        let SavedAdditions { mut predecessors, mut table_states, relay_addresses, term } =
+        let SavedAdditions { mut predecessors, mut table_states, relay_addresses, final_views, term } =
             saved.additions.unwrap_or_default();
         for id in Vec::from_iter(agent.table_records.keys().cloned()) {
             if let Some((record, state)) = agent.table_records.get_mut(&id).zip(table_states.remove(&id)) {
@@ -220,6 +223,7 @@ impl<I: RuleIndex> Agent<I> {
             agent.resume_table(&id, now);
         }
         agent.session.iter_mut().for_each(|session| session.term = term);
+        agent.final_views = final_views;
         agent.uplinks.inherit_addresses(relay_addresses);
         let revoked_serials = agent.uplinks.adopt_directory(&agent.config, saved.directory, now);
         agent.actions.extend(revoked_serials.map(AgentAction::SetRevokedSerials));
@@ -262,7 +266,7 @@ impl<I: RuleIndex> Agent<I> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::lease::{LeaseCommand, LeaseTable};
+    use crate::lease::{LeaseCommand, LeaseTable, Renewer};
     use crate::messages::*;
     use crate::state::GrantState;
 
@@ -276,6 +280,33 @@ mod tests {
 
         fn needs_rebuild(&self) -> bool {
             false
+        }
+    }
+
+    fn create_config() -> AgentConfig {
+        AgentConfig {
+            host: "host".parse().unwrap(),
+            failure_domain: String::new(),
+            zone: None,
+            handoff_address: String::new(),
+            seed_addresses: vec!["relay:1".into()],
+            random_seed: [0; 32],
+        }
+    }
+
+    #[test]
+    fn final_view_survives_a_reload_unless_its_session_is_from_release_0_1() {
+        let mut leases = LeaseTable::new(1, Time::from_secs(5));
+        leases.apply(5, &LeaseCommand::InstallSecret([0; 32]));
+        let renewer = Renewer::new(leases.get_session_terms(0, 1).unwrap(), leases.get_witness_view(), Time::ZERO);
+        for (renewer, expected_count) in [(None, 0), (Some(renewer), 1)] {
+            let mut agent = Agent::<NoIndex>::new(create_config(), Vec::new(), Time::ZERO);
+            agent.session = Some(Session { renewer, ..Session::new(SessionKey { history: 1, id: 1 }, Time::MAX, 4) });
+            agent.record_final_view();
+            assert!(agent.list_final_views(0..2).is_empty(), "the session of history 1 continues");
+            agent.adopt_session(2, None);
+            let successor = Agent::<NoIndex>::resume(create_config(), agent.save(), Time::ZERO);
+            assert_eq!(successor.list_final_views(0..2).len(), expected_count);
         }
     }
 
@@ -293,14 +324,7 @@ mod tests {
             identity,
             grants,
         };
-        let config = AgentConfig {
-            host: "host".parse().unwrap(),
-            failure_domain: String::new(),
-            zone: None,
-            handoff_address: String::new(),
-            seed_addresses: vec!["relay:1".into()],
-            random_seed: [0; 32],
-        };
+        let config = create_config();
         let saved = SavedAgent {
             session: Some(Session::new(SessionKey { history: 1, id: 1 }, Time::MAX, 4)),
             vms: vec![(vm.clone(), view.clone(), GrantTracker::default())],

@@ -3,6 +3,7 @@
 use epochwall_policy::{Direction, Id, PacketHeader};
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::Position;
 use crate::state::{DependencyId, VmSpec};
 use crate::{Epoch, HistoryId, Revision};
 
@@ -11,19 +12,34 @@ use crate::{Epoch, HistoryId, Revision};
 pub enum HostQuery {
     /// The API's `VmTraffic`, if the host's newest grant on `vm` has `epoch`. A later VM with that id may be another tenant's.
     Traffic { vm: Id, epoch: Epoch },
-    /// The host's last [`Inventory`] before `history`.
+    /// The host's last [`Inventory`] before `history`. It is the only such query that release 0.2 knows.
     Inventory { history: HistoryId, backup_revision: Revision },
     /// A `bool`: whether the table of `vm` at `epoch` has a connection whose first packet had `header` and direction
     /// `origin`. `is_revoked` says whether the committed rules deny that packet.
     Connection { vm: Id, epoch: Epoch, origin: Direction, header: PacketHeader, is_revoked: bool },
+    /// A `Vec<HistoryInventory>` for the histories from `first` and before `history`. Release 0.2 closes the link instead.
+    Inventories { first: HistoryId, history: HistoryId },
 }
 
 /// What a host held when its last session of a history ended. It is the host's claim, and proves nothing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HistoryInventory {
+    /// The host's last effect.
+    pub position: Position,
+    /// False if this was made from an [`Inventory`], which names no history, era or version.
+    pub is_exact: bool,
+    pub vms: Vec<InventoryVm>,
+    pub versions: Vec<(DependencyId, Revision)>,
+    pub fleet_version: Revision,
+}
+
+/// The form of a [`HistoryInventory`] in release 0.2.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inventory {
     /// The host's last effect.
     pub revision: Revision,
-    pub vms: Vec<InventoryVm>,
+    /// Each with its id, `epoch` and `is_running`, and its `spec` if that was written after the backup.
+    pub vms: Vec<(Id, Epoch, bool, Option<Box<VmSpec>>)>,
     /// The dependencies whose version was later than the backup.
     pub changed_dependencies: Vec<DependencyId>,
     /// The version of the list of fleet policies.
@@ -37,6 +53,34 @@ pub struct InventoryVm {
     pub epoch: Epoch,
     /// False for a migration's target before the cutover, and for its source after the release.
     pub is_running: bool,
-    /// Set if it was written after the backup.
+    pub spec_version: Revision,
+    /// `None` only if the inventory is not exact.
     pub spec: Option<Box<VmSpec>>,
+}
+
+impl HistoryInventory {
+    pub fn into_released(self, backup_revision: Revision) -> Inventory {
+        let convert_vm =
+            |vm: InventoryVm| (vm.id, vm.epoch, vm.is_running, vm.spec.filter(|_| vm.spec_version > backup_revision));
+        let changed_versions = self.versions.into_iter().filter(|(_, version)| *version > backup_revision);
+        Inventory {
+            revision: self.position.revision,
+            vms: self.vms.into_iter().map(convert_vm).collect(),
+            changed_dependencies: changed_versions.map(|(id, _)| id).collect(),
+            fleet_version: self.fleet_version,
+        }
+    }
+
+    /// Takes `inventory` for one of `history` that may have any entry which the store lacks.
+    pub fn from_released(inventory: Inventory, history: HistoryId, backup_revision: Revision) -> Self {
+        let convert_vm =
+            |(id, epoch, is_running, spec)| InventoryVm { id, epoch, is_running, spec_version: Revision::MAX, spec };
+        Self {
+            position: Position { history, revision: Revision::MAX, ..Position::default() },
+            is_exact: false,
+            vms: inventory.vms.into_iter().map(convert_vm).collect(),
+            versions: inventory.changed_dependencies.into_iter().map(|id| (id, Revision::MAX)).collect(),
+            fleet_version: if inventory.fleet_version > backup_revision { Revision::MAX } else { 0 },
+        }
+    }
 }

@@ -64,7 +64,8 @@ impl State {
             return Err(Refusal::Void);
         }
         let mut tables = self.clone().start_history(history);
-        tables.restore = self.restore.clone();
+        (tables.restore, tables.restore_sources) = (self.restore.clone(), self.restore_sources.clone());
+        (tables.answers, tables.feature_level) = (self.answers.clone(), self.feature_level);
         if self.leases.find_unlisted_set().is_some_and(|set| set.status == SetStatus::Stopped) {
             tables.leases.attest_unlisted_set();
         }

@@ -2,6 +2,7 @@
 
 mod access;
 mod address_sets;
+mod answers;
 mod attachments;
 mod audit;
 mod changes;
@@ -41,13 +42,15 @@ use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 pub use self::access::{NodeCertificate, QuotaEdit};
+pub use self::answers::VmAnswers;
 pub use self::audit::{AuditLog, AuditNote, AuditRecord, AuditScope, AuditSequence};
 pub use self::content::{Collection, Content, Delta, DependencyId, Difference, Table};
 pub use self::placement::PlacementWrite;
 pub use self::preparations::{Dependent, Preparation};
 pub use self::records::*;
 pub(crate) use self::requests::AcceptedRequest;
-pub use self::restore::Restore;
+pub(crate) use self::restore::SOURCE_LIMIT;
+pub use self::restore::{Restore, RestoreSource};
 pub(crate) use self::snapshot::Record;
 pub use self::snapshot::SnapshotError;
 pub use self::uploads::{AddressSetWrite, PolicyWrite, Upload, UploadChunk, UploadId, UploadPlan, Uploadable, Write};
@@ -97,6 +100,11 @@ pub struct Tables {
     pub quotas: OrdMap<Id, Quota>,
     pub audit: AuditLog,
     pub restore: Option<Restore>,
+    /// What `restore` and the restores before it started from, oldest first. Empty after a restore by release 0.2.
+    #[serde(skip)]
+    pub restore_sources: Vector<RestoreSource>,
+    #[serde(skip)]
+    pub(crate) answers: answers::Answers,
     /// Large writes that have not taken effect.
     #[serde(skip)]
     pub uploads: OrdMap<UploadId, Arc<Upload>>,
@@ -144,6 +152,8 @@ impl Tables {
             quotas: OrdMap::new(),
             audit: AuditLog::default(),
             restore: None,
+            restore_sources: Vector::new(),
+            answers: Default::default(),
             uploads: OrdMap::new(),
             recent_requests: Vector::new(),
             retained_requests: Default::default(),
@@ -279,6 +289,7 @@ impl State {
         if let Some(id) = request.command.get_dependency_id() {
             self.check_author(&id, author)?;
         }
+        let subjects = self.list_subjects(&request.command);
         let outcome = match request.command {
             Command::PutPolicy { id, rules } => self.put_policy(id, rules, author),
             Command::PatchPolicy { id, patch } => self.patch_policy(id, &patch, author),
@@ -320,6 +331,10 @@ impl State {
                 let quota = edit.apply_to(self.get_quota(tenant.as_str()));
                 return self.set_quota(tenant, Some(quota));
             }
+            Command::RecordReplacement { id } => {
+                self.record_answers([answers::Subject::Dependency(id)]);
+                return self.accept();
+            }
             Command::FreeUpload { upload } => return self.free_upload(upload),
             Command::OpenSession { host, request } => return self.open_session(host, request),
             Command::RemoveHost { id, silent_session } => return self.remove_host(id, silent_session),
@@ -343,6 +358,7 @@ impl State {
             Command::SetCordon { host, is_cordoned } => return self.set_cordon(host, is_cordoned),
             Command::SetQuota { tenant, quota } => return self.set_quota(tenant, quota),
         }?;
+        self.record_answers(subjects);
         self.update_groups();
         self.record_change();
         Ok(outcome)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use az::Az;
 use epochwall_policy::Id;
 
-use super::{Host, Restore, Session, State, Tables, Vm};
+use super::{Host, Session, State, Tables, Vm};
 use crate::command::{LEVEL_3, Outcome, Refusal, SessionRequest};
 use crate::lease::{Floor, LeaseCommand, LeaseTable, Member, SetKind, SetStatus, WitnessSet};
 use crate::lineage::{Continuity, Lineage};
@@ -149,7 +149,7 @@ impl State {
     /// Starts a new history from restored tables. `history` also becomes the revision, so it must exceed every revision
     /// that the old history issued. The old store nodes must be stopped; the lease table waits out the old leases.
     pub fn start_history(mut self, history: HistoryId) -> Tables {
-        self.tables.restore = Some(Restore { backup_revision: self.revision, deleted_vms: Default::default() });
+        self.tables.record_restore();
         self.tables.history = history;
         self.tables.revision = history;
         let list_session = |host| Some((host, self.get_session_id(host)?));

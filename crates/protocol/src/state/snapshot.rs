@@ -18,7 +18,7 @@ use super::groups::{Group, GroupKey};
 use super::refusals::RefusedRequest;
 use super::request_clock::RequestClock;
 use super::requests::AcceptedRequest;
-use super::{AuditSequence, Policy, Tables, Upload, UploadId, Versioned, Vm};
+use super::{AuditSequence, DependencyId, Policy, RestoreSource, Tables, Upload, UploadId, Versioned, Vm, VmAnswers};
 use crate::command::{FEATURE_LEVEL, FeatureLevel};
 use crate::{Revision, released};
 
@@ -49,6 +49,10 @@ pub(crate) enum Record {
     LastMembershipRequest(Revision),
     TenantChange(Id, Revision),
     EvictedKey(EvictedKey),
+    RestoreSource(Box<RestoreSource>),
+    VmAnswers(Id, VmAnswers),
+    DependencyAnswer(DependencyId, Revision),
+    FleetAnswer(Revision),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -84,6 +88,10 @@ impl Tables {
             .chain(self.last_membership_request.map(Record::LastMembershipRequest))
             .chain(self.tenant_changes.iter().map(|(id, &revision)| Record::TenantChange(id.clone(), revision)))
             .chain(self.evicted_keys.iter().copied().map(Record::EvictedKey))
+            .chain(self.restore_sources.iter().map(|source| Record::RestoreSource(Box::new(source.clone()))))
+            .chain(self.answers.vms.iter().map(|(id, &answers)| Record::VmAnswers(id.clone(), answers)))
+            .chain(self.answers.dependencies.iter().map(|(id, &last)| Record::DependencyAnswer(id.clone(), last)))
+            .chain(self.answers.fleet.map(Record::FleetAnswer))
             .chain([Record::End]);
         let mut buffer = Vec::new();
         for record in records {
@@ -154,6 +162,10 @@ impl Tables {
                 Record::LastMembershipRequest(revision) => self.last_membership_request = Some(revision),
                 Record::TenantChange(id, revision) => _ = self.tenant_changes.insert(id, revision),
                 Record::EvictedKey(key) => self.evicted_keys.push_back(key),
+                Record::RestoreSource(source) => self.restore_sources.push_back(*source),
+                Record::VmAnswers(id, answers) => _ = self.answers.vms.insert(id, answers),
+                Record::DependencyAnswer(id, revision) => _ = self.answers.dependencies.insert(id, revision),
+                Record::FleetAnswer(revision) => self.answers.fleet = Some(revision),
                 Record::Header(_) | Record::End => {}
             }
         }

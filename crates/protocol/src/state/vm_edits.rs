@@ -27,8 +27,49 @@ pub struct VmEdit {
     pub additional_nics: Option<Vec<(Id, NicIdentity)>>,
 }
 
+pub(super) const SPEC_FIELD_COUNT: usize = 11;
+
+/// Defines what depends on the order of the fields, which snapshots store. A field of a specification has the path given.
+macro_rules! define_field_order {
+    ($($field:ident: $($path:ident).+),+) => {
+        impl VmEdit {
+            /// Returns for each field whether the edit sets it.
+            pub fn list_given_fields(&self) -> [bool; SPEC_FIELD_COUNT] {
+                // The pattern is exhaustive, so that a new field cannot be left out.
+                let Self { can_create: _, $($field),+ } = self;
+                [$($field.is_some()),+]
+            }
+        }
+
+        impl VmSpec {
+            /// Replaces the `selected` fields with those of `other`.
+            pub fn copy_fields(mut self, other: &Self, selected: [bool; SPEC_FIELD_COUNT]) -> Self {
+                let [$($field),+] = selected;
+                $(if $field {
+                    self.$($path).+.clone_from(&other.$($path).+);
+                })+
+                self
+            }
+        }
+    };
+}
+
+define_field_order!(
+    tenant: tenant,
+    operator_policies: operator_policies,
+    policies: policies,
+    mac: identity.primary_nic.mac,
+    addresses: identity.primary_nic.addresses,
+    source_check: identity.primary_nic.source_check,
+    additional_macs: identity.primary_nic.additional_macs,
+    dhcp_servers: identity.primary_nic.dhcp_servers,
+    serves_dhcp: identity.primary_nic.serves_dhcp,
+    advertises_routers: identity.primary_nic.advertises_routers,
+    additional_nics: identity.additional_nics
+);
+
 impl VmEdit {
-    fn apply_to(self, old: VmSpec) -> VmSpec {
+    pub(super) fn apply_to(self, old: VmSpec) -> VmSpec {
         let VmIdentity { primary_nic: old_nic, additional_nics } = old.identity;
         VmSpec {
             tenant: self.tenant.unwrap_or(old.tenant),

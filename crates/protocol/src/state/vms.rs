@@ -43,8 +43,8 @@ impl State {
     }
 
     pub(super) fn delete_vm(&mut self, id: Id) -> Result<Outcome, Refusal> {
-        let mut vm = self.copy_vm(&id)?;
         self.record_deletion(&id);
+        let mut vm = self.copy_vm(&id)?;
         vm.is_deleted = true;
         vm.spec.operator_policies.clear();
         vm.spec.policies.clear();

@@ -1,7 +1,10 @@
 //! Comparing restored tables with inventories that are stale or contradict each other, and applying the result.
 
+mod doubtful_differences;
+
 use epochwall_protocol::command::{Command, LostWrite, Refusal};
-use epochwall_protocol::messages::{Inventory, InventoryVm};
+use epochwall_protocol::lineage::Position;
+use epochwall_protocol::messages::{HistoryInventory, InventoryVm};
 use epochwall_protocol::reconciliation::{Comparison, DifferenceKind, Obstacle};
 use epochwall_protocol::state::{Decision, VmEdit};
 use epochwall_protocol::{Epoch, HostIndex, Revision};
@@ -17,23 +20,23 @@ type Claim<'a> = (&'a str, Epoch, bool);
 
 /// Each host has its last revision and its claims.
 fn compare(hosts: &[(Revision, &[Claim])]) -> Vec<(DifferenceKind, Option<HostIndex>, Option<Obstacle>)> {
-    let tables = Fixture::new().state.start_history(HISTORY);
+    let state = Fixture::new().state;
+    let (position, tables) = (state.get_position(), state.start_history(HISTORY));
     let build_vm = |&(id, epoch, is_running): &Claim| InventoryVm {
         id: parse_id(id),
         epoch,
         is_running,
+        spec_version: 6,
         spec: Some(Box::new(build_spec(&["acme.web"]))),
     };
-    let build_inventory = |&(revision, claims): &(Revision, &[Claim])| Inventory {
-        revision,
-        vms: claims.iter().map(build_vm).collect(),
-        ..Inventory::default()
+    let build_inventory = |&(revision, claims): &(Revision, &[Claim])| {
+        let (position, vms) = (Position { revision, ..position }, claims.iter().map(build_vm).collect());
+        vec![HistoryInventory { position, is_exact: true, vms, ..HistoryInventory::default() }]
     };
     let inventories = (0..).zip(hosts.iter().map(build_inventory)).collect();
     let restore = tables.restore.as_ref().unwrap();
     assert_eq!(restore.backup_revision, BACKUP);
-    let differences =
-        Comparison { tables: &tables, restore, inventories: &inventories, is_complete: true }.list_differences();
+    let differences = Comparison { tables: &tables, restore, inventories: &inventories }.list_differences();
     differences.into_iter().map(|difference| (difference.kind, difference.host, difference.obstacle)).collect()
 }
 
@@ -41,7 +44,7 @@ fn compare(hosts: &[(Revision, &[Claim])]) -> Vec<(DifferenceKind, Option<HostIn
 fn host_that_was_cut_off_before_the_backup_causes_no_difference() {
     assert_eq!(compare(&[(BACKUP, &[("vm", 7, true)]), (5, &[("vm", 4, true), ("deleted", 3, true)])]), []);
     assert_eq!(compare(&[(5, &[])]), []);
-    assert_eq!(compare(&[(BACKUP + 1, &[])]), [(DifferenceKind::Deleted, None, None)]);
+    assert_eq!(compare(&[(BACKUP + 1, &[])]), [(DifferenceKind::Deleted, None, Some(Obstacle::Unclaimed))]);
 }
 
 #[test]

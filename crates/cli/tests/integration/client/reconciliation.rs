@@ -70,14 +70,14 @@ fn one_command_applies_what_the_hosts_report_once_it_is_confirmed() {
     let expected = [
         "changed changed host-0 [operator_policies]",
         "created created host-1 [policies,tenant]",
-        "deleted deleted null []",
+        "deleted deleted null [] blocked",
         "moved moved host-1 []",
         "orphan created host-1 [policies,tenant] blocked",
         "staged moved host-1 []",
     ];
     assert_eq!(list_differences(&operator, ""), expected);
     let dry_run = operator.run("cluster reconcile --dry-run");
-    dry_run.expect(0, "2 created, 2 moved, 1 changed, 1 deleted; 1 blocked").expect(0, "are lost: acme.new,acme.web");
+    dry_run.expect(0, "2 created, 2 moved, 1 changed, 1 deleted; 2 blocked").expect(0, "are lost: acme.new,acme.web");
     dry_run.expect(0, "policy acme.new does not exist").expect(0, r#"operator_policies=["guard"]"#);
     dry_run.expect(0, "the list of fleet policies changed");
     operator.run("fleet-policies set guard").expect(0, "");
@@ -90,7 +90,8 @@ fn one_command_applies_what_the_hosts_report_once_it_is_confirmed() {
     };
     assert!(list_open_gates("host-1").is_empty(), "a host's claim has opened a gate");
 
-    operator.run_with_input("cluster reconcile", "yes\n").expect(1, "0 failed, 1 blocked");
+    operator.run_with_input("cluster reconcile", "yes\n").expect(1, "0 failed, 2 blocked");
+    operator.run("vm delete deleted").expect(0, "");
     assert_eq!(list_open_gates("host-1"), ["created", "moved", "staged"]);
     wait_until("host-0 has its other VMs", || list_open_gates("host-0") == ["kept", "open"]);
     assert_eq!(tenant.get("/v1/vms/changed")["operator_policies"], json!(["guard"]));
@@ -100,7 +101,17 @@ fn one_command_applies_what_the_hosts_report_once_it_is_confirmed() {
     operator.run("vm delete created").expect(0, "");
     operator.run("vm migrate moved --to host-0").expect(0, "");
     tenant.send("PUT /v1/policies/acme.new", json!({"rules": [create_rule(80)]})).expect(200);
-    operator.run_with_input("cluster reconcile", "yes\n").expect(0, "reconciled 1 VM");
+    // Neither patch says anything about the lost rule, but a file with the whole policy does.
+    tenant.send("PATCH /v1/policies/acme.web", json!({"add": [create_rule(22)]})).expect(200);
+    let version = format!("\"{}\"", tenant.get("/v1/policies/acme.web")["version"]);
+    let patch = json!({"add": [create_rule(23)]});
+    tenant.with_header("if-match", &version).send("PATCH /v1/policies/acme.web", patch).expect(200);
+    let run = operator.run_with_input("cluster reconcile", "yes\n");
+    assert_contains(&run.expect(1, "have lost changes").stdout, "reconciled 1 VM");
+    let policy = json!({"rules": [create_rule(80), create_rule(443)]});
+    fs::write(cluster.get_directory().join("web.json"), policy.to_string()).unwrap();
+    tenant.run("policy apply acme.web web.json").expect(0, "");
+    operator.run("cluster reconcile").expect(0, "reconciled 0 VMs");
     assert_eq!(list_open_gates("host-1"), ["orphan", "staged"]);
     assert_eq!(list_differences(&operator, ""), Vec::<String>::new());
 }
@@ -117,7 +128,7 @@ fn unreported_host_blocks_deletions_and_a_plan_overrides_no_later_change() {
     restore_backup(&cluster, 3);
     cluster.kill_node("host-2").unwrap();
     assert_eq!(list_differences(&operator, "")[2..], ["c deleted null [] blocked"]);
-    assert_eq!(list_differences(&operator, "ignore_unreported_hosts=true")[2..], ["c deleted null []"]);
+    assert_eq!(list_differences(&operator, "ignore_unreported_hosts=true")[2..], ["c deleted null [] blocked"]);
 
     let plan = operator.run("cluster reconcile --dry-run --json").expect_json();
     assert_eq!(list_fields(&plan["unreported_hosts"], "host"), ["host-2"]);
@@ -135,10 +146,41 @@ fn unreported_host_blocks_deletions_and_a_plan_overrides_no_later_change() {
     assert_contains(&run.expect(1, "1 failed, 1 blocked").stdout, "VM a was placed after the restore");
     assert_eq!(list_fields(&operator.get("/v1/vms")["items"], "host"), ["host-0", "host-1", "host-0", "host-2"]);
 
-    let deletion = operator.get("/v1/reconciliation?ignore_unreported_hosts=true");
+    let mut deletion = operator.get("/v1/reconciliation");
+    deletion["differences"][0]["blocked_reason"] = Value::Null;
     operator.send("PATCH /v1/vms/c", json!({"policies": []})).expect(200);
     assert_eq!(list_differences(&operator, "ignore_unreported_hosts=true"), ["c deleted null [] blocked"]);
     let request = json!({"history_id": deletion["history_id"], "differences": deletion["differences"]});
     let failures = json!([{"vm": "c", "detail": "VM c was changed after the restore"}]);
     assert_eq!(operator.send("POST /v1/reconciliation", request).expect(200)["failures"], failures);
+
+    operator.run("vm delete c").expect(0, "");
+    operator.run("cluster reconcile").expect(1, "some hosts did not report");
+    operator.run("cluster reconcile --ignore-unreported-hosts").expect(0, "reconciled 0 VMs");
+}
+
+#[test]
+fn second_restore_of_one_backup_hides_no_lost_write_and_undoes_no_answer() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(1000));
+    let operator = cluster.get_operator();
+    load_vms(&operator, &[("a", "host-0"), ("b", "host-0")], "acme.web");
+    operator.send("PUT /v1/policies/guard", json!({"rules": []})).expect(200);
+    operator.run("cluster backup backup").expect(0, "wrote");
+    load_vms(&operator, &[("c", "host-0"), ("d", "host-0")], "acme.web");
+    for vm in ["a", "b"] {
+        operator.send(&format!("PATCH /v1/vms/{vm}"), json!({"operator_policies": ["guard"]})).expect(200);
+    }
+    restore_backup(&cluster, 1);
+    restore_backup(&cluster, 1);
+    operator.send("PATCH /v1/vms/b", json!({"operator_policies": []})).expect(200);
+    operator.send("DELETE /v1/vms/d", Value::Null).expect(404);
+    let expected = ["a changed host-0 [operator_policies] blocked", "c created host-0 [policies,tenant] blocked"];
+    assert_eq!(list_differences(&operator, ""), expected);
+
+    let mut plan = operator.get("/v1/reconciliation");
+    plan["differences"].as_array_mut().unwrap().iter_mut().for_each(|item| item["blocked_reason"] = Value::Null);
+    fs::write(cluster.get_directory().join("plan.json"), plan.to_string()).unwrap();
+    operator.run("cluster reconcile --plan plan.json").expect(0, "reconciled 2 VMs");
+    assert!(cluster.is_forwarded("host-0", "c", 80));
+    assert_eq!(list_differences(&operator, ""), Vec::<String>::new());
 }

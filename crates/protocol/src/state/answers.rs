@@ -1,0 +1,129 @@
+//! What requests have been answered since a restore. A write that changed nothing is an answer too, so versions cannot
+//! replace this record. It is empty unless a restore was made at [`LEVEL_3`](crate::command::LEVEL_3).
+
+use epochwall_policy::Id;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::vm_edits::SPEC_FIELD_COUNT;
+use super::{DependencyId, State, Tables};
+use crate::Revision;
+use crate::command::{Command, LostWrite};
+
+/// Beyond this many records, a deleted policy or address set gets none, and reconciliation may name it again.
+const DEPENDENCY_LIMIT: usize = 100_000;
+
+/// The revision of the last answer about each part of a VM, or 0.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct VmAnswers {
+    /// In the order of [`VmEdit::list_given_fields`](super::VmEdit::list_given_fields).
+    pub fields: [Revision; SPEC_FIELD_COUNT],
+    pub placement: Revision,
+    pub deletion: Revision,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Answers {
+    pub vms: OrdMap<Id, VmAnswers>,
+    /// The revision of each last replacement or deletion. A patch says nothing about the other rules.
+    pub dependencies: OrdMap<DependencyId, Revision>,
+    /// The revision of the last replacement of the list of fleet policies.
+    pub fleet: Option<Revision>,
+}
+
+impl Answers {
+    /// Forgets the answers up to `revision`.
+    pub(super) fn remove_through(&mut self, revision: Revision) {
+        let is_later = |answers: &VmAnswers| {
+            answers.fields.iter().chain([&answers.placement, &answers.deletion]).any(|&other| other > revision)
+        };
+        self.vms = std::mem::take(&mut self.vms).into_iter().filter(|(_, answers)| is_later(answers)).collect();
+        self.dependencies =
+            std::mem::take(&mut self.dependencies).into_iter().filter(|&(_, other)| other > revision).collect();
+    }
+}
+
+/// What an accepted command confirms.
+pub(super) enum Subject {
+    Fields(Id, [bool; SPEC_FIELD_COUNT]),
+    Placement(Id),
+    Dependency(DependencyId),
+    Fleet,
+}
+
+impl Tables {
+    pub fn get_vm_answers(&self, id: &Id) -> VmAnswers {
+        self.answers.vms.get(id).copied().unwrap_or_default()
+    }
+
+    /// Returns whether [`Command::RecordReplacement`] would tell reconciliation anything about `id`.
+    pub fn needs_replacement_record(&self, id: &DependencyId) -> bool {
+        !self.restore_sources.is_empty() && self.answers.dependencies.get(id).is_none_or(|&last| last < self.history)
+    }
+}
+
+impl State {
+    /// The API proposes no other command that writes a VM's specification.
+    pub(super) fn list_subjects(&self, command: &Command) -> Vec<Subject> {
+        if self.restore_sources.is_empty() {
+            return Vec::new();
+        }
+        match command {
+            // A tenant may repeat the other fields, but does not decide them.
+            Command::EditVm { id, edit, tenant: Some(_) } => {
+                let edit = super::VmEdit { policies: edit.policies.clone(), ..Default::default() };
+                vec![Subject::Fields(id.clone(), edit.list_given_fields())]
+            }
+            Command::EditVm { id, edit, tenant: None }
+            | Command::ReconcileVm { id, write: LostWrite::Create(edit) | LostWrite::Edit(edit) } => {
+                vec![Subject::Fields(id.clone(), edit.list_given_fields())]
+            }
+            Command::PutVm { id, .. } => vec![Subject::Fields(id.clone(), [true; _])],
+            Command::PlaceVm { id, .. }
+            | Command::PrepareMigration { id, .. }
+            | Command::PrepareMigrationAtEpoch { id, .. }
+            | Command::FinishMigration { id, .. }
+            | Command::ReconcileVm { id, write: LostWrite::Place { .. } } => vec![Subject::Placement(id.clone())],
+            Command::EditBulk(bulk) => {
+                let sets = bulk.address_sets.iter().map(|(id, _)| DependencyId::Set(id.clone()));
+                let policies = bulk.policies.iter().map(|(id, _)| DependencyId::Policy(id.clone()));
+                let fields = bulk.vms.iter().map(|(id, edit, _)| Subject::Fields(id.clone(), edit.list_given_fields()));
+                let placed_vms = bulk.vms.iter().filter(|(.., host)| host.is_some());
+                let placements = placed_vms.map(|(id, ..)| Subject::Placement(id.clone()));
+                sets.chain(policies).map(Subject::Dependency).chain(fields).chain(placements).collect()
+            }
+            Command::PutPolicy { .. }
+            | Command::DeletePolicy { .. }
+            | Command::PutAddressSet { .. }
+            | Command::DeleteAddressSet { .. } => Vec::from_iter(command.get_dependency_id().map(Subject::Dependency)),
+            Command::SetFleetPolicies { .. } => vec![Subject::Fleet],
+            _ => Vec::new(),
+        }
+    }
+
+    pub(super) fn record_answers(&mut self, subjects: impl IntoIterator<Item = Subject>) {
+        if self.restore_sources.is_empty() {
+            return;
+        }
+        let revision = self.revision;
+        for subject in subjects {
+            match subject {
+                Subject::Fields(id, given_fields) => {
+                    let fields = &mut self.tables.answers.vms.entry(id).or_default().fields;
+                    fields.iter_mut().zip(given_fields).filter(|(_, is_given)| *is_given).for_each(|(last, _)| {
+                        *last = revision;
+                    });
+                }
+                Subject::Placement(id) => self.tables.answers.vms.entry(id).or_default().placement = revision,
+                Subject::Dependency(id) => {
+                    if self.get_version(&id) == 0 && self.answers.dependencies.len() >= DEPENDENCY_LIMIT {
+                        self.tables.answers.dependencies.remove(&id);
+                    } else {
+                        self.tables.answers.dependencies.insert(id, revision);
+                    }
+                }
+                Subject::Fleet => self.tables.answers.fleet = Some(revision),
+            }
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! Lost writes that a comparison of revisions would miss, and answers that it would override.
+
+use epochwall_protocol::command::{Command, LostWrite, Refusal};
+use epochwall_protocol::lineage::{Position, TERMS_PER_ERA};
+use epochwall_protocol::messages::{HistoryInventory, InventoryVm};
+use epochwall_protocol::reconciliation::DifferenceKind::{Changed, Created, Deleted, Moved};
+use epochwall_protocol::reconciliation::{Comparison, DifferenceKind, Obstacle};
+use epochwall_protocol::state::{BulkEdit, DependencyId, State, Tables, VmEdit};
+use epochwall_protocol::{HistoryId, HostIndex, Term};
+
+use super::{HISTORY, assert_refused, build_placement, reconcile_vm};
+use crate::fixture::*;
+
+/// The inventories of each host.
+#[derive(Default)]
+struct Fleet(std::collections::BTreeMap<HostIndex, Vec<HistoryInventory>>);
+
+impl Fleet {
+    /// Gives each host the inventory that it has once it has applied all of `state`.
+    fn record_history(mut self, state: &State) -> Self {
+        for host in 0..3 {
+            let vms = state.vms.iter().filter_map(|(id, vm)| {
+                let epoch = vm.get_placement().filter(|grant| grant.host == host)?.epoch;
+                let (spec_version, spec) = (vm.spec_version, Some(Box::new(vm.spec.clone())));
+                Some(InventoryVm { id: id.clone(), epoch, is_running: true, spec_version, spec })
+            });
+            let versions =
+                state.policies.iter().map(|(id, policy)| (DependencyId::Policy(id.clone()), policy.get_version()));
+            self.0.entry(host).or_default().push(HistoryInventory {
+                position: state.get_position(),
+                is_exact: true,
+                vms: vms.collect(),
+                versions: versions.collect(),
+                fleet_version: state.fleet.version,
+            });
+        }
+        self
+    }
+
+    fn compare<'a>(&'a self, fixture: &'a Fixture) -> Comparison<'a> {
+        Comparison { tables: &fixture.state, restore: fixture.state.restore.as_ref().unwrap(), inventories: &self.0 }
+    }
+
+    fn list_differences(&self, fixture: &Fixture) -> Vec<(DifferenceKind, Option<Obstacle>)> {
+        self.compare(fixture).list_differences().into_iter().map(|item| (item.kind, item.obstacle)).collect()
+    }
+
+    fn list_outdated(&self, fixture: &Fixture) -> Vec<DependencyId> {
+        self.compare(fixture).list_outdated_dependencies().into_iter().cloned().collect()
+    }
+}
+
+fn reload_snapshot(tables: &Tables) -> State {
+    Tables::read_snapshot(&mut &encode_snapshot(tables)[..]).unwrap().into()
+}
+
+fn restore_state(source: &State, history: HistoryId) -> Fixture {
+    Fixture { state: reload_snapshot(&source.clone().start_history(history)), first_epoch: history }
+}
+
+/// Returns the state after `commands`, which the fixture's backup lacks.
+fn apply_commands(term: Term, commands: impl IntoIterator<Item = Command>) -> State {
+    let mut state = Fixture::new().state;
+    commands.into_iter().for_each(|command| _ = state.apply(term, Some(command.into())).0.unwrap());
+    state
+}
+
+fn lose_commands(commands: impl IntoIterator<Item = Command>) -> (Fleet, Fixture) {
+    (Fleet::default().record_history(&apply_commands(TERM, commands)), restore_state(&Fixture::new().state, HISTORY))
+}
+
+fn edit_vm(edit: VmEdit, tenant: Option<&str>) -> Command {
+    Command::EditVm { id: parse_id("vm"), edit: Box::new(edit), tenant: tenant.map(parse_id) }
+}
+
+fn build_quarantine(policies: &[&str]) -> VmEdit {
+    VmEdit { operator_policies: Some(build_spec(policies).policies), ..VmEdit::default() }
+}
+
+fn get_web_policy() -> DependencyId {
+    DependencyId::Policy(parse_id("acme.web"))
+}
+
+fn list_lost_commands() -> [Command; 4] {
+    [
+        place_vm("vm", 1, 7),
+        edit_vm(build_quarantine(&["acme.db"]), None),
+        put_policy("acme.web", [5]),
+        Command::SetFleetPolicies { policies: vec![parse_id("acme.db")] },
+    ]
+}
+
+/// Returns the fixture's state after entries of `term` that reuse the revisions of the lost commands.
+fn reuse_revisions(term: Term) -> State {
+    let mut state = Fixture::new().state;
+    (0..10).for_each(|_| drop(state.apply(term, None)));
+    state
+}
+
+#[test]
+fn revisions_that_a_later_era_reused_hide_no_lost_write() {
+    let fleet = Fleet::default().record_history(&apply_commands(TERM, list_lost_commands()));
+    let fixture = restore_state(&reuse_revisions(TERMS_PER_ERA), HISTORY);
+    assert_eq!(fleet.list_differences(&fixture), [(Moved, None)]);
+    let spec = fleet.compare(&fixture).list_differences().remove(0).spec.unwrap();
+    assert_eq!(spec.operator_policies, [parse_id("acme.db")]);
+    assert_eq!(fleet.list_outdated(&fixture), [get_web_policy()]);
+    assert!(fleet.compare(&fixture).are_fleet_policies_outdated());
+}
+
+#[test]
+fn uncommitted_tail_of_the_source_hides_no_lost_write() {
+    let fleet = Fleet::default().record_history(&apply_commands(TERM + 1, list_lost_commands()));
+    let fixture = restore_state(&reuse_revisions(TERM), HISTORY);
+    assert_eq!(fleet.list_differences(&fixture), [(Moved, Some(Obstacle::UnknownOrder))]);
+    assert_eq!(fleet.list_outdated(&fixture), [get_web_policy()]);
+    assert!(fleet.compare(&fixture).are_fleet_policies_outdated());
+}
+
+#[test]
+fn lost_write_is_blocked_if_the_source_served_in_a_later_era() {
+    let fleet = Fleet::default().record_history(&apply_commands(TERM, list_lost_commands()));
+    let fixture = restore_state(&apply_commands(TERMS_PER_ERA, [Command::VerifyHistory { era: 1 }]), HISTORY);
+    assert_eq!(fleet.list_differences(&fixture), [(Moved, Some(Obstacle::UnknownOrder))]);
+}
+
+#[test]
+fn mistaken_restore_of_an_older_backup_does_not_revert_the_newer_one() {
+    let newest = apply_commands(TERM, list_lost_commands());
+    let mistake = restore_state(&Fixture::new().state, HISTORY);
+    let fleet = Fleet::default().record_history(&newest).record_history(&mistake.state);
+    let fixture = restore_state(&newest, 2 * HISTORY);
+    assert_eq!(fleet.list_differences(&fixture), []);
+    assert_eq!(fleet.list_outdated(&fixture), []);
+}
+
+#[test]
+fn second_restore_lists_the_lost_writes_of_both_histories() {
+    let (fleet, mut first) = lose_commands([put_vm("new", &[]), place_vm("new", 1, 0)]);
+    first.accept(edit_vm(build_quarantine(&["acme.db"]), None));
+    let fleet = fleet.record_history(&first.state);
+    let blocked = |kind| (kind, Some(Obstacle::RepeatedRestore));
+    let fixture = restore_state(&Fixture::new().state, 2 * HISTORY);
+    assert_eq!(fleet.list_differences(&fixture), [blocked(Created), blocked(Changed)]);
+    // The source is a history that was never reconciled, and its answers stay in force.
+    assert_eq!(fleet.list_differences(&restore_state(&first.state, 2 * HISTORY)), [blocked(Created)]);
+    let _ = first.state.apply(TERM, Some(delete_vm("new").into()));
+    assert_eq!(fleet.list_differences(&restore_state(&first.state, 2 * HISTORY)), []);
+}
+
+#[test]
+fn restarted_history_keeps_its_source() {
+    let (fleet, mut fixture) = lose_commands(list_lost_commands());
+    fixture.accept(Command::RestartHistory { history: 2 * HISTORY });
+    assert_eq!(Vec::from_iter(fixture.state.restore_sources.iter().map(|source| source.history)), [1]);
+    assert_eq!(fleet.list_differences(&fixture), [(Moved, None)]);
+}
+
+#[test]
+fn absence_is_no_deletion() {
+    let (mut fleet, fixture) = lose_commands([place_vm("vm", 1, 7)]);
+    fleet.0.insert(
+        1,
+        vec![HistoryInventory { position: Position { revision: 8, ..fleet.0[&0][0].position }, ..Default::default() }],
+    );
+    assert_eq!(fleet.list_differences(&fixture), [(Deleted, Some(Obstacle::Unclaimed))]);
+}
+
+#[test]
+fn write_that_changes_nothing_is_kept() {
+    let (fleet, mut fixture) = lose_commands(list_lost_commands());
+    let vms = vec![(parse_id("vm"), build_quarantine(&[]), Some(parse_id(HOSTS[0])))];
+    fixture.accept(Command::EditBulk(BulkEdit { vms, ..BulkEdit::default() }));
+    fixture.accept(put_policy("acme.web", [1]));
+    fixture.accept(set_fleet_policies(&[]));
+    fixture.state = reload_snapshot(&fixture.state);
+    assert_eq!(fleet.list_differences(&fixture), []);
+    assert_eq!(fleet.list_outdated(&fixture), []);
+    assert!(!fleet.compare(&fixture).are_fleet_policies_outdated());
+    assert_refused(&mut fixture, "vm", LostWrite::Edit(Box::new(build_quarantine(&["acme.db"]))), "changed");
+    assert_refused(&mut fixture, "vm", build_placement(1), "placed");
+}
+
+#[test]
+fn deletion_that_finds_nothing_is_kept() {
+    let (fleet, mut fixture) = lose_commands([put_vm("new", &[]), place_vm("new", 1, 0)]);
+    assert_eq!(fleet.list_differences(&fixture), [(Created, None)]);
+    let (result, _) = fixture.state.apply(TERM, Some(delete_vm("new").into()));
+    assert_eq!(result, Err(Refusal::VmNotFound(parse_id("new"))));
+    assert_eq!(fleet.list_differences(&fixture), []);
+    assert_refused(&mut fixture, "new", LostWrite::Create(super::build_edit()), "deleted");
+}
+
+#[test]
+fn later_write_of_another_field_or_of_the_placement_hides_no_quarantine() {
+    let (fleet, mut fixture) = lose_commands(list_lost_commands());
+    fixture.accept(place_vm("vm", 1, HISTORY));
+    assert_eq!(fleet.list_differences(&fixture), [(Changed, None)]);
+    fixture.accept(edit_vm(VmEdit { policies: Some(Vec::new()), ..build_quarantine(&[]) }, Some("acme")));
+    assert_eq!(fleet.list_differences(&fixture), [(Changed, Some(Obstacle::ChangedSinceRestore))]);
+    let spec = fleet.compare(&fixture).list_differences().remove(0).spec.unwrap();
+    assert_eq!((spec.operator_policies, spec.policies), (vec![parse_id("acme.db")], Vec::new()));
+    fixture.accept(reconcile_vm("vm", LostWrite::Edit(Box::new(build_quarantine(&["acme.db"])))));
+    assert_eq!(fleet.list_differences(&fixture), []);
+}
+
+#[test]
+fn patch_hides_no_lost_rule() {
+    let (fleet, mut fixture) = lose_commands(list_lost_commands());
+    let patch = epochwall_policy::RulePatch { add: build_rules([9]), remove: Vec::new() };
+    fixture.accept(Command::PatchPolicy { id: parse_id("acme.web"), patch });
+    assert_eq!(fleet.list_outdated(&fixture), [get_web_policy()]);
+    fixture.accept(Command::RecordReplacement { id: get_web_policy() });
+    assert_eq!(fleet.list_outdated(&fixture), []);
+}
+
+#[test]
+fn inventory_of_release_0_2_is_listed_but_blocked() {
+    let (mut fleet, fixture) = lose_commands(list_lost_commands());
+    for inventory in fleet.0.values_mut().flatten() {
+        *inventory = HistoryInventory::from_released(inventory.clone().into_released(8), 1, 8);
+    }
+    assert_eq!(fleet.list_differences(&fixture), [(Moved, Some(Obstacle::UnknownOrder))]);
+    assert_eq!(fleet.list_outdated(&fixture), [get_web_policy()]);
+    assert!(fleet.compare(&fixture).are_fleet_policies_outdated());
+}
