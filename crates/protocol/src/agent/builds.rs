@@ -149,14 +149,14 @@ impl<I: RuleIndex> Agent<I> {
         if !self.cache.take_has_work() {
             return;
         }
-        let urgent_ids = self.vms.list_urgent_dependencies();
+        let is_urgent = |id: &DependencyId| self.vms.is_urgent(id);
         // The keys of the bodies arrive with the session's terms.
         if self.get_renewer().is_some() {
-            for Task { id, key, .. } in self.cache.start_fetches(&urgent_ids) {
+            for Task { id, key, .. } in self.cache.start_fetches(&is_urgent) {
                 self.fetches.add_fetch(&id, key);
             }
         }
-        self.actions.extend(self.cache.start_builds(&urgent_ids));
+        self.actions.extend(self.cache.start_builds(&is_urgent));
         self.actions.extend(self.cache.start_edit_jobs().into_iter().map(AgentAction::ApplyEdits));
     }
 

@@ -2,6 +2,7 @@
 
 mod edits;
 mod prepared;
+mod queues;
 mod tasks;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ use epochwall_address_set::AddressSet;
 use self::edits::RunningEditJob;
 pub use self::edits::{EditJob, EditResult};
 use self::prepared::PreparedBody;
+use self::queues::{TaskKind, TaskQueue};
 use self::tasks::{Build, OutdatedIndex};
 use super::RuleIndex;
 use super::builds::{Scheduler, Task};
@@ -97,6 +99,8 @@ pub(super) struct DependencyCache<I> {
     /// The builds in flight.
     builds: BTreeMap<u64, Build>,
     edit_jobs: BTreeMap<u64, RunningEditJob>,
+    /// In the order of [`TaskKind::ALL`].
+    task_queues: [TaskQueue; TaskKind::ALL.len()],
     edit_scheduler: Scheduler,
     fetch_scheduler: Scheduler,
     build_scheduler: Scheduler,
@@ -117,6 +121,7 @@ impl<I> Default for DependencyCache<I> {
             fetches: Vec::new(),
             builds: BTreeMap::new(),
             edit_jobs: BTreeMap::new(),
+            task_queues: Default::default(),
             edit_scheduler: Scheduler::default(),
             fetch_scheduler: Scheduler::default(),
             build_scheduler: Scheduler::default(),
@@ -171,9 +176,9 @@ impl<I: RuleIndex> DependencyCache<I> {
     }
 
     /// Prepared bodies stay.
-    pub fn retain_dependencies(&mut self, ids: &BTreeSet<&DependencyId>) {
-        self.entries.retain(|id, _| ids.contains(id));
-        self.fetches.retain(|(task, version)| ids.contains(&task.id) || (task.key.is_some() && version.is_none()));
+    pub fn remove_dependencies(&mut self, ids: &BTreeSet<DependencyId>) {
+        ids.iter().for_each(|id| drop(self.entries.remove(id)));
+        self.fetches.retain(|(task, version)| !ids.contains(&task.id) || (task.key.is_some() && version.is_none()));
         self.has_work = true;
     }
 
@@ -209,15 +214,18 @@ impl<I: RuleIndex> DependencyCache<I> {
         entry.edits.extend(update.edits.iter().cloned());
         entry.is_contended &= !entry.is_current();
         self.has_work |= !entry.is_current() || estimate_patch_cost(&entry.edits) >= DEFERRED_COST_LIMIT;
-        entry.is_current()
+        let is_current = entry.is_current();
+        self.queue_tasks(&update.id);
+        is_current
     }
 
     /// Brings the contents up to date with the indexes, unless that needs a job. Call this before a fetch or a build is decided.
     pub fn apply_deferred_edits(&mut self) {
-        for id in self.deferred_ids.drain(..) {
+        for id in std::mem::take(&mut self.deferred_ids) {
             let Some(entry) = self.entries.get_mut(&id) else { continue };
             entry.apply_edits();
             self.has_work |= entry.content.is_none() || entry.needs_rebuild || entry.needs_edit_job();
+            self.queue_tasks(&id);
         }
     }
 
@@ -226,6 +234,7 @@ impl<I: RuleIndex> DependencyCache<I> {
         self.fetches.retain(|(task, _)| task.id != *id || task.key.is_some());
         self.has_work = true;
         entry.replace_content(version, content);
+        self.queue_tasks(id);
     }
 
     pub fn take_has_work(&mut self) -> bool {

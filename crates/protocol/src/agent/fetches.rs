@@ -39,9 +39,9 @@ impl Fetches {
         self.keys.insert(key.id.clone(), key.clone());
     }
 
-    pub fn retain_dependencies(&mut self, ids: &BTreeSet<&DependencyId>) {
-        self.keys.retain(|id, _| ids.contains(id));
-        self.requests.retain_requests(|fetch| fetch.is_prepared || ids.contains(&fetch.key.id));
+    pub fn remove_dependencies(&mut self, ids: &BTreeSet<DependencyId>) {
+        ids.iter().for_each(|id| drop(self.keys.remove(id)));
+        self.requests.retain_requests(|fetch| fetch.is_prepared || !ids.contains(&fetch.key.id));
     }
 
     pub fn prepare_bodies<I: RuleIndex>(

@@ -3,57 +3,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
-use epochwall_policy::{Id, Reference};
-use serde::{Deserialize, Serialize};
+use epochwall_policy::Id;
 
+use super::RuleIndex;
+use super::cache::{DependencyCache, Index};
+use super::dependency_graph::{Dependencies, DependencyGraph, find_positions};
 use super::grants::GrantTracker;
 use super::rule_versions::RuleVersions;
-use super::{RuleIndex, Tiers};
 use crate::messages::{RuleChanges, VmView};
-use crate::state::{DependencyId, FleetPolicies};
+use crate::state::DependencyId;
 use crate::{Epoch, Revision};
 
-/// What a VM's dependencies follow from, besides its view.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct DependencyGraph {
-    pub fleet: FleetPolicies,
-    /// Lacks the policies that have none.
-    references: BTreeMap<Id, Vec<Reference>>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Dependencies {
-    /// The policies in evaluation order, and then the sets and groups that they name.
-    pub ids: Vec<DependencyId>,
-    pub tiers: Tiers,
-    /// The revision of the last change to the VM's specification or to the fleet's list.
-    pub list_version: Revision,
-}
-
-impl DependencyGraph {
-    pub fn apply_changes(&mut self, changes: &RuleChanges) {
-        if let Some(fleet) = &changes.fleet {
-            self.fleet = fleet.clone();
-        }
-        self.references.extend(changes.references.iter().cloned());
-    }
-
-    fn resolve_dependencies(&self, view: &VmView) -> Dependencies {
-        let policies = self.fleet.policies.iter().chain(&view.policies);
-        let references = policies.clone().filter_map(|policy| self.references.get(policy)).flatten();
-        let sets: BTreeSet<_> = references.map(|reference| DependencyId::resolve(reference, &view.tenant)).collect();
-        Dependencies {
-            ids: policies.cloned().map(DependencyId::Policy).chain(sets).collect(),
-            tiers: Tiers { fleet_count: self.fleet.policies.len(), operator_count: view.operator_policy_count },
-            list_version: view.spec_version.max(self.fleet.version),
-        }
-    }
-}
+/// A VM with more dependencies gets one rule version for all effects of an update. So the cost of a backlog does not grow
+/// with the product of its length and the VM's dependencies.
+const EAGER_DEPENDENCY_LIMIT: usize = 64;
 
 #[derive(Clone, Debug)]
 pub(super) struct HostedVm<I> {
     pub view: VmView,
-    /// As of the last call of [`HostedVms::index_dependencies`].
+    /// As of the newest rule version.
     pub dependencies: Dependencies,
     pub grants: GrantTracker,
     pub versions: RuleVersions<I>,
@@ -61,22 +29,21 @@ pub(super) struct HostedVm<I> {
     pub open_epoch: Option<Epoch>,
 }
 
-/// Reads go through the map. Every mutable access but [`Self::visit_settled_users`] marks its VM as unsettled.
+/// Reads go through the map. Every mutable access but [`Self::replace_index`] marks its VM as unsettled.
 #[derive(Clone, Debug)]
 pub(super) struct HostedVms<I> {
     vms: BTreeMap<Id, Box<HostedVm<I>>>,
     /// Every other VM has one active grant and an open, current gate, and waits for nothing.
     unsettled_ids: BTreeSet<Id>,
+    /// The unsettled VMs that lack a rule version for the view, each with the last revision that its newest one covers.
+    outdated_revisions: BTreeMap<Id, Revision>,
     pub graph: DependencyGraph,
-    /// The VMs that have each dependency, with its position in [`Dependencies::ids`], as of the last call of
-    /// `index_dependencies`. A VM is listed twice for a fleet policy that is also attached.
-    users: BTreeMap<DependencyId, Vec<(Id, usize)>>,
 }
 
 impl<I> Default for HostedVms<I> {
     fn default() -> Self {
-        let (vms, unsettled_ids, graph, users) = Default::default();
-        Self { vms, unsettled_ids, graph, users }
+        let (vms, unsettled_ids, outdated_revisions, graph) = Default::default();
+        Self { vms, unsettled_ids, outdated_revisions, graph }
     }
 }
 
@@ -95,9 +62,11 @@ impl<I> HostedVms<I> {
         Some(vm)
     }
 
-    /// Adds the VM, or replaces its view.
-    pub fn set_view(&mut self, id: &Id, view: VmView) -> &mut HostedVm<I> {
-        self.unsettled_ids.insert(id.clone());
+    /// Adds the VM, or replaces its view. `previous_revision`, here and below, is that of the agent's view before the effect.
+    pub fn set_view(&mut self, id: &Id, view: VmView, previous_revision: Revision) -> &mut HostedVm<I> {
+        self.mark_outdated(id, previous_revision);
+        let old_uses = self.vms.get(id).map(|vm| self.graph.list_uses(&vm.view)).unwrap_or_default();
+        self.graph.replace_uses(id, &old_uses, &self.graph.list_uses(&view));
         match self.vms.entry(id.clone()) {
             std::collections::btree_map::Entry::Occupied(entry) => {
                 let vm = entry.into_mut();
@@ -113,69 +82,125 @@ impl<I> HostedVms<I> {
 
     pub fn remove(&mut self, id: &Id) -> Option<Box<HostedVm<I>>> {
         self.unsettled_ids.remove(id);
-        self.users.values_mut().for_each(|users| users.retain(|(user, _)| user != id));
-        self.vms.remove(id)
+        self.outdated_revisions.remove(id);
+        let vm = self.vms.remove(id)?;
+        self.graph.replace_uses(id, &self.graph.list_uses(&vm.view), &BTreeSet::new());
+        Some(vm)
     }
 
-    /// Call this after views or the graph have changed. Returns the dependencies that are in use.
-    pub fn index_dependencies(&mut self) -> BTreeSet<&DependencyId> {
-        self.users.clear();
-        for (id, vm) in &mut self.vms {
-            let dependencies = self.graph.resolve_dependencies(&vm.view);
-            if dependencies != vm.dependencies {
-                vm.dependencies = dependencies;
-                self.unsettled_ids.insert(id.clone());
+    /// Applies the fleet's list and the references in `changes`.
+    pub fn update_graph(&mut self, changes: &RuleChanges, previous_revision: Revision) {
+        if let Some(fleet) = changes.fleet.as_ref().filter(|fleet| **fleet != self.graph.fleet) {
+            let old_uses = Vec::from_iter(self.vms.iter().map(|(id, vm)| (id.clone(), self.graph.list_uses(&vm.view))));
+            self.graph.fleet = fleet.clone();
+            for (id, old_uses) in old_uses {
+                self.graph.replace_uses(&id, &old_uses, &self.graph.list_uses(&self.vms[&id].view));
+                self.mark_outdated(&id, previous_revision);
             }
-            for (position, dependency) in vm.dependencies.ids.iter().enumerate() {
-                self.users.entry(dependency.clone()).or_default().push((id.clone(), position));
+        }
+        for (policy, references) in &changes.references {
+            if self.graph.set_references(policy, references) {
+                self.mark_users(&DependencyId::Policy(policy.clone()), previous_revision);
             }
         }
-        let is_needed = |policy: &Id| self.users.contains_key(&DependencyId::Policy(policy.clone()));
-        self.graph.references.retain(|policy, references| !references.is_empty() && is_needed(policy));
-        self.users.keys().collect()
     }
 
-    pub fn is_used(&self, dependency: &DependencyId) -> bool {
-        self.users.contains_key(dependency)
-    }
-
-    pub fn mark_users(&mut self, dependency: &DependencyId) {
-        self.unsettled_ids.extend(self.users.get(dependency).into_iter().flatten().map(|(id, _)| id.clone()));
-    }
-
-    /// Returns the dependencies of the VMs that lack an open gate or have several grants.
-    pub fn list_urgent_dependencies(&self) -> BTreeSet<&DependencyId>
-    where
-        I: RuleIndex,
-    {
-        let blocked_vms = self.list_unsettled().filter(|(_, vm)| !vm.is_active_and_open());
-        let blocked_ids: Vec<_> = blocked_vms.map(|(id, _)| id).collect();
-        if blocked_ids.is_empty() {
-            return BTreeSet::new();
+    /// Call this before the views of a whole state are set. The caller must then drop every unused dependency.
+    pub fn clear_graph(&mut self) {
+        self.graph = DependencyGraph::default();
+        for (id, vm) in &self.vms {
+            self.graph.replace_uses(id, &BTreeSet::new(), &self.graph.list_uses(&vm.view));
         }
-        // Unlike the VMs' own lists, these keys need no sorting.
-        let is_blocked = |(id, _): &(Id, usize)| blocked_ids.binary_search(&id).is_ok();
-        self.users.iter().filter(|(_, users)| users.iter().any(is_blocked)).map(|(id, _)| id).collect()
     }
 
-    /// `visit` also gets the position of `dependency`, and must leave each VM settled.
-    pub fn visit_settled_users(
-        &mut self,
-        dependency: &DependencyId,
-        mut visit: impl FnMut(&Id, &mut HostedVm<I>, usize),
-    ) {
-        let users = self.users.get(dependency).into_iter().flatten();
-        for (id, position) in users.filter(|(id, _)| !self.unsettled_ids.contains(id)) {
-            visit(id, self.vms.get_mut(id).expect("a user of a dependency is hosted"), *position);
-        }
+    fn mark_outdated(&mut self, id: &Id, previous_revision: Revision) {
+        self.unsettled_ids.insert(id.clone());
+        self.outdated_revisions.entry(id.clone()).or_insert(previous_revision);
+    }
+
+    fn list_distinct_users(&self, dependency: &DependencyId) -> Vec<Id> {
+        BTreeSet::from_iter(self.graph.list_users(dependency)).into_iter().cloned().collect()
+    }
+
+    pub fn mark_users(&mut self, dependency: &DependencyId, previous_revision: Revision) {
+        self.list_distinct_users(dependency).iter().for_each(|id| self.mark_outdated(id, previous_revision));
     }
 
     pub fn list_unsettled(&self) -> impl Iterator<Item = (&Id, &HostedVm<I>)> {
         self.unsettled_ids.iter().map(|id| (id, &*self.vms[id]))
     }
 
-    /// Visits each unsettled VM. `visit` returns whether it has settled.
+    /// Returns the last revision that the newest rule version of every VM covers, unless all are up to date.
+    pub fn get_outdated_revision(&self) -> Option<Revision> {
+        self.outdated_revisions.values().copied().min()
+    }
+
+    /// Visits each unsettled VM that has a rule version for the view. `visit` returns whether it has settled.
     pub fn visit_unsettled_vms(&mut self, mut visit: impl FnMut(&Id, &mut HostedVm<I>) -> bool) {
-        self.unsettled_ids.retain(|id| !visit(id, self.vms.get_mut(id).expect("an unsettled VM is hosted")));
+        self.unsettled_ids.retain(|id| {
+            self.outdated_revisions.contains_key(id)
+                || !visit(id, self.vms.get_mut(id).expect("an unsettled VM is hosted"))
+        });
+    }
+}
+
+impl<I: RuleIndex> HostedVms<I> {
+    /// Gives each outdated VM a rule version for the view.
+    pub fn add_versions(&mut self, cache: &DependencyCache<I>) {
+        self.add_selected_versions(cache, |_, _| true);
+    }
+
+    /// Like [`Self::add_versions`], for the VMs that have few dependencies or a view in `changes`.
+    pub fn add_eager_versions(&mut self, cache: &DependencyCache<I>, changes: &RuleChanges) {
+        let changed_ids = BTreeSet::from_iter(changes.vms.iter().map(|(id, _)| id));
+        let is_eager =
+            |id: &Id, vm: &HostedVm<I>| vm.dependencies.ids.len() <= EAGER_DEPENDENCY_LIMIT || changed_ids.contains(id);
+        self.add_selected_versions(cache, is_eager);
+    }
+
+    fn add_selected_versions(&mut self, cache: &DependencyCache<I>, is_selected: impl Fn(&Id, &HostedVm<I>) -> bool) {
+        self.outdated_revisions.retain(|id, previous_revision| {
+            let vm = self.vms.get_mut(id).expect("an outdated VM is hosted");
+            if !is_selected(id, vm) {
+                return true;
+            }
+            vm.dependencies = self.graph.resolve_dependencies(&vm.view);
+            vm.versions.add_version(&vm.view.identity, &vm.dependencies, cache, *previous_revision);
+            false
+        });
+    }
+
+    /// Returns whether a VM that has `dependency` lacks an open gate or has several grants.
+    pub fn is_urgent(&self, dependency: &DependencyId) -> bool {
+        let is_blocked = |id: &Id| self.unsettled_ids.contains(id) && !self.vms[id].is_active_and_open();
+        !self.unsettled_ids.is_empty() && self.graph.list_users(dependency).any(is_blocked)
+    }
+
+    /// Gives `index` to every rule version that waits for it. An older version may have a dependency that the view lacks.
+    pub fn supply_index(&mut self, dependency: &DependencyId, version: Revision, index: &Index<I>) {
+        self.unsettled_ids.extend(self.list_distinct_users(dependency));
+        for id in &self.unsettled_ids {
+            self.vms.get_mut(id).expect("an unsettled VM is hosted").versions.supply_index(dependency, version, index);
+        }
+    }
+
+    /// Calls `replace` for each settled user of `dependency`, with its position, and marks the other users as outdated.
+    /// `replace` must leave each VM settled.
+    pub fn replace_index(
+        &mut self,
+        dependency: &DependencyId,
+        previous_revision: Revision,
+        mut replace: impl FnMut(&Id, &mut HostedVm<I>, usize),
+    ) {
+        for id in self.list_distinct_users(dependency) {
+            if self.unsettled_ids.contains(&id) {
+                self.mark_outdated(&id, previous_revision);
+                continue;
+            }
+            let vm = self.vms.get_mut(&id).expect("a user of a dependency is hosted");
+            for position in find_positions(&vm.dependencies.ids, |id| id, dependency) {
+                replace(&id, vm, position);
+            }
+        }
     }
 }

@@ -6,6 +6,7 @@
 mod body_requests;
 mod builds;
 mod cache;
+mod dependency_graph;
 mod fetches;
 mod gates;
 mod grants;
@@ -278,7 +279,7 @@ impl<I: RuleIndex> Agent<I> {
                     let id = body.key.id.clone();
                     self.fetches.handle_body(&mut self.cache, session.key.history, body);
                     if let Some((version, index @ cache::Index::Addresses(_))) = self.cache.get_index(&id) {
-                        self.supply_index(&id, version, &index);
+                        self.vms.supply_index(&id, version, &index);
                     }
                 }
             }
@@ -293,17 +294,9 @@ impl<I: RuleIndex> Agent<I> {
 
     pub fn handle_index_built(&mut self, build: u64, index: I, now: Time) {
         for (policy, version, index) in self.cache.handle_built(build, index) {
-            self.supply_index(&policy, version, &index);
+            self.vms.supply_index(&policy, version, &index);
         }
         self.reconcile(now);
-    }
-
-    fn supply_index(&mut self, id: &DependencyId, version: Revision, index: &cache::Index<I>) {
-        self.vms.mark_users(id);
-        self.vms.visit_unsettled_vms(|_, vm| {
-            vm.versions.supply_index(id, version, index);
-            false
-        });
     }
 
     /// Returns the rules of `policy` as last received.
@@ -312,6 +305,12 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     fn reconcile(&mut self, now: Time) {
+        self.vms.add_versions(&self.cache);
+        self.derive_actions(now);
+    }
+
+    /// Leaves the gates of outdated VMs as they are, and reports their changes as lagging.
+    fn derive_actions(&mut self, now: Time) {
         self.measure_outage(now);
         self.update_gates(now);
         let is_behind = self.session.as_ref().and_then(session::Session::get_missing_revision).is_some();

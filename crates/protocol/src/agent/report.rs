@@ -119,8 +119,9 @@ impl<I: RuleIndex> Agent<I> {
     fn update_report(&mut self, now: Time) -> bool {
         let has_lease = self.has_lease(now);
         let Some(session) = &mut self.session else { return false };
-        let lagging =
-            merge_ranges(self.vms.list_unsettled().flat_map(|(_, vm)| vm.versions.list_lagging_ranges()).collect());
+        let outdated = self.vms.get_outdated_revision().map(|revision| revision.saturating_add(1)..=session.received);
+        let lagging = self.vms.list_unsettled().flat_map(|(_, vm)| vm.versions.list_lagging_ranges());
+        let lagging = merge_ranges(lagging.chain(outdated).collect());
         let preparing = self.fetches.list_unfinished_preparations(&self.cache);
         let statuses: Vec<_> = if has_lease {
             self.vms

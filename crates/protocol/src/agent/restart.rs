@@ -7,8 +7,9 @@ use epochwall_policy::{Id, RuleSet};
 use serde::{Deserialize, Serialize};
 
 use super::cache::DependencyUpdate;
+use super::dependency_graph::DependencyGraph;
 use super::grants::{GrantTracker, Predecessors, Transfer};
-use super::hosted_vms::{DependencyGraph, HostedVm};
+use super::hosted_vms::HostedVm;
 use super::inventory::FinalViews;
 use super::report::OutageMeter;
 use super::session::{Secrets, Session};
@@ -18,7 +19,7 @@ use crate::command::{SessionRequest, SessionSecret};
 use crate::lease::WitnessView;
 use crate::lineage::Position;
 use crate::lineage::get_era;
-use crate::messages::{BodyKey, Directory, SessionKey, VmView};
+use crate::messages::{BodyKey, Directory, RuleChanges, SessionKey, VmView};
 use crate::state::{Content, DependencyId};
 use crate::{Revision, Term, Time, released};
 
@@ -154,7 +155,9 @@ impl<I: RuleIndex> Agent<I> {
             let is_lagging = vm.open_epoch.is_some() && vm.versions.get_lag().is_some();
             !is_lagging && !vm.grants.is_handing_off()
         };
-        !self.is_stopping && self.vms.list_unsettled().all(is_vm_resumable)
+        !self.is_stopping
+            && self.vms.get_outdated_revision().is_none()
+            && self.vms.list_unsettled().all(is_vm_resumable)
     }
 
     /// One process owns a session at a time: stop the workers first, and do not use the agent once a successor may resume.
@@ -249,13 +252,12 @@ impl<I: RuleIndex> Agent<I> {
                 grants.transfer = None;
             }
             grants.predecessors = predecessors.remove(&id).unwrap_or_default();
-            agent.vms.set_view(&id, view).grants = grants;
+            agent.vms.set_view(&id, view, 0).grants = grants;
         }
-        agent.vms.graph = saved.graph;
-        agent.vms.index_dependencies();
+        let (fleet, references) = (Some(saved.graph.fleet.clone()), saved.graph.list_references());
+        agent.vms.update_graph(&RuleChanges { fleet, references, ..RuleChanges::default() }, 0);
+        agent.vms.add_versions(&agent.cache);
         for id in agent.vms.keys().cloned().collect::<Vec<_>>() {
-            let vm = agent.vms.get_mut(&id).expect("the VM is hosted");
-            vm.versions.add_version(&vm.view.identity, &vm.dependencies, &agent.cache, 0);
             agent.follow_grants(&id, now);
         }
         agent.reconcile(now);

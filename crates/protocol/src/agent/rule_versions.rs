@@ -7,7 +7,7 @@ use std::sync::Arc;
 use epochwall_policy::VmIdentity;
 
 use super::cache::{DependencyCache, Index};
-use super::hosted_vms::Dependencies;
+use super::dependency_graph::{Dependencies, find_positions};
 use super::{Gate, RuleIndex, Tiers};
 use crate::state::DependencyId;
 use crate::{Epoch, Revision};
@@ -19,13 +19,15 @@ struct RuleVersion<I> {
     tiers: Tiers,
     /// As in [`Dependencies::ids`], each with its version and, once it exists, that version's index.
     dependencies: Vec<(DependencyId, Revision, Option<Index<I>>)>,
+    /// The number of `dependencies` without an index.
+    missing_count: usize,
     /// The last revision at which this version is known to be current, once there is a newer one.
     superseded: Option<Revision>,
 }
 
 impl<I> RuleVersion<I> {
     fn is_complete(&self) -> bool {
-        self.dependencies.iter().all(|(_, _, index)| index.is_some())
+        self.missing_count == 0
     }
 }
 
@@ -69,7 +71,16 @@ impl<I: RuleIndex> RuleVersions<I> {
             None => None,
         };
         let identity = shared_identity.unwrap_or_else(|| Arc::new(identity.clone()));
-        self.versions.push_back(RuleVersion { version, identity, tiers: *tiers, dependencies, superseded: None });
+        let missing_count = dependencies.iter().filter(|(_, _, index)| index.is_none()).count();
+        let tiers = *tiers;
+        self.versions.push_back(RuleVersion {
+            version,
+            identity,
+            tiers,
+            dependencies,
+            missing_count,
+            superseded: None,
+        });
         self.skip_to_newest_complete();
     }
 
@@ -84,10 +95,12 @@ impl<I: RuleIndex> RuleVersions<I> {
 
     pub fn supply_index(&mut self, dependency: &DependencyId, index_version: Revision, index: &Index<I>) {
         for (position, version) in self.versions.iter_mut().enumerate() {
-            let is_match = |(id, version, _): &&mut (_, Revision, _)| *version == index_version && id == dependency;
-            for (_, _, slot) in version.dependencies.iter_mut().filter(is_match) {
-                *slot = Some(index.clone());
-                self.has_changed |= position == 0;
+            for index_position in find_positions(&version.dependencies, |(id, ..)| id, dependency) {
+                let (_, expected_version, slot) = &mut version.dependencies[index_position];
+                if *expected_version == index_version {
+                    version.missing_count -= usize::from(slot.replace(index.clone()).is_none());
+                    self.has_changed |= position == 0;
+                }
             }
         }
         self.skip_to_newest_complete();

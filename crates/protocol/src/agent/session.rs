@@ -155,7 +155,7 @@ impl<I: RuleIndex> Agent<I> {
         if self.get_position() != position {
             self.uplinks.request_reports();
         }
-        self.reconcile(now);
+        self.derive_actions(now);
     }
 
     /// Returns whether datagrams must be read as they arrive. Otherwise they may wait until the next deadline.

@@ -1,5 +1,7 @@
 //! Applies the host's chain of effects to the agent's view. Any link may deliver any of them, late or repeatedly.
 
+use std::collections::BTreeSet;
+
 use epochwall_policy::Id;
 
 use super::cache::{DependencyUpdate, Index};
@@ -81,8 +83,11 @@ impl<I: RuleIndex> Agent<I> {
         };
         let removed_vms: Vec<_> = self.vms.keys().filter(|id| !is_still_held(id)).cloned().collect();
         removed_vms.iter().for_each(|id| self.discard_vm(id));
-        self.vms.graph = Default::default();
-        self.set_views(&state.rules, now);
+        self.vms.clear_graph();
+        self.set_views(&state.rules, previous_revision, now);
+        let cached_ids = self.cache.list_announced_versions().into_iter().map(|(id, _)| id);
+        let known_ids = cached_ids.chain(self.fetches.list_keys().map(|key| key.id.clone()));
+        self.remove_dependencies(&known_ids.filter(|id| !self.vms.graph.is_used(id)).collect());
         self.apply_announcements(&state.rules, previous_revision, now);
     }
 
@@ -104,28 +109,32 @@ impl<I: RuleIndex> Agent<I> {
 
     fn apply_rule_changes(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
         if !changes.vms.is_empty() || !changes.removed_vms.is_empty() {
-            self.set_views(changes, now);
+            self.set_views(changes, previous_revision, now);
         } else if changes.fleet.is_some() || !changes.references.is_empty() {
-            self.update_dependencies(changes);
+            self.update_dependencies(changes, previous_revision);
         }
         self.apply_announcements(changes, previous_revision, now);
     }
 
-    fn set_views(&mut self, changes: &RuleChanges, now: Time) {
+    fn set_views(&mut self, changes: &RuleChanges, previous_revision: Revision, now: Time) {
         changes.removed_vms.iter().for_each(|id| self.discard_vm(id));
         for (id, view) in &changes.vms {
-            self.vms.set_view(id, view.clone());
+            self.vms.set_view(id, view.clone(), previous_revision);
         }
-        self.update_dependencies(changes);
+        self.update_dependencies(changes, previous_revision);
         self.update_table_records(now);
         self.has_new_view = true;
     }
 
-    fn update_dependencies(&mut self, changes: &RuleChanges) {
-        self.vms.graph.apply_changes(changes);
-        let used_ids = self.vms.index_dependencies();
-        self.cache.retain_dependencies(&used_ids);
-        self.fetches.retain_dependencies(&used_ids);
+    fn update_dependencies(&mut self, changes: &RuleChanges, previous_revision: Revision) {
+        self.vms.update_graph(changes, previous_revision);
+        let unused_ids = self.vms.graph.take_unused();
+        self.remove_dependencies(&unused_ids);
+    }
+
+    fn remove_dependencies(&mut self, ids: &BTreeSet<DependencyId>) {
+        self.cache.remove_dependencies(ids);
+        self.fetches.remove_dependencies(ids);
     }
 
     /// Gives each affected VM its new version, and then follows the changed grants.
@@ -134,23 +143,20 @@ impl<I: RuleIndex> Agent<I> {
         for announcement in &changes.dependencies {
             match (&announcement.body.id, self.announce_dependency(announcement)) {
                 (id, Some(true)) if self.has_expected_kind(id) => indexed_ids.push(id),
-                (id, Some(_)) => self.vms.mark_users(id),
+                (id, Some(_)) => self.vms.mark_users(id, previous_revision),
                 (_, None) => {}
             }
         }
         // The users of every other changed dependency are unsettled by now: a gate gets all of an effect or none.
-        indexed_ids.into_iter().for_each(|id| self.replace_index(id));
-        self.vms.visit_unsettled_vms(|_, vm| {
-            vm.versions.add_version(&vm.view.identity, &vm.dependencies, &self.cache, previous_revision);
-            false
-        });
+        indexed_ids.into_iter().for_each(|id| self.replace_index(id, previous_revision));
+        self.vms.add_eager_versions(&self.cache, changes);
         changes.vms.iter().for_each(|(id, _)| self.follow_grants(id, now));
     }
 
     /// Returns whether the version is indexed, or `None` if it was already announced or no VM uses it.
     fn announce_dependency(&mut self, Announcement { body, source }: &Announcement) -> Option<bool> {
         let (id, version) = (&body.id, body.revision);
-        if !self.vms.is_used(id) {
+        if !self.vms.graph.is_used(id) {
             return None;
         }
         self.fetches.record_key(body);
@@ -172,9 +178,9 @@ impl<I: RuleIndex> Agent<I> {
     }
 
     /// Changes the gates of settled VMs in place, without visiting their other dependencies.
-    fn replace_index(&mut self, dependency: &DependencyId) {
+    fn replace_index(&mut self, dependency: &DependencyId, previous_revision: Revision) {
         let (index_version, Some(index)) = self.cache.get_current(dependency) else { return };
-        self.vms.visit_settled_users(dependency, |id, vm, position| {
+        self.vms.replace_index(dependency, previous_revision, |id, vm, position| {
             let version = vm.versions.replace_index(position, index_version, index.clone());
             vm.grants.minimum_version = version;
             self.index_replacements.push(IndexReplacement { vm: id.clone(), version, position, index: index.clone() });

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use super::queues::TaskKind;
 use super::{CachedDependency, DependencyCache, Index};
 use crate::Revision;
 use crate::agent::builds::Task;
@@ -48,10 +49,11 @@ pub(super) struct RunningEditJob {
 impl<I: RuleIndex> DependencyCache<I> {
     /// Returns the jobs that the caller must start now.
     pub fn start_edit_jobs(&mut self) -> Vec<EditJob> {
+        let candidates = self.list_candidates(TaskKind::EditJob);
         let running: Vec<_> = self.edit_jobs.values().map(|job| &job.task).collect();
-        let waiting = (self.entries.iter())
-            .filter(|(id, entry)| entry.needs_edit_job() && running.iter().all(|task| task.id != **id))
-            .map(|(id, entry)| entry.create_task(id, BuildPriority::OpenGate));
+        let waiting = (candidates.iter())
+            .filter(|id| running.iter().all(|task| task.id != **id))
+            .map(|id| self.entries[id].create_task(id, BuildPriority::OpenGate));
         let selected = self.edit_scheduler.select_builds(waiting.collect(), &running);
         let start_job = |task: Task| {
             self.next_build += 1;
@@ -72,6 +74,7 @@ impl<I: RuleIndex> DependencyCache<I> {
             entry.set_edited_content(version, result.content);
             entry.edits.retain(|edit| edit.base >= version);
         }
+        self.queue_tasks(&task.id);
         self.deferred_ids.push(task.id);
     }
 }

@@ -57,6 +57,7 @@ impl<I: RuleIndex> DependencyCache<I> {
         self.has_work = true;
         if let Some((version, cached)) = self.remove_prepared_fetch(id, key).zip(self.entries.get_mut(id)) {
             cached.replace_content(version, content);
+            self.queue_tasks(id);
         } else if let Some(body) = self.prepared.get_mut(&(id.clone(), key)) {
             body.index = body.index.take().or_else(|| Index::from_content(&content));
             body.content.get_or_insert(content);
@@ -89,7 +90,9 @@ impl<I: RuleIndex> DependencyCache<I> {
         } else if let Some(build) = self.builds.values_mut().find(|build| is_build_of(build, id, key)) {
             build.target = BuildTarget::Version(version);
         }
-        cached.is_current()
+        let is_current = cached.is_current();
+        self.queue_tasks(id);
+        is_current
     }
 
     /// Returns the version that the body has been announced as.

@@ -1,11 +1,11 @@
 //! Lists the fetches and builds that the cache needs, starts those that the scheduler selects, and installs the indexes.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use epochwall_policy::RuleSet;
 
 use super::edits::iter_edit_chain;
+use super::queues::TaskKind;
 use super::{CachedDependency, DependencyCache, DependencyUpdate, Index, estimate_patch_cost};
 use crate::Revision;
 use crate::agent::builds::Task;
@@ -58,27 +58,27 @@ impl Build {
 
 #[derive(Clone, Debug)]
 pub(super) struct OutdatedIndex<I> {
-    version: Revision,
+    pub version: Revision,
     rules: RuleSet,
     index: I,
     catch_up_count: usize,
 }
 
-fn get_gate_priority(id: &DependencyId, urgent_ids: &BTreeSet<&DependencyId>) -> BuildPriority {
-    if urgent_ids.contains(id) { BuildPriority::ClosedGate } else { BuildPriority::OpenGate }
+fn get_gate_priority(id: &DependencyId, is_urgent: &impl Fn(&DependencyId) -> bool) -> BuildPriority {
+    if is_urgent(id) { BuildPriority::ClosedGate } else { BuildPriority::OpenGate }
 }
 
 impl<I: RuleIndex> DependencyCache<I> {
-    /// Returns the fetches that the caller must send now. `urgent_ids` are the dependencies of closed gates and migrations.
-    pub fn start_fetches(&mut self, urgent_ids: &BTreeSet<&DependencyId>) -> Vec<Task> {
+    /// Returns the fetches that the caller must send now. `is_urgent` tells the dependencies of closed gates and migrations.
+    pub fn start_fetches(&mut self, is_urgent: &impl Fn(&DependencyId) -> bool) -> Vec<Task> {
+        let candidates = self.list_candidates(TaskKind::Fetch);
         let is_missing = |(id, entry): &(&DependencyId, &CachedDependency<I>)| {
             let reachable = entry.get_reachable_version();
             let mut fetches = self.fetches.iter().filter(|(task, _)| task.id == **id);
-            reachable < entry.announced
-                && !fetches.any(|(task, version)| task.key.is_none() || *version > Some(reachable))
+            !fetches.any(|(task, version)| task.key.is_none() || *version > Some(reachable))
         };
-        let missing = self.entries.iter().filter(is_missing);
-        let missing = missing.map(|(id, entry)| entry.create_task(id, get_gate_priority(id, urgent_ids)));
+        let missing = candidates.iter().map(|id| (id, &self.entries[id])).filter(is_missing);
+        let missing = missing.map(|(id, entry)| entry.create_task(id, get_gate_priority(id, is_urgent)));
         let waiting = missing.chain(self.list_prepared_fetches()).collect();
         let running: Vec<_> = self.fetches.iter().map(|(task, _)| task).collect();
         let selected = self.fetch_scheduler.select_fetches(waiting, &running);
@@ -87,20 +87,11 @@ impl<I: RuleIndex> DependencyCache<I> {
     }
 
     /// Returns the builds that the caller must start now.
-    pub fn start_builds(&mut self, urgent_ids: &BTreeSet<&DependencyId>) -> Vec<AgentAction<I>> {
-        let needed = self.entries.iter().filter_map(|(id, entry)| {
-            // An outdated index can catch up only with newer rules.
-            let outdated_version = entry.outdated_index.as_ref().map_or(0, |outdated| outdated.version);
-            let (version, _) = entry
-                .content
-                .as_ref()
-                .filter(|(version, content)| content.as_rules().is_some() && *version > outdated_version)?;
-            if entry.get_index_version() < *version {
-                return Some(entry.create_task(id, get_gate_priority(id, urgent_ids)));
-            }
-            let can_rebuild = entry.needs_rebuild && entry.get_reachable_version() >= entry.get_index_version();
-            can_rebuild.then(|| entry.create_task(id, BuildPriority::Rebuild))
-        });
+    pub fn start_builds(&mut self, is_urgent: &impl Fn(&DependencyId) -> bool) -> Vec<AgentAction<I>> {
+        let (builds, rebuilds) = (self.list_candidates(TaskKind::Build), self.list_candidates(TaskKind::Rebuild));
+        let builds = builds.iter().map(|id| (id, get_gate_priority(id, is_urgent)));
+        let rebuilds = rebuilds.iter().map(|id| (id, BuildPriority::Rebuild));
+        let needed = builds.chain(rebuilds).map(|(id, priority)| self.entries[id].create_task(id, priority));
         let waiting =
             needed.filter(|task| !self.has_preceding_build(task)).chain(self.list_prepared_builds()).collect();
         let running: Vec<_> = self.builds.values().map(|build| &build.task).collect();
@@ -133,6 +124,7 @@ impl<I: RuleIndex> DependencyCache<I> {
         let mut build = Build { task, target, rules: rules.clone(), missed_edits: Some(Vec::new()), catch_up_count };
         build.add_missed_edits(edits.into_iter().flatten());
         self.builds.insert(self.next_build, build);
+        self.queue_tasks(&self.builds[&self.next_build].task.id.clone());
         let base = base.map(|base| (base.rules, base.index));
         AgentAction::BuildIndex { build: self.next_build, rules, base, priority }
     }
@@ -150,6 +142,7 @@ impl<I: RuleIndex> DependencyCache<I> {
             BuildTarget::Version(version) => {
                 let entry = self.entries.get_mut(&id).filter(|entry| number > entry.last_discarded_build);
                 let indexes = entry.map(|entry| entry.install_index(version, index, build)).unwrap_or_default();
+                self.queue_tasks(&id);
                 return indexes.into_iter().map(|(version, index)| (id.clone(), version, index)).collect();
             }
             BuildTarget::Prepared(key) => {

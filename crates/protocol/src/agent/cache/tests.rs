@@ -118,7 +118,7 @@ impl Fixture {
 
     fn start_fetches(&mut self) -> Vec<(String, Option<Revision>)> {
         self.cache.apply_deferred_edits();
-        let tasks = self.cache.start_fetches(&self.urgent_ids.iter().collect());
+        let tasks = self.cache.start_fetches(&|id| self.urgent_ids.contains(id));
         tasks.into_iter().map(|task| (get_name(&task.id), task.key)).collect()
     }
 
@@ -130,7 +130,7 @@ impl Fixture {
             }
             _ => panic!("expected a build"),
         };
-        self.cache.start_builds(&self.urgent_ids.iter().collect()).into_iter().map(convert_action).collect()
+        self.cache.start_builds(&|id| self.urgent_ids.contains(id)).into_iter().map(convert_action).collect()
     }
 
     #[track_caller]
@@ -357,7 +357,7 @@ fn prepared_index_is_used_only_once_it_is_announced() {
         assert!(!fixture.cache.is_preparing(&id, KEY));
         assert_eq!(fixture.count_indexed_rules(), initial_rule_count);
         assert_eq!(fixture.cache.get_content(&id).map(|content| content.count_items()), initial_rule_count);
-        fixture.cache.retain_dependencies(&initial_rule_count.map(|_| &id).into_iter().collect());
+        fixture.cache.remove_dependencies(&initial_rule_count.is_none().then(|| id.clone()).into_iter().collect());
         assert!(fixture.announce_prepared());
         assert_eq!((fixture.count_indexed_rules(), fixture.cache.prepared.len()), (Some(3), 0));
         assert!(fixture.add_rules(3..4));
