@@ -20,10 +20,12 @@ const EDITS_PER_REBUILD: usize = 256;
 const EXEMPT_EDIT_COUNT: usize = 2;
 /// `changes_per_second` bounds the work of writes that index no more than this.
 const EXEMPT_RULE_COUNT: usize = 1024;
+/// Attaching a reference to a placed VM costs the store nodes and the host as much as this many indexed rules.
+const ATTACHED_REFERENCE_COST: usize = 4;
 /// Policies on more hosts than this share one account, so that charging takes constant time.
 const HOST_ACCOUNT_LIMIT: usize = 64;
 
-/// A host, or `None` for the policies that are on many.
+/// A host, or `None` for the policies that are on many and for references, which cost the store time too.
 type Account = Option<HostIndex>;
 
 /// What one write makes hosts index.
@@ -46,13 +48,17 @@ impl IndexWork {
         }
     }
 
-    /// `policies` become attached to `vm`. A host indexes a policy once, however many of its VMs use it.
+    /// `policies` become attached to `vm`. A host indexes a policy once, however many of its VMs use it. Every write of a
+    /// VM visits the references of its policies: for its version, and for its gate.
     pub fn of_attachment<'a>(state: &State, vm: &Vm, policies: impl Iterator<Item = &'a Id> + Clone) -> Self {
         let count_new_rules = |host| {
             let new_ids = policies.clone().filter(|id| !state.is_policy_on_host(id, host));
             (Some(host), new_ids.filter_map(|id| state.policies.get(id)).map(|policy| policy.content.len()).sum())
         };
-        let rule_counts = vm.grants.iter().map(|grant| count_new_rules(grant.host));
+        let attached_ids = policies.clone().filter(|id| vm.spec.list_policies().all(|other| other != *id));
+        let attached_count = if vm.grants.is_empty() { 0 } else { state.count_references(attached_ids) };
+        let reference_cost = state.count_vm_references(vm) + ATTACHED_REFERENCE_COST * attached_count;
+        let rule_counts = vm.grants.iter().map(|grant| count_new_rules(grant.host)).chain([(None, reference_cost)]);
         Self { rule_counts: rule_counts.filter(|&(_, rule_count)| rule_count > EXEMPT_RULE_COUNT).collect() }
     }
 }
@@ -93,7 +99,9 @@ impl TenantPermit {
 
 #[cfg(test)]
 mod tests {
-    use epochwall_protocol::state::Quota;
+    use epochwall_policy::{Action, Direction, Reference, Rule, RuleSet};
+    use epochwall_protocol::command::Command;
+    use epochwall_protocol::state::{Quota, Tables, VmSpec};
 
     use super::*;
 
@@ -112,6 +120,28 @@ mod tests {
         };
         assert_eq!([count_admitted(20_000, 5), count_admitted(100_000, 1)], [500, 100]);
         assert_eq!(count_admitted(100_000, 45), 219);
+    }
+
+    #[test]
+    fn write_of_a_vm_is_charged_for_the_references_of_its_policies() {
+        let parse_id = |text: &str| text.parse::<Id>().unwrap();
+        let mut state = State::from(Tables::new(1, Duration::from_secs(5)));
+        let mut apply = |command: Command| state.apply(1, Some(command.into())).0.unwrap();
+        let mut rules = Vec::new();
+        for index in 0..2_000 {
+            let id = parse_id(&format!("acme.s{index}"));
+            apply(Command::PutAddressSet { id: id.clone(), addresses: Default::default() });
+            let rule = Rule::new(id.clone(), index, Direction::Ingress, Action::Allow);
+            rules.push(Rule { source_reference: Some(Reference::Set(id)), ..rule });
+        }
+        apply(Command::PutPolicy { id: parse_id("acme.web"), rules: RuleSet::from_rules(rules).unwrap() });
+        for (id, policies) in [("large", vec![parse_id("acme.web")]), ("small", Vec::new())] {
+            let (operator_policies, identity) = Default::default();
+            let spec = VmSpec { tenant: parse_id("acme"), operator_policies, policies, identity };
+            apply(Command::PutVm { id: parse_id(id), spec });
+        }
+        let get_charges = |id| IndexWork::of_attachment(&state, &state.vms[id], [].iter()).rule_counts;
+        assert_eq!([get_charges("large"), get_charges("small")], [vec![(None, 2_000)], Vec::new()]);
     }
 
     #[test]

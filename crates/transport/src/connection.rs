@@ -15,12 +15,14 @@ use tokio::sync::Notify;
 
 use crate::TransportError;
 use crate::framing::{Inbox, Lane, Outbox};
+use crate::services::LARGE_MESSAGE_BYTES;
 use crate::session::Session;
 
 /// Plaintext bytes per write system call. It bounds the time for which a caller of `send` waits for the lock.
 const WRITE_BATCH_BYTES: usize = 64 << 10;
 const READ_BUFFER_BYTES: usize = 128 << 10;
-/// The queue limit is this plus twice the largest message.
+/// The queue limit is this plus twice the message limit, or twice [`LARGE_MESSAGE_BYTES`] if that is less. A larger
+/// message raises it by its own size until the queue is empty.
 const BASE_QUEUE_LIMIT_BYTES: usize = 64 << 20;
 
 // I/O buffers belong to threads rather than links, and are never borrowed across an await.
@@ -46,6 +48,8 @@ struct State {
     /// Records that the socket did not accept. They precede everything in `outbox`.
     unsent_ciphertext: Vec<u8>,
     queue_limit: usize,
+    /// The size of the largest message above [`LARGE_MESSAGE_BYTES`] since the queue was last empty.
+    excess_bytes: usize,
     /// Whether the flush task exists. While it does, only it writes; on an open link it exists if `outbox` has data.
     is_flushing: bool,
     /// Runs the flush task, which `send_messages` may start from a thread outside the runtime.
@@ -64,7 +68,8 @@ impl Connection {
             session,
             outbox: Outbox::default(),
             unsent_ciphertext: Vec::new(),
-            queue_limit: outgoing_message_limit.saturating_mul(2).saturating_add(BASE_QUEUE_LIMIT_BYTES),
+            queue_limit: 2 * outgoing_message_limit.min(LARGE_MESSAGE_BYTES) + BASE_QUEUE_LIMIT_BYTES,
+            excess_bytes: 0,
             is_flushing: false,
             flush_runtime: Handle::current(),
         };
@@ -127,9 +132,15 @@ impl Connection {
                     limit: self.outgoing_message_limit,
                 });
             }
-            let size = state.get_queued_bytes() + message.len();
-            if size > state.queue_limit {
-                return Err(TransportError::QueueFull { size, limit: state.queue_limit });
+            if state.get_queued_bytes() == 0 {
+                state.excess_bytes = 0;
+            }
+            if message.len() > LARGE_MESSAGE_BYTES {
+                state.excess_bytes = state.excess_bytes.max(message.len());
+            }
+            let (size, limit) = (state.get_queued_bytes() + message.len(), state.queue_limit + state.excess_bytes);
+            if size > limit {
+                return Err(TransportError::QueueFull { size, limit });
             }
             state.outbox.push_message(lane, message);
         }

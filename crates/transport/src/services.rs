@@ -3,7 +3,9 @@
 use crate::{Role, Service};
 
 /// Holds the largest policy or log entry, with the smaller entries that can precede it in one message.
-const LARGE_MESSAGE_BYTES: usize = 96 << 20;
+pub(crate) const LARGE_MESSAGE_BYTES: usize = 96 << 20;
+/// Holds the largest whole state or inventory of a host, which travels in one message.
+const HOST_STATE_MESSAGE_BYTES: usize = (1 << 30) + LARGE_MESSAGE_BYTES;
 const RELAY_ROLES: &[Role] = &[Role::Relay, Role::Store];
 
 /// The relays that an agent accepts. Every store node also serves as one.
@@ -14,7 +16,7 @@ pub const AGENT: Service = Service {
     name: "epochwall/agent/2",
     client_roles: &[Role::Agent],
     max_client_message_bytes: 4 << 20,
-    max_server_message_bytes: LARGE_MESSAGE_BYTES,
+    max_server_message_bytes: HOST_STATE_MESSAGE_BYTES,
 };
 
 /// From a witness to each store node: the lease table, and fences while that node leads.
@@ -38,7 +40,7 @@ pub const STORE: Service = Service {
     name: "epochwall/store/1",
     client_roles: RELAY_ROLES,
     max_client_message_bytes: LARGE_MESSAGE_BYTES,
-    max_server_message_bytes: LARGE_MESSAGE_BYTES,
+    max_server_message_bytes: HOST_STATE_MESSAGE_BYTES,
 };
 
 /// From a store node to an agent: questions about its VMs.
@@ -46,7 +48,7 @@ pub const HOST_QUERY: Service = Service {
     name: "epochwall/host-query/1",
     client_roles: &[Role::Store],
     max_client_message_bytes: 1 << 10,
-    max_server_message_bytes: 16 << 20,
+    max_server_message_bytes: HOST_STATE_MESSAGE_BYTES,
 };
 
 /// From any node to the leader: its certificate, and a renewal when one is due. Relays and followers redirect.

@@ -20,6 +20,9 @@ use crate::openapi::ChangeResponses;
 use crate::parameters::{ExpectedVersion, Paging, PathId, WaitQuery, parse_query};
 use crate::write::Completion;
 
+/// The version of a VM with more references is computed on a job thread, and charged to the tenant.
+const INLINE_REFERENCE_LIMIT: usize = 256;
+
 /// Creates a VM or replaces its specification. An omitted `operator_policies` keeps its value.
 #[utoipa::path(put, path = "/v1/vms/{id}", tag = "vms", params(PathId, WaitQuery, ExpectedVersion),
     request_body = VmSpec, responses(ChangeResponses))]
@@ -124,7 +127,12 @@ fn check_bulk_fields(call: &Call, bulk: &BulkLoad) -> Result<()> {
 #[utoipa::path(get, path = "/v1/vms/{id}", tag = "vms", params(PathId),
     responses((status = 200, description = "The VM.", body = Vm)))]
 pub async fn get_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
-    let vm = call.read_state(|state| Ok(describe_vm(state, &id, call.caller.find_vm(state, &id)?))).await?;
+    let (tables, vm) =
+        call.read_state(|state| Ok((Tables::clone(state), call.caller.find_vm(state, &id)?.clone()))).await?;
+    let vm = match tables.count_vm_references(&vm) > INLINE_REFERENCE_LIMIT {
+        true => call.run_blocking(move || Ok(describe_vm(&tables, &id, &vm))).await?,
+        false => describe_vm(&tables, &id, &vm),
+    };
     Ok(encode_versioned_json(&vm, vm.version))
 }
 

@@ -53,6 +53,11 @@ impl DependencyGraph {
         self.references.clone().into_iter().collect()
     }
 
+    /// Returns the policies that have references.
+    pub fn list_referrers(&self) -> impl Iterator<Item = &Id> {
+        self.references.keys()
+    }
+
     /// Returns whether the list has changed.
     pub fn set_references(&mut self, policy: &Id, references: &[Reference]) -> bool {
         if self.references.get(policy).map_or(&[][..], Vec::as_slice) == references {

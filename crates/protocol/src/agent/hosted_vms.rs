@@ -105,12 +105,13 @@ impl<I> HostedVms<I> {
         }
     }
 
-    /// Call this before the views of a whole state are set. The caller must then drop every unused dependency.
-    pub fn clear_graph(&mut self) {
-        self.graph = DependencyGraph::default();
-        for (id, vm) in &self.vms {
-            self.graph.replace_uses(id, &BTreeSet::new(), &self.graph.list_uses(&vm.view));
-        }
+    /// Call this before the views of a whole `state` are set. It removes what the state lacks.
+    pub fn clear_graph(&mut self, state: &RuleChanges, previous_revision: Revision) {
+        let listed_ids = BTreeSet::from_iter(state.references.iter().map(|(policy, _)| policy));
+        let unlisted_ids = self.graph.list_referrers().filter(|policy| !listed_ids.contains(policy));
+        let references = unlisted_ids.map(|policy| (policy.clone(), Vec::new())).collect();
+        let fleet = state.fleet.is_none().then(Default::default);
+        self.update_graph(&RuleChanges { fleet, references, ..RuleChanges::default() }, previous_revision);
     }
 
     fn mark_outdated(&mut self, id: &Id, previous_revision: Revision) {

@@ -155,9 +155,8 @@ impl<I: RuleIndex> Agent<I> {
             let is_lagging = vm.open_epoch.is_some() && vm.versions.get_lag().is_some();
             !is_lagging && !vm.grants.is_handing_off()
         };
-        !self.is_stopping
-            && self.vms.get_outdated_revision().is_none()
-            && self.vms.list_unsettled().all(is_vm_resumable)
+        let is_up_to_date = self.vms.get_outdated_revision().is_none();
+        !self.is_stopping && is_up_to_date && self.vms.list_unsettled().all(is_vm_resumable)
     }
 
     /// One process owns a session at a time: stop the workers first, and do not use the agent once a successor may resume.

@@ -83,7 +83,7 @@ impl<I: RuleIndex> Agent<I> {
         };
         let removed_vms: Vec<_> = self.vms.keys().filter(|id| !is_still_held(id)).cloned().collect();
         removed_vms.iter().for_each(|id| self.discard_vm(id));
-        self.vms.clear_graph();
+        self.vms.clear_graph(&state.rules, previous_revision);
         self.set_views(&state.rules, previous_revision, now);
         let cached_ids = self.cache.list_announced_versions().into_iter().map(|(id, _)| id);
         let known_ids = cached_ids.chain(self.fetches.list_keys().map(|key| key.id.clone()));

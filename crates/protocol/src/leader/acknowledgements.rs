@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
+use az::SaturatingAs;
 use smallvec::SmallVec;
 
 use super::proposals::ProposalTimer;
@@ -13,6 +15,10 @@ use crate::{HostIndex, Revision, Time};
 
 /// This many acknowledgements are logged at the next tick, so that applying that entry stays short.
 const UNLOGGED_LIMIT: usize = 256;
+/// That entry lists every pending change, so with a large backlog it waits for acknowledgements of this fraction of it, or
+/// for [`LOG_INTERVAL_PER_CHANGE`] for each pending change.
+const BACKLOG_DIVISOR: usize = 4;
+const LOG_INTERVAL_PER_CHANGE: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Acknowledgements {
@@ -22,6 +28,7 @@ pub(super) struct Acknowledgements {
     /// The changes that were acknowledged since the last call of `take_completed`, each with its time of tracking.
     completed: Vec<(Revision, Time)>,
     log_timer: ProposalTimer,
+    logged_at: Time,
     /// The number of changes that were acknowledged since the last proposal to log that.
     unlogged_count: usize,
 }
@@ -123,9 +130,11 @@ impl Acknowledgements {
 
     /// Returns the hosts that a change has waited for since `cutoff` or longer.
     pub fn list_late_hosts(&self, cutoff: Time) -> Vec<HostIndex> {
-        let old_changes = self.pending.iter().take_while(|(_, pending)| pending.tracked_at <= cutoff);
-        let Some((&newest, _)) = old_changes.last() else { return Vec::new() };
-        let is_late = |awaited: &SmallVec<_>| awaited.first().is_some_and(|&oldest| oldest <= newest);
+        let is_old = |pending: &PendingChange| pending.tracked_at <= cutoff;
+        if !self.pending.values().next().is_some_and(is_old) {
+            return Vec::new();
+        }
+        let is_late = |awaited: &SmallVec<_>| awaited.first().is_some_and(|oldest| is_old(&self.pending[oldest]));
         (0..).zip(&self.awaited).filter(|(_, awaited)| is_late(awaited)).map(|(host, _)| host).collect()
     }
 
@@ -146,13 +155,15 @@ impl Acknowledgements {
 
     /// Returns the entry, if one is due, that lets every voter forget the holders of the acknowledged changes.
     pub fn plan_log_entry(&mut self, state: &State, now: Time) -> Option<Command> {
-        if self.unlogged_count >= UNLOGGED_LIMIT {
+        if self.unlogged_count >= UNLOGGED_LIMIT.max(self.pending.len() / BACKLOG_DIVISOR) {
             self.log_timer = ProposalTimer::default();
+        } else if now < self.logged_at + LOG_INTERVAL_PER_CHANGE * self.pending.len().saturating_as::<u32>() {
+            return None;
         }
         if state.unacknowledged.len() <= self.pending.len() || !self.log_timer.claim_proposal(now) {
             return None;
         }
-        self.unlogged_count = 0;
+        (self.unlogged_count, self.logged_at) = (0, now);
         Some(Command::Acknowledge { through: state.revision, except: self.list_pending_revisions().collect() })
     }
 }

@@ -9,11 +9,12 @@ use az::Az;
 use epochwall_pacing::RateLimiter;
 
 use super::hedging::HedgeDelays;
+use super::large_states::{LARGE_STATE_BYTES, LargeStates, estimate_transfer_time};
 use super::routes::{RelayIndex, Route, Routes};
 use crate::lineage::Position;
-use crate::messages::{Delivery, Effect, EffectKind, HostState, RuleChanges};
+use crate::messages::{Delivery, Effect, EffectKind, HostState, MAX_EFFECT_BYTES, RuleChanges};
 use crate::state::State;
-use crate::store::{EffectLog, Replica, build_host_state};
+use crate::store::{EffectLog, Replica, build_host_state, may_state_exceed};
 use crate::timing::{
     LEADER_MESSAGE_BURST, LEADER_MESSAGE_COST, RELAY_SUSPICION_TIMEOUT, RETRANSMISSION_BURST, RETRANSMISSION_COST,
     RETRANSMISSION_DELAY_LIMIT,
@@ -26,6 +27,8 @@ const STATE_BATCH_SIZE: usize = 8;
 const STATE_BATCH_LIMIT: usize = 256;
 /// A larger batch for one relay is split, so that it stays far below the link's message limit.
 const BATCH_DELIVERY_LIMIT: usize = 512;
+/// Only a batch of one effect is larger.
+const BATCH_LIMIT_BYTES: usize = 4 << 20;
 
 /// An entry is hedged once no more than this many of its hosts, or this fraction of them, lack it.
 const STRAGGLER_COUNT: usize = 16;
@@ -34,6 +37,8 @@ const STRAGGLER_DIVISOR: usize = 16;
 const POSTPONEMENT_LIMIT: u32 = 4;
 /// A whole state costs as much as this many effects.
 const STATE_COST_FACTOR: u32 = 32;
+/// A retransmission costs one more effect for each this many bytes.
+const EFFECT_COST_BYTES: usize = 16 << 10;
 
 type Timers<T> = BinaryHeap<Reverse<(Time, T)>>;
 
@@ -58,6 +63,8 @@ pub(super) struct Deliveries {
     delays: HedgeDelays,
     /// The hosts that need their whole state.
     state_queue: VecDeque<HostIndex>,
+    /// The hosts from `state_queue` whose state is large.
+    large_states: LargeStates,
     /// What has gathered for each relay.
     batches: Vec<Vec<Delivery>>,
     /// The relays whose batch is not empty.
@@ -92,6 +99,7 @@ impl Deliveries {
     /// Sends the effects of the entry at `revision`, if it has any.
     pub fn send_entry(&mut self, log: &EffectLog, routes: &mut Routes, revision: Revision, now: Time) {
         let Some(entry) = log.find_entry(revision) else { return };
+        entry.omitted_hosts.iter().for_each(|&host| self.queue_state(host));
         let mut host_count = 0;
         for addressed in &entry.effects {
             host_count += addressed.hosts.len();
@@ -105,6 +113,7 @@ impl Deliveries {
     }
 
     pub fn record_received(&mut self, log: &EffectLog, host: HostIndex, revision: Revision, now: Time) {
+        self.large_states.record_received(host, revision);
         let received = &mut self.received[host as usize];
         // A current host answers a whole state with the revision that it had, which must also stop its timer.
         if revision <= *received && *received < log.get_last_revision(host) {
@@ -201,7 +210,7 @@ impl Deliveries {
         self.send_states(replica, routes, STATE_BATCH_SIZE, now);
     }
 
-    /// Sends up to `count` of the queued whole states.
+    /// Sends up to `count` of the queued whole states, and one large one.
     ///
     /// Call this with the size of each batch of host events too. Hosts that wait for their state repeat their requests, and
     /// would otherwise leave the timer too few turns to ever answer them.
@@ -211,6 +220,17 @@ impl Deliveries {
         }
         for _ in 0..count.min(STATE_BATCH_LIMIT) {
             let Some(host) = self.state_queue.pop_front() else { break };
+            let key = (replica.get_session_id(host), replica.lineage.get_era());
+            if let Some(expires_at) = self.large_states.find_expiry_time(host, key, now) {
+                self.retransmissions[host as usize].is_state_queued = false;
+                self.start_timer(host, expires_at);
+            } else if may_state_exceed(replica, host, LARGE_STATE_BYTES) {
+                self.large_states.queue_host(host);
+            } else {
+                self.send_state(replica, routes, host, now);
+            }
+        }
+        if let Some(host) = self.large_states.take_host(now) {
             self.send_state(replica, routes, host, now);
         }
     }
@@ -220,7 +240,7 @@ impl Deliveries {
         let retransmit_at = self.retransmission_timers.peek().map(|Reverse((time, _))| *time);
         let state_at = self.state_queue.front().filter(|_| !self.are_states_held).map(|_| Time::ZERO);
         let send_at = self.due_relays.front().map(|_| self.budget.get_available_time(LEADER_MESSAGE_BURST));
-        [hedge_at, retransmit_at, state_at, send_at].into_iter().flatten().min()
+        [hedge_at, retransmit_at, state_at, self.large_states.get_next_deadline(), send_at].into_iter().flatten().min()
     }
 
     /// Returns the next relay's batch. Under overload, batches wait and grow instead of becoming more frequent.
@@ -228,7 +248,17 @@ impl Deliveries {
         let relay = self.due_relays.pop_front_if(|_| self.budget.is_available(LEADER_MESSAGE_BURST, now))?;
         self.budget.charge(LEADER_MESSAGE_COST, now);
         let batch = &mut self.batches[relay as usize];
-        let rest = batch.split_off(batch.len().min(BATCH_DELIVERY_LIMIT));
+        let mut size_bytes = 0;
+        let fits_batch = |delivery: &&Delivery| {
+            size_bytes += delivery.effect.estimate_size_bytes();
+            size_bytes <= BATCH_LIMIT_BYTES
+        };
+        let count = batch.iter().take(BATCH_DELIVERY_LIMIT).take_while(fits_batch).count();
+        let rest = batch.split_off(count.max(1));
+        // It would close the link, which other hosts share.
+        if count == 0 && size_bytes > MAX_EFFECT_BYTES {
+            batch.clear();
+        }
         if !rest.is_empty() {
             self.due_relays.push_back(relay);
         }
@@ -274,8 +304,11 @@ impl Deliveries {
         let attempt_count = &mut self.retransmissions[host as usize].attempt_count;
         *attempt_count = attempt_count.saturating_add(1);
         let backoff = self.delays.get_backoff(*attempt_count);
+        let size_bytes: usize = chain.iter().map(|link| link.effect.estimate_size_bytes()).sum();
+        let cost_count = size_bytes / EFFECT_COST_BYTES;
+        let backoff = backoff + estimate_transfer_time(cost_count * EFFECT_COST_BYTES);
         self.start_timer(host, now + backoff);
-        chain.len().az::<u32>()
+        (chain.len() + cost_count).az::<u32>()
     }
 
     fn send_state(&mut self, replica: &Replica, routes: &Routes, host: HostIndex, now: Time) {
@@ -284,11 +317,17 @@ impl Deliveries {
         if host_routes.peek().is_none() {
             return;
         }
+        let mut due_at = now + RETRANSMISSION_DELAY_LIMIT;
         if let Some(effect) = build_host_state(&replica.state, host).map(Arc::new) {
+            let size_bytes = effect.estimate_size_bytes();
+            if size_bytes > LARGE_STATE_BYTES {
+                let key = (replica.get_session_id(host), effect.era);
+                due_at = self.large_states.record_sent(host, key, effect.revision, size_bytes, now);
+            }
             host_routes.for_each(|route| self.add_target(route, 0, &effect));
             self.state_count += 1;
         }
-        self.start_timer(host, now + RETRANSMISSION_DELAY_LIMIT);
+        self.start_timer(host, due_at);
     }
 
     fn start_timer(&mut self, host: HostIndex, due_at: Time) {

@@ -9,6 +9,7 @@ mod directory;
 mod fencing;
 mod hedging;
 mod host_events;
+mod large_states;
 mod liveness;
 mod overload;
 mod preparations;

@@ -3,9 +3,11 @@
 mod agent;
 mod effects;
 mod queries;
+mod sizes;
 mod store;
 
 pub use self::agent::*;
 pub use self::effects::*;
 pub use self::queries::*;
+pub use self::sizes::*;
 pub use self::store::*;

@@ -9,15 +9,13 @@ use epochwall_policy::Id;
 
 use super::RelayAction;
 use super::stores::StoreLinks;
-use super::transfers::BodyTransfers;
+use super::transfers::{BodyTransfers, MEMORY_CLASS_COUNT, get_memory_class};
 use crate::messages::{Body, BodyKey, RelayToAgent, RelayToStore};
 use crate::timing::STORE_FETCH_TIMEOUT;
 use crate::{LinkId, Time};
 
 /// The number of unanswered fetches on each store link. Of the largest policy, they fit in that link's queue.
 const FETCH_WINDOW: usize = 8;
-/// No fetch starts while bodies of this size wait for their agents.
-const WAITING_LIMIT_BYTES: usize = 32 << 20;
 /// Further misses are refused.
 const MISS_LIMIT: usize = 1 << 16;
 /// A miss is refused after this many store nodes have failed to answer it.
@@ -28,6 +26,8 @@ struct Miss {
     agents: Vec<LinkId>,
     /// The store links that were asked, in order.
     asked: Vec<LinkId>,
+    /// It has waited for room in its memory class.
+    was_postponed: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -42,9 +42,14 @@ pub(super) struct BodyCache {
     misses: BTreeMap<BodyKey, Miss>,
     /// The misses that wait for room in a store link's window.
     queue: VecDeque<BodyKey>,
+    /// The misses whose body arrived while its memory class was full. Each is served from the cache, or fetched again,
+    /// once there is room.
+    postponed: [VecDeque<BodyKey>; MEMORY_CLASS_COUNT],
+    /// The postponed miss of each class that is being fetched again. The others wait, because it may fill the class.
+    refetched_keys: [Option<BodyKey>; MEMORY_CLASS_COUNT],
     /// The unanswered fetches, oldest first, each with its link and its deadline.
     in_flight: VecDeque<(BodyKey, LinkId, Time)>,
-    /// Set while `queue` is not empty.
+    /// Set while `queue` or `postponed` is not empty.
     retry_at: Option<Time>,
     pub transfers: BodyTransfers,
     actions: VecDeque<RelayAction>,
@@ -60,6 +65,8 @@ impl BodyCache {
             limit_bytes,
             misses: BTreeMap::new(),
             queue: VecDeque::new(),
+            postponed: Default::default(),
+            refetched_keys: Default::default(),
             in_flight: VecDeque::new(),
             retry_at: None,
             transfers: BodyTransfers::default(),
@@ -86,7 +93,9 @@ impl BodyCache {
     }
 
     pub fn handle_fetch(&mut self, stores: &StoreLinks, agent: LinkId, key: BodyKey, now: Time) {
-        if let Some(message) = self.remove_body(&key) {
+        if !self.misses.contains_key(&key)
+            && let Some(message) = self.remove_body(&key)
+        {
             self.transfers.add_transfer(agent, &key, &message);
             return self.insert_body(key, message);
         }
@@ -114,8 +123,15 @@ impl BodyCache {
         let (is_found, message) = answer;
         let was_in_flight = self.in_flight.iter().any(|(other, link, _)| *other == key && *link == store);
         self.in_flight.retain(|(other, link, _)| *other != key || *link != store);
+        let memory_class = get_memory_class(message.len());
+        let is_full = !self.transfers.has_room(memory_class) || !self.postponed[memory_class].is_empty();
+        if let Some(miss) = self.misses.get_mut(&key).filter(|miss| is_found && is_full && !miss.was_postponed) {
+            (miss.was_postponed, miss.asked) = (true, Vec::new());
+            self.queue.retain(|other| *other != key);
+            self.postponed[memory_class].push_back(key.clone());
+            self.insert_body(key, message);
         // A follower may lack the secret or the history, so only the leader's refusal is final.
-        if is_found || stores.get_leader_link().is_none_or(|leader| leader == store) {
+        } else if is_found || stores.get_leader_link().is_none_or(|leader| leader == store) {
             let agents = self.misses.remove(&key).into_iter().flat_map(|miss| miss.agents);
             agents.for_each(|agent| self.transfers.add_transfer(agent, &key, &message));
             if is_found {
@@ -149,7 +165,9 @@ impl BodyCache {
 
     fn start_fetches(&mut self, stores: &StoreLinks, now: Time) {
         let has_store = stores.list_connected_links(now).next().is_some();
-        while let Some(key) = self.queue.front().filter(|_| self.transfers.get_waiting_bytes() < WAITING_LIMIT_BYTES) {
+        self.resume_postponed_misses();
+        // A body's size is unknown until it arrives, so only the smallest ones stop all fetches.
+        while let Some(key) = self.queue.front().filter(|_| self.transfers.has_room(0)) {
             let Some(miss) = self.misses.get_mut(key).filter(|miss| has_store && miss.asked.len() < ATTEMPT_LIMIT)
             else {
                 let agents = self.misses.remove(key).into_iter().flat_map(|miss| miss.agents);
@@ -179,7 +197,26 @@ impl BodyCache {
             self.actions.push_back(RelayAction::SendToStore(link, RelayToStore::Fetch(key.clone())));
             self.in_flight.extend(self.queue.pop_front().map(|key| (key, link, now + STORE_FETCH_TIMEOUT)));
         }
-        self.retry_at = (!self.queue.is_empty()).then_some(now + STORE_FETCH_TIMEOUT / 10);
+        let is_waiting = self.postponed.iter().chain([&self.queue]).any(|queue| !queue.is_empty());
+        self.retry_at = is_waiting.then_some(now + STORE_FETCH_TIMEOUT / 10);
+    }
+
+    fn resume_postponed_misses(&mut self) {
+        for (memory_class, postponed) in self.postponed.iter_mut().enumerate() {
+            self.refetched_keys[memory_class].take_if(|key| !self.misses.contains_key(key));
+            if self.refetched_keys[memory_class].is_some() {
+                continue;
+            }
+            while let Some(key) = postponed.pop_front_if(|_| self.transfers.has_room(memory_class)) {
+                let Some((message, _)) = self.bodies.get(&key) else {
+                    self.refetched_keys[memory_class] = Some(key.clone());
+                    self.queue.push_back(key);
+                    break;
+                };
+                let agents = self.misses.remove(&key).into_iter().flat_map(|miss| miss.agents);
+                agents.for_each(|agent| self.transfers.add_transfer(agent, &key, message));
+            }
+        }
     }
 
     fn insert_body(&mut self, key: BodyKey, message: Bytes) {

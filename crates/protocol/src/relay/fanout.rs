@@ -23,6 +23,8 @@ const PACED_UPDATE_PERIOD: u64 = 4;
 const IN_FLIGHT_LIMIT: usize = 2;
 /// Further effects for a link are dropped, so that a slow host costs bounded memory.
 const QUEUED_EFFECT_LIMIT: usize = 256;
+/// Only a queue of one effect is larger.
+const QUEUED_EFFECT_LIMIT_BYTES: usize = 16 << 20;
 
 /// Also an index of [`Fanout::queues`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,6 +48,8 @@ struct AgentLink {
     /// Whether the agent has made this its primary link. `None` until it subscribes.
     is_primary: Option<bool>,
     effects: Vec<ChainedEffect>,
+    /// For each of `effects`, its size plus that of the earlier ones.
+    queued_sizes: SmallVec<[usize; 2]>,
     /// The highest priority among `effects`.
     priority: Option<Priority>,
     in_flight: VecDeque<SentUpdate>,
@@ -114,6 +118,7 @@ impl Fanout {
             id,
             is_primary: None,
             effects: Vec::new(),
+            queued_sizes: SmallVec::new(),
             priority: None,
             in_flight: VecDeque::new(),
             answered_count: 0,
@@ -172,6 +177,7 @@ impl Fanout {
 
     pub fn add_delivery(&mut self, Delivery { effect, targets }: Delivery, now: Time) {
         let is_wide = targets.len() >= PACED_HOST_COUNT || matches!(effect.kind, EffectKind::Host(_));
+        let size_bytes = effect.estimate_size_bytes();
         for (slot, distance) in targets {
             let links = self.slots.get_mut(slot as usize).into_iter().flatten();
             for link in links.filter(|link| link.is_primary.is_some()) {
@@ -181,9 +187,13 @@ impl Fanout {
                 while let Some(covered) = link.effects.pop_if(|queued| queued.effect.revision > chained.previous) {
                     self.outstanding.count_down(covered.effect.revision);
                 }
-                if link.effects.len() >= QUEUED_EFFECT_LIMIT {
+                link.queued_sizes.truncate(link.effects.len());
+                let queued_bytes = link.queued_sizes.last().unwrap_or(&0) + size_bytes;
+                let is_full = link.effects.len() >= QUEUED_EFFECT_LIMIT || queued_bytes > QUEUED_EFFECT_LIMIT_BYTES;
+                if is_full && !link.effects.is_empty() {
                     continue;
                 }
+                link.queued_sizes.push(queued_bytes);
                 link.effects.push(chained);
                 self.outstanding.count_up(effect.revision, now);
                 // A cutover waits for its target to have every change that its source has.

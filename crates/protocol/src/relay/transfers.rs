@@ -21,6 +21,11 @@ const MAX_WINDOW_BYTES: usize = 16 << 20;
 /// Larger bodies have a window of their own, so that they never delay the staging of an ordinary VM.
 const SMALL_BODY_LIMIT_BYTES: usize = 128 << 10;
 const LARGE_CLASS: usize = 1;
+/// The largest body of each memory class but the last. Bodies that wait for many hosts fill only their own class.
+const MEMORY_CLASS_LIMITS_BYTES: [usize; 2] = [SMALL_BODY_LIMIT_BYTES, 2 << 20];
+pub(super) const MEMORY_CLASS_COUNT: usize = MEMORY_CLASS_LIMITS_BYTES.len() + 1;
+/// For each memory class. One body may exceed it.
+const WAITING_LIMIT_BYTES: usize = 32 << 20;
 /// A receipt is late after this many idle round trips, which TCP's slow start may need, plus [`QUEUEING_LIMIT`].
 const ROUND_TRIPS_PER_BODY: u32 = 4;
 const QUEUEING_LIMIT: Duration = Duration::from_millis(5);
@@ -34,6 +39,10 @@ const SUSTAINED_BYTE_COST: Duration = Duration::from_nanos(8);
 const SUSTAINED_BURST: Duration = Duration::from_millis(1);
 /// They exceed it by at most what that rate sends in this many idle round trips, which bounds the queue of a slower path.
 const SUSTAINED_ROUND_TRIPS: u32 = 8;
+
+pub(super) fn get_memory_class(size_bytes: usize) -> usize {
+    MEMORY_CLASS_LIMITS_BYTES.partition_point(|&limit| limit < size_bytes)
+}
 
 /// What the relay's updates show of the paths that the bodies share with them.
 #[derive(Clone, Copy, Debug)]
@@ -111,20 +120,21 @@ impl SizeClass {
 pub(super) struct BodyTransfers {
     /// Of the small and of the large bodies.
     classes: [SizeClass; 2],
-    waiting_bytes: usize,
+    /// The size of the distinct bodies that wait, by [`get_memory_class`].
+    waiting_bytes: [usize; MEMORY_CLASS_COUNT],
 }
 
 impl BodyTransfers {
-    /// Returns the size of the distinct bodies that wait.
-    pub fn get_waiting_bytes(&self) -> usize {
-        self.waiting_bytes
+    /// Returns whether further bodies of `memory_class` may wait.
+    pub fn has_room(&self, memory_class: usize) -> bool {
+        self.waiting_bytes[memory_class] < WAITING_LIMIT_BYTES
     }
 
     pub fn add_transfer(&mut self, link: LinkId, key: &BodyKey, message: &Bytes) {
         let class = &mut self.classes[usize::from(message.len() > SMALL_BODY_LIMIT_BYTES)];
         let (_, links) = class.waiting.entry(key.clone()).or_insert_with(|| {
             class.turns.push_back(key.clone());
-            self.waiting_bytes += message.len();
+            self.waiting_bytes[get_memory_class(message.len())] += message.len();
             (message.clone(), VecDeque::new())
         });
         if !links.contains(&link) {
@@ -153,7 +163,7 @@ impl BodyTransfers {
                 let (message, link) = (message.clone(), links.pop_front().expect("a body waits only for a link"));
                 if links.is_empty() {
                     class.waiting.remove(&key);
-                    self.waiting_bytes -= message.len();
+                    self.waiting_bytes[get_memory_class(message.len())] -= message.len();
                 } else {
                     class.turns.push_back(key);
                 }

@@ -4,7 +4,7 @@
 //! *tracked*: each entry that changes a VM also edits them. They stay tracked without a reference, because finding the
 //! members again would take time in proportion to the group for every rule that a tenant adds and removes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -110,13 +110,22 @@ impl State {
     /// Collects what a new specification of a VM changes in groups. [`Self::update_groups`] applies that.
     pub(super) fn collect_member_changes(&mut self, old: Option<&VmSpec>, new: &Vm) {
         // Whoever gets an address must not inherit its previous owner's access. A deletion frees all of the VM's.
-        let is_kept = |address: &IpNet| old.is_some_and(|old| old.list_addresses().any(|other| other == *address));
+        let has_same_addresses = old.is_some_and(|old| old.list_addresses().eq(new.spec.list_addresses()));
+        let old_addresses: HashSet<_> =
+            old.filter(|_| !has_same_addresses).into_iter().flat_map(VmSpec::list_addresses).collect();
+        let is_kept = |address: &IpNet| has_same_addresses || old_addresses.contains(address);
         for address in new.spec.list_addresses().filter(|address| new.is_deleted || !is_kept(address)) {
             self.effects.prerequisites.extend(self.indexes.list_address_removals(address));
         }
+        let has_policy = |spec: &VmSpec, policy: &Id| spec.list_policies().any(|other| other == policy);
+        let is_unchanged = |policy: &&Id| {
+            has_same_addresses
+                && has_policy(&new.spec, policy)
+                && old.is_some_and(|old| old.tenant == new.spec.tenant && has_policy(old, policy))
+        };
         let specs = old.map(|old| (old, -1)).into_iter().chain([(&new.spec, 1)]);
         for (spec, change) in specs.filter(|(spec, _)| spec.list_addresses().next().is_some()) {
-            for policy in spec.list_policies() {
+            for policy in spec.list_policies().filter(|policy| !is_unchanged(policy)) {
                 // A host may still use a group that is no longer tracked, until the removal of its reference is acknowledged.
                 let removal = || Detachment::Reference(Reference::Group(policy.clone()));
                 if self.tracked_groups.contains_key(policy) || !self.indexes.get_detachments(&removal()).is_empty() {

@@ -197,6 +197,8 @@ pub struct Effects {
     pub added_fleet_policies: Option<Vec<Id>>,
     /// Each changed VM with each host that held a grant on it before or after the entry.
     pub vms: Vec<(HostIndex, Id)>,
+    /// Each changed VM that had a grant, as it was before the entry.
+    pub previous_vms: BTreeMap<Id, Arc<Vm>>,
     /// The number of writes to the VM table, which include VMs that no host holds.
     pub vm_write_count: usize,
     /// Hosts whose session opened or ended.

@@ -1,6 +1,6 @@
 //! Which VMs and hosts depend on a policy, an address set or a group.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochwall_address_set::AddressSet;
@@ -9,6 +9,10 @@ use epochwall_policy::{Id, Reference, RuleDelta, RuleSet, Tier};
 use super::changes::sort_distinct;
 use super::{DependencyId, Detachment, State, Tables, Versioned, Vm};
 use crate::{HostIndex, Revision};
+
+/// The newest version among a policy and its sets and groups, by policy and tenant.
+#[derive(Debug, Default)]
+pub struct VersionCache<'a>(BTreeMap<(&'a Id, &'a Id), Revision>);
 
 impl Tables {
     /// Returns the VM's policies in evaluation order.
@@ -21,16 +25,38 @@ impl Tables {
         tiers.into_iter().flat_map(move |(tier, ids)| ids.iter().map(move |id| (tier, id, &self.policies[id].content)))
     }
 
-    /// Returns the revision of the last change to the VM's specification, to the fleet's list, or to a dependency.
+    /// Returns the revision of the last change to the VM's specification, to the fleet's list, or to a dependency. It takes
+    /// time in proportion to [`Self::count_references`].
     pub fn get_vm_version(&self, vm: &Vm) -> Revision {
-        let get_version = |id: &Id| {
-            let policy = &self.policies[id];
-            let references = policy.content.get_references().iter();
-            let dependencies = references.map(|(_, reference)| DependencyId::resolve(reference, &vm.spec.tenant));
-            dependencies.map(|id| self.get_version(&id)).fold(policy.get_version(), Revision::max)
+        self.get_cached_vm_version(vm, &mut VersionCache::default())
+    }
+
+    /// `cache` must only be used with these tables, unchanged.
+    pub fn get_cached_vm_version<'a>(&'a self, vm: &'a Vm, cache: &mut VersionCache<'a>) -> Revision {
+        let get_version = |id: &'a Id| {
+            let (policy, tenant) = (&self.policies[id], &vm.spec.tenant);
+            let references = policy.content.get_references();
+            if references.is_empty() {
+                return policy.get_version();
+            }
+            *cache.0.entry((id, tenant)).or_insert_with(|| {
+                let dependencies = references.iter().map(|(_, reference)| DependencyId::resolve(reference, tenant));
+                dependencies.map(|id| self.get_version(&id)).fold(policy.get_version(), Revision::max)
+            })
         };
         let policies = self.fleet.policies.iter().chain(vm.spec.list_policies());
         policies.map(get_version).fold(vm.spec_version.max(self.fleet.version), Revision::max)
+    }
+
+    /// Returns the sum of the numbers of sets and groups that each of `policies` names.
+    pub fn count_references<'a>(&self, policies: impl IntoIterator<Item = &'a Id>) -> usize {
+        let policies = policies.into_iter().filter_map(|id| self.policies.get(id));
+        policies.map(|policy| policy.content.get_references().len()).sum()
+    }
+
+    /// Returns [`Self::count_references`] of the VM's policies and the fleet's.
+    pub fn count_vm_references(&self, vm: &Vm) -> usize {
+        self.count_references(self.fleet.policies.iter().chain(vm.spec.list_policies()))
     }
 
     /// Returns an address set, or a group that a rule names.

@@ -5,6 +5,7 @@ use epochwall_policy::ipnet::IpNet;
 use epochwall_policy::{Id, MacAddress, NicIdentity, RuleSet, VmIdentity};
 use serde::{Deserialize, Serialize};
 
+use super::references::VersionCache;
 use super::{State, VmSpec};
 use crate::Revision;
 use crate::command::{Author, BulkVm, Outcome, Refusal};
@@ -127,8 +128,10 @@ impl State {
         for item in &bulk.expected_policy_versions {
             check_version("policy", item, self.get_policy_version(&item.0))?;
         }
+        let mut cache = VersionCache::default();
         for item in &bulk.expected_vm_versions {
-            check_version("VM", item, self.get_vm(item.0.as_str()).map_or(0, |vm| self.get_vm_version(vm)))?;
+            let version = self.get_vm(item.0.as_str()).map_or(0, |vm| self.get_cached_vm_version(vm, &mut cache));
+            check_version("VM", item, version)?;
         }
         let resolve_vm = |(id, edit, host)| Ok(BulkVm { spec: self.resolve_edit(&id, edit)?, id, host });
         let vms = bulk.vms.into_iter().map(resolve_vm).collect::<Result<_, Refusal>>()?;

@@ -171,6 +171,9 @@ impl State {
                 }
             }
             hosts.extend(old.grants.iter().map(|grant| grant.host));
+            if old.modified < self.revision && !old.grants.is_empty() {
+                self.effects.previous_vms.insert(id.clone(), old);
+            }
         }
         self.effects.vm_write_count += 1;
         self.effects.tenant_vms.push((vm.spec.tenant.clone(), id.clone()));

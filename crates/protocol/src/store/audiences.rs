@@ -1,5 +1,6 @@
 //! Derives the effects of one entry. Hosts that are told the same share one effect, however many they are.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use az::Az;
@@ -16,41 +17,63 @@ struct Audience {
     hosts: Vec<HostIndex>,
 }
 
-/// Returns each effect of the current entry with its sorted hosts.
-pub fn derive_effects(state: &State, changed: &Effects) -> Vec<(EffectKind, Vec<HostIndex>)> {
+/// Returns each effect of the current entry with its sorted hosts. Once the effects have `limit_bytes`, the remaining hosts
+/// get `None`: they need their whole state, which is built later and is usually smaller.
+pub fn derive_effects(
+    state: &State,
+    changed: &Effects,
+    limit_bytes: usize,
+) -> Vec<(Option<EffectKind>, Vec<HostIndex>)> {
     // A session that this entry opened gets its whole state.
     let is_addressed = |host: &HostIndex| state.get_session_id(*host).is_some_and(|session| session < state.revision);
     if changed.has_new_witnesses {
         let hosts = (0..state.hosts.len().az::<HostIndex>()).filter(is_addressed).collect();
-        return vec![(EffectKind::Witnesses(state.leases.get_witness_view()), hosts)];
+        return vec![(Some(EffectKind::Witnesses(state.leases.get_witness_view())), hosts)];
     }
     if let Some(preparation) = &changed.preparation {
         let keys = preparation.bodies.iter().map(|(id, revision)| build_body_key(state, id, *revision));
         let hosts = preparation.hosts.iter().copied().filter(is_addressed).collect();
-        return vec![(EffectKind::Prepare(keys.collect()), hosts)];
+        return vec![(Some(EffectKind::Prepare(keys.collect())), hosts)];
     }
     let mut audiences = list_audiences(state, changed);
     audiences.iter_mut().for_each(|audience| audience.hosts.retain(is_addressed));
     if audiences.len() == 1 && changed.vms.is_empty() {
-        return audiences.into_iter().map(|audience| (EffectKind::Rules(audience.changes), audience.hosts)).collect();
+        return audiences
+            .into_iter()
+            .map(|audience| (Some(EffectKind::Rules(audience.changes)), audience.hosts))
+            .collect();
     }
     let mut host_vms: BTreeMap<HostIndex, Vec<&Id>> = BTreeMap::new();
     for (host, vm) in changed.vms.iter().filter(|(host, _)| is_addressed(host)) {
         host_vms.entry(*host).or_default().push(vm);
     }
-    let mut effects = Vec::new();
-    let mut add_vm_effect = |host, mut vms: Vec<&Id>, changes| {
+    let mut size_bytes = 0;
+    let mut build_effect = |build_changes: &dyn Fn() -> RuleChanges| {
+        let kind = (size_bytes <= limit_bytes).then(|| EffectKind::Rules(build_changes()))?;
+        size_bytes += kind.estimate_size_bytes();
+        Some(kind)
+    };
+    for vms in host_vms.values_mut() {
         vms.sort_unstable();
         vms.dedup();
-        effects.push((EffectKind::Rules(build_rule_changes(state, host, vms, changes)), vec![host]));
-    };
-    let mut shared_effects = Vec::new();
-    for (positions, mut hosts) in partition_hosts(&audiences) {
-        let changes = merge_changes(positions.iter().map(|&position| &audiences[position].changes));
-        hosts.retain(|&host| host_vms.remove(&host).map(|vms| add_vm_effect(host, vms, changes.clone())).is_none());
-        shared_effects.push((EffectKind::Rules(changes), hosts));
     }
-    host_vms.into_iter().for_each(|(host, vms)| add_vm_effect(host, vms, RuleChanges::default()));
+    let add_vms = |host, vms: &[&Id], changes| {
+        build_rule_changes(state, host, vms.iter().copied(), &changed.previous_vms, changes)
+    };
+    let (mut effects, mut shared_effects) = (Vec::new(), Vec::new());
+    for (positions, hosts) in partition_hosts(&audiences) {
+        let changes = LazyCell::new(|| merge_changes(positions.iter().map(|&position| &audiences[position].changes)));
+        let (vm_hosts, hosts): (Vec<_>, Vec<_>) = hosts.into_iter().partition(|host| host_vms.contains_key(host));
+        if !hosts.is_empty() {
+            shared_effects.push((build_effect(&|| RuleChanges::clone(&changes)), hosts));
+        }
+        for (host, vms) in vm_hosts.iter().filter_map(|host| host_vms.remove_entry(host)) {
+            effects.push((build_effect(&|| add_vms(host, &vms, RuleChanges::clone(&changes))), vec![host]));
+        }
+    }
+    for (host, vms) in host_vms {
+        effects.push((build_effect(&|| add_vms(host, &vms, RuleChanges::default())), vec![host]));
+    }
     effects.extend(shared_effects);
     effects
 }

@@ -7,16 +7,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::audiences::derive_effects;
-use crate::messages::{ChainedEffect, ContentSource, Effect, EffectKind};
-use crate::state::{Difference, Effects, State};
+use crate::messages::{ChainedEffect, Effect};
+use crate::state::{Effects, State};
 use crate::{HostIndex, Revision};
 
 /// The default size. It holds several seconds at 10,000 changes per second, and so outlasts an election.
 pub const EFFECT_LOG_LIMIT_BYTES: usize = 64 << 20;
 /// A host that lacks more effects than this gets its whole state instead.
 const CHAIN_LENGTH_LIMIT: usize = 256;
-/// The approximate memory of one VM's view or one announcement.
-const ITEM_BYTES: usize = 256;
+/// No further effect of an entry is built once its effects take this fraction of the log.
+const ENTRY_LIMIT_DIVISOR: usize = 4;
 
 /// One effect, and the hosts that it is for.
 #[derive(Clone, Debug)]
@@ -31,6 +31,8 @@ pub struct AddressedEffect {
 pub struct EntryEffects {
     pub revision: Revision,
     pub effects: Vec<AddressedEffect>,
+    /// The hosts whose effect exceeded the entry's size limit. Their chains end here.
+    pub omitted_hosts: Vec<HostIndex>,
     /// The position of each host's effect, sorted by host. Empty if there is one effect.
     positions: Vec<(HostIndex, u32)>,
     size_bytes: usize,
@@ -58,10 +60,14 @@ impl EffectLog {
     pub fn record_entry(&mut self, state: &State, changed: &Effects) {
         let revision = state.revision;
         self.last_revisions.resize(state.hosts.len(), revision);
-        let mut effects = Vec::new();
-        for (kind, hosts) in derive_effects(state, changed) {
+        let (mut effects, mut omitted_hosts) = (Vec::new(), Vec::new());
+        for (kind, hosts) in derive_effects(state, changed, self.limit_bytes / ENTRY_LIMIT_DIVISOR) {
             let link = |host: HostIndex| (host, std::mem::replace(&mut self.last_revisions[host as usize], revision));
             let hosts: Vec<_> = hosts.into_iter().map(link).collect();
+            let Some(kind) = kind else {
+                omitted_hosts.extend(hosts.into_iter().map(|(host, _)| host));
+                continue;
+            };
             if !hosts.is_empty() {
                 let effect = Arc::new(Effect { history: state.history, era: state.lineage.get_era(), revision, kind });
                 effects.push(AddressedEffect { effect, hosts });
@@ -88,7 +94,7 @@ impl EffectLog {
             self.start_revision = oldest.revision;
         }
         self.size_bytes += size_bytes;
-        self.entries.push_back(EntryEffects { revision, effects, positions, size_bytes });
+        self.entries.push_back(EntryEffects { revision, effects, omitted_hosts, positions, size_bytes });
     }
 
     pub fn get_last_revision(&self, host: HostIndex) -> Revision {
@@ -133,15 +139,5 @@ impl EntryEffects {
 }
 
 fn estimate_size_bytes(AddressedEffect { effect, hosts }: &AddressedEffect) -> usize {
-    let mut size_bytes = ITEM_BYTES + size_of_val(&hosts[..]);
-    if let EffectKind::Rules(changes) = &effect.kind {
-        size_bytes += ITEM_BYTES * (changes.vms.len() + changes.dependencies.len());
-        size_bytes += changes.references.iter().map(|(_, references)| size_of_val(&references[..])).sum::<usize>();
-        for announcement in &changes.dependencies {
-            if let ContentSource::Edit(edit) = &announcement.source {
-                size_bytes += edit.delta.get_size_bytes();
-            }
-        }
-    }
-    size_bytes
+    effect.estimate_size_bytes() + size_of_val(&hosts[..])
 }

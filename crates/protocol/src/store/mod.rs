@@ -14,7 +14,7 @@ use epochwall_policy::Id;
 pub use self::bodies::BodyJob;
 pub use self::effect_log::{EFFECT_LOG_LIMIT_BYTES, EffectLog};
 pub use self::relay_links::RelayLinks;
-pub(crate) use self::views::build_host_state;
+pub(crate) use self::views::{build_host_state, may_state_exceed};
 use crate::command::{Command, Outcome, Refusal, Request};
 use crate::leader::{Leader, LeaderConfig, Resolution, WatchId};
 use crate::lease::{SetKind, StoreToWitness, WitnessFeed, WitnessToStore};

@@ -1,14 +1,14 @@
 //! Builds what a host is told of the replicated state.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use epochwall_policy::{Id, Reference};
 
 use crate::lineage::encode_era_field;
 use crate::messages::{
-    Announcement, BodyKey, ContentSource, Effect, EffectKind, GrantView, HostState, Peer, RuleChanges, SessionOffer,
-    VmView,
+    Announcement, BodyKey, ContentSource, Effect, EffectKind, GrantView, HostState, ITEM_BYTES, Peer, RuleChanges,
+    SessionOffer, VmView, estimate_identity_bytes,
 };
 use crate::state::{Collection, DependencyId, Difference, Edit, Grant, State, Tables, Versioned, Vm};
 use crate::{HostIndex, Revision};
@@ -24,24 +24,46 @@ pub fn build_host_state(state: &State, host: HostIndex) -> Option<Effect> {
         None => None,
     };
     let vms = state.get_host_vms(host).iter().filter(|_| session.is_some());
-    let rules = build_rule_changes(state, host, vms, RuleChanges::default());
+    let rules = build_rule_changes(state, host, vms, &BTreeMap::new(), RuleChanges::default());
     let kind = EffectKind::Host(Box::new(HostState { session, rules, lineage: state.lineage.copy_eras() }));
     Some(Effect { history: state.history, era: state.lineage.get_era(), revision: state.revision, kind })
 }
 
-/// Adds `vms` to `changes` as `host` sees them, with every dependency that `changes` does not announce yet.
+/// Returns whether the host's whole state may exceed `limit_bytes`, without visiting its references.
+pub fn may_state_exceed(state: &State, host: HostIndex, limit_bytes: usize) -> bool {
+    let (mut size_bytes, mut policies) = (0, BTreeSet::new());
+    let mut vms = state.get_host_vms(host).iter().map(|id| &state.vms[id].spec);
+    state.get_session_id(host).is_some()
+        && vms.any(|spec| {
+            size_bytes += ITEM_BYTES + estimate_identity_bytes(&spec.identity);
+            for policy in state.fleet.policies.iter().chain(spec.list_policies()) {
+                if policies.insert((policy, &spec.tenant)) {
+                    size_bytes += ITEM_BYTES * (1 + state.policies[policy].content.get_references().len());
+                }
+            }
+            size_bytes > limit_bytes
+        })
+}
+
+/// Adds `vms` to `changes` as `host` sees them, with every dependency that `changes` does not announce yet. Omits the
+/// policies that the host already has through `previous_vms`, with their sets and groups.
 pub fn build_rule_changes<'a>(
     state: &'a State,
     host: HostIndex,
     vms: impl IntoIterator<Item = &'a Id>,
+    previous_vms: &'a BTreeMap<Id, Arc<Vm>>,
     mut changes: RuleChanges,
 ) -> RuleChanges {
-    let mut policies = BTreeSet::new();
+    let is_held = |vm: &&Arc<Vm>| vm.grants.iter().any(|grant| grant.host == host);
+    let list_policies = |vm: &'a Arc<Vm>| {
+        state.fleet.policies.iter().chain(vm.spec.list_policies()).map(|policy| (policy, &vm.spec.tenant))
+    };
+    let (mut policies, mut known_policies) = (BTreeSet::new(), BTreeSet::new());
     for id in vms {
-        match state.vms.get(id).filter(|vm| vm.grants.iter().any(|grant| grant.host == host)) {
+        known_policies.extend(previous_vms.get(id).filter(is_held).into_iter().flat_map(list_policies));
+        match state.vms.get(id).filter(is_held) {
             Some(vm) => {
-                let ids = state.fleet.policies.iter().chain(vm.spec.list_policies());
-                policies.extend(ids.map(|policy| (policy, &vm.spec.tenant)));
+                policies.extend(list_policies(vm));
                 changes.vms.push((id.clone(), build_vm_view(state, host, vm)));
             }
             None => changes.removed_vms.push(id.clone()),
@@ -50,12 +72,14 @@ pub fn build_rule_changes<'a>(
     if !changes.vms.is_empty() && state.fleet.version > 0 {
         changes.fleet = Some(state.fleet.clone());
     }
-    let mut dependencies = BTreeSet::new();
-    for (policy, tenant) in policies {
-        let references = list_references(state, policy);
-        dependencies.extend(references.iter().map(|reference| DependencyId::resolve(reference, tenant)));
+    // Most policies of a tenant name the same sets, so each is resolved once.
+    let (mut dependencies, mut visited_references) = (BTreeSet::new(), HashSet::new());
+    for &(policy, tenant) in policies.difference(&known_policies) {
+        let references = state.policies[policy].content.get_references();
+        let new_references = references.iter().filter(|&(_, reference)| visited_references.insert((reference, tenant)));
+        dependencies.extend(new_references.map(|(_, reference)| DependencyId::resolve(reference, tenant)));
         if dependencies.insert(DependencyId::Policy(policy.clone())) && !references.is_empty() {
-            changes.references.push((policy.clone(), references));
+            changes.references.push((policy.clone(), list_references(state, policy)));
         }
     }
     changes.dependencies.iter().for_each(|announcement| _ = dependencies.remove(&announcement.body.id));

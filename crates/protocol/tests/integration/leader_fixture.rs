@@ -29,6 +29,8 @@ pub struct LeaderFixture {
     pub responsive_links: Vec<LinkId>,
     sent: Vec<Sent>,
     pub deliveries: Vec<Delivery>,
+    /// The number of deliveries in each message.
+    pub batch_lengths: Vec<usize>,
     pub directory: Arc<Directory>,
     pub body_jobs: Vec<BodyJob>,
     pub resolutions: BTreeMap<WatchId, Resolution>,
@@ -60,6 +62,7 @@ impl LeaderFixture {
             responsive_links: vec![PRIMARY, SECONDARY],
             sent: Vec::new(),
             deliveries: Vec::new(),
+            batch_lengths: Vec::new(),
             directory: Arc::default(),
             body_jobs: Vec::new(),
             resolutions: BTreeMap::new(),
@@ -169,6 +172,7 @@ impl LeaderFixture {
                         let describe = |&(slot, distance)| (link, slot, effect.revision - distance, effect.revision);
                         self.sent.extend(targets.iter().map(describe));
                     }
+                    self.batch_lengths.push(deliveries.len());
                     self.deliveries.extend(deliveries);
                 }
                 StoreAction::SendToRelay(_, StoreToRelay::Directory(directory)) => self.directory = directory,

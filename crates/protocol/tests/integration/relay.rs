@@ -338,6 +338,46 @@ fn fetch_that_no_store_node_answers_is_refused() {
 }
 
 #[test]
+fn large_bodies_that_wait_for_many_hosts_block_no_smaller_fetch_and_are_all_served() {
+    const LARGE_BYTES: usize = 12 << 20;
+    let mut fixture = RelayFixture::new(20);
+    for revision in 1..=5 {
+        (0..19).for_each(|link| fixture.fetch(link, revision));
+        fixture.answer_fetch(FOLLOWER, revision, LARGE_BYTES);
+    }
+    for (revision, size_bytes) in [(6, 100), (7, 1_000_000)] {
+        fixture.fetch(19, revision);
+        assert_eq!(fixture.fetches.last(), Some(&(FOLLOWER, revision)));
+        fixture.answer_fetch(FOLLOWER, revision, size_bytes);
+        fixture.run_for(150);
+        assert!(fixture.bodies.contains(&(19, size_bytes)));
+    }
+    // The last two large bodies found their class full, and do not fit the cache.
+    let mut answered_count = fixture.fetches.len();
+    for _ in 0..200 {
+        fixture.run_for(25);
+        while let Some(&(store, revision)) = fixture.fetches.get(answered_count) {
+            answered_count += 1;
+            fixture.answer_fetch(store, revision, LARGE_BYTES);
+        }
+    }
+    assert_eq!(fixture.fetches[7..], [(FOLLOWER, 4), (FOLLOWER, 5)]);
+    assert_eq!(fixture.bodies.iter().filter(|(_, size_bytes)| *size_bytes == LARGE_BYTES).count(), 5 * 19);
+}
+
+#[test]
+fn queue_of_a_link_is_bounded_by_bytes() {
+    let mut fixture = RelayFixture::new(1);
+    let announcement = Announcement { body: create_key(POLICY, 1), source: ContentSource::Body };
+    let kind = EffectKind::Rules(RuleChanges { dependencies: vec![announcement; 30_000], ..RuleChanges::default() });
+    for revision in 2..10 {
+        let effect = Arc::new(Effect { history: 1, era: 0, revision, kind: kind.clone() });
+        fixture.receive_from_store(LEADER, StoreToRelay::Deliver(vec![Delivery { effect, targets: vec![(0, 1)] }]));
+    }
+    assert_eq!(fixture.take_updates(), [(0, vec![2, 3])]);
+}
+
+#[test]
 fn cache_evicts_the_least_recently_used_body() {
     let mut fixture = RelayFixture::new(1);
     for revision in [1, 2, 1, 3, 1, 2] {

@@ -84,6 +84,17 @@ async fn a_cancelled_receive_loses_nothing() {
 }
 
 #[tokio::test]
+async fn state_of_a_large_host_passes_every_link_that_carries_it() {
+    use epochwall_transport::services::{AGENT, HOST_QUERY, STORE};
+    let limit = [AGENT, HOST_QUERY, STORE].map(|service| service.max_server_message_bytes).into_iter().min().unwrap();
+    let (mut client, server) = create_link_pair(Service { max_server_message_bytes: limit, ..SERVICE }).await;
+    // It also exceeds the queue's limit for smaller messages.
+    let size_bytes = 260 << 20;
+    server.sender.send_encoded(vec![7; size_bytes].into());
+    assert_eq!(client.receiver.receive_encoded().await.unwrap().len(), size_bytes);
+}
+
+#[tokio::test]
 async fn a_slow_reader_overflows_the_queue_and_loses_its_link() {
     let payload = create_payload(3, 10_000);
     let (_client, mut server) = create_link_pair(Service { max_server_message_bytes: payload.len(), ..SERVICE }).await;

@@ -1,0 +1,63 @@
+//! Estimates the size of an effect. Each estimate is an upper bound of the encoding, and close to the memory.
+
+use epochwall_policy::{Id, NicIdentity, VmIdentity};
+
+use super::{ContentSource, Effect, EffectKind, RuleChanges};
+use crate::state::Difference;
+
+/// No link carries a larger effect. A message may also hold a few smaller ones.
+pub const MAX_EFFECT_BYTES: usize = 1 << 30;
+/// The size of an announcement, or of the fixed part of an effect or a view.
+pub const ITEM_BYTES: usize = 256;
+
+impl Effect {
+    /// Takes time in proportion to the number of views, announcements and references.
+    pub fn estimate_size_bytes(&self) -> usize {
+        ITEM_BYTES + self.kind.estimate_size_bytes()
+    }
+}
+
+impl EffectKind {
+    pub fn estimate_size_bytes(&self) -> usize {
+        match self {
+            Self::Rules(changes) => estimate_changes_bytes(changes),
+            Self::Host(state) => {
+                let witness_bytes = state.session.as_ref().map_or(0, |offer| offer.witnesses.count_bytes());
+                witness_bytes + estimate_changes_bytes(&state.rules)
+            }
+            Self::Witnesses(view) => view.count_bytes(),
+            Self::Prepare(keys) => ITEM_BYTES * keys.len(),
+        }
+    }
+}
+
+fn estimate_changes_bytes(RuleChanges { vms, removed_vms, fleet, references, dependencies }: &RuleChanges) -> usize {
+    let mut size_bytes = ITEM_BYTES * dependencies.len();
+    for (id, view) in vms {
+        let peers = view.grants.iter().flat_map(|grant| &grant.peer);
+        size_bytes += ITEM_BYTES + estimate_identity_bytes(&view.identity);
+        size_bytes += estimate_ids_bytes(view.policies.iter().chain([id]));
+        size_bytes += peers.map(|peer| estimate_ids_bytes([&peer.host]) + peer.handoff_address.len()).sum::<usize>();
+    }
+    size_bytes += estimate_ids_bytes(removed_vms.iter().chain(fleet.iter().flat_map(|fleet| &fleet.policies)));
+    for (policy, references) in references {
+        size_bytes += estimate_ids_bytes(references.iter().map(|reference| reference.get_id()).chain([policy]));
+    }
+    for announcement in dependencies {
+        if let ContentSource::Edit(edit) = &announcement.source {
+            size_bytes += edit.delta.get_size_bytes();
+        }
+    }
+    size_bytes
+}
+
+fn estimate_ids_bytes<'a>(ids: impl IntoIterator<Item = &'a Id>) -> usize {
+    ids.into_iter().map(|id| size_of::<Id>() + id.as_str().len()).sum()
+}
+
+pub fn estimate_identity_bytes(identity: &VmIdentity) -> usize {
+    let estimate_lists_bytes = |nic: &NicIdentity| {
+        size_of_val(&nic.addresses[..]) + size_of_val(&nic.additional_macs[..]) + size_of_val(&nic.dhcp_servers[..])
+    };
+    ITEM_BYTES * identity.additional_nics.len() + identity.iter_nics().map(estimate_lists_bytes).sum::<usize>()
+}

@@ -1,0 +1,145 @@
+//! A store node's work and messages for VMs that have many references or addresses.
+
+use epochwall_protocol::command::Command;
+use epochwall_protocol::messages::*;
+use epochwall_protocol::state::{BulkEdit, VmEdit, VmSpec};
+
+use super::count_allocated_bytes;
+use crate::fixture::*;
+use crate::leader_fixture::*;
+
+/// Returns the commands that let `acme.web` name `set_count` new sets.
+fn put_sets(set_count: usize) -> Vec<Command> {
+    let ids = Vec::from_iter((0..set_count).map(|index| format!("acme.s{index}")));
+    let referrer = put_referrer("acme.web", ids.iter().map(|id| reference_set(id)));
+    ids.iter().map(|id| put_set(id, [])).chain([referrer]).collect()
+}
+
+fn put_member(id: &str, policies: &[&str], address_count: usize) -> Command {
+    Command::PutVm { id: parse_id(id), spec: build_member_spec(policies, 0..address_count) }
+}
+
+/// Places `vm_count` VMs of 74 KB on each host, in one entry.
+fn load_large_vms(vm_count: usize) -> Command {
+    let edit = VmEdit {
+        can_create: true,
+        tenant: Some(parse_id("acme")),
+        addresses: Some((0..4_096).map(build_address).collect()),
+        ..VmEdit::default()
+    };
+    let list_vms = |host| (0..vm_count).map(move |index| (parse_id(&format!("{host}-{index}")), Some(parse_id(host))));
+    let vms = HOSTS.into_iter().flat_map(list_vms).map(|(id, host)| (id, edit.clone(), host));
+    Command::EditBulk(BulkEdit { vms: vms.collect(), ..BulkEdit::default() })
+}
+
+/// Returns the host of each whole state that the primary relay has got since the last call.
+fn take_state_hosts(fixture: &mut LeaderFixture) -> Vec<u32> {
+    let states = fixture.take_sent().into_iter().filter(|&(link, _, previous, _)| link == PRIMARY && previous == 0);
+    states.map(|(_, host, ..)| host).collect()
+}
+
+#[test]
+fn edit_of_a_vm_announces_only_its_new_policies() {
+    let mut fixture = LeaderFixture::new();
+    put_sets(100).into_iter().for_each(|command| _ = fixture.commit(command));
+    let mut count_items = |command| {
+        fixture.commit(command);
+        let EffectKind::Rules(changes) = &fixture.deliveries.last().unwrap().effect.kind else { unreachable!() };
+        (changes.dependencies.len(), changes.references.len())
+    };
+    assert_eq!(count_items(put_vm("vm", &["acme.web", "acme.db"])), (1, 0));
+    assert_eq!(count_items(put_vm("vm", &["acme.db", "acme.web"])), (0, 0));
+    assert_eq!(count_items(put_vm("vm", &["acme.db"])), (0, 0));
+    assert_eq!(count_items(put_vm("vm", &["acme.db", "acme.web"])), (101, 1));
+    let spec = VmSpec { tenant: parse_id("globex"), ..build_spec(&["acme.web"]) };
+    assert_eq!(count_items(Command::PutVm { id: parse_id("vm"), spec }), (101, 1), "another tenant has other groups");
+}
+
+#[test]
+fn edit_that_keeps_the_addresses_of_a_vm_does_not_count_them_again() {
+    let mut fixture = Fixture::new();
+    fixture.accept(put_referrer("acme.admin", [reference_group("acme.web"), reference_group("acme.db")]));
+    fixture.accept(put_member("router", &["acme.web", "acme.db"], 4_096));
+    let command = put_member("router", &["acme.db", "acme.web"], 4_096);
+    let size_bytes = count_allocated_bytes(|| _ = fixture.accept(command));
+    assert!(size_bytes < 256 << 10, "{size_bytes} bytes");
+}
+
+#[test]
+fn bulk_edit_compares_the_version_of_each_vm_with_that_of_its_own_sets() {
+    let mut fixture = Fixture::new();
+    put_sets(3).into_iter().for_each(|command| _ = fixture.accept(command));
+    fixture.accept(put_vm("second", &["acme.web"]));
+    let unrelated_version = fixture.accept(put_vm("unrelated", &["acme.db"])).revision;
+    let version = fixture.accept(put_set("acme.s1", [1])).revision;
+    let build_command = |versions: [u64; 3]| {
+        let ids = ["vm", "second", "unrelated"].map(parse_id);
+        Command::EditBulk(BulkEdit {
+            expected_vm_versions: ids.into_iter().zip(versions).collect(),
+            ..BulkEdit::default()
+        })
+    };
+    fixture.refuse(build_command([version, unrelated_version - 1, unrelated_version]));
+    fixture.accept(build_command([version, version, unrelated_version]));
+}
+
+#[test]
+fn effect_log_counts_the_addresses_of_a_vm() {
+    let mut fixture = LeaderFixture::with_log_limit(1 << 20);
+    let first_revision = fixture.commit(put_member("vm", &[], 4_096));
+    (1..=20).for_each(|index| _ = fixture.commit(put_member("vm", &[], 4_096 - index)));
+    assert!(fixture.get_leader().1.effects.find_entry(first_revision).is_none());
+}
+
+#[test]
+fn hosts_beyond_the_size_limit_of_an_entry_get_their_whole_state() {
+    let mut fixture = LeaderFixture::with_log_limit(1 << 20);
+    let revision = fixture.commit(load_large_vms(5));
+    assert_eq!(fixture.get_leader().1.effects.find_entry(revision).unwrap().effects.len(), 1);
+    fixture.run_for(3);
+    assert_eq!(take_state_hosts(&mut fixture), [1, 2]);
+    fixture.confirm(PRIMARY, &[0, 1], revision);
+    assert!(!fixture.is_acknowledged(revision));
+    fixture.confirm(PRIMARY, &[2], revision);
+    assert!(fixture.is_acknowledged(revision));
+}
+
+#[test]
+fn large_states_travel_alone_within_a_window_and_are_not_repeated_while_they_may_be_in_transit() {
+    let mut fixture = LeaderFixture::new();
+    fixture.commit(load_large_vms(250));
+    (0..3).for_each(|host| _ = fixture.commit(open_session(host, 1, &[0])));
+    fixture.batch_lengths.clear();
+    fixture.run_for(10);
+    let mut hosts = take_state_hosts(&mut fixture);
+    assert_eq!(hosts.len(), 2, "each state has 18 MB");
+    assert!(fixture.batch_lengths.iter().all(|&length| length == 1), "{:?}", fixture.batch_lengths);
+    let Command::OpenSession { request, .. } = open_session(hosts[1] as usize, 1, &[0]) else { unreachable!() };
+    fixture.send_event(PRIMARY, hosts[1], HostEvent::Open(request));
+    fixture.report(PRIMARY, hosts[0], fixture.get_state().revision);
+    fixture.run_for(1_000);
+    hosts.extend(take_state_hosts(&mut fixture));
+    hosts.sort_unstable();
+    assert_eq!(hosts, [0, 1, 2]);
+    fixture.run_for(1_000);
+    assert_eq!(take_state_hosts(&mut fixture).len(), 2, "an unconfirmed state is sent again");
+}
+
+#[test]
+fn acknowledgements_behind_a_large_backlog_are_logged_rarely() {
+    let mut fixture = LeaderFixture::new();
+    (10..8_010).for_each(|priority| _ = fixture.commit(put_policy("acme.db", [priority])));
+    let mut logged_count = 0;
+    for round in 0..4 {
+        for index in 0..300 {
+            let revision = fixture.commit(put_member("vm", &[], 1 + (300 * round + index) % 2));
+            fixture.confirm(PRIMARY, &[0], revision);
+        }
+        let change_count = fixture.get_state().unacknowledged.len();
+        fixture.run_for(30);
+        logged_count += usize::from(fixture.get_state().unacknowledged.len() < change_count);
+    }
+    assert!(logged_count <= 1, "{logged_count} entries listed the backlog");
+    fixture.run_for(850);
+    assert_eq!(fixture.get_state().unacknowledged.len(), 8_000);
+}
