@@ -6,7 +6,7 @@ use bytes::Bytes;
 use epochwall_transport::{Outbox, Role, Service, TransportError};
 use rand::prelude::*;
 
-use crate::fixture::{SERVICE, create_link_pair, run_with_timeout};
+use crate::fixture::{ANY_STORE, Fixture, SERVICE, create_link_pair, run_with_timeout};
 
 fn create_payload(seed: u64, length: usize) -> Bytes {
     let mut payload = vec![0; length];
@@ -87,7 +87,11 @@ async fn a_cancelled_receive_loses_nothing() {
 async fn state_of_a_large_host_passes_every_link_that_carries_it() {
     use epochwall_transport::services::{AGENT, HOST_QUERY, STORE};
     let limit = [AGENT, HOST_QUERY, STORE].map(|service| service.max_server_message_bytes).into_iter().min().unwrap();
-    let (mut client, server) = create_link_pair(Service { max_server_message_bytes: limit, ..SERVICE }).await;
+    let (fixture, service) = (Fixture::new(), Service { max_server_message_bytes: limit, ..SERVICE });
+    let (_store, mut listener) = fixture.start_store(&[service]).await;
+    let (agent, address) = (fixture.create_endpoint(Role::Agent, "host-0"), listener.get_local_address().to_string());
+    let mut client = agent.connect(&address, service, ANY_STORE).await.unwrap();
+    let server = listener.accept().await;
     // It also exceeds the queue's limit for smaller messages.
     let size_bytes = 260 << 20;
     server.sender.send_encoded(vec![7; size_bytes].into());
