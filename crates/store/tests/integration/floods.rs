@@ -68,11 +68,18 @@ fn build_report(session: SessionKey, era: Era, sequence: u64, status_count: usiz
 /// Repeats `request`, as an agent does, until `select_reply` accepts a message.
 async fn call<T>(link: &mut Link, request: &AgentToRelay, select_reply: impl Fn(RelayToAgent) -> Option<T>) -> T {
     let exchange = async {
+        let mut update_count = 0;
         loop {
             link.sender.send(request);
             while let Ok(message) = timeout(RETRY_INTERVAL, link.receiver.receive()).await {
+                let is_update = matches!(message, Ok(RelayToAgent::Update(_)));
                 if let Some(reply) = select_reply(message.unwrap()) {
                     return reply;
+                }
+                // Another update, such as the first witness set, may precede the reply. The relay waits for its receipt.
+                if is_update {
+                    update_count += 1;
+                    link.sender.send(&AgentToRelay::Report { update_count, report: None });
                 }
             }
         }
