@@ -13,6 +13,8 @@ use crate::{HostIndex, Revision, SessionId, Time};
 pub(super) const LARGE_STATE_BYTES: usize = 128 << 10;
 /// No large state is built while the unconfirmed ones have this size.
 const WINDOW_BYTES: usize = 32 << 20;
+/// One state counts at most this much, so that a host which confirms nothing does not block the others.
+const WINDOW_SHARE_LIMIT_BYTES: usize = WINDOW_BYTES / 2;
 /// Nothing is sent again before it could have arrived at 20 MB/s.
 const TRANSFER_TIME_PER_KIB: Duration = Duration::from_micros(50);
 /// The timeout of a state doubles at most this often while the host confirms none.
@@ -29,7 +31,7 @@ pub(super) type StateKey = (Option<SessionId>, Era);
 struct SentState {
     key: StateKey,
     revision: Revision,
-    /// 0 after `expires_at`.
+    /// Its share of the window, which is 0 after `expires_at`.
     size_bytes: usize,
     expires_at: Time,
     doubling_count: u32,
@@ -82,6 +84,7 @@ impl LargeStates {
         let previous = self.remove_state(host).filter(|sent| sent.key == key);
         let doubling_count = previous.map_or(0, |sent| (sent.doubling_count + 1).min(DOUBLING_LIMIT));
         let expires_at = now + RETRANSMISSION_DELAY_LIMIT + estimate_transfer_time(size_bytes) * (1 << doubling_count);
+        let size_bytes = size_bytes.min(WINDOW_SHARE_LIMIT_BYTES);
         self.unconfirmed.insert(host, SentState { key, revision, size_bytes, expires_at, doubling_count });
         self.size_bytes += size_bytes;
         expires_at

@@ -12,6 +12,7 @@ use crate::command::{Author, Outcome, Refusal};
 impl State {
     pub(super) fn put_policy(&mut self, id: Id, rules: RuleSet, author: Option<&Author>) -> Result<Outcome, Refusal> {
         self.check_replacement_quota::<RuleSet>(&id, rules.len() as u64, author)?;
+        self.check_replacement_bytes(&id, &rules, author)?;
         self.check_proposal(&Proposal::of_rules(&id, &rules), author)?;
         self.store_rules(id, rules, author)
     }
@@ -53,6 +54,8 @@ impl State {
             policy.content.apply_patch(patch)?;
             return Err(refusal);
         }
+        let get_new_bytes = || Ok(policy.content.apply_patch(patch)?.get_encoded_size());
+        self.check_byte_quota(&id, patch.add.get_encoded_size(), get_new_bytes, author)?;
         self.check_proposal(&Proposal::of_rules(&id, &patch.add), author)?;
         let result = self.edit_content(&id, author, |rules: &mut RuleSet| Ok(rules.patch_in_place(patch)?));
         result.inspect(|_| self.index_new_rules(&id))

@@ -305,6 +305,7 @@ impl State {
         match (&id, &upload.content) {
             (DependencyId::Policy(id), Content::Rules(rules)) => {
                 self.check_replacement_quota::<RuleSet>(id, item_count, author)?;
+                self.check_replacement_bytes(id, rules, author)?;
                 // What the rules name may have been deleted during the upload.
                 self.check_proposal(&Proposal::of_rules(id, rules), author)?;
             }

@@ -5,9 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use epochwall_policy::{Id, Reference, RuleSet};
 
 use super::groups::GroupSize;
-use super::{Collection, DependencyId, State, VmSpec, get_policy_owner};
-use crate::command::{Author, Refusal};
+use super::{Collection, DependencyId, Quota, State, VmSpec, get_policy_owner};
+use crate::command::{Author, LEVEL_3, Refusal};
 use crate::released;
+
+/// The average that a quota allows. A description alone can have 1,024 bytes.
+const QUOTA_BYTES_PER_RULE: u64 = 256;
 
 /// The items of one entry. They are checked together, because they may name each other.
 #[derive(Default)]
@@ -134,6 +137,41 @@ impl State {
     ) -> Result<(), Refusal> {
         let old_count = C::get_table(self).get(id).map_or(0, |record| record.content.count_items());
         self.check_quota::<C>(id, item_count.saturating_sub(old_count as u64), author)
+    }
+
+    /// Refuses a tenant's write that grows the policy `id` beyond the bytes of its quota. `get_new_bytes` is called only if
+    /// `added_bytes`, an upper bound of the growth, might not fit.
+    pub(super) fn check_byte_quota(
+        &self,
+        id: &Id,
+        added_bytes: usize,
+        get_new_bytes: impl FnOnce() -> Result<usize, Refusal>,
+        author: Option<&Author>,
+    ) -> Result<(), Refusal> {
+        let owner = get_policy_owner(id).filter(|_| is_tenant(author) && self.feature_level >= LEVEL_3);
+        let Some(tenant) = owner.and_then(|tenant| tenant.parse::<Id>().ok()) else { return Ok(()) };
+        let max_rules = self.get_quota(tenant.as_str()).max_rules.max(Quota::default().max_rules);
+        let (used, limit) =
+            (self.get_usage(tenant.as_str()).rule_bytes, max_rules.saturating_mul(QUOTA_BYTES_PER_RULE));
+        if used + added_bytes as u64 <= limit {
+            return Ok(());
+        }
+        let old_bytes = self.policies.get(id).map_or(0, |policy| policy.content.get_encoded_size());
+        let count = used + get_new_bytes()?.saturating_sub(old_bytes) as u64;
+        match count > used.max(limit) {
+            true => Err(Refusal::QuotaExceeded { tenant, resource: "bytes of rules and set addresses", count, limit }),
+            false => Ok(()),
+        }
+    }
+
+    /// Like [`Self::check_byte_quota`], for a write that replaces all rules.
+    pub(super) fn check_replacement_bytes(
+        &self,
+        id: &Id,
+        rules: &RuleSet,
+        author: Option<&Author>,
+    ) -> Result<(), Refusal> {
+        self.check_byte_quota(id, rules.get_encoded_size(), || Ok(rules.get_encoded_size()), author)
     }
 
     /// Refuses only growth, so that a tenant above a lowered quota can still revoke rules.

@@ -1,6 +1,7 @@
 //! A store node's work and messages for VMs that have many references or addresses.
 
-use epochwall_protocol::command::Command;
+use epochwall_policy::{Description, Rule, RulePatch, RuleSet};
+use epochwall_protocol::command::{Author, Command, Refusal, Request};
 use epochwall_protocol::messages::*;
 use epochwall_protocol::state::{BulkEdit, VmEdit, VmSpec};
 
@@ -142,4 +143,40 @@ fn acknowledgements_behind_a_large_backlog_are_logged_rarely() {
     assert!(logged_count <= 1, "{logged_count} entries listed the backlog");
     fixture.run_for(850);
     assert_eq!(fixture.get_state().unacknowledged.len(), 8_000);
+}
+
+#[test]
+fn host_that_does_not_confirm_a_huge_state_blocks_no_other_large_state() {
+    let mut fixture = LeaderFixture::new();
+    fixture.commit(load_large_vms(500));
+    (0..3).for_each(|host| _ = fixture.commit(open_session(host, 1, &[0])));
+    fixture.run_for(10);
+    assert_eq!(take_state_hosts(&mut fixture).len(), 2, "each state has 37 MB");
+}
+
+#[test]
+fn tenant_cannot_grow_its_rules_beyond_the_bytes_of_its_quota_but_can_shrink_them() {
+    let mut fixture = Fixture::new();
+    let description = Description::parse(&"x".repeat(Description::MAX_BYTES)).unwrap();
+    let describe_rules = |priorities| {
+        let add_description = |rule| Rule { description: description.clone(), ..rule };
+        RuleSet::from_rules(build_rules(priorities).iter().map(add_description).collect()).unwrap()
+    };
+    let rules = describe_rules(0..10_000);
+    let put_rules = |index: usize| Command::PutPolicy { id: parse_id(&format!("acme.p{index}")), rules: rules.clone() };
+    let mut apply_as_tenant = |command: Command| {
+        let author = Some(Author { name: parse_id("token"), is_tenant: true, unix_time_ms: 0 });
+        fixture.state.apply(TERM, Some(Request { author, ..command.into() })).0
+    };
+    let accepted_count = (0..60).take_while(|&index| apply_as_tenant(put_rules(index)).is_ok()).count();
+    assert_eq!(accepted_count, 512_000_000 / rules.get_encoded_size());
+    let patch_rules = |add, remove: &[&str]| {
+        let patch = RulePatch { add, remove: remove.iter().copied().map(parse_id).collect() };
+        Command::PatchPolicy { id: parse_id("acme.web"), patch }
+    };
+    let refusal = apply_as_tenant(patch_rules(describe_rules(2..10_002), &[])).unwrap_err();
+    assert!(matches!(refusal, Refusal::QuotaExceeded { limit: 512_000_000, .. }), "{refusal:?}");
+    apply_as_tenant(patch_rules(build_rules([2]), &["rule-1"])).unwrap();
+    apply_as_tenant(put_policy("acme.p0", [1])).unwrap();
+    apply_as_tenant(put_rules(accepted_count)).unwrap();
 }
