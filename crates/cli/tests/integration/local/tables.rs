@@ -161,7 +161,7 @@ fn table_that_release_0_2_saved_is_restored_and_migrates_although_it_exceeds_a_l
     let epoch = fixture.read_json("host-0", "vm get vm")["epoch"].as_u64().unwrap();
     fixture.cluster.stop_node("host-0").unwrap();
     let directory = fixture.get_data_directory("host-0");
-    fs::remove_dir_all(directory.join(format!("tables-{}", read_boot_id()))).unwrap();
+    let _ = fs::remove_dir_all(directory.join(format!("tables-{}", read_boot_id())));
     fs::write(directory.join("connections"), encode_released_file(epoch, CONNECTION_COUNT)).unwrap();
     start_agent(&fixture, "host-0");
     fixture.read_json("host-0", "local wait vm");
