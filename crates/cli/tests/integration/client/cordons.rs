@@ -64,11 +64,13 @@ fn dead_host_counts_as_silent_until_it_returns_or_is_removed() {
         cluster.create_vm(tenant, host);
         cluster.kill_node(host).unwrap();
     }
-    // Each deletion waits until the session of the VM's host has expired.
+    // Each deletion waits until the lease of the VM's host has ended. The session's expiry is a later entry.
     for vm in ["a-vm", "b-vm"] {
         operator.send(&format!("DELETE /v1/vms/{vm}"), Null).expect(200);
     }
-    assert_eq!(list_fields(&operator.get("/v1/hosts?state=down")["items"], "id"), ["host-0", "host-1"]);
+    wait_until("both hosts are down", || {
+        list_fields(&operator.get("/v1/hosts?state=down")["items"], "id") == ["host-0", "host-1"]
+    });
     assert!(has_metric("leader_silent_hosts 2") && has_metric("leader_host_silent{host=\"host-1\"} 1"));
     operator.run("cluster status").expect(0, "DOWN HOST");
     cluster.restart_node("host-0", RestartDisk::Current).unwrap();
