@@ -150,7 +150,7 @@ fn restore_outlasts_a_lease_that_a_later_history_raised_and_no_node_reports() {
         scenario.fence_unlisted_witnesses();
         scenario.wait_for_convergence();
         scenario.list_hosts().for_each(|host| scenario.inject(Fault::Isolated(host)));
-        scenario.restore_backup(backup);
+        scenario.restore_with_attestation(backup);
         scenario.wait_for_event(TIMEOUT, "elections");
         scenario.wait(LEASE * 7 / 10);
         assert!(scenario.fence_unlisted_witnesses());
