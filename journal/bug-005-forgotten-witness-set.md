@@ -15,5 +15,5 @@
 - **Fix.** `AnnounceSet`, at feature level 3, and the wait for half of the hosts. Only an attestation at every power loss would close the last row.
 - **Tried and failed.** The announcement first had the id of the set that followed it, which inherited its retirement timer. `fence_outlasts_the_last_lease_of_a_replaced_set` showed the violation of P5.
 - **Tests.** `recoveries` and `recovery_model` in the simulation.
-- **Case.** `disk_loss_forgets_witness_set`, also with `--old-disks` and `--all-old-disks`.
+- **Case.** `disk_loss_forgets_witness_set`, also with `--old-disks` and `--all-old-disks`. `total_rollback_forgets_witness_set` shows the last row, which remains.
 - **Cost.** No dedicated witness is added or replaced while a voter is down. A recovery needs an operator if more than half of the hosts stay away.

@@ -342,7 +342,7 @@ fn the_disk_of_a_host_from_another_cluster_does_not_stop_a_recovery() {
 #[test]
 fn a_reused_revision_has_another_body_key_than_the_lost_one() {
     let survived = World::start().get_state().clone();
-    let [lost_key, reused_key] = [TERM, RECOVERY_TERM].map(|term| {
+    let [lost_key, reused_key, other_key] = [TERM, RECOVERY_TERM, 2 * RECOVERY_TERM].map(|term| {
         let mut state = survived.clone();
         let _ = state.apply(term, None);
         let mut effects = EffectLog::new(&state, EFFECT_LOG_LIMIT_BYTES);
@@ -355,6 +355,7 @@ fn a_reused_revision_has_another_body_key_than_the_lost_one() {
     });
     assert_eq!(lost_key.revision, reused_key.revision);
     assert_ne!(lost_key, reused_key, "a relay would serve the lost body from its cache");
+    assert_ne!(reused_key, other_key, "two recoveries from one disk end its era alike");
 }
 
 #[test]
