@@ -15,5 +15,7 @@
 - **Fix.** `AnnounceSet`, at feature level 3, and the wait for half of the hosts. Only an attestation at every power loss would close the last row.
 - **Tried and failed.** The announcement first had the id of the set that followed it, which inherited its retirement timer. `fence_outlasts_the_last_lease_of_a_replaced_set` showed the violation of P5.
 - **Tests.** `recoveries` and `recovery_model` in the simulation.
-- **Case.** `disk_loss_forgets_witness_set`, also with `--old-disks` and `--all-old-disks`. `total_rollback_forgets_witness_set` shows the last row, which remains.
+- **Case.** `disk_loss_forgets_witness_set`, also with `--old-disks` and `--all-old-disks`.
+- **Still open.** `total_rollback_forgets_witness_set`: all three disks are rolled back, and the half of the hosts that returns was down during the lost entries. Waiting for every host would
+  catch this script, at the cost of an operator for each power loss with a dead host. So would installing no set until most hosts have its announcement. Neither covers hosts that joined in the lost entries.
 - **Cost.** No dedicated witness is added or replaced while a voter is down. A recovery needs an operator if more than half of the hosts stay away.

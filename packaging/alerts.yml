@@ -42,7 +42,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The store serves no requests after a recovery or a restore; `epochwall cluster status` says why."
+          summary: "The store serves no writes after a recovery or a restore; `epochwall cluster status` says why."
       - alert: EpochwallWitnessUnhealthy
         expr: epochwall_leader_healthy_witnesses < epochwall_store_witnesses
         for: 5m
