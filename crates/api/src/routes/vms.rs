@@ -28,7 +28,45 @@ const INLINE_REFERENCE_LIMIT: usize = 256;
     request_body = VmSpec, responses(ChangeResponses))]
 pub async fn put_vm(Extension(call): CallExtension, PathId(id): PathId) -> Result<Response> {
     let edit = convert_patch(call.parse_body::<VmSpec>().await?.into())?;
-    edit_vm(&call, id, if call.caller.get_tenant().is_none() { add_defaults(edit) } else { edit }).await
+    if call.caller.get_tenant().is_some() {
+        return edit_vm(&call, id, edit).await;
+    }
+    check_omitted_fields(&call, &id, &edit).await?;
+    edit_vm(&call, id, add_defaults(edit)).await
+}
+
+/// A client of release 0.1 edits a VM by reading it and putting it back with `If-Match`, without the fields that it does
+/// not know. The log refuses every other version than the one that is checked here, or finds the request to be a repeat.
+async fn check_omitted_fields(call: &Call, id: &Id, edit: &VmEdit) -> Result<()> {
+    let omits_later_fields = matches!(
+        edit,
+        VmEdit {
+            additional_macs: None,
+            dhcp_servers: None,
+            serves_dhcp: None,
+            advertises_routers: None,
+            additional_nics: None,
+            ..
+        }
+    );
+    let expected_version = call.parameters.expected_version.as_ref().map(|version| version.0);
+    let Some(expected_version) = expected_version.filter(|&version| omits_later_fields && version != 0) else {
+        return Ok(());
+    };
+    let has_later_fields = |vm: &state::Vm| {
+        let nic = &vm.spec.identity.primary_nic;
+        let (mac, addresses, source_check) = (nic.mac, nic.addresses.clone(), nic.source_check);
+        !vm.spec.identity.additional_nics.is_empty()
+            || *nic != NicIdentity { mac, addresses, source_check, ..NicIdentity::default() }
+    };
+    call.read_state(|state| match state.get_vm(id.as_str()) {
+        Some(vm) if state.get_vm_version(vm) == expected_version && has_later_fields(vm) => Err(ApiError::invalid(format!(
+            "the request omits additional_macs, dhcp_servers, serves_dhcp, advertises_routers and additional_nics, and VM \
+             {id} has one of them; upgrade the client, or give at least one of these fields to reset the others"
+        ))),
+        _ => Ok(()),
+    })
+    .await
 }
 
 /// Changes only the given fields of an existing VM.

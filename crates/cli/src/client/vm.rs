@@ -331,13 +331,17 @@ async fn place_vm(context: &Context, vm: &Id, placement: Placement) -> Result<()
 }
 
 pub fn format_migration(vm: &Vm) -> String {
-    format_optional(vm.get_undecided_migration().map(|migration| {
+    // A store of an earlier release reports only the open migration.
+    let open = vm.migration.as_ref().map(|open| (&open.source, &open.target, open.epoch));
+    let undecided =
+        vm.get_undecided_migration().map(|migration| (&migration.source, &migration.target, migration.epoch));
+    format_optional(undecided.or(open).map(|(source, target, epoch)| {
         let suffix = match vm.migration.as_ref().map(|open| open.state) {
             Some(MigrationState::Staged) => "",
             Some(MigrationState::SourceLost) => " (source lost)",
             None => " (source recovered)",
         };
-        format!("{} to {} at epoch {}{suffix}", migration.source, migration.target, migration.epoch)
+        format!("{source} to {target} at epoch {epoch}{suffix}")
     }))
 }
 

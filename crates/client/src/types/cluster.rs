@@ -42,6 +42,7 @@ pub struct Host {
     /// The time since a witness last renewed the host, as of about a second ago. Null if none knows of a renewal.
     pub last_renewal_ms: Option<u64>,
     /// The host has delayed changes repeatedly, and gets short leases until it has been prompt for a minute.
+    #[serde(default)]
     pub is_on_probation: bool,
     /// The host gets no further VM.
     #[serde(default)]
@@ -128,8 +129,10 @@ pub struct LeaseSettings {
     /// The witnesses that hosts ask first: the dedicated ones, or without those the store voters.
     pub witnesses: Vec<Id>,
     /// A majority of any set renews a lease. Waiting out a host's lease needs a majority of every set.
+    #[serde(default)]
     pub witness_sets: Vec<WitnessSet>,
     /// The hosts that get short leases, because they have delayed changes repeatedly.
+    #[serde(default)]
     pub probation_hosts: Vec<Id>,
 }
 

@@ -168,11 +168,16 @@ pub struct Vm {
     #[schema(value_type = Vec<String>)]
     pub addresses: Vec<IpNet>,
     pub source_check: bool,
+    #[serde(default)]
     pub additional_macs: Vec<MacAddress>,
     #[schema(value_type = Vec<String>)]
+    #[serde(default)]
     pub dhcp_servers: Vec<IpAddr>,
+    #[serde(default)]
     pub serves_dhcp: bool,
+    #[serde(default)]
     pub advertises_routers: bool,
+    #[serde(default)]
     pub additional_nics: Vec<Nic>,
     /// Null before the first placement, and while a migration has lost its source.
     pub host: Option<Id>,

@@ -16,6 +16,7 @@ mod large_policies;
 mod operations;
 mod pipelining;
 mod reconciliation;
+mod released_clients;
 mod released_data;
 mod repeats;
 mod requests;
