@@ -16,7 +16,7 @@ from check_upgrade import (
     create_vm,
     read_sessions,
 )
-from testbed.cluster import add_binary_option
+from testbed.cluster import add_binary_option, create_rule
 from testbed.namespaces import JsonValue, check_condition, open_testbed, wait_until
 from testbed.probes import FORWARDED, GATE_CLOSED, INGRESS, NO_MATCHING_RULE, ProbeClient
 from testbed.traffic import RepeatingTask
@@ -118,6 +118,15 @@ def read_feature_level(cluster: UpgradingCluster) -> int:
     return int(cluster.call_api("GET", "cluster").get("feature_level", 2))
 
 
+def send_keyed_writes(cluster: UpgradingCluster) -> list[tuple[int, JsonValue]]:
+    """Release 0.2 stores both keys. It accepts the rule, which later releases refuse, and adds no voter."""
+    rule = create_rule("ah", "ingress", "51", "deny")
+    return [
+        cluster.send_request("PUT", "policies/keyed", {"rules": [rule]}, idempotency_key="policy"),
+        cluster.send_request("PUT", "cluster/voters/absent?timeout_ms=1000", idempotency_key="voter"),
+    ]
+
+
 def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path) -> None:
     for vm, host in VM_HOSTS.items():
         create_vm(cluster, vm, host)
@@ -136,6 +145,7 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
         print(f"{step}: longest TCP round trip {port.tcp_stream.take_longest_round_trip_ms():.0f} ms", flush=True)
 
     check_step("release 0.2")
+    send_keyed_writes(cluster)
     restart_node(cluster, "store-0", binary)
     for leader, follower, follower_binary in (("store-0", "store-1", released_binary), ("store-2", "store-0", binary)):
         transfer_leadership(cluster, leader)
@@ -150,6 +160,8 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
     restart_node(cluster, "store-2", binary)
     wait_until(lambda: read_feature_level(cluster) == 3, "the feature level is 3")
     check_step("store nodes upgraded")
+    for status, reply in send_keyed_writes(cluster):
+        check_condition(reply.get("state") == "unknown", f"a repeat from before the upgrade returned {status}: {reply}")
     check_replicas_agree(cluster)
 
     for node in (*cluster.list_ids("witness"), *cluster.list_ids("relay")):

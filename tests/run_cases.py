@@ -81,8 +81,9 @@ def main():
     log_directory = arguments.log_directory
     log_directory.mkdir(parents=True, exist_ok=True)
     os.environ.update(EPOCHWALL_BINARY=str(arguments.binary.resolve()), EPOCHWALL_REPOSITORY=str(REPOSITORY))
-    # scripts/check_upgrade.py builds it.
+    # The two upgrade checks in scripts/ build these.
     os.environ.setdefault("EPOCHWALL_RELEASED_BINARY", str(REPOSITORY / "target/release-6bbaf7d/epochwall"))
+    os.environ.setdefault("EPOCHWALL_PREVIOUS_BINARY", str(REPOSITORY / "target/release-c273afd/epochwall"))
     issues = tomllib.loads((DIRECTORY / "known_issues.toml").read_text())
     known_cases = issues["deterministic"] + issues["timing_dependent"]
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as pool:

@@ -52,8 +52,12 @@ class UpgradingCluster:
     def list_ids(self, role: str) -> list[str]:
         return [node_id for node_id, node in self.nodes.items() if node["role"] == role]
 
-    def send_request(self, method: str, path: str, body: object = None) -> tuple[int, JsonValue]:
+    def send_request(
+        self, method: str, path: str, body: object = None, idempotency_key: str | None = None
+    ) -> tuple[int, JsonValue]:
         api = ApiConnection(self.dev, self.dev.urls[0], self.dev.token)
+        if idempotency_key:
+            api.headers["Idempotency-Key"] = idempotency_key
         status, content = api.send(method, f"/v1/{path}", None if body is None else json.dumps(body).encode())
         return status, json.loads(content)
 

@@ -22,8 +22,10 @@ async def write_policy(cluster, policy):
     reader, writer = await asyncio.open_connection(get_address("store-0"), CLIENT_PORT, ssl=cluster.tls_context)
     for index in range(WRITES_PER_WRITER):
         body = json.dumps({"rules": [build_rule("rule", 1 + index)]})
-        writer.write(f"PUT /v1/policies/{policy}?wait=false HTTP/1.1\r\nHost: store\r\nAuthorization: Bearer {cluster.token}\r\n"
-                     f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+        writer.write(
+            f"PUT /v1/policies/{policy}?wait=false HTTP/1.1\r\nHost: store\r\nAuthorization: Bearer {cluster.token}\r\n"
+            f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+        )
         header = await reader.readuntil(b"\r\n\r\n")
         await reader.readexactly(int(header.lower().split(b"content-length: ")[1].split(b"\r")[0]))
     writer.close()
@@ -47,8 +49,17 @@ def check_latency(is_control):
     with UpgradeCluster(host_count=2, lease_ms=5000) as cluster:
         cluster.create_vm("web", "host-0", [])
         policies = [f"other.policy-{index}" for index in range(WRITER_COUNT)]
-        cluster.call_api("POST", "/v1/bulk", {"policies": [{"id": policy, "rules": []} for policy in policies], "vms": [
-            {"id": f"vm-{index}", "tenant": "other", "policies": [policy], "host": "host-1"} for index, policy in enumerate(policies)]})
+        cluster.call_api(
+            "POST",
+            "/v1/bulk",
+            {
+                "policies": [{"id": policy, "rules": []} for policy in policies],
+                "vms": [
+                    {"id": f"vm-{index}", "tenant": "other", "policies": [policy], "host": "host-1"}
+                    for index, policy in enumerate(policies)
+                ],
+            },
+        )
         cluster.upgrade_stores()
         for host in cluster.hosts if is_control else ["host-0"]:
             cluster.reload_agent(host)
@@ -57,8 +68,12 @@ def check_latency(is_control):
         asyncio.run(write_policies(cluster, policies))
         time.sleep(3)
         after_ms, waiting_count = measure_median_ms(cluster), cluster.get_status()["waiting_change_count"]
-        print(f"median of an unrelated change: {before_ms:.1f} ms, and {after_ms:.1f} ms with {waiting_count} waiting changes")
-        return [f"an unrelated change takes {after_ms / before_ms:.0f} times as long"] * (after_ms > SLOWDOWN_LIMIT * before_ms)
+        print(
+            f"median of an unrelated change: {before_ms:.1f} ms, and {after_ms:.1f} ms with {waiting_count} waiting changes"
+        )
+        return [f"an unrelated change takes {after_ms / before_ms:.0f} times as long"] * (
+            after_ms > SLOWDOWN_LIMIT * before_ms
+        )
 
 
 run_script(check_latency)

@@ -13,8 +13,10 @@ use axum::response::{IntoResponse, Response};
 use epochwall_client::types::ChangeState;
 use epochwall_client::{FAILOVER_HEADER, IDEMPOTENCY_KEY_HEADER, PREDECESSOR_HEADER, REPLACEMENT_HEADER};
 use epochwall_consensus::Status;
+use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, Full};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Api;
 use crate::call::Call;
@@ -70,7 +72,7 @@ pub async fn dispatch_call(call: Arc<Call>, mut request: Parts, next: Next) -> R
             Some(url) => tokio::select! {
                 biased;
                 result = forward_call(&call, &request, &url, term) => result,
-                _ = statuses.wait_for(|status| status.term != term || status.leader.is_none()) => Err(describe_lost_attempt(&call)),
+                _ = statuses.wait_for(|status| has_lost_leader(status, term)) => Err(describe_lost_attempt(&call)),
             },
             None => Err(ApiError::no_leader()),
         };
@@ -152,7 +154,8 @@ async fn forward_call(call: &Call, request: &Parts, leader_url: &str, term: u64)
         })?;
         let status = response.status();
         if status.is_success() || call.method == axum::http::Method::HEAD && status != StatusCode::SERVICE_UNAVAILABLE {
-            let mut response = response.map(Body::new);
+            let statuses = call.api.store.get_consensus().watch_status();
+            let mut response = response.map(|body| limit_to_term(Body::new(body), statuses, term));
             response.extensions_mut().insert(Streamed);
             return Ok(response);
         }
@@ -160,4 +163,43 @@ async fn forward_call(call: &Call, request: &Parts, leader_url: &str, term: u64)
         Err(serde_json::from_slice(&body).map_or_else(|_| describe_lost_attempt(call), ApiError))
     };
     timeout_at(call.deadline + FORWARDING_GRACE, exchange).await.unwrap_or_else(|_| Err(describe_lost_attempt(call)))
+}
+
+fn has_lost_leader(status: &Status, term: u64) -> bool {
+    status.term != term || status.leader.is_none()
+}
+
+/// Ends `body` with an error if it stalls once the leader of `term` is lost. The client sees only this node, which is healthy,
+/// so it would otherwise wait until its timeout. After a transfer, the former leader can still finish its response.
+fn limit_to_term(body: Body, statuses: watch::Receiver<Status>, term: u64) -> Body {
+    Body::from_stream(stream::try_unfold(
+        (body.into_data_stream(), statuses),
+        move |(mut chunks, mut statuses)| async move {
+            let wait_for_stall = async {
+                drop(statuses.wait_for(|status| has_lost_leader(status, term)).await);
+                sleep(FORWARDING_GRACE).await;
+            };
+            let chunk = tokio::select! {
+                biased;
+                chunk = chunks.next() => chunk.transpose()?,
+                () = wait_for_stall => return Err(axum::Error::new("the leader was lost within its response")),
+            };
+            Ok(chunk.map(|chunk| (chunk, (chunks, statuses))))
+        },
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn forwarded_body_fails_only_if_it_stalls_after_its_leader_is_lost() {
+        let (_sender, statuses) = watch::channel(Status { term: 2, ..Status::default() });
+        let complete = limit_to_term(Body::from("whole"), statuses.clone(), 1);
+        assert_eq!(complete.collect().await.unwrap().to_bytes(), "whole");
+        let stalled = Body::from_stream(stream::iter([Ok::<_, axum::Error>("start")]).chain(stream::pending()));
+        let result = timeout(Duration::from_secs(60), limit_to_term(stalled, statuses, 1).collect()).await;
+        assert!(result.expect("the body ends").is_err());
+    }
 }

@@ -214,7 +214,9 @@ pub fn run(arguments: ConvertArgs) -> Result<()> {
         // An import replaces what has the same id, so two files must not share one unnoticed.
         let path = files::format_path(&file);
         ensure!(derived_id.is_some(), "{path}: no id can be derived from this name; give one with --id");
-        if file.file_stem() != Some(options.default_id.as_str().as_ref()) {
+        let has_usual_extension =
+            file.extension().is_none_or(|text| ["txt", "csv", "tsv", "json"].iter().any(|usual| text == *usual));
+        if !has_usual_extension || file.file_stem() != Some(options.default_id.as_str().as_ref()) {
             conversion
                 .warnings
                 .push(format!("{path} is named {id}, as other file names could be; choose an id with --id"));

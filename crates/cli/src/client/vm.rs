@@ -15,7 +15,7 @@ use epochwall_policy::{Direction, Id, MacAddress, NicIdentity, parse_prefix};
 
 use super::migrate::MigrateArgs;
 use super::output::{format_fields, format_list, format_optional};
-use super::progress::{WaitArgs, describe_partial_failure, format_change, retry_while_limited};
+use super::progress::{WaitArgs, confirm_revision, describe_partial_failure, format_change, retry_while_limited};
 use super::rules::format_rule;
 use super::{Context, PageArgs};
 
@@ -307,7 +307,12 @@ async fn update_vm(context: &Context, vm: &Id, fields: SpecArgs, wait: &WaitArgs
             true => Some(retry_while_limited(context, async || client.get_vm(vm).await).await?),
             false => None,
         };
-        let patch = fields.clone().build_patch(current.as_ref().map(|vm| vm.additional_nics.clone()))?;
+        let patch = fields.clone().build_patch(current.as_ref().map(|vm| vm.additional_nics.clone()));
+        if let (Err(_), Some(current)) = (&patch, &current) {
+            // An earlier run may have removed the NIC, which is gone only once its host has that version.
+            confirm_revision(context, current.version).await?;
+        }
+        let patch = patch?;
         let write = async |options: &WriteOptions| client.patch_vm(vm, &patch, options).await;
         match wait.submit(context, current.map(|vm| vm.version), write).await {
             // A change to an attached policy also advances the version.

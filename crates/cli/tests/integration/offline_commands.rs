@@ -68,6 +68,8 @@ fn convert_derives_no_id_that_another_file_name_could_share_silently() {
         assert_eq!(convert_file(name, " --id office"), (true, String::new()));
     }
     assert_eq!(convert_file("office.txt", ""), (true, String::new()));
-    let (is_converted, message) = convert_file("Office.txt", "");
-    assert!(is_converted && message.starts_with("warning:"), "{message}");
+    for name in ["Office.txt", "office.v6"] {
+        let (is_converted, message) = convert_file(name, "");
+        assert!(is_converted && message.starts_with("warning:"), "{message}");
+    }
 }

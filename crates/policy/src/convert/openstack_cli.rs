@@ -13,7 +13,7 @@ use crate::{
     fields::{Value, parse_decimal},
     files::{
         is_json, parse_json_document,
-        table::{Table, normalize_column},
+        table::{NOTE_COLUMNS, Table, normalize_column},
     },
     protocol,
 };
@@ -36,7 +36,9 @@ const OPTIONAL_COLUMN: &str = "Security Group";
 /// One row's values in the order of [`COLUMNS`]; `None` for a missing column.
 type Row = [Option<Value>; COLUMNS.len()];
 
+/// An unknown column might restrict a rule, so it is refused.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct JsonRow {
     #[serde(rename = "ID", default, deserialize_with = "deserialize_present")]
     id: Option<Value>,
@@ -76,6 +78,14 @@ pub(super) fn read_rules(
     } else {
         let names = COLUMNS.map(normalize_column);
         let mut table = Table::open(text, &names.each_ref().map(String::as_str))?;
+        let is_known =
+            |column: &String| column.is_empty() || names.contains(column) || NOTE_COLUMNS.contains(&column.as_str());
+        if let Some(column) = table.columns.iter().find(|column| !is_known(column)) {
+            bail!(table.create_error(format!(
+                "unknown column {} may change what a rule permits; remove it if it does not",
+                quote(column)
+            )));
+        }
         let indexes = names.map(|name| table.columns.iter().position(|column| *column == name));
         if let Some((name, _)) =
             COLUMNS.iter().zip(indexes).find(|(name, index)| index.is_none() && **name != OPTIONAL_COLUMN)

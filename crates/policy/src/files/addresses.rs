@@ -29,10 +29,9 @@ fn parse_list(text: &str) -> Result<AddressSet, ParseError> {
     let (mut prefixes, mut has_empty_list) = (Vec::new(), false);
     // A lone CR also ends a line, so that a comment cannot hide the entries after it.
     for (index, line) in text.lines().flat_map(|line| line.split('\r')).enumerate() {
-        let line = line.split_once('#').map_or(line, |(line, _)| line);
-        let (entry, comment) = line.split_once(';').unwrap_or((line, ""));
+        let (entry, comment) = line.split_at(line.find(['#', ';']).unwrap_or(line.len()));
         let (entry, create_error) = (entry.trim().trim_end_matches(','), |reason| ParseError::new(index + 1, reason));
-        if comment.split(';').any(starts_with_address) {
+        if comment.starts_with(';') && comment.split(';').any(starts_with_address) {
             let reason = "';' starts a comment; put each address on its own line, or comment it out with #";
             return Err(create_error(reason.to_owned()));
         }
@@ -57,7 +56,9 @@ fn parse_list(text: &str) -> Result<AddressSet, ParseError> {
 
 /// Returns whether `cell`, which follows a semicolon, may be a spreadsheet's further column of addresses.
 fn starts_with_address(cell: &str) -> bool {
-    let first_word = cell.split([' ', '\t', ',', '"', '-']).find(|word| !word.is_empty());
+    let first_word = cell
+        .split(|character: char| character.is_whitespace() || ",\"'-#".contains(character))
+        .find(|word| !word.is_empty());
     first_word.is_some_and(|word| parse_prefix_with_host_bits(word).is_ok())
 }
 

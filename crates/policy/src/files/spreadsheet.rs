@@ -2,7 +2,10 @@
 
 use smol_str::{SmolStr, StrExt};
 
-use super::{EMPTY_POLICY_HINT, FileCollector, ParseError, table::Table};
+use super::{
+    EMPTY_POLICY_HINT, FileCollector, ParseError,
+    table::{NOTE_COLUMNS, Table},
+};
 use crate::{
     RuleError, RuleSet,
     error::quote,
@@ -10,8 +13,6 @@ use crate::{
     protocol,
 };
 
-/// Columns of free text, which are not part of a rule.
-const NOTE_COLUMNS: [&str; 5] = ["comment", "comments", "note", "notes", "remarks"];
 /// Characters that editors substitute for the hyphen in a range.
 const DASHES: [char; 7] = ['-', '\u{2010}', '\u{2011}', '\u{2012}', '\u{2013}', '\u{2014}', '\u{2212}'];
 

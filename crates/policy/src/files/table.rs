@@ -8,6 +8,8 @@ use csv::{Reader, ReaderBuilder, StringRecord};
 use super::{LineCounter, MAX_FILE_ENTRIES, ParseError};
 use crate::{Direction, error::quote};
 
+/// Columns of free text, which are not part of a rule.
+pub(crate) const NOTE_COLUMNS: [&str; 5] = ["comment", "comments", "note", "notes", "remarks"];
 const SEPARATORS: [u8; 4] = [b',', b';', b'\t', b'|'];
 /// The header must be among this many leading rows that are not empty.
 const MAX_HEADER_ROW: usize = 20;

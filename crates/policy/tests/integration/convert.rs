@@ -257,7 +257,7 @@ fn a_remote_group_wins_over_the_printed_ip_range() {
         "g1",
         &["ingress allow tcp source_group:g2 destination:0.0.0.0/0 destination_ports:80-81"],
     );
-    assert_refused(Source::Neutron, &json.replace("Remote Security", "Remote"), &["Remote Security Group: missing"]);
+    assert_refused(Source::Neutron, &json.replace("Remote Security", "Remote"), &["unknown field `Remote Group`"]);
     let mut options = create_options_with_members(r#"{"g2": ["10.0.0.5", "2001:db8::5"]}"#);
     let conversion = convert_text(Source::Neutron, json, &options).unwrap();
     assert_rules(&conversion, "g1", &["ingress allow tcp source:10.0.0.5/32 destination_ports:80-81"]);

@@ -50,6 +50,9 @@ fn address_file_with_an_unread_address_is_refused() {
         ("\"192.0.2.1\";\"2001:db8::1\"\r\n", "line 1"),
         ("192.0.2.1;2001:db8::1  # scanner\n", "line 1"),
         ("192.0.2.1;office;192.0.2.9/24 scanner\n", "line 1"),
+        ("192.0.2.1;Rack #4;192.0.2.2\n", "line 1"),
+        ("192.0.2.1;\u{a0}192.0.2.2\n", "line 1"),
+        ("192.0.2.1;'192.0.2.2'\n", "line 1"),
         ("192.0.2.1;\r\n;2001:db8::1\r\n", "line 2"),
     ] {
         assert_contains(&format!("{:#}", parse_addresses(text).unwrap_err()), &[expected]);
@@ -175,4 +178,13 @@ fn yaml_whose_comment_lists_fields_is_not_read_as_a_sheet() {
     let text = "# fields: id, priority, direction, action\n- {id: a, priority: 1, direction: ingress, action: allow}\n";
     std::fs::write(&path, text).unwrap();
     assert_eq!(read_policy_file(&path).unwrap().len(), 1);
+}
+
+#[test]
+fn openstack_export_with_an_unknown_column_is_refused() {
+    let sheet = include_str!("../data/openstack.csv").replace("\"ID\"", "\"ID\",\"Action\"");
+    for text in [sheet.lines().next().unwrap(), r#"[{"ID": "a", "Action": "deny"}]"#] {
+        let error = convert_text(Source::Neutron, text, &create_options()).unwrap_err();
+        assert_contains(&format!("{error:#}").to_lowercase(), &["unknown", "action"]);
+    }
 }

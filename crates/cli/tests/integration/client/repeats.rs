@@ -128,3 +128,37 @@ fn membership_change_without_a_result_is_not_repeated_after_another() {
     let problem = keyed.send("PUT /v1/cluster/voters/store-9", Null).expect_problem(409, "changed after it");
     assert_eq!(problem["state"], "unknown");
 }
+
+#[test]
+fn repeated_removal_of_a_nic_waits_for_the_host() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(60_000));
+    let operator = cluster.get_operator();
+    cluster.create_vm("acme", "host-0");
+    operator.run("vm update acme-vm --nic eth1 --mac 52:54:00:00:00:02 --addresses 10.0.1.5").expect(0, "");
+    cluster.pause_node("host-0").unwrap();
+    operator.run("vm update acme-vm --remove-nics eth1 --no-wait").expect(0, "");
+    operator.run("vm update acme-vm --remove-nics eth1 --timeout-ms 500").expect(6, "");
+    cluster.resume_node("host-0").unwrap();
+    operator.run("vm update acme-vm --remove-nics eth1").expect(1, "no such additional NIC");
+}
+
+#[test]
+fn waiting_addition_of_a_voter_ends_when_its_token_is_revoked() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 0));
+    let operator = cluster.get_operator();
+    // The leader waits 3 s for the node. A revocation that comes later tests nothing, so it is tried again.
+    let mut token_ids = (0..).map(|index| format!("temporary-{index}"));
+    wait_until("a revocation has ended the wait", || {
+        let id = token_ids.next().unwrap();
+        let user = cluster.create_user(json!({"id": id, "role": "operator"}));
+        std::thread::scope(|scope| {
+            let addition = scope.spawn(|| user.send(&format!("PUT /v1/cluster/voters/{id}"), Null));
+            wait_until("the attempt has begun", || {
+                operator.get("/v1/audit").to_string().contains(&format!("voters/{id}"))
+            });
+            operator.send(&format!("DELETE /v1/tokens/{id}"), Null).expect(200);
+            let reply = addition.join().unwrap();
+            reply.status == 401 && reply.text.contains(r#""state":"unknown""#)
+        })
+    });
+}
