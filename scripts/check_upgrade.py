@@ -265,9 +265,20 @@ def fence_old_relays(cluster: UpgradingCluster) -> None:
         cluster.stop_node(relay)
         cluster.start_node(relay)
     old_set = next(item["id"] for item in cluster.list_witness_sets() if item["kind"] == "relay")
-    command = ("cluster", "fence-witnesses", old_set, "--confirm-stopped", "--dir", cluster.dev.directory)
-    cluster.namespace.run_command(cluster.binary, *command)
-    wait_until(lambda: cluster.call_api("GET", "cluster")["suspension"] is None, "the store serves requests", 60)
+
+    def fence_set(set_id: int) -> None:
+        command = ("cluster", "fence-witnesses", set_id, "--confirm-stopped", "--dir", cluster.dev.directory)
+        cluster.namespace.run_command(cluster.binary, *command)
+
+    def is_serving() -> bool:
+        status = cluster.call_api("GET", "cluster")
+        # The old agents cannot report to the new store, so they count as absent. The history's id stands for them.
+        if f"fence-witnesses {status['history_id']}" in (status["suspension"] or ""):
+            fence_set(status["history_id"])
+        return status["suspension"] is None
+
+    fence_set(old_set)
+    wait_until(is_serving, "the store serves requests", 60)
 
 
 def upgrade_hosts_without_leases(cluster: UpgradingCluster, flows: TrackedFlows) -> None:
