@@ -80,7 +80,9 @@ def main():
     arguments = parser.parse_args()
     log_directory = arguments.log_directory
     log_directory.mkdir(parents=True, exist_ok=True)
-    os.environ.update(EPOCHWALL_BINARY=str(arguments.binary.resolve()), EPOCHWALL_REPOSITORY=str(REPOSITORY))
+    os.environ.update(
+        EPOCHWALL_BINARY=str(arguments.binary.resolve()), EPOCHWALL_REPOSITORY=str(REPOSITORY), NO_COLOR="1"
+    )
     # The two upgrade checks in scripts/ build these.
     os.environ.setdefault("EPOCHWALL_RELEASED_BINARY", str(REPOSITORY / "target/release-6bbaf7d/epochwall"))
     os.environ.setdefault("EPOCHWALL_PREVIOUS_BINARY", str(REPOSITORY / "target/release-c273afd/epochwall"))

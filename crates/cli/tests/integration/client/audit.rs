@@ -124,12 +124,13 @@ fn each_documented_write_leaves_a_record() {
     wait_until("host-2 is silent", || operator.get("/v1/hosts/host-2")["state"] == "silent");
     let voter = format!("cluster/voters/{follower}");
     for (operation, resource, body) in [
+        // The revocation below would end the session by itself, and leave the fence nothing to change.
+        ("POST /v1/hosts/{id}/fence", "hosts/host-2", json!({"session": session})),
         ("POST /v1/tokens", "tokens", json!({"id": "scheduler", "role": "orchestrator"})),
         ("DELETE /v1/tokens/{id}", "tokens/scheduler", Value::Null),
         ("POST /v1/revoked-certificates", "revoked-certificates", json!({"serial": "0badcafe"})),
         ("PUT /v1/hosts/{id}/cordon", "hosts/host-2", Value::Null),
         ("DELETE /v1/hosts/{id}/cordon", "hosts/host-2", Value::Null),
-        ("POST /v1/hosts/{id}/fence", "hosts/host-2", json!({"session": session})),
         ("DELETE /v1/hosts/{id}", "hosts/host-2", Value::Null),
         ("PUT /v1/cluster/lease", "cluster/lease", json!({"duration_ms": 4000})),
         ("PUT /v1/cluster/leader", "cluster/leader", json!({"leader": leader})),
