@@ -1,5 +1,10 @@
 //! What the API asks of a store node: reads, writes and waits.
 
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Context;
+
 use epochwall_clock::read_authority_clock;
 use epochwall_consensus::ProposeError;
 use epochwall_protocol::command::{Command, Outcome, Refusal, Request};
@@ -30,16 +35,16 @@ pub enum StoreError {
 }
 
 pub(crate) struct WriteLimits {
-    writes: Semaphore,
-    large_writes: Semaphore,
+    writes: Arc<Semaphore>,
+    large_writes: Arc<Semaphore>,
     pub(crate) uploads: crate::uploads::Uploads,
 }
 
 impl Default for WriteLimits {
     fn default() -> Self {
         Self {
-            writes: Semaphore::new(UNCOMMITTED_WRITE_LIMIT),
-            large_writes: Semaphore::new(CONCURRENT_LARGE_WRITE_LIMIT),
+            writes: Arc::new(Semaphore::new(UNCOMMITTED_WRITE_LIMIT)),
+            large_writes: Arc::new(Semaphore::new(CONCURRENT_LARGE_WRITE_LIMIT)),
             uploads: Default::default(),
         }
     }
@@ -75,17 +80,23 @@ impl Store {
             return Err(StoreError::Overloaded);
         }
         let admission = &self.0.write_limits;
-        let _permit = admission.writes.try_acquire().map_err(|_| StoreError::Overloaded)?;
+        let permit = admission.writes.clone().try_acquire_owned().map_err(|_| StoreError::Overloaded)?;
         admission.uploads.record_proposal(&request.command);
         let is_chunk = matches!(request.command, Command::ExtendUpload { .. });
         let data = request.encode();
         drop(request);
-        let _large_permit = if data.len() >= LARGE_WRITE_BYTES && !is_chunk {
-            admission.large_writes.acquire().await.ok()
+        let large_permit = if data.len() >= LARGE_WRITE_BYTES && !is_chunk {
+            admission.large_writes.clone().acquire_owned().await.ok()
         } else {
             None
         };
-        match self.0.consensus.propose_and_notify(data, on_queued).await {
+        let (store, is_queued) = (self.clone(), Arc::new(AtomicBool::new(false)));
+        let queued_flag = is_queued.clone();
+        let future = Box::pin(async move {
+            let _permits = (permit, large_permit);
+            store.0.consensus.propose_and_notify(data, || queued_flag.store(true, Ordering::Relaxed)).await
+        });
+        match (Proposal { future: Some(future), is_queued }).wait_for_result(on_queued).await {
             Ok(output) => Ok(output?),
             Err(ProposeError::NotLeader) => Err(StoreError::NotLeader),
             Err(ProposeError::OutcomeUnknown) => Err(StoreError::OutcomeUnknown),
@@ -121,6 +132,42 @@ impl Store {
     /// Returns the id of the relay on `link`, which a [trace](epochwall_protocol::leader::LastHop) names.
     pub fn find_relay_id(&self, link: epochwall_protocol::LinkId) -> Option<epochwall_policy::Id> {
         self.0.machine.core.lock().node.get_relays().find_link(link).map(|relay| relay.id.clone())
+    }
+}
+
+type ProposalResult = Result<Result<Outcome, Refusal>, ProposeError>;
+
+/// A queued entry is applied even if its caller stops waiting, so it keeps its permits until then.
+struct Proposal {
+    /// Owns the permits. `None` once it has completed.
+    future: Option<Pin<Box<dyn Future<Output = ProposalResult> + Send>>>,
+    is_queued: Arc<AtomicBool>,
+}
+
+impl Proposal {
+    /// Calls `on_queued` in the poll that queues the entry, so no cancellation comes between the two.
+    async fn wait_for_result(mut self, on_queued: impl FnOnce()) -> ProposalResult {
+        let mut on_queued = Some(on_queued);
+        let poll_future = |context: &mut Context<'_>| {
+            let poll = self.future.as_mut().expect("a completed future is not polled").as_mut().poll(context);
+            if let Some(on_queued) = on_queued.take_if(|_| self.is_queued.load(Ordering::Relaxed)) {
+                on_queued();
+            }
+            poll
+        };
+        let result = std::future::poll_fn(poll_future).await;
+        self.future = None;
+        result
+    }
+}
+
+impl Drop for Proposal {
+    fn drop(&mut self) {
+        if let Some(future) = self.future.take().filter(|_| self.is_queued.load(Ordering::Relaxed))
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            runtime.spawn(future);
+        }
     }
 }
 
