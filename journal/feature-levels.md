@@ -16,3 +16,8 @@ the level only once every voter supports it is left to the first release that ne
 
 The test data was written by the released binary. Its first version held loopback addresses, which a node under test would have dialed, so it was generated again
 with names under `.invalid`.
+
+**Level 3.** Entries stay stamped with level 2, which leaves a higher state's level as it is. The leader asks every voter and learner for its highest level, and
+takes a closed link or silence for 2. Once all answer 3, it proposes `RaiseFeatureLevel`. Stopping all store nodes together was the smaller alternative, but stops
+traffic without dedicated witnesses. Before any rule changed, commit c273afd recorded 4,500 random entries with all 42 commands and 48 of the 51 refusals (not those
+of the size limits), each with its result and the checksum of its snapshot. `crates/protocol/tests/integration/replay.rs` replays them.
