@@ -54,7 +54,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "The witness on {{ $labels.instance }} renews no leases: it reaches no leader, or another process has its id."
+          summary: "The witness on {{ $labels.instance }} may renew no leases: it is cut off from the store, or another witness or a store node has its id."
       - alert: EpochwallOldWitnessSet
         expr: max(epochwall_store_old_witness_sets) > 0
         for: 10m
@@ -100,7 +100,8 @@ groups:
         annotations:
           summary: "No certificate is renewed while {{ $labels.instance }} leads; run `epochwall certificate rotate` for it."
       - alert: EpochwallHostWithoutLease
-        expr: epochwall_agent_lease_valid == 0 and epochwall_agent_vms > 0
+        # An agent without a session does not know its VMs.
+        expr: epochwall_agent_lease_valid == 0 and (epochwall_agent_vms > 0 or epochwall_agent_has_session == 0)
         for: 15s
         labels: {severity: critical}
         annotations:

@@ -6,10 +6,19 @@ alerts, EpochwallHostWithoutLease and EpochwallVmTrafficDropped, are false for t
 Control: the host is cut off, and its agent keeps running.
 """
 
+import re
 import time
+from pathlib import Path
 
 from fault_driver import build_rule
 from operator_driver import OperatorCluster, run_script
+
+
+def evaluate_alert(name, metrics):
+    """Evaluates an expression of comparisons, `and` and `or`, which mean the same in Python for the metrics of one node."""
+    rules = (Path(__file__).resolve().parents[2] / "packaging/alerts.yml").read_text()
+    expression = re.search(rf"alert: {name}\n.*?expr: (.*?)\n", rules, re.DOTALL)[1]
+    return eval(re.sub(r"epochwall_(\w+)", lambda match: str(metrics.get(match[1], "float('nan')")), expression))
 
 
 def check_alerts(is_control):
@@ -17,6 +26,8 @@ def check_alerts(is_control):
         cluster.create_vm("web", "host-0", [build_rule("service", 1000)])
         if not cluster.is_forwarded("host-0", "web", 1000):
             raise RuntimeError("host-0 does not forward before the fault")
+        if evaluate_alert("EpochwallHostWithoutLease", cluster.read_metrics("host-0")):
+            raise RuntimeError("the alert is true before the fault")
         cluster.isolate_nodes("host-0")
         if not is_control:
             cluster.stop_nodes("host-0")
@@ -32,7 +43,7 @@ def check_alerts(is_control):
             f"agent_lease_valid={last['agent_lease_valid']} agent_vms={last['agent_vms']} "
             f"increase of agent_dropped_vm_seconds_total in 16 s: {increase:.1f}"
         )
-        is_alert_firing = last["agent_lease_valid"] == 0 and last["agent_vms"] > 0 or increase > 1
+        is_alert_firing = evaluate_alert("EpochwallHostWithoutLease", last) or increase > 1
         return ["the VM has had no traffic for 20 s, and neither host alert is true"] * (not is_alert_firing)
 
 

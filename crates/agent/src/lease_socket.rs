@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use epochwall_clock::read_lease_clock;
 use epochwall_protocol::Time;
 use epochwall_protocol::agent::Agent;
 
@@ -45,7 +46,7 @@ impl AgentNode {
     }
 
     fn read_datagrams(&self, agent: &mut Agent<Index>, now: Time) {
-        self.lease_socket.receive_all(|datagram| agent.handle_lease_datagram(datagram, now));
+        self.lease_socket.receive_all(|datagram| agent.handle_lease_datagram(datagram, read_lease_clock()));
         agent.handle_timeout(now);
     }
 }

@@ -22,6 +22,10 @@ pub const RELAY_REMOVAL_TIMEOUT: Duration = Duration::from_secs(5);
 pub const STORE_LINK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A leader hands over once another voter has reached far more relays for this long.
 pub const HANDOVER_DELAY: Duration = Duration::from_millis(300);
+/// The same once only another voter has heard the witnesses, which reach the store nodes one by one when they start.
+pub const WITNESS_HANDOVER_DELAY: Duration = Duration::from_secs(1);
+/// A host's lateness is not its own while its relay answers the leader's pings this late.
+pub const RELAY_ROUND_TRIP_LIMIT: Duration = Duration::from_millis(160);
 /// The time that hosts get to reconnect after an election or an outage of the relays, before lateness counts against them.
 pub const RECONNECT_GRACE: Duration = Duration::from_secs(2);
 
@@ -82,6 +86,9 @@ pub const CONNECT_BACKOFF_LIMIT: Duration = Duration::from_millis(3200);
 pub const SECOND_LINK_DELAY: Duration = Duration::from_millis(1500);
 /// The interval at which an agent repeats a request to open or end its session.
 pub const SESSION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// An agent without a session whose relays have no leader tries others after this long on average. That doubles up to the limit.
+pub const SESSION_TIMEOUT: Duration = Duration::from_secs(2);
+pub const SESSION_TIMEOUT_LIMIT: Duration = Duration::from_secs(16);
 /// Allows all relays together to pass 2,000 repeated requests for a session per second to the leader.
 pub const SESSION_REPEAT_COST: Duration = Duration::from_micros(500);
 pub const SESSION_REPEAT_BURST: Duration = SESSION_RETRY_INTERVAL;

@@ -168,6 +168,11 @@ fn write_agent_metrics(node: &AgentNode, writer: &mut MetricWriter) -> fmt::Resu
     writer.write_counters(("agent_dropped_packets", "Frames that were dropped"), "reason", drop_counts)?;
     node.read(|agent, now| {
         let open_count = agent.list_vm_statuses(now).filter(|status| status.is_open).count();
+        writer.write_gauge(
+            "agent_has_session",
+            "1 while the agent has a session, and so knows its VMs",
+            agent.has_session().into(),
+        )?;
         writer.write_gauge("agent_lease_valid", "1 while the agent may forward", agent.has_lease(now).into())?;
         writer.write_gauge(
             "agent_applied_revision",

@@ -69,10 +69,11 @@ pub fn write_lease_metrics(tables: &Tables, writer: &mut MetricWriter) -> fmt::R
 
 pub fn write_witness_metrics(node: &WitnessNode, writer: &mut MetricWriter) -> fmt::Result {
     let statistics = node.get_statistics();
-    let is_active = statistics.phase == WitnessPhase::Active;
+    // Without a link, it cannot know whether it has been superseded or dropped from its set.
+    let is_active = statistics.phase == WitnessPhase::Active && statistics.store_link_count > 0;
     writer.write_gauge(
         "witness_is_active",
-        "1 if this process is registered, so that it can approve",
+        "1 if this process is registered, and has a link to a store node",
         is_active.into(),
     )?;
     writer.write_gauge("witness_is_member", "1 if it is active and in a witness set", statistics.is_member.into())?;

@@ -284,6 +284,7 @@ impl<I: RuleIndex> Agent<I> {
                 }
             }
             RelayToAgent::Pong => self.record_relay_contact(),
+            RelayToAgent::AvoidRelay(_) if self.session.is_none() => self.uplinks.record_refusal(link, now),
             RelayToAgent::AvoidRelay(address) => {
                 self.uplinks.avoid_relay(&address, now);
                 self.fetches.requests.request_check();
@@ -315,7 +316,14 @@ impl<I: RuleIndex> Agent<I> {
         self.update_gates(now);
         let is_behind = self.session.as_ref().and_then(session::Session::get_missing_revision).is_some();
         let is_lagging = self.session.as_ref().and_then(session::Session::get_closing_deadline).is_some();
-        self.uplinks.check_progress(is_behind, is_lagging && self.fetches.requests.has_foreground_request(), now);
+        let lease = self.get_renewer().map_or(Time::MAX, Renewer::get_lease_duration);
+        self.uplinks.check_progress(
+            is_behind,
+            is_lagging && self.fetches.requests.has_foreground_request(),
+            lease,
+            now,
+        );
+        self.uplinks.check_session(self.has_session(), now);
         self.uplinks.select_links(now, &mut self.actions);
         self.send_reports(now);
         self.send_session_request(now);

@@ -16,6 +16,7 @@ use crate::messages::{AgentToRelay, Directory};
 use crate::timing::{
     AGENT_PING_INTERVAL, AGENT_PING_TIMEOUT, CONNECT_BACKOFF_LIMIT, CONNECT_INTERVAL, FETCH_CHECK_INTERVAL,
     RELAY_AVOIDANCE_DURATION, RELAY_REMOVAL_TIMEOUT, RETRANSMISSION_DELAY_LIMIT, SECOND_LINK_DELAY,
+    SESSION_RETRY_INTERVAL, SESSION_TIMEOUT, SESSION_TIMEOUT_LIMIT,
 };
 use crate::{LinkId, Time};
 
@@ -24,6 +25,8 @@ const LINK_COUNT: usize = 2;
 const ATTEMPT_LIMIT: usize = 6;
 /// A seed that the directory does not list is tried only after each listed relay has failed this often.
 const UNLISTED_FAILURE_COUNT: u32 = 2;
+/// A host below its floor waits for its relays for at most this fraction of its lease.
+const SUSPICION_LEASE_DIVISOR: u32 = 4;
 
 #[derive(Clone, Debug)]
 struct Uplink {
@@ -37,6 +40,8 @@ struct Uplink {
     suspect_until: Time,
     /// Until this time, fetches prefer another link, because the leader has seen the relay stall.
     avoided_until: Time,
+    /// Until this time, the relay counts as having no leader to pass a request for a session to.
+    refused_until: Time,
     /// The role that was last announced on this link.
     is_primary: Option<bool>,
     update_count: u64,
@@ -77,7 +82,9 @@ pub(super) struct Uplinks {
     active_link: Option<LinkId>,
     /// When the links become suspect, while the witnesses require a revision that no update has brought.
     suspect_at: Option<Time>,
-    /// The witnesses require a revision or a body that the links have not brought.
+    /// Without a session: when links that refuse one become suspect, and how often they have.
+    session_timeout: Option<(Time, u32)>,
+    /// The witnesses require a revision or a body that the links have not brought, or they have brought no session.
     is_below_floor: bool,
     /// A gate is about to close for lack of a body, so an update does not prove that a link works.
     is_fetch_overdue: bool,
@@ -103,6 +110,7 @@ impl Uplinks {
             second_link_at: None,
             active_link: None,
             suspect_at: None,
+            session_timeout: None,
             is_below_floor: false,
             is_fetch_overdue: false,
             deadline: Time::ZERO,
@@ -165,16 +173,51 @@ impl Uplinks {
     /// `is_behind` says that the witnesses require a revision that the agent lacks. The leader would retransmit it on
     /// any route that it has, so if nothing arrives, the agent needs other relays. The same holds if `is_fetch_overdue`:
     /// relays that cannot send to the store nodes still deliver updates.
-    pub fn check_progress(&mut self, is_behind: bool, is_fetch_overdue: bool, now: Time) {
+    pub fn check_progress(&mut self, is_behind: bool, is_fetch_overdue: bool, lease: Duration, now: Time) {
         self.is_fetch_overdue = is_fetch_overdue;
         self.is_below_floor = is_behind || is_fetch_overdue;
-        self.suspect_at = self.is_below_floor.then(|| self.suspect_at.unwrap_or(now + RETRANSMISSION_DELAY_LIMIT / 2));
+        let delay = (RETRANSMISSION_DELAY_LIMIT / 2).min(lease / SUSPICION_LEASE_DIVISOR);
+        self.suspect_at = self.is_below_floor.then(|| self.suspect_at.unwrap_or(now + delay));
         if self.suspect_at.take_if(|time| now >= *time).is_some() {
-            for link in self.links.iter_mut().filter(|link| link.is_working(now)) {
-                link.suspect_until = now + RELAY_REMOVAL_TIMEOUT;
-            }
-            self.schedule_selection(now);
+            self.suspect_links(now);
         }
+    }
+
+    /// Records that the relay on link `id` has no leader for the request for a session.
+    pub fn record_refusal(&mut self, id: LinkId, now: Time) {
+        for link in self.links.iter_mut().filter(|link| link.id == id) {
+            link.refused_until = now + SESSION_RETRY_INTERVAL * 3;
+        }
+    }
+
+    /// Leaves relays that keep refusing to open a session. The store may also be down, so the timeout grows.
+    /// Call this after [`Self::check_progress`].
+    pub fn check_session(&mut self, has_session: bool, now: Time) {
+        if has_session {
+            self.session_timeout = None;
+            return;
+        }
+        let mut working_links = self.links.iter().filter(|link| link.is_working(now)).peekable();
+        let is_refused = working_links.peek().is_some() && working_links.all(|link| now < link.refused_until);
+        let count = match self.session_timeout {
+            None => is_refused.then_some(0),
+            Some((time, count)) => (is_refused && now >= time).then(|| count.saturating_add(1)),
+        };
+        if let Some(count) = count {
+            let timeout = compute_backoff(SESSION_TIMEOUT, 2, count, SESSION_TIMEOUT_LIMIT);
+            self.session_timeout = Some((now + add_jitter(timeout, self.derive_random(now)), count));
+            if count > 0 {
+                self.suspect_links(now);
+            }
+        }
+        self.is_below_floor = self.session_timeout.is_some_and(|(_, count)| count > 0);
+    }
+
+    fn suspect_links(&mut self, now: Time) {
+        for link in self.links.iter_mut().filter(|link| link.is_working(now)) {
+            link.suspect_until = now + RELAY_REMOVAL_TIMEOUT;
+        }
+        self.schedule_selection(now);
     }
 
     /// A store node's witness and its relay have one address.
@@ -367,6 +410,7 @@ impl Uplinks {
             pinged_at: None,
             suspect_until: Time::ZERO,
             avoided_until: Time::ZERO,
+            refused_until: Time::ZERO,
             is_primary: None,
             update_count: 0,
             needs_report: true,

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwall_policy::Id;
 
 use crate::messages::{Directory, DirectoryEntry, Hello};
 use crate::state::State;
 use crate::store::RelayLinks;
-use crate::timing::{RECONNECT_GRACE, RELAY_REMOVAL_TIMEOUT};
+use crate::timing::{RECONNECT_GRACE, RELAY_REMOVAL_TIMEOUT, STORE_LINK_TIMEOUT};
 use crate::{LinkId, Location, Term, Time};
 
 #[derive(Clone, Debug)]
@@ -25,7 +26,9 @@ pub(super) struct ListedRelay {
 pub(super) struct DirectoryPublisher {
     /// A relay is listed for a while after it fails, so that a restart moves no host. One that was only paused sends no
     /// new `Hello`, so it stays here while its link is open.
-    relays: BTreeMap<Id, ListedRelay>,
+    ///
+    /// The key is its id and its address, because several processes may use one certificate.
+    relays: BTreeMap<(Id, String), ListedRelay>,
     current: Option<Arc<Directory>>,
     /// Until this time, relays may not have reached this leader yet.
     publish_at: Time,
@@ -47,10 +50,13 @@ impl DirectoryPublisher {
 
     pub fn add_relay(&mut self, link: LinkId, id: Id, is_embedded: bool, hello: Hello, now: Time) {
         let (location, capacity) = (hello.location, hello.capacity as usize);
-        self.relays.insert(id, ListedRelay { link, location, is_embedded, capacity, responsive_at: now });
+        self.relays.insert(
+            (id, location.address.clone()),
+            ListedRelay { link, location, is_embedded, capacity, responsive_at: now },
+        );
     }
 
-    pub fn get_relays(&self) -> &BTreeMap<Id, ListedRelay> {
+    pub fn get_relays(&self) -> &BTreeMap<(Id, String), ListedRelay> {
         &self.relays
     }
 
@@ -63,9 +69,11 @@ impl DirectoryPublisher {
         self.sufficient_since.is_some_and(|since| now >= since + RECONNECT_GRACE)
     }
 
-    /// Call this after a pause of the leader's own, during which hosts could not reach it.
-    pub fn restart_grace(&mut self, now: Time) {
-        self.sufficient_since = None;
+    /// Call this after a pause of the leader's own. Only one that may have broken links restarts the hosts' time to reconnect.
+    pub fn record_pause(&mut self, duration: Duration, now: Time) {
+        if duration >= STORE_LINK_TIMEOUT / 2 {
+            self.sufficient_since = None;
+        }
         let listed =
             self.relays.values_mut().filter(|relay| self.updated_at < relay.responsive_at + RELAY_REMOVAL_TIMEOUT);
         listed.for_each(|relay| relay.responsive_at = now);

@@ -1,6 +1,7 @@
 //! Tells the [`Fencer`] which hosts something waits on.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use epochwall_policy::Id;
 
@@ -15,10 +16,12 @@ use crate::lease::{
 use crate::lineage::Continuity;
 use crate::state::{GrantState, State};
 use crate::timing::SESSION_RETRY_INTERVAL;
-use crate::{HostIndex, Revision, Time};
+use crate::{Epoch, HostIndex, Revision, Time};
 
 /// A request for a session counts until this many of its repeats are missing.
 const MISSED_OPEN_REQUEST_LIMIT: u32 = 10;
+/// Leaves a healthy source the time to finish its handoff and report it, however short the lease is.
+const MIN_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the leader knows of the hosts' progress.
 pub(super) struct Progress<'a> {
@@ -99,6 +102,20 @@ impl Fencing {
             stored_revision: (state.feature_level >= LEVEL_3).then_some(self.stored_revision),
         };
         self.fencer.handle_tick(&state.leases, &input, now);
+    }
+
+    /// Returns the revoked grants of `host` whose revocation it has claimed at the witnesses, once its report is a lease overdue.
+    /// A claim proves the gate closed as a report does, and lacks only the result of the handoff.
+    pub fn list_claimed_releases(&self, state: &State, host: HostIndex, now: Time) -> Vec<(Id, Epoch)> {
+        let timeout = state.leases.get_lease().max(MIN_REPORT_TIMEOUT);
+        let is_overdue = self.revocations.get(&host).is_some_and(|&(_, since)| now >= since + timeout);
+        let claim = state.get_session_id(host).and_then(|session| self.fencer.get_stated_revision(host, session));
+        let Some(claim) = claim.filter(|_| is_overdue) else { return Vec::new() };
+        let vms = state.get_revoked_grants().get(&host).into_iter().flatten();
+        let grants = vms.flat_map(|id| state.vms[id].grants.iter().map(move |grant| (id, grant)));
+        let revoked = grants.filter(|(_, grant)| grant.host == host && grant.state == GrantState::Revoked);
+        let released = revoked.filter(|(_, grant)| grant.since <= claim);
+        released.map(|(id, grant)| (id.clone(), grant.epoch)).collect()
     }
 
     fn update_revocations(&mut self, state: &State, now: Time) {

@@ -58,7 +58,8 @@ impl Leader {
         if state.get_session_id(host).is_none() {
             return Liveness::Down;
         }
-        let (fencer, lease) = (&self.fencing.fencer, state.leases.get_lease());
+        let fencer = &self.fencing.fencer;
+        let lease = fencer.get_silence_limit(&state.leases, now);
         let silence = fencer.get_silence(host, now);
         if silence.is_none_or(|silence| silence >= lease) {
             let Some(reported_at) = fencer.get_complete_ages_time(now) else {

@@ -50,8 +50,8 @@ use crate::lease::{ClusterSecret, FencerAction, FencerConfig, LeaseCommand, SetI
 use crate::lineage::Continuity;
 use crate::messages::{Delivery, Effect, Hello, RelayTiming, StoreToRelay};
 use crate::state::{Effects, State};
-use crate::store::{RelayLinks, Replica, StoreAction};
-use crate::timing::{HANDOVER_DELAY, LEADER_TICK_INTERVAL, RELAY_STALL_TIMEOUT};
+use crate::store::{Reach, RelayLinks, Replica, StoreAction};
+use crate::timing::{LEADER_TICK_INTERVAL, RELAY_STALL_TIMEOUT};
 use crate::{Epoch, HostIndex, LinkId, Revision, Term, Time};
 
 #[derive(Clone, Copy)]
@@ -93,7 +93,7 @@ pub struct Leader {
     is_overloaded: bool,
     tick_at: Time,
     ticked_at: Time,
-    /// When the leader hands over, while another voter reaches far more relays.
+    /// When the leader hands over, while another voter reaches far more relays, or the witnesses that this one lacks.
     handover_at: Option<Time>,
     actions: VecDeque<StoreAction>,
 }
@@ -220,14 +220,23 @@ impl Leader {
         self.deliveries.get_next_deadline().map_or(self.tick_at, |deadline| deadline.min(self.tick_at))
     }
 
-    pub(crate) fn handle_timeout(&mut self, replica: &Replica, relays: &RelayLinks, voters: &[Id], now: Time) {
+    pub(crate) fn handle_timeout(
+        &mut self,
+        replica: &Replica,
+        relays: &RelayLinks,
+        reach: Reach,
+        voters: &[Id],
+        now: Time,
+    ) {
         if now >= self.tick_at {
             self.tick_at = now + LEADER_TICK_INTERVAL;
             // After a pause of the leader's own, the relays' answers and the hosts' reports are still unread.
-            if now >= std::mem::replace(&mut self.ticked_at, now) + RELAY_STALL_TIMEOUT {
-                self.directory.restart_grace(now);
+            let gap = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now));
+            if gap >= RELAY_STALL_TIMEOUT {
+                self.directory.record_pause(gap, now);
             } else {
                 self.evaluate_relays(replica, relays, now);
+                self.plan_handover(&replica.state, relays, reach, now);
             }
             self.verify_history(&replica.state, now);
             self.backlog_limit.handle_tick(self.acknowledgements.list_pending_revisions().len(), now);
@@ -348,9 +357,12 @@ impl Leader {
             self.actions.extend(self.routes.list_relays().map(create_action));
         }
         self.actions.extend(self.redirections.plan_notices(&self.reports, &self.routes, &self.directory));
-        let better_store = relays.find_better_store(now);
-        self.handover_at = better_store.map(|_| self.handover_at.unwrap_or(now + HANDOVER_DELAY));
-        if let Some(store) = better_store.filter(|_| self.handover_at.take_if(|time| now >= *time).is_some()) {
+    }
+
+    fn plan_handover(&mut self, state: &State, relays: &RelayLinks, reach: Reach, now: Time) {
+        let better_store = relays.find_better_store(state, reach, now);
+        self.handover_at = better_store.map(|(_, delay)| self.handover_at.unwrap_or(Time::MAX).min(now + delay));
+        if let Some((store, _)) = better_store.filter(|_| self.handover_at.take_if(|time| now >= *time).is_some()) {
             self.actions.push_back(StoreAction::TransferLeadership(store.clone()));
         }
     }
@@ -373,7 +385,9 @@ impl Leader {
         if self.get_suspension().is_some() {
             return;
         }
-        for (vm, epoch, handoff) in self.reports.list_released_grants(state, host) {
+        let claimed =
+            self.fencing.list_claimed_releases(state, host, now).into_iter().map(|(vm, epoch)| (vm, epoch, None));
+        for (vm, epoch, handoff) in self.reports.list_released_grants(state, host).into_iter().chain(claimed) {
             if self.retirement_timers.claim_proposal((vm.clone(), epoch), now) {
                 self.propose(Command::RetireGrant { vm, epoch, handoff });
             }

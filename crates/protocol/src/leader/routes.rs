@@ -54,7 +54,7 @@ struct RelayRoutes {
     health: RelayHealth,
     /// When `health` can become steady again.
     avoided_until: Time,
-    /// Set while the relay is responsive.
+    /// Set while the relay is responsive, and not slow.
     responsive_since: Option<Time>,
     /// The host of each slot.
     hosts: Vec<Option<HostIndex>>,
@@ -127,7 +127,8 @@ impl Routes {
         let mut silenced_relays = Vec::new();
         for (index, relay) in (0..).zip(&mut self.relays).filter_map(|(index, relay)| Some((index, relay.as_mut()?))) {
             let is_responsive = links.is_responsive(relay.link, now);
-            relay.responsive_since = is_responsive.then(|| relay.responsive_since.unwrap_or(now));
+            let is_prompt = is_responsive && !links.is_slow(relay.link);
+            relay.responsive_since = is_prompt.then(|| relay.responsive_since.unwrap_or(now));
             if is_responsive && !suspect_links.contains(&relay.link) {
                 relay.health = if now < relay.avoided_until { RelayHealth::Recovering } else { RelayHealth::Steady };
                 continue;

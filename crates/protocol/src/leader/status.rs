@@ -73,7 +73,7 @@ impl Leader {
                 .get_relays()
                 .iter()
                 .find(|(_, relay)| Some(relay.link) == link)
-                .map(|(id, _)| id.clone()),
+                .map(|((id, _), _)| id.clone()),
             applied_revision: report.and_then(|report| self.get_applied_revision(replica, host, report)),
             closed_gate_count: count_closed_gates(state, host, report),
             dropped_vm_ms: self.reports.find_report(host).map(|report| report.dropped_vm_ms).unwrap_or_default(),
@@ -146,7 +146,7 @@ impl Leader {
     }
 
     pub fn list_relays(&self, now: Time) -> Vec<RelayStatus> {
-        let statuses = self.directory.get_relays().iter().map(|(id, relay)| {
+        let statuses = self.directory.get_relays().iter().map(|((id, _), relay)| {
             let index = self.routes.find_relay(relay.link);
             RelayStatus {
                 id: id.clone(),

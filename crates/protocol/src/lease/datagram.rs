@@ -23,6 +23,8 @@ pub const DATAGRAM_BYTES: usize = BODY_BYTES + TAG_BYTES;
 /// The kinds of datagram. A change to the layout needs new values.
 const REQUEST: u32 = u32::from_le_bytes(*b"EW1Q");
 const APPROVAL: u32 = u32::from_le_bytes(*b"EW1A");
+/// Release 0.2 ignores it.
+const EXTENSION: u32 = u32::from_le_bytes(*b"EW1E");
 const REFUSAL: u32 = u32::from_le_bytes(*b"EW1R");
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +75,8 @@ pub(super) enum Verdict {
     Approved {
         lease: Duration,
         floor_revision: Revision,
+        /// The witness may lack floors, so this counts only if the host's lease has not ended when it arrives.
+        is_extension: bool,
     },
     Refused {
         floor: Floor,
@@ -96,9 +100,14 @@ impl Datagram {
         let (fields, _) = <&[u8; DATAGRAM_BYTES]>::try_from(bytes).ok()?.as_chunks::<8>();
         let [head, history, era, session, revision, set, member, sent_at, first, second] =
             std::array::from_fn(|index| u64::from_le_bytes(fields[index]));
-        let verdict = match head.wrapping_as::<u32>() {
+        let kind = head.wrapping_as::<u32>();
+        let verdict = match kind {
             REQUEST => None,
-            APPROVAL => Some(Verdict::Approved { lease: Duration::from_nanos(first), floor_revision: second }),
+            APPROVAL | EXTENSION => Some(Verdict::Approved {
+                lease: Duration::from_nanos(first),
+                floor_revision: second,
+                is_extension: kind == EXTENSION,
+            }),
             REFUSAL => Some(Verdict::Refused { floor: Floor { session: first, revision: second } }),
             _ => return None,
         };
@@ -129,9 +138,11 @@ impl Signer {
     pub fn sign_datagram(&self, request: &Request, verdict: Option<Verdict>) -> Datagram {
         let (kind, first, second) = match verdict {
             None => (REQUEST, request.contact_revision, request.term),
-            Some(Verdict::Approved { lease, floor_revision }) => {
-                (APPROVAL, lease.as_nanos().saturating_as::<u64>(), floor_revision)
-            }
+            Some(Verdict::Approved { lease, floor_revision, is_extension }) => (
+                if is_extension { EXTENSION } else { APPROVAL },
+                lease.as_nanos().saturating_as::<u64>(),
+                floor_revision,
+            ),
             Some(Verdict::Refused { floor }) => (REFUSAL, floor.session, floor.revision),
         };
         let Request { history, era, host, claim, set, member, sent_at, .. } = *request;

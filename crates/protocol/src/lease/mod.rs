@@ -28,5 +28,5 @@ pub use sets::{Member, SetId, SetKind, SetStatus, WitnessSet, WitnessView};
 pub use table::{
     ClusterSecret, DEFAULT_LEASE, Floor, LeaseCommand, LeaseTable, MAX_LEASE, MAX_RAISED_LEASE, MIN_LEASE,
 };
-pub use timing::{BACKLOG_TIMEOUT, LISTING_DELAY, STATUS_INTERVAL};
+pub use timing::{BACKLOG_TIMEOUT, LISTING_DELAY, STATUS_INTERVAL, STATUS_TIMEOUT};
 pub use witness::{Witness, WitnessCounters, WitnessPhase};

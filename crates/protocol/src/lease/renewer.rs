@@ -183,7 +183,8 @@ impl Renewer {
         self.read_at = Some(now + REPLY_READ_DELAY).filter(|_| !self.needs_prompt_replies(now));
     }
 
-    pub fn handle_datagram(&mut self, datagram: &[u8], _now: Time) {
+    /// `now` must have been read after the datagram arrived.
+    pub fn handle_datagram(&mut self, datagram: &[u8], now: Time) {
         let Some((request, Some(verdict))) = Datagram::parse(datagram) else { return };
         // The key is this session's own, so an authentic reply is to one of its requests.
         if self.is_barred() || !self.terms.key.create_signer().verify_datagram(datagram) {
@@ -195,7 +196,9 @@ impl Renewer {
         target.is_suspect = false;
         let majority = set.majority;
         match verdict {
-            Verdict::Approved { lease, floor_revision } => {
+            // A change is acknowledged without a host only once its lease has ended.
+            Verdict::Approved { is_extension: true, .. } if now >= self.deadline => {}
+            Verdict::Approved { lease, floor_revision, .. } => {
                 self.floor = self.floor.max(Floor { revision: floor_revision, ..request.claim });
                 self.handle_approval(&request, lease, majority);
             }

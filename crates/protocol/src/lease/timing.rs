@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::timing::{LEADER_TICK_INTERVAL, is_shorter};
+use crate::timing::{LEADER_TICK_INTERVAL, RELAY_STALL_TIMEOUT, is_shorter};
 
 /// The bounds of a renewal attempt's timeout, which is a fraction of the lease.
 pub(super) const MIN_RENEWAL_TIMEOUT: Duration = Duration::from_millis(20);
@@ -12,12 +12,14 @@ pub(super) const MAX_RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// within two thirds of its last full lease, so the two delays add up to less than that lease.
 pub(super) const PROVISIONAL_LEASE_DIVISOR: u32 = 4;
 pub(super) const MIN_PROVISIONAL_LEASE: Duration = Duration::from_millis(500);
+/// A witness that no leader has queried for this long grants full leases, because no change can be waiting for them.
+pub(super) const LEADER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The interval between a witness's status messages on each link.
 pub const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A witness whose last status is older than this is unhealthy.
-pub(super) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+pub const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A dedicated witness that has been unhealthy for this long is replaced.
 pub(super) const REPLACEMENT_DELAY: Duration = Duration::from_secs(10);
 /// A set that more witnesses could join is installed once its members have been the same for this long.
@@ -30,7 +32,7 @@ pub const BACKLOG_TIMEOUT: Duration = Duration::from_secs(15);
 /// A proposal that has had no effect is repeated after this long.
 pub(super) const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(300);
 /// After a longer gap between ticks, the leader itself may have caused the lateness that it sees.
-pub(super) const MAX_TICK_GAP: Duration = Duration::from_millis(200);
+pub(super) const MAX_TICK_GAP: Duration = RELAY_STALL_TIMEOUT;
 /// The interval between queries of the approval ages, and its maximum.
 pub(super) const AGE_QUERY_INTERVAL_PER_HOST: Duration = Duration::from_millis(1);
 pub(super) const MAX_AGE_QUERY_INTERVAL: Duration = Duration::from_secs(1);
@@ -69,6 +71,8 @@ const _: () = assert!(is_shorter(LISTING_DELAY, FLOOR_DELAY));
 const _: () = assert!(is_shorter(LEADER_TICK_INTERVAL.saturating_mul(2), MAX_TICK_GAP));
 // Approval ages outlast one lost answer.
 const _: () = assert!(is_shorter(MAX_AGE_QUERY_INTERVAL.saturating_mul(2), AGE_LIFETIME));
+// A leader that runs keeps leases provisional.
+const _: () = assert!(is_shorter(MAX_AGE_QUERY_INTERVAL.saturating_mul(2), LEADER_SILENCE_TIMEOUT));
 // A single delay never leads to probation.
 const _: () = assert!(is_shorter(MAX_COUNTED_DELAY, PROBATION_DELAY_LIMIT));
 const _: () = assert!(is_shorter(EVICTION_QUIET_PERIOD, QUIET_PERIOD));

@@ -14,7 +14,7 @@ use super::feed::{
 };
 use super::sets::{Member, MemberTag, SetId, SetKind, SetStatus, WitnessView};
 use super::table::{Floor, HostTerms, Settings};
-use super::timing::{MIN_PROVISIONAL_LEASE, PROVISIONAL_LEASE_DIVISOR};
+use super::timing::{LEADER_SILENCE_TIMEOUT, MIN_PROVISIONAL_LEASE, PROVISIONAL_LEASE_DIVISOR};
 use crate::lineage::{Continuity, Position, encode_era_field};
 use crate::{HistoryId, HostIndex, Revision, Time, add_drift_margin};
 
@@ -73,6 +73,8 @@ pub struct Witness {
     phase: WitnessPhase,
     /// It has been registered in a verified log. Until then, it may lack floors that the store has lost.
     has_every_floor: bool,
+    /// When a leader last asked for anything.
+    queried_at: Option<Time>,
     table: Option<Table>,
     hosts: Vec<HostRecord>,
     divergent_claim: Option<(HostIndex, Position)>,
@@ -91,6 +93,7 @@ impl Witness {
             inherited_end_at: now,
             phase: WitnessPhase::Starting,
             has_every_floor: false,
+            queried_at: None,
             table: None,
             hosts: Vec::new(),
             divergent_claim: None,
@@ -107,6 +110,9 @@ impl Witness {
 
     /// Returns the reply for the link that carried `message`.
     pub fn handle_message(&mut self, message: &StoreToWitness, now: Time) -> Option<WitnessToStore> {
+        if matches!(message, StoreToWitness::Query(_) | StoreToWitness::QueryApprovalAges) {
+            self.queried_at = Some(now);
+        }
         match message {
             StoreToWitness::Update(update) => {
                 self.apply_update(update, now);
@@ -190,7 +196,13 @@ impl Witness {
             self.divergent_claim = Some((host, position));
             return None;
         }
-        let lease = self.has_every_floor.then_some(table.settings.lease)?;
+        // A host whose lease has never lapsed meets every floor on which an earlier era has acknowledged a change.
+        let is_extension = !self.has_every_floor;
+        if is_extension && table.settings.lineage.continuity != Continuity::Recovered {
+            return None;
+        }
+        let lease = table.settings.lease;
+        let has_leader = self.queried_at.is_some_and(|time| now < time + LEADER_SILENCE_TIMEOUT);
         let provisional_lease = (lease / PROVISIONAL_LEASE_DIVISOR).max(MIN_PROVISIONAL_LEASE);
         let record = self.get_record_mut(host)?;
         // A replay must not make a host seem alive, or prolong the wait for it.
@@ -211,13 +223,13 @@ impl Witness {
             let mut lease = record.terms.probation_lease.map_or(lease, |short_lease| short_lease.min(lease));
             let floor_revision = if floor.session == claim.session { floor.revision } else { 0 };
             // A late host that has not reached a relay since would delay the next change by a further lease.
-            if contact_revision < floor_revision {
+            if contact_revision < floor_revision && has_leader {
                 lease = lease.min(provisional_lease);
             }
             record.approvals_end_at = record.approvals_end_at.max(now + add_drift_margin(lease));
             record.approved_at = Some(now);
             self.counters.approved += 1;
-            Verdict::Approved { lease, floor_revision }
+            Verdict::Approved { lease, floor_revision, is_extension }
         };
         Some(signer.sign_datagram(&request, Some(verdict)))
     }

@@ -50,6 +50,7 @@ pub enum RelayToAgent {
     Body(Body),
     Pong,
     /// The relay with this address has not been answering the leader, so bodies are better fetched from another.
+    /// A relay without a leader also answers `Open` with its own address.
     AvoidRelay(String),
 }
 

@@ -16,7 +16,8 @@ pub type Slot = u32;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoreToRelay {
-    /// `relay_count` is the number of dedicated relays that answer the sender.
+    /// `relay_count` is the number of dedicated relays that answer the sender. From feature level 3 it is twice that, plus 1
+    /// if the sender hears the dedicated witnesses.
     Ping {
         relay_count: u32,
     },
@@ -53,7 +54,7 @@ pub struct Delivery {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RelayToStore {
-    /// `best_store` is the store node that reaches the most dedicated relays, with their number.
+    /// `best_store` is the store node whose pings have the highest `relay_count`, with that value.
     Pong {
         best_store: Option<(Id, u32)>,
     },

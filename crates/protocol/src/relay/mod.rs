@@ -233,13 +233,20 @@ impl Relay {
         match message {
             AgentToRelay::Subscribe { is_primary } => {
                 let is_full = self.fanout.count_subscribers(is_primary) >= self.config.capacity as usize;
-                match is_full && self.fanout.get_role(slot).is_none() {
-                    true => self.close_agent_link(link, now),
-                    false => self.change_subscription(slot, now, |fanout| fanout.set_role(slot, link, is_primary)),
+                if is_full && self.fanout.get_role(slot).is_none() {
+                    let Some(evicted) = self.choose_evicted_link(is_primary) else {
+                        return self.close_agent_link(link, now);
+                    };
+                    self.close_agent_link(evicted, now);
                 }
+                self.change_subscription(slot, now, |fanout| fanout.set_role(slot, link, is_primary));
             }
             AgentToRelay::Open(request) if count_request_bytes(&request) > SESSION_REQUEST_LIMIT_BYTES => {
                 self.close_agent_link(link, now);
+            }
+            AgentToRelay::Open(_) if !self.has_leader() => {
+                let refusal = RelayToAgent::AvoidRelay(self.config.location.address.clone());
+                self.actions.push_back(RelayAction::SendToAgent(link, refusal));
             }
             AgentToRelay::Open(request) => self.batcher.add_event(slot, HostEvent::Open(request), Duration::ZERO, now),
             AgentToRelay::End(session) => self.batcher.add_event(slot, HostEvent::End(session), Duration::ZERO, now),
@@ -253,6 +260,17 @@ impl Relay {
             AgentToRelay::BodyReceived => self.bodies.transfers.confirm_transfer(link, now),
             AgentToRelay::Ping => self.actions.push_back(RelayAction::SendToAgent(link, RelayToAgent::Pong)),
         }
+    }
+
+    /// A store node that the directory omits is the last resort of hosts below their floors, so it admits every host in place
+    /// of its oldest link. Link ids grow. Any other relay keeps its hosts, because the newcomer has a choice.
+    fn choose_evicted_link(&self, is_primary: bool) -> Option<LinkId> {
+        let is_listed = self.directory.relays.iter().any(|relay| relay.address == self.config.location.address);
+        if is_listed || self.directory.stamp == Default::default() {
+            return None;
+        }
+        let mut links = self.slots_by_link.iter();
+        links.find(|&(_, &slot)| self.fanout.get_role(slot) == Some(is_primary)).map(|(&link, _)| link)
     }
 
     fn handle_report(&mut self, slot: Slot, link: LinkId, update_count: u64, report: Option<Report>, now: Time) {

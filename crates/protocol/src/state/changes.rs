@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use az::Az;
-use epochwall_policy::Reference;
 use epochwall_policy::ipnet::IpNet;
+use epochwall_policy::{Id, Reference};
 
 use super::indexes::Indexes;
-use super::{Change, DependencyId, Detachment, State};
+use super::{Change, DependencyId, Detachment, GrantState, State};
 use crate::command::{Command, Outcome, Refusal};
 use crate::{HostIndex, Revision};
 
@@ -39,6 +39,26 @@ impl State {
         let change = Arc::new(Change { holders, prerequisites, detachments });
         self.tables.unacknowledged.insert(self.tables.revision, change.clone());
         self.effects.change = Some(change);
+    }
+
+    /// Records an entry that is no change itself, and has activated grants, as a change of their hosts. Only an awaited host gets
+    /// a floor, from which it learns that its relays have failed. A target that has confirmed a handoff already forwards.
+    pub(super) fn record_activations(&mut self) {
+        let is_activated = |(host, id): &&(HostIndex, Id)| {
+            let Some(vm) = self.vms.get(id) else { return false };
+            let handoff = vm.migration.as_ref().and_then(|migration| migration.handoff);
+            vm.find_grant(GrantState::Active).is_some_and(|grant| {
+                let is_open = handoff.is_some_and(|handoff| handoff.epoch == grant.epoch && handoff.gap_us.is_some());
+                (grant.host, grant.since) == (*host, self.revision) && !is_open && self.get_session_id(*host).is_some()
+            })
+        };
+        let mut holders: Vec<_> = self.effects.vms.iter().filter(is_activated).map(|&(host, _)| host).collect();
+        if !holders.is_empty() {
+            sort_distinct(&mut holders);
+            let change = Arc::new(Change { holders, prerequisites: Vec::new(), detachments: Vec::new() });
+            self.tables.unacknowledged.insert(self.tables.revision, change.clone());
+            self.effects.change = Some(change);
+        }
     }
 
     /// Returns, oldest first, the changes that the log does not record as acknowledged, and without which a host that is

@@ -270,6 +270,9 @@ impl State {
         }
         self.record_last_term(term);
         let result = request.map_or(Err(Refusal::Void), |request| self.apply_once(term, request));
+        if self.feature_level >= LEVEL_3 && self.effects.change.is_none() {
+            self.record_activations();
+        }
         (result, std::mem::take(&mut self.effects))
     }
 

@@ -4,6 +4,7 @@
 mod audiences;
 mod bodies;
 mod effect_log;
+mod reach;
 mod relay_links;
 mod views;
 
@@ -13,11 +14,14 @@ use epochwall_policy::Id;
 
 pub use self::bodies::BodyJob;
 pub use self::effect_log::{EFFECT_LOG_LIMIT_BYTES, EffectLog};
+pub(crate) use self::reach::Reach;
 pub use self::relay_links::RelayLinks;
 pub(crate) use self::views::{build_host_state, may_state_exceed};
 use crate::command::{Command, Outcome, Refusal, Request};
 use crate::leader::{Leader, LeaderConfig, Resolution, WatchId};
-use crate::lease::{SetKind, StoreToWitness, WitnessFeed, WitnessToStore};
+use crate::lease::{
+    Member, STATUS_TIMEOUT, SetKind, SetStatus, StoreToWitness, WitnessFeed, WitnessPhase, WitnessToStore,
+};
 use crate::messages::{BodyKey, RelayToStore, StoreToRelay};
 use crate::relay::encode_refusal;
 use crate::state::{Garbage, State};
@@ -64,6 +68,8 @@ struct WitnessLink {
     id: Id,
     kind: SetKind,
     feed: WitnessFeed,
+    /// When its last status arrived, if that said that it is registered.
+    active_at: Option<Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -83,6 +89,8 @@ pub struct StoreNode {
     /// Each with the time at which it is refused.
     waiting_fetches: Vec<(LinkId, BodyKey, Time)>,
     ping_at: Time,
+    /// As of the last ping.
+    reach: Reach,
     actions: VecDeque<StoreAction>,
 }
 
@@ -100,6 +108,7 @@ impl StoreNode {
             witnesses: BTreeMap::new(),
             waiting_fetches: Vec::new(),
             ping_at: Time::ZERO,
+            reach: Reach::default(),
             actions: VecDeque::new(),
         }
     }
@@ -136,7 +145,10 @@ impl StoreNode {
                 let refusal = StoreToRelay::Body { message: encode_refusal(&key), key, is_found: false };
                 self.actions.push_back(StoreAction::SendToRelay(link, refusal));
             }
-            let relay_count = self.relays.count_dedicated_relays(now);
+            self.reach =
+                Reach { relay_count: self.relays.count_dedicated_relays(now), has_witnesses: self.has_witnesses(now) };
+            let relay_count = self.reach.encode(self.get_state());
+            self.relays.record_pings();
             let create_ping = |link| StoreAction::SendToRelay(link, StoreToRelay::Ping { relay_count });
             self.actions.extend(self.relays.list_links().map(create_ping));
             // During a suspension, the relays keep the position from before it, for any later leader.
@@ -147,7 +159,7 @@ impl StoreNode {
             }
         }
         if let (Some(leader), Some(replica)) = (&mut self.leader, &self.replica) {
-            leader.handle_timeout(replica, &self.relays, &self.voters, now);
+            leader.handle_timeout(replica, &self.relays, self.reach, &self.voters, now);
         }
     }
 
@@ -215,7 +227,7 @@ impl StoreNode {
     }
 
     pub fn handle_witness_link_opened(&mut self, link: LinkId, id: Id, kind: SetKind) {
-        self.witnesses.insert(link, WitnessLink { id, kind, feed: WitnessFeed::default() });
+        self.witnesses.insert(link, WitnessLink { id, kind, feed: WitnessFeed::default(), active_at: None });
     }
 
     pub fn handle_link_closed(&mut self, link: LinkId, now: Time) {
@@ -231,7 +243,7 @@ impl StoreNode {
         match (message, self.leader.as_mut().zip(self.replica.as_ref())) {
             (RelayToStore::Pong { best_store }, _) => {
                 self.relays.record_answer(link, now);
-                self.relays.record_best_store(link, best_store);
+                self.relays.record_pong(link, best_store);
             }
             (RelayToStore::Fetch(key), _) => self.handle_fetch(link, key, now + APPLY_WAIT_TIMEOUT),
             (RelayToStore::Hello(hello), Some((leader, replica))) => {
@@ -255,11 +267,28 @@ impl StoreNode {
 
     pub fn handle_witness_message(&mut self, link: LinkId, message: &WitnessToStore, now: Time) {
         let (Some(witness), Some(replica)) = (self.witnesses.get_mut(&link), &self.replica) else { return };
+        if let WitnessToStore::Status(status) = message {
+            witness.active_at = (status.phase == WitnessPhase::Active).then_some(now);
+        }
         let answer = witness.feed.handle_message(&replica.state.leases, message);
         self.actions.extend(answer.map(|answer| StoreAction::SendToWitness(link, answer)));
         if let Some(leader) = &mut self.leader {
             leader.handle_witness_message(replica, link, (&witness.id, witness.kind), message, now);
         }
+    }
+
+    /// Returns whether this node hears a majority of every dedicated set that a fence needs.
+    fn has_witnesses(&self, now: Time) -> bool {
+        let is_heard = |member: &Member| {
+            let mut links =
+                self.witnesses.values().filter(|link| link.kind == SetKind::Dedicated && link.id == member.id);
+            links.any(|link| link.active_at.is_some_and(|time| now < time + STATUS_TIMEOUT))
+        };
+        self.get_state().is_some_and(|state| {
+            let sets = state.leases.list_sets().iter();
+            sets.filter(|set| set.kind == SetKind::Dedicated && set.status != SetStatus::Stopped)
+                .all(|set| set.list_missing_members(is_heard).is_empty())
+        })
     }
 
     fn handle_fetch(&mut self, link: LinkId, key: BodyKey, deadline: Time) {

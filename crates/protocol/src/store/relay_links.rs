@@ -6,7 +6,12 @@ use std::time::Duration;
 use az::Az;
 use epochwall_policy::Id;
 
-use crate::timing::{RELAY_DISCONNECT_TIMEOUT, RELAY_STALL_TIMEOUT, RELAY_SUSPICION_TIMEOUT};
+use super::Reach;
+use crate::state::State;
+use crate::timing::{
+    HANDOVER_DELAY, RELAY_DISCONNECT_TIMEOUT, RELAY_PING_INTERVAL, RELAY_ROUND_TRIP_LIMIT, RELAY_STALL_TIMEOUT,
+    RELAY_SUSPICION_TIMEOUT, WITNESS_HANDOVER_DELAY,
+};
 use crate::{LinkId, Time};
 
 #[derive(Clone, Debug)]
@@ -16,7 +21,9 @@ pub struct RelayLink {
     pub is_embedded: bool,
     /// When the relay last answered a ping or an effect, which proves that the link works in both directions.
     answered_at: Time,
-    /// The store node that reaches the most dedicated relays, as far as this relay knows, with their number.
+    /// The relay answers each ping, so this measures the round trip.
+    unanswered_ping_count: u32,
+    /// The store node with the highest encoded [`Reach`], as far as this relay knows.
     best_store: Option<(Id, u32)>,
 }
 
@@ -25,7 +32,8 @@ pub struct RelayLinks(BTreeMap<LinkId, RelayLink>);
 
 impl RelayLinks {
     pub fn add_link(&mut self, link: LinkId, id: Id, is_embedded: bool, now: Time) {
-        self.0.insert(link, RelayLink { id, is_embedded, answered_at: now, best_store: None });
+        self.0
+            .insert(link, RelayLink { id, is_embedded, answered_at: now, unanswered_ping_count: 0, best_store: None });
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
@@ -44,8 +52,25 @@ impl RelayLinks {
         self.0.entry(link).and_modify(|relay| relay.answered_at = now);
     }
 
-    pub fn record_best_store(&mut self, link: LinkId, best_store: Option<(Id, u32)>) {
-        self.0.entry(link).and_modify(|relay| relay.best_store = best_store);
+    /// Records a ping on every link.
+    pub fn record_pings(&mut self) {
+        self.0
+            .values_mut()
+            .for_each(|relay| relay.unanswered_ping_count = relay.unanswered_ping_count.saturating_add(1));
+    }
+
+    pub fn record_pong(&mut self, link: LinkId, best_store: Option<(Id, u32)>) {
+        if let Some(relay) = self.0.get_mut(&link) {
+            relay.unanswered_ping_count = relay.unanswered_ping_count.saturating_sub(1);
+            relay.best_store = best_store;
+        }
+    }
+
+    /// Returns whether the relay's answers are late, even if they have no gaps.
+    pub fn is_slow(&self, link: LinkId) -> bool {
+        self.0
+            .get(&link)
+            .is_some_and(|relay| RELAY_PING_INTERVAL * relay.unanswered_ping_count > RELAY_ROUND_TRIP_LIMIT)
     }
 
     /// Returns the links that have been silent while another has answered. A pause of this node silences them all alike.
@@ -69,11 +94,17 @@ impl RelayLinks {
         self.list_connected(now).filter(|relay| !relay.is_embedded).count().az::<u32>()
     }
 
-    /// Returns a store node that reaches more than twice as many dedicated relays as this one.
-    pub fn find_better_store(&self, now: Time) -> Option<&Id> {
+    /// Returns a store node that reaches more than twice as many dedicated relays as this one, whose reach is `own`, or as
+    /// many and the witnesses that this one lacks. Also returns for how long that must hold before a handover.
+    pub(crate) fn find_better_store(&self, state: &State, own: Reach, now: Time) -> Option<(&Id, Duration)> {
         let stores = self.list_connected(now).filter_map(|relay| relay.best_store.as_ref());
-        let (id, relay_count) = stores.max_by_key(|(_, relay_count)| relay_count)?;
-        (*relay_count > 2 * self.count_dedicated_relays(now)).then_some(id)
+        let (id, value) = stores.max_by_key(|(_, value)| value)?;
+        let best = Reach::decode(*value, state);
+        if best.relay_count > 2 * own.relay_count {
+            return Some((id, HANDOVER_DELAY));
+        }
+        let is_better = best.has_witnesses && !own.has_witnesses && best.relay_count >= own.relay_count;
+        is_better.then_some((id, WITNESS_HANDOVER_DELAY))
     }
 
     fn list_connected(&self, now: Time) -> impl Iterator<Item = &RelayLink> {

@@ -17,6 +17,7 @@ mod reconciliation;
 mod relay;
 mod replay;
 mod requests;
+mod shared_ids;
 mod sizes;
 mod store;
 mod undecided_migrations;

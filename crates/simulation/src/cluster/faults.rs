@@ -43,6 +43,8 @@ pub enum Fault {
     StalledLargeBuilds(NodeId),
     /// Each message from this relay to an agent takes 2 to 3 s longer.
     SlowRelay(NodeId),
+    /// Each message on a link of this node takes this many milliseconds longer, in each direction. Datagrams do not.
+    Delayed(NodeId, u16),
     /// A second agent runs with this host's certificate, on another machine.
     Duplicated(NodeId),
 }

@@ -132,6 +132,13 @@ impl Cluster {
             arrival += Duration::from_secs(2) + self.generate_duration(Duration::from_secs(1));
         }
         let link = &mut self.network.links[id.az::<usize>()];
+        for node in link.nodes {
+            if let Some(&Fault::Delayed(_, delay_ms)) =
+                self.faults.range(Fault::Delayed(node, 0)..=Fault::Delayed(node, u16::MAX)).next()
+            {
+                arrival += Duration::from_millis(delay_ms.into());
+            }
+        }
         let (sender, receiver) = (link.nodes[1 - end], link.nodes[end]);
         if link.is_broken && link.is_closed[end] && !link.is_closed[1 - end] && self.nodes[receiver].is_running {
             // The machine no longer knows the connection, and answers with a reset.

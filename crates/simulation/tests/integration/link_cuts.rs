@@ -139,21 +139,22 @@ fn host_that_loses_every_relay_delays_changes_by_one_lease_in_all() {
 }
 
 #[test]
-fn provisional_leases_outlast_an_outage_of_the_relays_and_end_with_it() {
+fn provisional_leases_last_until_the_host_reaches_a_relay() {
     run_scenario(Config::default(), |scenario| {
         scenario.require_full_availability();
         let (host, relays) = (scenario.source, scenario.list_relays());
         let get_remaining_lease = |scenario: &Scenario| {
             scenario.find_agent(host).unwrap().get_lease_deadline().saturating_sub(scenario.read_clock(host))
         };
-        scenario.block_receivers(host, relays.clone());
+        scenario.block_receivers(host, relays);
         let witnesses = scenario.list_dedicated_witnesses();
         scenario.block_receivers(host, witnesses.clone());
         let revision = scenario.change_policy("web", Edit::Patch);
         scenario.wait(millis(400));
         witnesses.for_each(|witness| scenario.repair(Fault::Blocked(host, witness)));
         scenario.wait_for(LEASE / 2, Condition::Acknowledged(revision));
-        scenario.stop_nodes(relays, Exit::Crash);
+        let dedicated_relays = scenario.list_dedicated_relays();
+        scenario.stop_nodes(dedicated_relays, Exit::Crash);
         scenario.wait(LEASE * 3);
         assert!(get_remaining_lease(scenario) <= LEASE / 4);
         scenario.repair_all();

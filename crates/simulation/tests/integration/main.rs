@@ -2,9 +2,11 @@
 
 mod distribution;
 mod expiry_races;
+mod fence_progress;
 mod grant_model;
 mod independence;
 mod known_faults;
+mod lease_continuity;
 mod lease_model;
 mod leases;
 mod link_cuts;

@@ -8,7 +8,9 @@ use std::time::Duration;
 use az::Az;
 
 use super::congestion::Congestion;
-use super::{BACKLOG_TIMEOUT, Blame, Context, FenceStatus, FencerAction, FencerInput, LateHost, claim_proposal};
+use super::{
+    BACKLOG_TIMEOUT, Blame, Context, FenceStatus, FencerAction, FencerInput, LateHost, RecentLeases, claim_proposal,
+};
 use crate::lease::feed::HostAnswer;
 use crate::lease::sets::{MemberTag, SetKind, SetStatus, WitnessSet};
 use crate::lease::table::{Floor, LeaseCommand, LeaseTable};
@@ -60,6 +62,8 @@ struct HostTracker {
     cut_off_at: Time,
     answers: Vec<Answer>,
     is_late: bool,
+    /// When it was last late, it lacked a change although its relays were prompt.
+    is_at_fault: bool,
     is_forced: bool,
     /// When the last floor or expiry was proposed.
     proposed_at: Option<Time>,
@@ -173,6 +177,7 @@ impl HostTracker {
 
     /// Returns the floor that the host is due, and whether it is early: only the cap on such floors allows it.
     /// `session_age` bounds the silence, which the witnesses count from the host's previous session.
+    /// A silence below `silence_limit` may have been measured against a lease that was shortened since.
     /// `is_congested` says that several hosts of its failure domain have been late.
     fn choose_floor(
         &mut self,
@@ -180,13 +185,14 @@ impl HostTracker {
         late: &LateHost,
         blame: Option<Blame>,
         session_age: Duration,
+        silence_limit: Duration,
         is_congested: bool,
     ) -> Option<(Floor, bool)> {
         let Context { table, sets, now, .. } = *context;
         let (lease, sets) = (table.get_lease(), &*self.select_sets(table, sets, now));
         let silence = self.get_silence(sets, lease, now).unwrap_or_default().min(session_age);
         let bar = (Floor::from_barred_session(late.session), false);
-        if silence >= lease {
+        if silence >= silence_limit {
             return Some(bar);
         }
         let blame = blame?;
@@ -213,7 +219,7 @@ impl HostTracker {
         // A host that has just met a floor gets the time to renew.
         let since = awaited.since.max(self.met_at).max(self.cut_off_at).max(blame.since);
         // A host that has missed two renewals loses nothing by a floor.
-        if silence >= lease * 2 / 3 {
+        if silence >= silence_limit * 2 / 3 {
             return Some((floor, false));
         }
         let has_waited = |delay| heard_at >= (since + lease).min(since.max(blame.steady_since) + delay);
@@ -242,14 +248,17 @@ pub(super) struct Floors {
     query_at: Time,
     /// When each host's session last changed in this term.
     session_change_times: BTreeMap<HostIndex, Time>,
+    recent_leases: RecentLeases,
 }
 
 impl Floors {
     pub fn update_hosts(&mut self, context: &mut Context, input: &FencerInput) {
+        self.recent_leases.record_lease(context.table.get_lease(), context.now);
         self.hosts.values_mut().for_each(|tracker| tracker.is_late = false);
         for late in input.late_hosts {
             let tracker = self.track_session(late.host, late.session);
             tracker.is_late = true;
+            tracker.is_at_fault = late.is_path_healthy && late.awaited.is_some_and(|awaited| !awaited.has_received());
             tracker.record_progress(late.reported_revision);
             if let Some(awaited) = late.awaited.filter(|awaited| awaited.received > tracker.received.0) {
                 tracker.received = (awaited.received, context.now);
@@ -293,13 +302,20 @@ impl Floors {
         };
         let allows_early_floors =
             input.late_hosts.iter().filter(is_at_risk).count() <= get_early_floor_limit(input.session_count);
+        let silence_limit = self.get_silence_limit(context.table, context.now);
         let mut floors = Vec::new();
         for late in input.late_hosts {
             let changed_at = self.session_change_times.get(&late.host);
             let session_age = changed_at.map_or(Duration::MAX, |&time| context.now.saturating_sub(time));
             if let Some(tracker) = self.hosts.get_mut(&late.host)
-                && let Some((floor, is_early)) =
-                    tracker.choose_floor(context, late, blame, session_age, congestion.is_congested(late))
+                && let Some((floor, is_early)) = tracker.choose_floor(
+                    context,
+                    late,
+                    blame,
+                    session_age,
+                    silence_limit,
+                    congestion.is_congested(late),
+                )
                 && (allows_early_floors || !is_early)
                 && floor > context.table.get_floor(late.host)
                 && claim_proposal(&mut tracker.proposed_at, context.now)
@@ -313,11 +329,14 @@ impl Floors {
     }
 
     /// Returns the hosts to ask the witnesses about.
-    pub fn poll_query(&mut self, now: Time) -> Option<Arc<Vec<HostIndex>>> {
+    pub fn poll_query(&mut self, table: &LeaseTable, now: Time) -> Option<Arc<Vec<HostIndex>>> {
         let mut hosts = std::mem::take(&mut self.raised_hosts);
         if now >= self.query_at {
-            let is_open = |tracker: &HostTracker| tracker.is_late || !tracker.is_fenced();
-            hosts = self.hosts.iter().filter(|(_, tracker)| is_open(tracker)).map(|(&host, _)| host).collect();
+            // Only its claims show for how long a host on probation stays below a floor that nothing waits for any more.
+            let is_open = |&(&host, tracker): &(&HostIndex, &HostTracker)| {
+                tracker.is_late || !tracker.is_fenced() || table.is_on_probation(host)
+            };
+            hosts = self.hosts.iter().filter(is_open).map(|(&host, _)| host).collect();
             if !hosts.is_empty() {
                 self.query_at = now + QUERY_INTERVAL + QUERY_INTERVAL_PER_HOST * hosts.len().az::<u32>();
             }
@@ -352,6 +371,19 @@ impl Floors {
 
     pub fn force_expiry(&mut self, host: HostIndex, session: SessionId) {
         self.track_session(host, session).is_forced = true;
+    }
+
+    pub fn get_silence_limit(&self, table: &LeaseTable, now: Time) -> Duration {
+        self.recent_leases.get_longest(table.get_lease(), now)
+    }
+
+    pub fn get_stated_revision(&self, host: HostIndex, session: SessionId) -> Option<Revision> {
+        self.hosts.get(&host).filter(|tracker| tracker.session == session).map(|tracker| tracker.progress)
+    }
+
+    /// Returns since when `host` has been below a floor without progress, unless its relays or its builds are the cause.
+    pub fn get_stall_start(&self, host: HostIndex) -> Option<Time> {
+        self.hosts.get(&host).filter(|tracker| tracker.is_at_fault)?.stuck_since
     }
 
     pub fn list_hosts_below_floor(&self) -> impl Iterator<Item = HostIndex> {

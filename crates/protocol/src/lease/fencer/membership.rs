@@ -15,6 +15,8 @@ use crate::lineage::Continuity;
 use crate::{LinkId, Revision, Time, add_drift_margin};
 
 const SET_SIZES: [usize; 2] = [5, 3];
+/// The majority of the smallest set. A set of this size needs the same members as that set with one of them down.
+const REDUCED_SET_SIZE: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WitnessHealth {
@@ -49,6 +51,8 @@ impl Peer {
 #[derive(Clone, Debug)]
 pub(super) struct Membership {
     started_at: Time,
+    /// `None` until the first tick.
+    voters: Option<Vec<Id>>,
     peers: BTreeMap<LinkId, Peer>,
     registrations: BTreeMap<Id, Time>,
     /// When each member of the current dedicated set was first found unhealthy.
@@ -70,6 +74,7 @@ impl Membership {
     pub fn new(now: Time) -> Self {
         Self {
             started_at: now,
+            voters: None,
             peers: BTreeMap::new(),
             registrations: BTreeMap::new(),
             missing_since: BTreeMap::new(),
@@ -100,6 +105,7 @@ impl Membership {
             && status.table.is_some_and(|(history, _)| history == table.get_history())
             && table.get_settings().registrations.get(id).map(|registration| registration.revision) == replaces
             && !self.registrations.contains_key(id)
+            && self.may_register(table, id, kind)
         {
             self.registrations.insert(id.clone(), now);
             context.propose(LeaseCommand::RegisterWitness { id: id.clone(), nonce: status.nonce, replaces });
@@ -109,6 +115,21 @@ impl Membership {
     /// Returns the time until every running witness has reported to this leader.
     pub fn get_status_wait(&self, now: Time) -> Duration {
         (self.started_at + STATUS_TIMEOUT).saturating_sub(now)
+    }
+
+    /// Registrations are by id alone, so a dedicated witness and a store node with one id would supersede each other. The id
+    /// belongs to the store node while that is a voter or a member, and otherwise to the dedicated witness.
+    fn may_register(&self, table: &LeaseTable, id: &Id, kind: SetKind) -> bool {
+        let Some(voters) = &self.voters else { return false };
+        let is_member = |kind| {
+            let sets = table.list_sets().iter().filter(|set| set.kind == kind && set.status != SetStatus::Stopped);
+            sets.flat_map(|set| &set.members).any(|member| member.id == *id)
+        };
+        let belongs_to_store = voters.contains(id) || is_member(SetKind::Store);
+        match kind {
+            SetKind::Store => belongs_to_store || !is_member(SetKind::Dedicated),
+            _ => !belongs_to_store,
+        }
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
@@ -139,6 +160,9 @@ impl Membership {
         is_store_set_used: impl Fn() -> bool,
     ) {
         let Context { table, now, .. } = *context;
+        if self.voters.as_deref() != Some(input.voters) {
+            self.voters = Some(input.voters.to_vec());
+        }
         self.retire_sets(context, input);
         let store_plan = self.plan_store_set(table, input.voters, now);
         // Witnesses that only the store nodes cannot hear may be all that the hosts reach.
@@ -239,7 +263,13 @@ impl Membership {
         let is_retained =
             |member: &&Member| self.missing_since.get(&member.id).is_none_or(|&since| now < since + REPLACEMENT_DELAY);
         let retained: Vec<_> = current.iter().filter(is_retained).cloned().collect();
-        let members = choose_members(candidates.into_values().collect(), &retained, limit);
+        let is_dedicated = |id: &&Id| self.voters.as_ref().is_some_and(|voters| !voters.contains(id));
+        let known_count = table.get_settings().registrations.keys().filter(is_dedicated).count();
+        let size = match candidates.len() == REDUCED_SET_SIZE && get_set_size(limit.min(known_count)) > 0 {
+            true => REDUCED_SET_SIZE,
+            false => get_set_size(limit.min(candidates.len())),
+        };
+        let members = choose_members(candidates.into_values().collect(), &retained, size);
         let has_heard_all = current.is_empty() || self.get_status_wait(now).is_zero();
         let is_unusable = !current.is_empty() && retained.len() <= current.len() / 2;
         if !members.is_empty() && !can_install(&members) {
@@ -316,9 +346,8 @@ fn get_set_size(limit: usize) -> usize {
     SET_SIZES.into_iter().find(|&size| size <= limit).unwrap_or(0)
 }
 
-/// Picks the largest set that `candidates` allow, spread over failure domains, and keeps `retained` members on a tie.
-fn choose_members(mut candidates: Vec<Member>, retained: &[Member], limit: usize) -> Vec<Member> {
-    let size = get_set_size(limit.min(candidates.len()));
+/// Picks `size` of the `candidates`, spread over failure domains, and keeps `retained` members on a tie.
+fn choose_members(mut candidates: Vec<Member>, retained: &[Member], size: usize) -> Vec<Member> {
     let mut members: Vec<Member> = Vec::new();
     while members.len() < size {
         candidates.sort_by_key(|candidate| {

@@ -7,6 +7,7 @@ mod congestion;
 mod floors;
 mod membership;
 mod probation;
+mod recent_leases;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use floors::Floors;
 use membership::Membership;
 pub use membership::WitnessHealth;
 use probation::{Probation, list_overdue_hosts};
+use recent_leases::RecentLeases;
 
 #[derive(Clone, Copy, Debug)]
 pub struct FencerConfig {
@@ -157,6 +159,7 @@ pub struct Fencer {
     probation: Probation,
     congestion: Congestion,
     blame: Option<Blame>,
+    started_at: Time,
     ticked_at: Time,
     approval_ages: ApprovalAges,
     age_query_at: Time,
@@ -175,6 +178,7 @@ impl Fencer {
             probation: Probation::default(),
             congestion: Congestion::default(),
             blame: None,
+            started_at: now,
             ticked_at: now,
             approval_ages: BTreeMap::new(),
             age_query_at: now,
@@ -200,7 +204,7 @@ impl Fencer {
         if !self.membership.is_installing(now) {
             self.floors.raise_floors(context, input, self.blame, &self.congestion);
         }
-        let mut queries = Vec::from_iter(self.floors.poll_query(now).map(StoreToWitness::Query));
+        let mut queries = Vec::from_iter(self.floors.poll_query(table, now).map(StoreToWitness::Query));
         if now >= self.age_query_at {
             self.approval_ages.retain(|_, (received_at, _)| now < *received_at + AGE_LIFETIME);
             // A new leader asks again as soon as witnesses may have reported to it.
@@ -214,6 +218,7 @@ impl Fencer {
                 context.actions.push_back(FencerAction::Send(link, query.clone()));
             }
         }
+        self.probation.record_floor_delays(&self.floors, self.blame, now);
         self.probation.update_hosts(context, input, self.blame, &self.congestion, self.config.probation_lease);
     }
 
@@ -272,6 +277,18 @@ impl Fencer {
     pub fn get_silence(&self, host: HostIndex, now: Time) -> Option<Duration> {
         let reports = self.approval_ages.values().filter(|(received_at, _)| now < *received_at + AGE_LIFETIME);
         reports.filter_map(|(_, ages)| ages.get(host as usize)?.checked_sub(1)).min().map(|age| AGE_UNIT * age)
+    }
+
+    /// Returns how long a healthy host's last approval may lie back: the longest lease that it may hold.
+    pub fn get_silence_limit(&self, table: &LeaseTable, now: Time) -> Duration {
+        // An earlier leader may have just shortened the lease.
+        let longest = table.get_longest_lease();
+        if now < self.started_at + longest { longest } else { self.floors.get_silence_limit(table, now) }
+    }
+
+    /// Returns the highest revision that a late `session` has reported or claimed at a witness.
+    pub fn get_stated_revision(&self, host: HostIndex, session: SessionId) -> Option<Revision> {
+        self.floors.get_stated_revision(host, session)
     }
 
     /// Returns when the oldest current report of approval ages arrived, or `None` while some set has a majority without

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::congestion::Congestion;
+use super::floors::Floors;
 use super::{Blame, Context, FencerInput, LateHost, expire_proposals};
 use crate::lease::table::LeaseCommand;
 use crate::lease::timing::{
@@ -69,7 +70,7 @@ impl Probation {
             delays.retain(|delay| now < delay.end + PROBATION_WINDOW);
             !delays.is_empty() && !table.is_on_probation(host)
         });
-        self.update_quiet_times(context, input, lease.unwrap_or_default());
+        self.update_quiet_hosts(context);
         let quiet_period = if lease.is_some() { QUIET_PERIOD } else { Duration::ZERO };
         while let Some(host) = self.find_quiet_host(quiet_period, now) {
             self.propose_change(context, host, None);
@@ -92,17 +93,24 @@ impl Probation {
         }
     }
 
-    fn update_quiet_times(&mut self, context: &Context, input: &FencerInput, lease: Duration) {
+    fn update_quiet_hosts(&mut self, context: &Context) {
         let Context { table, now, .. } = *context;
         self.quiet_since.retain(|&host, _| table.is_on_probation(host));
         for host in table.list_probation_hosts() {
             self.quiet_since.entry(host).or_insert(now);
         }
-        for late in input.late_hosts {
-            if let Some(since) = self.quiet_since.get_mut(&late.host)
-                && late.awaited.is_some_and(|awaited| !awaited.has_received() && now >= awaited.since + lease / 2)
+    }
+
+    /// Restarts the quiet period of each host on probation whose delay would count against any other host. No change waits
+    /// that long for it, so the delay is its time below the floor.
+    pub fn record_floor_delays(&mut self, floors: &Floors, blame: Option<Blame>, now: Time) {
+        let Some(blame) = blame else { return };
+        for (&host, quiet_since) in &mut self.quiet_since {
+            if floors
+                .get_stall_start(host)
+                .is_some_and(|start| now >= start.max(blame.steady_since) + MIN_COUNTED_DELAY)
             {
-                *since = now;
+                *quiet_since = now;
             }
         }
     }
