@@ -6,7 +6,7 @@
 
 **Cause.** The gate opens without the table if the link between the hosts fails, and a UDP packet does not show whether it is a reply. The late record corrects the origin, but no acknowledgement waits for it.
 
-**Fix.** The agent tells the table while a predecessor's delivery is outstanding. An entry that is created meanwhile, and that the rules would let the other side open too, has an uncertain origin: it passes only while both first packets are allowed. The mark survives a takeover and a crash, and ends with the flow's record or the complete table. Holding back acknowledgements instead would block every change for 16 minutes after a source's failure.
+**Fix.** The agent tells the table while a predecessor's delivery is outstanding. An entry that is created meanwhile, and that the rules would let the other side open too, has an uncertain origin: it passes only while both first packets are allowed. The mark survives a takeover and a crash, and ends with the flow's record or the complete table. Holding back acknowledgements instead would block every change for 16 minutes after a source's failure. The first version also awaited a table from the target of an aborted migration, which a tester found (`aborted_migration_cuts_permitted_udp_flow`). A source that passes the right to forward to itself now awaits none.
 
 One order remains. If the rule is revoked before the flow's first packet on the target, and that packet is the guest's, it opens a flow that the current egress rules allow, until the late record arrives. Telling that from a new flow needs every rule version since the link failed, which the target does not keep.
 
@@ -14,4 +14,4 @@ One order remains. If the rule is revoked before the flow's first packet on the 
 
 **Cases.** `late_table_keeps_revoked_udp_flow`, also with `--short-fault`.
 
-**Cost.** One load for each new connection, and one comparison for each entry that is judged again. While a table is late, a revocation can also cut a flow that really started in the other direction.
+**Cost.** One load for each new connection, and one comparison for each entry that is judged again. While a table is late, a revocation can also cut a flow that really started in the other direction. If the table never comes, as from a dead host, that holds for the life of each such flow that starts within 16 minutes.

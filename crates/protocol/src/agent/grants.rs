@@ -326,6 +326,10 @@ impl<I: RuleIndex> Agent<I> {
         self.table_records.entry(id.clone()).and_modify(|table_record| table_record.is_running = false);
         // A grant that has left the view was fenced, and the right to forward has passed on without this host.
         let successor = vm.view.find_own_grant(released_epoch).and(vm.view.find_successor());
+        if let Some(GrantView { epoch, peer: None, .. }) = successor {
+            // No other host has forwarded in between, so an aborted target has no table to deliver.
+            grants.predecessors.epoch = *epoch;
+        }
         match successor {
             None => {}
             Some(GrantView { epoch, peer: None, .. }) => grants.permitted_epoch = Some(*epoch),

@@ -138,3 +138,15 @@ fn table_is_labeled_incomplete_until_the_late_handoff_arrives() {
         assert_eq!(scenario.get_table_label(target, "vm").get_delivery_deadline(), None);
     });
 }
+
+#[test]
+fn table_stays_complete_through_an_abort_before_the_release() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        scenario.finish(epoch, epochwall_protocol::state::Decision::Abort);
+        scenario.wait(LEASE);
+        assert!(get_epoch(scenario) > epoch);
+        assert_eq!(scenario.get_table_label(source, "vm").get_delivery_deadline(), None);
+    });
+}
