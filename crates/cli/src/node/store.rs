@@ -10,6 +10,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgMatches, Args, Command, FromArgMatches};
 use epochwall_consensus::ConsensusConfig;
 use epochwall_protocol::HostIndex;
+use epochwall_protocol::leader::Liveness;
 use epochwall_protocol::lease::{FencerConfig, SetKind};
 use epochwall_protocol::relay::EMBEDDED_CAPACITY;
 use epochwall_protocol::state::Tables;
@@ -164,8 +165,7 @@ fn write_silent_hosts(store: &Store, tables: &Tables, writer: &mut MetricWriter)
     let mut silent_ids = Vec::new();
     for chunk in hosts.chunks(HOSTS_PER_LOCK) {
         let result = store.read_leader(|leader, state, now| {
-            let is_silent =
-                |index| leader.get_silence(state, index, now).is_none_or(|silence| silence > state.leases.get_lease());
+            let is_silent = |index| matches!(leader.get_liveness(state, index, now), Liveness::Silent | Liveness::Down);
             silent_ids.extend(chunk.iter().filter(|(index, _)| is_silent(*index)).map(|(_, host)| &host.id));
         });
         if result.is_err() {

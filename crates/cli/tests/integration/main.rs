@@ -1,5 +1,6 @@
 //! End-to-end tests of the `epochwall` binary.
 
+mod alerts;
 mod bench_classify;
 mod bench_pipeline;
 mod check;

@@ -1,7 +1,5 @@
 //! Leases, and traffic during an outage. `client::faults` tests refused and blocked changes, and `local::commands` the release.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::time::Duration;
 
 use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
@@ -57,21 +55,6 @@ fn witnesses_renew_without_the_store_the_relay_and_one_witness_but_not_as_a_mino
 
     restart_and_change_rules(&cluster, &["store-0", "relay-0", "witness-0", "witness-1"]);
     assert_eq!(get_session(&cluster), session);
-}
-
-#[test]
-fn a_witness_without_a_link_to_the_store_is_not_reported_active() {
-    let cluster = start_cluster(3);
-    let address = cluster.get_manifest().find_node("witness-0").unwrap().metrics_address.clone().unwrap();
-    let has_metric = |line: &str| {
-        let (mut stream, mut response) = (TcpStream::connect(&address).unwrap(), String::new());
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-        stream.read_to_string(&mut response).unwrap();
-        response.contains(&format!("\nepochwall_{line}"))
-    };
-    wait_until("the witness is active", || has_metric("witness_is_active 1"));
-    cluster.kill_node("store-0").unwrap();
-    wait_until("the witness is not active", || has_metric("witness_is_active 0"));
 }
 
 #[test]

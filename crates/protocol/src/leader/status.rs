@@ -121,11 +121,6 @@ impl Leader {
         (may_source_forward && !has_version).then_some(target)
     }
 
-    /// Returns the time since any witness last renewed the host, to about a second. `None` without a session.
-    pub fn get_silence(&self, state: &State, host: HostIndex, now: Time) -> Option<Duration> {
-        state.get_session_id(host).map(|_| self.fencing.fencer.get_silence(host, now).unwrap_or_default())
-    }
-
     /// Returns whether the host's session has reported in this term, has a route, and may still be renewed.
     pub fn is_session_active(&self, state: &State, host: HostIndex) -> bool {
         let report = self.reports.find_live_report(state, host);

@@ -11,10 +11,11 @@ fn recovery_waits_for_a_target_whose_witnesses_the_leader_does_not_reach() {
     run_scenario(Config::default(), |scenario| {
         let (source, target) = (scenario.source, scenario.target);
         let epoch = scenario.stage(target);
-        let leader = scenario.get_leader().unwrap();
+        // The leader would hand over to a follower that reaches them.
         for witness in scenario.list_dedicated_witnesses() {
-            scenario.inject(Fault::Blocked(leader, witness));
-            scenario.inject(Fault::Blocked(witness, leader));
+            let stores = scenario.list_stores();
+            scenario.block_senders(stores.clone(), witness);
+            scenario.block_receivers(witness, stores);
         }
         scenario.wait(LEASE * 2);
         scenario.release(source, epoch);
