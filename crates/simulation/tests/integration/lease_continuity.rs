@@ -37,6 +37,62 @@ fn short_power_loss_of_the_store_drops_no_traffic_without_dedicated_witnesses() 
 }
 
 #[test]
+fn lapsed_lease_is_not_extended_after_its_floor_was_lost() {
+    run_scenario(Config { witness_count: 0, relay_count: 0, ..Config::default() }, |scenario| {
+        let (source, third, backup) = (scenario.source, scenario.third, scenario.take_backup());
+        scenario.inject(Fault::Isolated(source));
+        scenario.enforce_change("shared", LEASE * 2);
+        // The only host that holds the lost change would otherwise stop the store at once.
+        scenario.inject(Fault::Isolated(third));
+        scenario.break_links(source, millis(1));
+        scenario.wait(millis(5));
+        scenario.lose_disks(backup);
+        scenario.repair(Fault::Isolated(source));
+        for _ in 0..40 {
+            scenario.wait(LEASE / 50);
+            assert!(!scenario.find_agent(source).unwrap().has_lease(scenario.read_clock(source)));
+        }
+        assert!(!scenario.is_history_stopped());
+        scenario.repair_all();
+        scenario.run_until(TIMEOUT, Cluster::is_history_stopped).unwrap();
+        let backup = scenario.take_backup();
+        scenario.restore_with_attestation(backup);
+    });
+}
+
+#[test]
+fn new_leader_bars_no_host_that_still_holds_a_longer_lease() {
+    run_scenario(Config { lease: LEASE * 4, embedded_relay_capacity: 0, ..Config::default() }, |scenario| {
+        scenario.populate_hosts();
+        scenario.require_full_availability();
+        let relays = scenario.list_dedicated_relays();
+        scenario.stop_nodes(relays, Exit::Crash);
+        scenario.wait(millis(1_000));
+        scenario.accept(Command::Lease(LeaseCommand::SetLease(LEASE / 10)));
+        let follower = (scenario.get_leader().unwrap() + 1) % 3;
+        scenario.elect_leader(follower);
+        scenario.wait(millis(100));
+        scenario.change_policy("shared", Edit::Patch);
+        scenario.wait(LEASE * 2);
+    });
+}
+
+#[test]
+fn hosts_that_reach_no_store_witness_keep_their_era_while_the_dedicated_ones_lack_the_new_one() {
+    run_scenario(Config::default(), |scenario| {
+        scenario.require_full_availability();
+        for node in scenario.list_dedicated_witnesses().chain(scenario.list_hosts()) {
+            let stores = scenario.list_stores();
+            scenario.block_senders(stores.clone(), node);
+            scenario.block_receivers(node, stores);
+        }
+        let backup = scenario.take_backup();
+        scenario.lose_disks(backup);
+        scenario.wait(LEASE * 3);
+    });
+}
+
+#[test]
 fn two_running_witnesses_of_three_carry_traffic_through_a_store_outage() {
     run_scenario(Config::default(), |scenario| {
         scenario.require_full_availability();
