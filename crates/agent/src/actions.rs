@@ -53,6 +53,8 @@ impl AgentNode {
                 self.lease_socket.set_view(&view);
                 self.record_file.set_view(&view);
             }
+            // A stopping agent opens no session with a new secret, and a changed file would outdate the saved tables.
+            AgentAction::StoreSecrets(_) if core.table_files.is_saved => {}
             AgentAction::StoreSecrets(secrets) => self.resources.lock.write_secrets(secrets),
             AgentAction::SetRevokedSerials(serials) => self.endpoint.set_revoked_serials(serials.into_iter().collect()),
             AgentAction::BuildIndex { build, rules, base, priority } => {

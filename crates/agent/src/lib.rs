@@ -150,6 +150,7 @@ impl AgentNode {
         };
         let datapath = Datapath::start(&config.datapath).context("cannot start the datapath")?;
         let node = Self::assemble_agent(config, endpoint, agent, datapath, resources)?;
+        node.core.lock().table_files.remove_outdated_tables();
         node.update(|_, _| ());
         node.restore_tables();
         descriptor_store::discard_inherited_sockets();

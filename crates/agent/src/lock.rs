@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use epochwall_protocol::command::SessionSecret;
 use serde::{Deserialize, Serialize};
 
-const FILE_NAME: &str = "agent.lock";
+pub(crate) const FILE_NAME: &str = "agent.lock";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 const FORMAT_VERSION: u32 = 1;
 

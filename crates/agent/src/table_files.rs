@@ -20,7 +20,7 @@ use epochwall_datapath::{ConnectionTable, Datapath, TABLE_FILE_VERSION};
 use epochwall_policy::Id;
 use epochwall_protocol::agent::TableLabel;
 
-use crate::{AgentCore, AgentNode};
+use crate::{AgentCore, AgentNode, lock};
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 /// How often the files of failed successors are removed.
@@ -39,6 +39,8 @@ pub(crate) struct TableFiles {
     earlier_directories: Vec<PathBuf>,
     saved_directory: PathBuf,
     labels: BTreeMap<Id, TableLabel>,
+    /// True after [`AgentCore::save_tables`].
+    pub is_saved: bool,
 }
 
 impl TableFiles {
@@ -61,7 +63,30 @@ impl TableFiles {
             .filter(|path| identify_file(path) != runtime_directory.as_ref().and_then(identify_file))
             .collect();
         earlier_directories.dedup();
-        Self { runtime_directory, earlier_directories, saved_directory, labels: BTreeMap::new() }
+        Self { runtime_directory, earlier_directories, saved_directory, labels: BTreeMap::new(), is_saved: false }
+    }
+
+    /// Removes the tables of the last stop if an agent has run since, as one of release 0.2 can without removing
+    /// them. Every agent changes the lock file. Call this before this process writes that file.
+    pub fn remove_outdated_tables(&self) {
+        let copy_path = self.saved_directory.join(lock::FILE_NAME);
+        let (Ok(copy), Ok(current)) = (fs::read(&copy_path), fs::read(self.get_lock_path())) else { return };
+        let result =
+            if copy == current { fs::remove_file(copy_path) } else { fs::remove_dir_all(&self.saved_directory) };
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot remove files in {}", self.saved_directory.display());
+        }
+    }
+
+    fn get_lock_path(&self) -> PathBuf {
+        self.saved_directory.with_file_name(lock::FILE_NAME)
+    }
+
+    /// For [`Self::remove_outdated_tables`]. A truncated copy would differ, so it gets its name only once it is whole.
+    fn copy_lock_file(&self) -> io::Result<()> {
+        let path = self.saved_directory.join(lock::FILE_NAME);
+        fs::copy(self.get_lock_path(), path.with_extension("new"))?;
+        fs::rename(path.with_extension("new"), path)
     }
 
     /// Returns the files that earlier processes left, the older copy of a table first.
@@ -212,6 +237,12 @@ impl AgentCore {
                 }
                 Err(error) => tracing::warn!(%vm, %error, "cannot save the connection table in --data-directory"),
             }
+        }
+        files.is_saved = true;
+        if files.saved_directory.is_dir()
+            && let Err(error) = files.copy_lock_file()
+        {
+            tracing::warn!(%error, "cannot copy the lock file; after a run of release 0.2, outdated tables will be restored");
         }
         // This fails unless the directory is empty.
         files.runtime_directory.take().into_iter().for_each(|directory| drop(fs::remove_dir(directory)));

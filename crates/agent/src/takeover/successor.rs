@@ -115,6 +115,7 @@ impl AgentNode {
         node.resume_ports(descriptors);
         {
             let mut core = node.core.lock();
+            core.table_files.remove_outdated_tables();
             deferred_actions.into_iter().for_each(|action| node.perform_action(&mut core, action));
         }
         let (load_us, pause_us) = ((loaded_at - started_at).as_micros(), loaded_at.elapsed().as_micros());
