@@ -67,7 +67,16 @@ pub(super) struct Predecessors {
 impl Predecessors {
     /// Returns the time until which one of the hosts may deliver its table, or `None` if all have done so.
     pub fn get_delivery_deadline(&self) -> Option<Time> {
-        self.hosts.values().map(|deadline| deadline.unwrap_or(Time::MAX)).max()
+        self.hosts.values().map(|deadline| deadline.unwrap_or(Time::MAX)).filter(|time| !time.is_zero()).max()
+    }
+
+    /// Returns the earliest time at which a host's table is no longer awaited.
+    pub fn get_next_expiry(&self) -> Option<Time> {
+        self.hosts.values().flatten().copied().filter(|time| !time.is_zero()).min()
+    }
+
+    pub fn remove_expired_hosts(&mut self, now: Time) {
+        self.hosts.retain(|_, deadline| deadline.is_none_or(|time| time.is_zero() || now < time));
     }
 }
 
@@ -109,12 +118,14 @@ impl VmView {
 }
 
 impl GrantTracker {
-    /// `inherited` is what an earlier session knew, whose view may have had hosts that this one lacks.
+    /// `inherited` is what an earlier session knew, whose view may have had hosts that this one lacks, and which may
+    /// have received their tables.
     fn track_predecessors(&mut self, view: &VmView, own: &GrantView, inherited: Option<&Predecessors>, now: Time) {
         if std::mem::replace(&mut self.predecessors.epoch, own.epoch) != own.epoch {
-            self.predecessors.hosts = view.list_predecessors(own.epoch).map(|host| (host.clone(), None)).collect();
-            let inherited = inherited.filter(|inherited| inherited.epoch == own.epoch);
-            self.predecessors.hosts.extend(inherited.into_iter().flat_map(|inherited| inherited.hosts.clone()));
+            self.predecessors.hosts = match inherited.filter(|inherited| inherited.epoch == own.epoch) {
+                Some(inherited) => inherited.hosts.clone(),
+                None => view.list_predecessors(own.epoch).map(|host| (host.clone(), None)).collect(),
+            };
         }
         for (host, deadline) in &mut self.predecessors.hosts {
             if view.list_predecessors(own.epoch).all(|other| other != host) {
@@ -125,17 +136,20 @@ impl GrantTracker {
         }
     }
 
-    /// Returns the revoked epoch of a target whose source was fenced during the staging. That target has the only copy of
-    /// the connection table. No other grant precedes the pending one, so its handoff permits only what the log would.
+    /// Returns the revoked epoch of a target that has connections which no other host has: its source was fenced during the
+    /// staging, or has handed off to an earlier session. No third host holds a grant, so the handoff to the pending one
+    /// permits only what the log would.
     fn find_inherited_epoch(&self, view: &VmView) -> Option<Epoch> {
-        let [GrantView { epoch, state: Revoked, peer: None, .. }, GrantView { state: Pending, peer: Some(_), .. }] =
-            view.grants[..]
-        else {
+        let [ref earlier @ .., GrantView { epoch, state: Revoked, peer: None, .. }, ref next] = view.grants[..] else {
             return None;
         };
+        if next.state != Pending || next.peer.is_none() || earlier.iter().any(|grant| grant.peer != next.peer) {
+            return None;
+        }
+        let is_table_complete = self.predecessors.hosts.is_empty();
         let is_source_fenced = self.predecessors.hosts.values().any(|deadline| *deadline == Some(Time::ZERO));
         let is_unused = self.permitted_epoch.is_none() && self.released_epoch < epoch;
-        (is_source_fenced && is_unused && self.predecessors.epoch == epoch).then_some(epoch)
+        ((is_source_fenced || is_table_complete) && is_unused && self.predecessors.epoch == epoch).then_some(epoch)
     }
 
     pub fn is_staging(&self) -> bool {

@@ -150,3 +150,36 @@ fn table_stays_complete_through_an_abort_before_the_release() {
         assert_eq!(scenario.get_table_label(source, "vm").get_delivery_deadline(), None);
     });
 }
+
+#[test]
+fn table_is_labeled_complete_once_no_late_handoff_is_admitted() {
+    run_scenario_once(Config::default(), 0, |scenario| {
+        let target = scenario.target;
+        lose_handoff(scenario);
+        scenario.wait(TABLE_DELIVERY_TIMEOUT - LEASE * 5);
+        assert!(scenario.get_table_label(target, "vm").get_delivery_deadline().is_some());
+        scenario.wait(LEASE * 10);
+        assert_eq!(scenario.get_table_label(target, "vm").get_delivery_deadline(), None);
+    });
+}
+
+#[test]
+fn target_that_restarts_between_the_release_and_an_abort_hands_its_connections_back() {
+    for exit in [Exit::Crash, Exit::Shutdown] {
+        run_scenario(Config::default(), |scenario| {
+            let (source, target) = (scenario.source, scenario.target);
+            let epoch = scenario.stage(target);
+            scenario.release(source, epoch);
+            scenario.wait_for_gate(LEASE, target);
+            scenario.wait(millis(100));
+            scenario.restart_node(target, exit);
+            scenario.wait(LEASE);
+            assert_eq!(scenario.get_table_label(target, "vm").get_delivery_deadline(), None);
+            assert!(has_connections(scenario, target, epoch) && !has_connections(scenario, source, epoch));
+            scenario.finish(epoch, epochwall_protocol::state::Decision::Abort);
+            scenario.wait_for_gate(LEASE, source);
+            scenario.wait(millis(100));
+            assert!(has_connections(scenario, source, epoch));
+        });
+    }
+}
