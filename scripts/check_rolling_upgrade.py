@@ -127,6 +127,23 @@ def send_keyed_writes(cluster: UpgradingCluster) -> list[tuple[int, JsonValue]]:
     ]
 
 
+def check_new_commands(cluster: UpgradingCluster, binary: Path) -> None:
+    """Below feature level 3, the new commands read everything, and refuse before any write what needs that level."""
+    vm, host = next(iter(VM_HOSTS.items()))
+    target = next(other for other in HOSTS if other != host)
+    reads = ["cluster status", "host list", f"host get {host}", "vm list", "vm list --migrating", f"vm get {vm}"]
+    reads += ["policy list", f"policy get {vm}", "token list", "token whoami"]
+    moves = [f"host evacuate {host} --hook true", f"host evacuate {host} --cold --firewall-only"]
+    moves += [f"vm migrate {vm} --to {target} --hook true"]
+    expected_data = read_data(cluster)
+    for command in (*reads, *moves):
+        result = cluster.namespace.try_command(binary, *command.split(), "--dir", cluster.dev.directory)
+        is_refused = result.returncode == 4 and "needs feature level 3" in result.stderr
+        check_condition(is_refused if command in moves else result.returncode == 0, f"`{command}` gave {result}")
+    is_cordoned = cluster.call_api("GET", f"hosts/{host}")["is_cordoned"]
+    check_condition(read_data(cluster) == expected_data and not is_cordoned, "a refused command has written")
+
+
 def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path) -> None:
     for vm, host in VM_HOSTS.items():
         create_vm(cluster, vm, host)
@@ -145,12 +162,14 @@ def check_upgrade(cluster: UpgradingCluster, released_binary: Path, binary: Path
         print(f"{step}: longest TCP round trip {port.tcp_stream.take_longest_round_trip_ms():.0f} ms", flush=True)
 
     check_step("release 0.2")
+    check_new_commands(cluster, binary)
     send_keyed_writes(cluster)
     restart_node(cluster, "store-0", binary)
     for leader, follower, follower_binary in (("store-0", "store-1", released_binary), ("store-2", "store-0", binary)):
         transfer_leadership(cluster, leader)
         check_step(f"{leader} leads a mixed store")
         check_condition(read_feature_level(cluster) == 2, "the feature level rose beside nodes of release 0.2")
+        check_new_commands(cluster, binary)
         restart_node(cluster, follower, follower_binary, is_emptied=True)
         check_replicas_agree(cluster)
     restart_node(cluster, "store-1", binary)

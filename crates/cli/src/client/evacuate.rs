@@ -11,16 +11,17 @@ use clap::Args;
 use epochwall_client::types::{
     Host, HostFilter, HostState, MigrationDecision, MigrationRecord, MigrationTarget, Placement, VmFilter,
 };
-use epochwall_client::{Client, WriteOptions};
+use epochwall_client::{Client, ClientError, WriteOptions};
 use epochwall_policy::Id;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 
 use super::Context;
 use super::exit_code::PendingError;
+use super::feature_level::require_level_3;
 use super::host::{HostSelection, format_host_state, set_cordons};
 use super::migrate_hook::{
-    DEFAULT_HOOK_TIMEOUT, Hook, catch_interruption, describe_undecided_migration, migrate_vm, resume_migration,
+    DEFAULT_HOOK_TIMEOUT, Hook, describe_undecided_migration, migrate_vm, resume_migration, watch_interruption,
 };
 use super::output::{format_count, format_optional, format_quantity, format_table, print_diagnostic};
 use super::progress::Progress;
@@ -82,6 +83,7 @@ struct Report {
 
 impl EvacuateArgs {
     pub async fn run(self, context: &Context) -> Result<()> {
+        require_level_3(&context.client, "`host evacuate`").await?;
         let sources = self.fetch_sources(context).await?;
         let mut moves = self.plan_moves(&context.client, &sources).await?;
         if !self.dry_run {
@@ -104,19 +106,24 @@ impl EvacuateArgs {
             "{failed_count} of {} VMs did not move, or their move is not confirmed; run the command again to retry",
             moves.len()
         );
-        if self.dry_run { Ok(()) } else { confirm_evacuation(context, &sources).await }
+        if self.dry_run {
+            return Ok(());
+        }
+        // Exit code 4 would say that nothing has changed.
+        confirm_evacuation(context, &sources).await.map_err(|error| {
+            let is_refusal = error.downcast_ref().is_some_and(ClientError::is_definite_refusal);
+            if is_refusal { anyhow::anyhow!("{error:#}") } else { error }
+        })
     }
 
-    /// After a signal, no further move starts. Those in progress finish, because their hooks may move their VMs.
+    /// After a signal, no further move or hook starts. A move whose hook has started finishes, because its VM may move.
     async fn execute_moves(&self, client: &Client, moves: &mut [Move]) -> Result<()> {
         let (total_count, mut progress) = (moves.len(), Progress::new());
-        let interruption = catch_interruption()?;
-        let interruption = async {
-            interruption.await;
-            print_diagnostic("interrupted; waiting for the migrations in progress");
-        };
-        let pending = stream::iter(moves.iter_mut().filter(|planned| planned.error.is_none())).take_until(interruption);
-        let executions = pending.map(|planned| self.execute_move(client, planned));
+        let interruption = &watch_interruption()?;
+        let hook = self.hook.as_deref().map(|program| Hook { program, timeout: self.hook_timeout, interruption });
+        let pending =
+            moves.iter_mut().filter(|planned| planned.error.is_none()).take_while(|_| !*interruption.borrow());
+        let executions = stream::iter(pending).map(|planned| self.execute_move(client, planned, hook));
         let completions = executions.buffer_unordered(self.concurrency.get()).enumerate();
         completions
             .for_each(|(index, ())| {
@@ -201,9 +208,8 @@ impl EvacuateArgs {
         (self.cold || !is_permitted).then(|| describe_undecided_migration(vm, target, *epoch))
     }
 
-    async fn execute_move(&self, client: &Client, planned: &mut Move) {
+    async fn execute_move(&self, client: &Client, planned: &mut Move, hook: Option<Hook<'_>>) {
         let Move { vm, target, .. } = &*planned;
-        let hook = self.hook.as_deref().map(|program| Hook { program, timeout: self.hook_timeout });
         let options = &WriteOptions::default();
         let result = match planned.step {
             Step::Start { latest_epoch } if self.cold => {
@@ -271,7 +277,12 @@ async fn confirm_cutovers(client: &Client, source: &Id) -> Result<()> {
             && vm.last_cutover.is_none_or(|cutover| cutover.gap_us.is_none())
         {
             let repeat = client.cut_over_migration(&vm.id, epoch, &WriteOptions::default()).await;
-            repeat.with_context(|| format!("VM {} has left {source}, but its gate is not open on {target}", vm.id))?;
+            repeat.with_context(|| {
+                format!(
+                    "VM {} has left {source}, but its gate is not open on {target}; repair or evacuate {target}",
+                    vm.id
+                )
+            })?;
         }
     }
     Ok(())

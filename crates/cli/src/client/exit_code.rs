@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use epochwall_client::ClientError;
 use epochwall_client::types::Problem;
 
+use super::feature_level::FeatureLevelError;
 use super::output::{escape_control_characters, print_diagnostic};
 
 pub const EXIT_CODE_HELP: &str = "\
@@ -51,6 +52,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         Some(ClientError::Problem(problem)) => get_problem_exit_code(problem),
         Some(ClientError::Unreachable(_) | ClientError::AgentUnreachable { .. }) => 7,
         None if error.is::<NoLeaderError>() || error.is::<SuspensionError>() => 7,
+        None if error.is::<FeatureLevelError>() => 4,
         None if error.is::<UsageError>() => 2,
         _ => 1,
     })

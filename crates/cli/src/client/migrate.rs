@@ -10,9 +10,12 @@ use epochwall_client::{Client, WriteOptions};
 use epochwall_policy::Id;
 
 use super::Context;
-use super::migrate_hook::{DEFAULT_HOOK_TIMEOUT, Hook, catch_interruption, migrate_vm, resume_migration};
+use super::feature_level::{FeatureLevelError, require_level_3};
+use super::migrate_hook::{DEFAULT_HOOK_TIMEOUT, Hook, migrate_vm, resume_migration, watch_interruption};
 use super::migrate_qemu::QemuArgs;
 use super::output::format_optional;
+
+const LEVEL_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("step").required(true), after_help = "\
@@ -51,6 +54,11 @@ pub struct MigrateArgs {
 impl MigrateArgs {
     pub async fn run(self, context: &Context) -> Result<()> {
         if let (Some(qemu), Some(target)) = (self.qemu, &self.to) {
+            // The driver can finish a migration without the store, so only a store that answers can refuse it.
+            match require_level_3(&context.client.with_timeout(LEVEL_READ_TIMEOUT), "a QEMU migration").await {
+                Err(error) if error.is::<FeatureLevelError>() => return Err(error),
+                _ => {}
+            }
             return qemu.run(context, &self.vm, target).await;
         }
         let (client, vm, options) = (&context.client, &self.vm, &WriteOptions::default());
@@ -59,7 +67,15 @@ impl MigrateArgs {
                 (client.prepare_migration(vm, target, options).await?, format!("staged on {target}"))
             }
             Some(target) => {
-                let hook = self.hook.as_deref().map(|program| Hook { program, timeout: self.hook_timeout });
+                let mut interruption = None;
+                if self.hook.is_some() {
+                    require_level_3(client, "`vm migrate --hook`").await?;
+                    // A signal must not end this process between the hook's move of the VM and the cutover.
+                    interruption = Some(watch_interruption()?);
+                }
+                let hook = self.hook.as_deref().zip(interruption.as_ref());
+                let hook =
+                    hook.map(|(program, interruption)| Hook { program, timeout: self.hook_timeout, interruption });
                 (migrate_or_resume(client, vm, target, hook).await?, format!("open on {target}"))
             }
             None => {
@@ -85,8 +101,6 @@ impl MigrateArgs {
 /// Migrates `vm` to `target`, or continues its undecided migration there.
 async fn migrate_or_resume(client: &Client, vm: &Id, target: &Id, hook: Option<Hook<'_>>) -> Result<Change> {
     let record = client.get_vm(vm).await?;
-    // A signal must not end this process between the hook's move of the VM and the cutover.
-    let _interruption = hook.map(|_| catch_interruption()).transpose()?;
     match record.current_migration.filter(|migration| migration.target == *target) {
         Some(MigrationRecord { epoch, decision: None, .. }) => {
             resume_migration(client, vm, (target, epoch), record.migration.is_some(), hook).await

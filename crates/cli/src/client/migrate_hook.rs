@@ -4,14 +4,18 @@ use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, anyhow};
-use epochwall_client::types::{Change, MigrationDecision, MigrationTarget};
+use anyhow::{Context as _, Result, anyhow, ensure};
+use epochwall_client::types::{Change, HostState, MigrationDecision, MigrationTarget};
 use epochwall_client::{Client, WriteOptions};
 use epochwall_hypervisor::convert_late_error;
 use epochwall_policy::Id;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use tokio::time::timeout;
+
+use super::host::format_host_state;
+use super::output::print_diagnostic;
 
 pub const DEFAULT_HOOK_TIMEOUT: &str = "2h";
 /// How long a hook that has timed out may take to exit after SIGTERM, before it gets SIGKILL.
@@ -21,6 +25,8 @@ const TERMINATION_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Hook<'a> {
     pub program: &'a Path,
     pub timeout: Duration,
+    /// The program does not start once this is true.
+    pub interruption: &'a watch::Receiver<bool>,
 }
 
 enum HookError {
@@ -34,6 +40,9 @@ impl Hook<'_> {
     /// Runs `program VM TARGET EPOCH`, with its output on standard error so that `--json` output stays parsable.
     async fn run_program(self, vm: &Id, target: &Id, epoch: u64) -> Result<(), HookError> {
         let name = self.program.display();
+        if *self.interruption.borrow() {
+            return Err(HookError::Failed(anyhow!("hook {name} was not started, because the command was interrupted")));
+        }
         let mut command = tokio::process::Command::new(self.program);
         command.args([vm.as_str(), target.as_str(), &epoch.to_string()]).stdin(Stdio::null()).stdout(std::io::stderr());
         let child = command.kill_on_drop(true).spawn();
@@ -67,6 +76,17 @@ pub fn catch_interruption() -> Result<impl Future<Output = ()>> {
             _ = hangup.recv() => {}
         }
     })
+}
+
+/// Returns a value that becomes true at the signal of [`catch_interruption`].
+pub fn watch_interruption() -> Result<watch::Receiver<bool>> {
+    let (interruption, (sender, receiver)) = (catch_interruption()?, watch::channel(false));
+    tokio::spawn(async move {
+        interruption.await;
+        sender.send_replace(true);
+        print_diagnostic("interrupted; waiting for the migrations in progress, and starting no further hook");
+    });
+    Ok(receiver)
 }
 
 pub fn describe_undecided_migration(vm: &Id, target: &Id, epoch: u64) -> String {
@@ -108,7 +128,7 @@ pub async fn migrate_vm(client: &Client, vm: &Id, body: &MigrationTarget, hook: 
 }
 
 /// Continues a migration that an earlier command has left undecided. That command's hook may have moved the VM, so a
-/// failure aborts nothing. `is_open` is false after a recovery of the source, which leaves no staging to wait for.
+/// failure aborts nothing. `is_open` is false after a recovery of the source, which has revoked the staged `epoch`.
 pub async fn resume_migration(
     client: &Client,
     vm: &Id,
@@ -116,15 +136,45 @@ pub async fn resume_migration(
     is_open: bool,
     hook: Option<Hook<'_>>,
 ) -> Result<Change> {
+    let epoch = if is_open { epoch } else { restage_migration(client, vm, target, epoch).await? };
     let describe_migration = || describe_undecided_migration(vm, target, epoch);
-    if is_open {
-        // A staged epoch is the revision of its preparation.
-        client.get_change(epoch, &WriteOptions::default()).await.with_context(describe_migration)?;
-    }
+    // A staged epoch is the revision of its preparation.
+    client.get_change(epoch, &WriteOptions::default()).await.with_context(describe_migration)?;
     match run_hook(hook, vm, target, epoch).await {
         Ok(()) => cut_over_migration(client, vm, target, epoch).await,
         Err(HookError::Failed(error) | HookError::Interrupted(error)) => Err(error.context(describe_migration())),
     }
+}
+
+/// Replaces the recovered migration at `epoch` by a new one to `target`, and returns its epoch without waiting for it.
+/// The gate stays on the source, where the recovery has put it.
+async fn restage_migration(client: &Client, vm: &Id, target: &Id, epoch: u64) -> Result<u64> {
+    // The abort erases the record that the VM may run on `target`, so it needs hosts that can stage it again.
+    let source = client.get_vm(vm).await?.host.with_context(|| describe_undecided_migration(vm, target, epoch))?;
+    for id in [&source, target] {
+        let host = client.get_host(id).await.with_context(|| describe_undecided_migration(vm, target, epoch))?;
+        let is_cordoned = host.is_cordoned && id == target;
+        ensure!(
+            host.state == HostState::Live && !is_cordoned,
+            "host {id} is {}, and {}",
+            if is_cordoned { "cordoned".to_owned() } else { format_host_state(host.state) },
+            describe_undecided_migration(vm, target, epoch)
+        );
+    }
+    let describe_failure = || {
+        format!(
+            "the migration of {vm} at epoch {epoch} was not staged again; if an earlier hook has moved the VM, run \
+             `epochwall vm migrate {vm} --to {target}` without --hook"
+        )
+    };
+    let abort = client.abort_migration(vm, epoch, &WriteOptions::default()).await.with_context(describe_failure)?;
+    let body = MigrationTarget { target: target.clone(), expected_epoch: abort.epoch };
+    let staging = client.stage_migration(vm, &body, &WriteOptions::without_waiting()).await;
+    staging
+        .map_err(convert_late_error)
+        .with_context(describe_failure)?
+        .epoch
+        .context("the prepare response has no epoch")
 }
 
 async fn run_hook(hook: Option<Hook<'_>>, vm: &Id, target: &Id, epoch: u64) -> Result<(), HookError> {

@@ -8,6 +8,7 @@ mod cluster;
 mod connection;
 mod evacuate;
 mod exit_code;
+mod feature_level;
 mod fleet_policies;
 mod host;
 mod import;

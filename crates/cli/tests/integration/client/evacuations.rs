@@ -1,6 +1,11 @@
 //! Evacuations and hooks that fail, are interrupted or are repeated.
 
-use epochwall_harness::cluster::ClusterConfig;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use epochwall_harness::cluster::{ClusterConfig, RestartDisk};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use super::fixture::*;
@@ -105,4 +110,71 @@ fn cutover_waits_for_a_target_that_lacks_the_newest_rules() {
     let cutover = operator.send("POST /v1/vms/acme-vm/migration/cutover?timeout_ms=200", json!({"epoch": epoch}));
     cutover.expect_problem(504, "left the gate on the source");
     assert_eq!(get_migration(&cluster)["decision"], Value::Null);
+}
+
+#[test]
+fn hook_of_a_recovered_migration_runs_only_after_a_new_staging() {
+    let cluster = start_cluster("echo $3 >> epochs; exit 1");
+    let (operator, epochs_path) = (cluster.get_operator(), cluster.get_directory().join("epochs"));
+    let wait_until_live = |host| {
+        cluster.restart_node(host, RestartDisk::Current).unwrap();
+        wait_until("the host is live", || operator.get(&format!("/v1/hosts/{host}"))["state"] == "live");
+    };
+    let epoch = &operator.send("POST /v1/vms/acme-vm/migration", json!({"target": "host-1"})).expect(200)["epoch"];
+    ["host-1", "host-0"].into_iter().for_each(|host| cluster.stop_node(host).unwrap());
+    wait_until_live("host-0");
+    wait_until("the source is recovered", || operator.get("/v1/vms/acme-vm")["recovered_migration_epoch"] == *epoch);
+    operator.run("vm migrate acme-vm --to host-1 --hook ./hook").expect(1, "host host-1 is");
+    assert_contains(&operator.run("host evacuate host-0 --hook ./hook").expect(1, "1 of 1").stdout, "is undecided");
+    wait_until_live("host-1");
+    operator.run("host cordon host-1").expect(0, "");
+    operator.run("vm migrate acme-vm --to host-1 --hook ./hook").expect(1, "host-1 is cordoned");
+    assert!(!epochs_path.exists());
+    assert_eq!(operator.get("/v1/vms/acme-vm")["recovered_migration_epoch"], *epoch);
+
+    operator.run("host uncordon host-1").expect(0, "");
+    // An earlier hook may have moved the VM, so this failure aborts nothing.
+    operator.run("vm migrate acme-vm --to host-1 --hook ./hook").expect(1, "is undecided");
+    let staged_epoch = &operator.get("/v1/vms/acme-vm")["migration"]["epoch"];
+    assert!(staged_epoch.as_u64() > epoch.as_u64());
+    assert_eq!(fs::read_to_string(epochs_path).unwrap().trim(), staged_epoch.to_string());
+    operator.run("host evacuate host-0 --hook true").expect(0, "host-1");
+    assert!(cluster.is_forwarded("host-1", "acme-vm", 80));
+}
+
+#[test]
+fn signal_during_the_staging_starts_no_hook() {
+    // The paused target stays live for this long.
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 2).with_lease_ms(30_000));
+    cluster.create_vm("acme", "host-0");
+    write_script(&cluster.get_directory().join("hook"), "touch started");
+    let operator = cluster.get_operator();
+    for arguments in ["vm migrate acme-vm --to host-1 --hook ./hook", "host evacuate host-0 --hook ./hook"] {
+        wait_until("host-1 has no grant", || operator.get("/v1/hosts/host-1")["vm_count"] == 0);
+        wait_until("host-1 is live", || operator.get("/v1/hosts/host-1")["state"] == "live");
+        cluster.pause_node("host-1").unwrap();
+        let mut command = Command::new(BINARY);
+        command.current_dir(cluster.get_directory()).env("EPOCHWALL_DIR", ".").env("EPOCHWALL_TOKEN", &operator.token);
+        let mut client =
+            command.args(arguments.split(' ')).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        wait_until("the migration is staged", || !operator.get("/v1/vms/acme-vm")["migration"].is_null());
+        kill_process(Pid::from_child(&client), Signal::INT).unwrap();
+        let mut lines = BufReader::new(client.stderr.take().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().starts_with("interrupted")), "{arguments}");
+        cluster.resume_node("host-1").unwrap();
+        assert_eq!(client.wait().unwrap().code(), Some(1), "{arguments}");
+        assert!(!cluster.get_directory().join("started").exists(), "{arguments}");
+        assert_eq!(get_migration(&cluster)["decision"], "abort", "{arguments}");
+    }
+}
+
+#[test]
+fn shorter_lease_makes_no_running_host_silent() {
+    let cluster = TestCluster::start(&ClusterConfig::new(1, 0, 1).with_lease_ms(30_000));
+    let operator = cluster.get_operator();
+    wait_until("the last renewal is older than the new lease", || {
+        operator.get("/v1/hosts/host-0")["last_renewal_ms"].as_u64() > Some(500)
+    });
+    operator.send("PUT /v1/cluster/lease", json!({"duration_ms": 300})).expect(200);
+    assert_ne!(operator.get("/v1/hosts/host-0")["state"], "silent");
 }
