@@ -183,3 +183,52 @@ fn target_that_restarts_between_the_release_and_an_abort_hands_its_connections_b
         });
     }
 }
+
+/// A known issue: the first source delivers only to the host that it released to, which no longer admits the table.
+#[test]
+#[should_panic(expected = "the late table is lost")]
+fn late_table_follows_a_vm_that_has_migrated_again() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, third) = (scenario.source, scenario.target, scenario.third);
+        let epoch = lose_handoff(scenario);
+        scenario.migrate(target, third);
+        scenario.restart_node(source, Exit::Upgrade);
+        scenario.wait(LEASE);
+        assert!(has_connections(scenario, third, epoch), "the late table is lost");
+    });
+}
+
+/// A known issue: the abort removes the grant of a target without a session, so its next one does not learn the successor.
+#[test]
+#[should_panic(expected = "the target's connections are lost")]
+fn target_that_is_down_at_an_abort_hands_its_connections_back() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target) = (scenario.source, scenario.target);
+        let epoch = scenario.stage(target);
+        scenario.release(source, epoch);
+        scenario.wait_for_gate(LEASE, target);
+        scenario.inject(Fault::Stopped(target, Exit::Shutdown));
+        scenario.wait(LEASE);
+        scenario.finish(epoch, epochwall_protocol::state::Decision::Abort);
+        scenario.repair_all();
+        scenario.wait(LEASE * 2);
+        assert!(has_connections(scenario, source, epoch), "the target's connections are lost");
+    });
+}
+
+/// A known issue: without the target's report, the leader cannot tell which host runs the VM, and chooses the source.
+#[test]
+#[should_panic(expected = "the running target is revoked")]
+fn recovery_of_a_source_spares_a_running_target_that_reaches_no_relay() {
+    run_scenario(Config::default(), |scenario| {
+        let (source, target, relays) = (scenario.source, scenario.target, scenario.list_relays());
+        let epoch = scenario.stage(target);
+        scenario.release(source, epoch);
+        scenario.wait_for_gate(LEASE, target);
+        scenario.block_senders(relays.clone(), target);
+        scenario.block_receivers(target, relays);
+        scenario.restart_node(source, Exit::Crash);
+        scenario.wait(LEASE * 4);
+        assert_eq!(get_epoch(scenario), epoch, "the running target is revoked");
+    });
+}
