@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use epochwall_policy::Id;
+use epochwall_policy::{Id, NicIdentity};
 use smallvec::SmallVec;
 
 use crate::messages::{HistoryInventory, InventoryVm};
@@ -263,7 +263,15 @@ impl<'a> Comparison<'a> {
         let (report, claim) =
             lost_claims.max_by_key(|(_, claim)| (claim.spec_version, claim.is_running, claim.epoch))?;
         let answered_fields = self.tables.list_answered_fields(id, vm, end);
-        let spec = claim.spec.as_deref()?.clone().copy_fields(&vm.spec, answered_fields);
+        let lost_spec = claim.spec.as_deref()?;
+        let mut spec = lost_spec.clone().copy_fields(&vm.spec, answered_fields);
+        let answers = self.tables.get_vm_answers(id);
+        if let Some((first_edit, unedited_nics)) = &answers.unedited_nics
+            && (answers.replacement..*first_edit).contains(&end)
+        {
+            spec.identity.additional_nics =
+                merge_nics(unedited_nics, &vm.spec.identity.additional_nics, &lost_spec.identity.additional_nics);
+        }
         // A lost tenant or address may not suit the fields that were written without knowledge of it.
         let obstacle = answered_fields.contains(&true).then_some(Obstacle::ChangedSinceRestore);
         let obstacle = obstacle.or(report.check_order(claim.spec_version));
@@ -307,6 +315,39 @@ impl Difference {
             _ => Self { spec: later.spec.clone().or(self.spec), ..later.clone() },
         }
     }
+}
+
+/// Returns `current`, with the value of `lost` for each NIC and each field of a NIC that is still as in `unedited`.
+fn merge_nics(
+    unedited: &[(Id, NicIdentity)],
+    current: &[(Id, NicIdentity)],
+    lost: &[(Id, NicIdentity)],
+) -> Vec<(Id, NicIdentity)> {
+    let find_nic =
+        |nics: &[(Id, NicIdentity)], id: &Id| nics.iter().find(|(other, _)| other == id).map(|(_, nic)| nic.clone());
+    let merge_nic = |(id, _): &(Id, NicIdentity)| {
+        let nic = match [unedited, current, lost].map(|nics| find_nic(nics, id)) {
+            [Some(unedited), Some(current), Some(lost)] => {
+                macro_rules! merge_fields {
+                    ($($field:ident),+) => {
+                        NicIdentity { $($field: if current.$field == unedited.$field { lost.$field } else { current.$field }),+ }
+                    };
+                }
+                merge_fields!(
+                    mac,
+                    addresses,
+                    source_check,
+                    additional_macs,
+                    dhcp_servers,
+                    serves_dhcp,
+                    advertises_routers
+                )
+            }
+            [unedited, current, lost] => (if current == unedited { lost } else { current })?,
+        };
+        Some((id.clone(), nic))
+    };
+    current.iter().chain(lost.iter().filter(|(id, _)| find_nic(current, id).is_none())).filter_map(merge_nic).collect()
 }
 
 fn has_lost_spec(report: &HostReport, claim: &InventoryVm) -> bool {

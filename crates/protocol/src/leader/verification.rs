@@ -180,8 +180,12 @@ impl Verification {
 
     pub fn record_host_position(&mut self, state: &State, host: &Id, position: Position) {
         // A directory from before the cluster's first start looks new, and only a host that it has never listed can tell.
-        let proves_earlier_start =
-            || position.history == state.history && state.hosts.iter().all(|other| other.id != *host);
+        // Once a VM is placed, the store is in service, and an unused agent key must not be able to stop it.
+        let proves_earlier_start = || {
+            position.history == state.history
+                && state.vms.values().all(|vm| vm.grants.is_empty())
+                && state.hosts.iter().all(|other| other.id != *host)
+        };
         if state.is_divergent(position)
             && (state.lineage.is_host_credible(state.find_host(host.as_str())) || proves_earlier_start())
         {

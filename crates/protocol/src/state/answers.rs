@@ -1,7 +1,7 @@
 //! What requests have been answered since a restore. A write that changed nothing is an answer too, so versions cannot
 //! replace this record. It is empty unless a restore was made at [`LEVEL_3`](crate::command::LEVEL_3).
 
-use epochwall_policy::Id;
+use epochwall_policy::{Id, NicIdentity};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -14,12 +14,17 @@ use crate::command::{Command, LostWrite};
 const DEPENDENCY_LIMIT: usize = 100_000;
 
 /// The revision of the last answer about each part of a VM, or 0.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct VmAnswers {
     /// In the order of [`VmEdit::list_given_fields`](super::VmEdit::list_given_fields).
     pub fields: [Revision; SPEC_FIELD_COUNT],
     pub placement: Revision,
     pub deletion: Revision,
+    /// Of a write of the whole specification, which decides every additional NIC.
+    pub replacement: Revision,
+    /// The additional NICs before the first edit of that list in a history, with the revision of that edit. A client sends the whole
+    /// list to change one NIC, so an edit answers only what differs from this.
+    pub unedited_nics: Option<(Revision, Vec<(Id, NicIdentity)>)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -46,6 +51,8 @@ impl Answers {
 /// What an accepted command confirms.
 pub(super) enum Subject {
     Fields(Id, [bool; SPEC_FIELD_COUNT]),
+    /// The additional NICs before an edit of them.
+    UneditedNics(Id, Vec<(Id, NicIdentity)>),
     Placement(Id),
     Dependency(DependencyId),
     Fleet,
@@ -53,7 +60,7 @@ pub(super) enum Subject {
 
 impl Tables {
     pub fn get_vm_answers(&self, id: &Id) -> VmAnswers {
-        self.answers.vms.get(id).copied().unwrap_or_default()
+        self.answers.vms.get(id).cloned().unwrap_or_default()
     }
 
     /// Returns whether [`Command::RecordReplacement`] would tell reconciliation anything about `id`.
@@ -76,7 +83,7 @@ impl State {
             }
             Command::EditVm { id, edit, tenant: None }
             | Command::ReconcileVm { id, write: LostWrite::Create(edit) | LostWrite::Edit(edit) } => {
-                vec![Subject::Fields(id.clone(), edit.list_given_fields())]
+                self.list_edit_subjects(id, edit).collect()
             }
             Command::PutVm { id, .. } => vec![Subject::Fields(id.clone(), [true; _])],
             Command::PlaceVm { id, .. }
@@ -87,7 +94,7 @@ impl State {
             Command::EditBulk(bulk) => {
                 let sets = bulk.address_sets.iter().map(|(id, _)| DependencyId::Set(id.clone()));
                 let policies = bulk.policies.iter().map(|(id, _)| DependencyId::Policy(id.clone()));
-                let fields = bulk.vms.iter().map(|(id, edit, _)| Subject::Fields(id.clone(), edit.list_given_fields()));
+                let fields = bulk.vms.iter().flat_map(|(id, edit, _)| self.list_edit_subjects(id, edit));
                 let placed_vms = bulk.vms.iter().filter(|(.., host)| host.is_some());
                 let placements = placed_vms.map(|(id, ..)| Subject::Placement(id.clone()));
                 sets.chain(policies).map(Subject::Dependency).chain(fields).chain(placements).collect()
@@ -101,6 +108,12 @@ impl State {
         }
     }
 
+    fn list_edit_subjects(&self, id: &Id, edit: &super::VmEdit) -> impl Iterator<Item = Subject> {
+        let vm = self.get_vm(id.as_str()).filter(|_| edit.additional_nics.is_some());
+        let nics = vm.map(|vm| Subject::UneditedNics(id.clone(), vm.spec.identity.additional_nics.clone()));
+        nics.into_iter().chain([Subject::Fields(id.clone(), edit.list_given_fields())])
+    }
+
     pub(super) fn record_answers(&mut self, subjects: impl IntoIterator<Item = Subject>) {
         if self.restore_sources.is_empty() {
             return;
@@ -109,10 +122,21 @@ impl State {
         for subject in subjects {
             match subject {
                 Subject::Fields(id, given_fields) => {
-                    let fields = &mut self.tables.answers.vms.entry(id).or_default().fields;
+                    let VmAnswers { fields, replacement, unedited_nics, .. } =
+                        self.tables.answers.vms.entry(id).or_default();
+                    if !given_fields.contains(&false) {
+                        (*replacement, *unedited_nics) = (revision, None);
+                    }
                     fields.iter_mut().zip(given_fields).filter(|(_, is_given)| *is_given).for_each(|(last, _)| {
                         *last = revision;
                     });
+                }
+                Subject::UneditedNics(id, nics) => {
+                    let history = self.history;
+                    let unedited_nics = &mut self.tables.answers.vms.entry(id).or_default().unedited_nics;
+                    if unedited_nics.as_ref().is_none_or(|(first_edit, _)| *first_edit < history) {
+                        *unedited_nics = Some((revision, nics));
+                    }
                 }
                 Subject::Placement(id) => self.tables.answers.vms.entry(id).or_default().placement = revision,
                 Subject::Dependency(id) => {

@@ -89,7 +89,7 @@ impl Tables {
             .chain(self.tenant_changes.iter().map(|(id, &revision)| Record::TenantChange(id.clone(), revision)))
             .chain(self.evicted_keys.iter().copied().map(Record::EvictedKey))
             .chain(self.restore_sources.iter().map(|source| Record::RestoreSource(Box::new(source.clone()))))
-            .chain(self.answers.vms.iter().map(|(id, &answers)| Record::VmAnswers(id.clone(), answers)))
+            .chain(self.answers.vms.iter().map(|(id, answers)| Record::VmAnswers(id.clone(), answers.clone())))
             .chain(self.answers.dependencies.iter().map(|(id, &last)| Record::DependencyAnswer(id.clone(), last)))
             .chain(self.answers.fleet.map(Record::FleetAnswer))
             .chain([Record::End]);

@@ -205,6 +205,39 @@ fn later_write_of_another_field_or_of_the_placement_hides_no_quarantine() {
 }
 
 #[test]
+fn edit_of_one_nic_hides_no_lost_change_of_another_nic_or_field() {
+    let build_nics = |nics: &[(&str, bool, bool)]| {
+        let build_nic = |&(id, source_check, serves_dhcp)| {
+            (parse_id(id), epochwall_policy::NicIdentity { source_check, serves_dhcp, ..Default::default() })
+        };
+        nics.iter().map(build_nic).collect::<Vec<_>>()
+    };
+    let set_nics = |nics| edit_vm(VmEdit { additional_nics: Some(build_nics(nics)), ..VmEdit::default() }, None);
+    let backup_nics: &[_] = &[("a", false, false), ("b", false, false), ("c", false, false)];
+    let lost_nics = &[("a", true, false), ("b", true, false), ("d", true, false)];
+    let fleet = Fleet::default().record_history(&apply_commands(TERM, [set_nics(backup_nics), set_nics(lost_nics)]));
+    let edited_nics: &[_] = &[("a", false, true), ("b", false, false), ("c", false, false)];
+    let merged_nics = &[("a", true, true), ("b", true, false), ("d", true, false)];
+    for is_loss_accepted in [false, true] {
+        let mut fixture = restore_state(&apply_commands(TERM, [set_nics(backup_nics)]), HISTORY);
+        for nics in [backup_nics, edited_nics, edited_nics] {
+            fixture.accept(set_nics(nics));
+            fixture.state = reload_snapshot(&fixture.state);
+            assert_eq!(fleet.list_differences(&fixture), [(Changed, Some(Obstacle::ChangedSinceRestore))]);
+        }
+        let spec = fleet.compare(&fixture).list_differences().remove(0).spec.unwrap();
+        assert_eq!(spec.identity.additional_nics, build_nics(merged_nics));
+        let spec = fixture.state.get_vm("vm").unwrap().spec.clone();
+        fixture.accept(if is_loss_accepted {
+            Command::PutVm { id: parse_id("vm"), spec }
+        } else {
+            set_nics(merged_nics)
+        });
+        assert_eq!(fleet.list_differences(&fixture), []);
+    }
+}
+
+#[test]
 fn patch_hides_no_lost_rule() {
     let (fleet, mut fixture) = lose_commands(list_lost_commands());
     let patch = epochwall_policy::RulePatch { add: build_rules([9]), remove: Vec::new() };
