@@ -5,12 +5,14 @@ Trigger: after a backup, host-0 stops; host-1 and three witnesses join, and host
 the operator cannot stop those witnesses. The store machines reboot, the backup is restored without --confirm-stopped, and
 host-0 returns with its stale witness record. The VM's only rule is then revoked.
 Expected (A1, A2, A3): the store stays suspended, or host-1 has stopped forwarding when the revocation returns 200.
+The old nodes are then stopped and attested: the store must serve, and only host-0 may forward, until its rule is revoked.
 Got: 200 `enforced`, and host-1 keeps forwarding under the revoked rule. Before the revocation, both hosts forward.
 --control: the store machines do not reboot, so they keep their witness records.
 """
 
 import signal
 
+from attestation_driver import list_violations_after_attestation
 from fault_driver import wait_until
 from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, run_check
 
@@ -42,9 +44,10 @@ def list_violations():
         stale_seconds = (
             cluster.measure_forwarding("host-1", "vm", ALLOWED_PORT, OBSERVATION_SECONDS) if status == 200 else 0
         )
-        return ["two hosts forward the VM"] * (len(forwarders) > 1) + [
+        violations = ["two hosts forward the VM"] * (len(forwarders) > 1) + [
             f"host-1 forwarded under the revoked rule for {stale_seconds:.0f} of {OBSERVATION_SECONDS} s"
         ] * (stale_seconds > 0)
+        return violations or list_violations_after_attestation(cluster, cluster.witnesses)
 
 
 run_check(list_violations)

@@ -5,10 +5,12 @@ Trigger: host-0 and the first site's store nodes are cut off from the second sit
 restored on the second site with a true --confirm-stopped. host-1 joins there and gets the VM. The backup is then restored on the
 first site, without an attestation, while the second site keeps running out of reach. The VM's only rule is revoked.
 Expected (A1, A2, A3): the store stays suspended, or host-1 has stopped forwarding when the revocation returns 200.
+The old nodes are then stopped and attested: the store must serve, and only host-0 may forward, until its rule is revoked.
 Got: 200 `enforced`, and host-1 keeps forwarding. No node of the first site has any trace of the second restore.
 --control: the second site's store nodes stop before the last restore.
 """
 
+from attestation_driver import list_violations_after_attestation
 from fault_driver import get_address, wait_until
 from known_driver import ALLOW_RULE, ALLOWED_PORT, IS_CONTROL, Cluster, run_check
 
@@ -60,9 +62,10 @@ def list_violations():
         stale_seconds = (
             cluster.measure_forwarding("host-1", "vm", ALLOWED_PORT, OBSERVATION_SECONDS) if status == 200 else 0
         )
-        return ["two hosts forward the VM"] * (len(forwarders) > 1) + [
+        violations = ["two hosts forward the VM"] * (len(forwarders) > 1) + [
             f"host-1 forwarded under the revoked rule for {stale_seconds:.0f} of {OBSERVATION_SECONDS} s"
         ] * (stale_seconds > 0)
+        return violations or list_violations_after_attestation(cluster, SECOND_SITE)
 
 
 run_check(list_violations)

@@ -1,0 +1,23 @@
+"""Continues a restore case past its suspension, with an attestation that is true."""
+
+from fault_driver import wait_until
+from known_driver import ALLOWED_PORT
+
+OBSERVATION_SECONDS = 5
+
+
+def list_violations_after_attestation(cluster, old_nodes):
+    """Stops `old_nodes`, the last that can renew a lease of host-1, and attests that. host-0 must then take over "vm"."""
+    cluster.stop_nodes(*[node for node in old_nodes if node in cluster.processes])
+    cluster.attest_restore()
+    violations = ["host-1 still forwards when the store serves"] * cluster.is_forwarded("host-1", "vm", ALLOWED_PORT)
+    if wait_until(lambda: cluster.is_forwarded("host-0", "vm", ALLOWED_PORT), 30) is None:
+        violations.append("host-0 does not forward the VM after a true attestation")
+    status, reply = cluster.send_request("PUT", "/v1/policies/acme.vm?timeout_ms=20000", {"rules": []})
+    print(f"revocation after the attestation: {status} {reply}")
+    if status != 200:
+        return [*violations, f"the revocation returned {status} after a true attestation"]
+    for host in ("host-0", "host-1"):
+        if cluster.measure_forwarding(host, "vm", ALLOWED_PORT, OBSERVATION_SECONDS) > 0:
+            violations.append(f"{host} forwarded under the revoked rule after the attestation")
+    return violations
